@@ -1,0 +1,24 @@
+# hitless_layer(NAME [DEPENDENCY...]) makes the library hitless_NAME from the folder src/NAME.
+#
+# The layer's include path holds a link to its own folder and nothing else of src/, so a file can include only
+# the layers that its own depends on.
+function(hitless_layer name)
+  set(folder ${PROJECT_SOURCE_DIR}/src/${name})
+  set(include ${PROJECT_BINARY_DIR}/layers/${name})
+  file(MAKE_DIRECTORY ${include})
+  file(CREATE_LINK ${folder} ${include}/${name} SYMBOLIC)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cc)
+  add_library(hitless_${name} STATIC ${sources})
+  target_include_directories(hitless_${name} PUBLIC ${include})
+  target_link_libraries(hitless_${name} PUBLIC ${ARGN})
+endfunction()
+
+# hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder.
+function(hitless_unit_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cc)
+  add_executable(${name}_tests ${sources})
+  set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  target_compile_options(${name}_tests PRIVATE -O0 -g1)  # The suite must build on two cores.
+  target_link_libraries(${name}_tests PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  add_test(NAME ${name} COMMAND ${name}_tests --gtest_brief=1)
+endfunction()

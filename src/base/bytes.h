@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace hitless {
+
+using Bytes = std::vector<uint8_t>;
+using ByteView = std::span<const uint8_t>;
+
+inline constexpr size_t kKiB = 1024;
+inline constexpr size_t kMiB = 1024 * kKiB;
+
+inline void Append(Bytes& to, ByteView from) { to.insert(to.end(), from.begin(), from.end()); }
+
+inline ByteView AsBytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
+
+// The CRC of RFC 9260, appendix A. Pass an earlier result as `so_far` to continue it.
+uint32_t Crc32c(ByteView bytes, uint32_t so_far = 0);
+
+}  // namespace hitless

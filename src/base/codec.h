@@ -1,0 +1,187 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "base/payload.h"
+#include "base/time.h"
+
+// The encoding of everything that is ours: facts, the link, the journal and the application protocol.
+//
+// A structure lists its fields once, for both directions:
+//
+//   struct Accepted {
+//     static constexpr uint8_t kType = 7;  // only if it travels as a record
+//     RequestNumber number;
+//     static void Fields(auto& self, auto&& visit) { visit(self.number); }
+//   };
+//
+// Integers are little-endian and of their own width. Bytes, strings and lists follow a 32-bit count, and an optional
+// value a flag. A *record* is a 32-bit length, then that many bytes: an 8-bit type and the fields. A reader ignores
+// bytes after the last field that it knows, so a later version may append fields.
+namespace hitless {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <typename T>
+concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
+
+template <typename T>
+concept List = requires(T list) { list.emplace_back(); };
+
+class Encoder {
+ public:
+  explicit Encoder(Bytes& out) : out_(out) {}
+
+  void operator()(const auto&... values) { (Put(values), ...); }
+
+ private:
+  void Raw(const void* data, size_t size) { Append(out_, {static_cast<const uint8_t*>(data), size}); }
+
+  template <typename T>
+  void Put(const T& value) {
+    if constexpr (Scalar<T>) {
+      Raw(&value, sizeof value);
+    } else if constexpr (List<T>) {
+      Put(static_cast<uint32_t>(value.size()));
+      for (const auto& element : value) Put(element);
+    } else {
+      T::Fields(value, *this);
+    }
+  }
+  void Put(ByteView bytes) {
+    Put(static_cast<uint32_t>(bytes.size()));
+    Append(out_, bytes);
+  }
+  void Put(const Bytes& bytes) { Put(ByteView(bytes)); }
+  void Put(const Payload& payload) { Put(payload.view()); }
+  void Put(const std::string& text) { Put(AsBytes(text)); }
+  void Put(Duration duration) { Put(duration.count()); }
+  void Put(Instant instant) { Put(instant.time_since_epoch()); }
+  template <size_t N>
+  void Put(const std::array<uint8_t, N>& bytes) {
+    Append(out_, bytes);
+  }
+  template <typename T>
+  void Put(const std::optional<T>& value) {
+    Put(value.has_value());
+    if (value) Put(*value);
+  }
+
+  Bytes& out_;
+};
+
+// Reads what an Encoder wrote. After the first short read it yields only zeros, and ok() is false.
+// Enumerations are not checked against their enumerators. A ByteView field points into the input.
+class Decoder {
+ public:
+  explicit Decoder(ByteView in) : in_(in) {}
+
+  void operator()(auto&... values) { (Get(values), ...); }
+  bool ok() const { return ok_; }
+  ByteView rest() const { return in_; }
+
+ private:
+  ByteView Take(size_t size) {
+    ok_ = ok_ && size <= in_.size();
+    if (!ok_) return {};
+    const ByteView taken = in_.first(size);
+    in_ = in_.subspan(size);
+    return taken;
+  }
+  template <typename T>
+  T Next() {
+    T value{};
+    Get(value);
+    return value;
+  }
+
+  template <typename T>
+  void Get(T& value) {
+    if constexpr (Scalar<T>) {
+      if (const ByteView raw = Take(sizeof value); ok_) std::memcpy(&value, raw.data(), sizeof value);
+    } else if constexpr (List<T>) {
+      value.clear();
+      for (auto count = Next<uint32_t>(); count > 0 && ok_; --count) Get(value.emplace_back());
+    } else {
+      T::Fields(value, *this);
+    }
+  }
+  void Get(bool& flag) { flag = Next<uint8_t>() != 0; }
+  void Get(ByteView& bytes) { bytes = Take(Next<uint32_t>()); }
+  void Get(Bytes& bytes) {
+    const auto view = Next<ByteView>();
+    bytes.assign(view.begin(), view.end());
+  }
+  void Get(Payload& payload) { payload = Payload(Next<ByteView>()); }
+  void Get(std::string& text) {
+    const auto view = Next<ByteView>();
+    text.assign(view.begin(), view.end());
+  }
+  void Get(Duration& duration) { duration = Duration(Next<Duration::rep>()); }
+  void Get(Instant& instant) { instant = Instant(Next<Duration>()); }
+  template <size_t N>
+  void Get(std::array<uint8_t, N>& bytes) {
+    if (const ByteView raw = Take(N); ok_) std::memcpy(bytes.data(), raw.data(), N);
+  }
+  template <typename T>
+  void Get(std::optional<T>& value) {
+    value = Next<bool>() ? std::optional<T>(Next<T>()) : std::nullopt;
+  }
+
+  ByteView in_;
+  bool ok_ = true;
+};
+
+inline constexpr size_t kRecordLengthSize = sizeof(uint32_t);
+
+// A record as it lies in a buffer.
+struct RawRecord {
+  uint8_t type = 0;
+  ByteView fields;
+};
+
+template <typename T>
+void AppendRecord(Bytes& out, const T& record) {
+  const size_t start = out.size();
+  Encoder{out}(uint32_t{0}, T::kType, record);
+  const auto length = static_cast<uint32_t>(out.size() - start - kRecordLengthSize);
+  std::memcpy(out.data() + start, &length, sizeof length);
+}
+
+template <typename... Ts>
+void AppendRecord(Bytes& out, const std::variant<Ts...>& record) {
+  std::visit([&](const auto& alternative) { AppendRecord(out, alternative); }, record);
+}
+
+// Takes the first record off `in`. Returns nothing, and leaves `in` alone, unless a whole one is there.
+inline std::optional<RawRecord> TakeRecord(ByteView& in) {
+  Decoder decoder(in);
+  ByteView body;
+  decoder(body);
+  if (!decoder.ok() || body.empty()) return std::nullopt;
+  in = decoder.rest();
+  return RawRecord{body[0], body.subspan(1)};
+}
+
+// Decodes `raw` as that alternative of `Variant` whose kType it has. Returns nothing if there is none, or if the
+// record is too short.
+template <typename Variant, size_t I = 0>
+std::optional<Variant> DecodeRecord(const RawRecord& raw) {
+  if constexpr (I == std::variant_size_v<Variant>) {
+    return std::nullopt;
+  } else {
+    if (raw.type != std::variant_alternative_t<I, Variant>::kType) return DecodeRecord<Variant, I + 1>(raw);
+    std::optional<Variant> record(std::in_place, std::in_place_index<I>);
+    Decoder decoder(raw.fields);
+    decoder(std::get<I>(*record));
+    if (!decoder.ok()) record.reset();
+    return record;
+  }
+}
+
+}  // namespace hitless

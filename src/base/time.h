@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+
+namespace hitless {
+
+using namespace std::chrono_literals;
+
+// The core is handed the time, so its clock has no now(). On Linux an Instant is CLOCK_MONOTONIC.
+// Instants of two machines are never compared.
+struct Clock {
+  using duration = std::chrono::nanoseconds;
+};
+
+using Duration = Clock::duration;
+using Instant = std::chrono::time_point<Clock>;
+
+inline constexpr Instant kNever = Instant::max();
+// Earlier than any timeout reaches, yet safe to subtract from and to add to.
+inline constexpr Instant kLongAgo{Duration::min() / 4};
+
+inline double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+
+}  // namespace hitless

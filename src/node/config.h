@@ -1,0 +1,15 @@
+#pragma once
+
+#include "pair/config.h"
+#include "sctp/config.h"
+
+namespace hitless::node {
+
+struct Config {
+  pair::Config pair;
+  sctp::Config sctp;
+  // The journal is rewritten once it is this much larger than twice what it describes.
+  size_t journal_slack = 64 * kMiB;
+};
+
+}  // namespace hitless::node

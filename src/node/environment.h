@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "base/event_log.h"
+#include "base/names.h"
+#include "base/random.h"
+#include "pair/config.h"
+#include "pair/record.h"
+#include "sctp/datagram.h"
+
+namespace hitless::node {
+
+// Everything that a node does to the world: Linux in production, a model in the simulator.
+// No call blocks or calls back into the node, and bytes are copied before it returns.
+class Environment : public EventLog, public Random {
+ public:
+  // To a peer, from route.local. Packets between the same two SCTP ports and addresses leave in order.
+  virtual void SendPacket(const sctp::Datagram& datagram) = 0;
+
+  // From `deadline` on, this host's kernel lets out no packet of ours, and no ARP or neighbour discovery for a
+  // service address. It starts in the past. A packet handed over before the fence closed stays in when it reopens.
+  virtual void SetFence(Instant deadline) = 0;
+  // Takes and announces, or gives up, the service addresses of `side`. At the start none is held.
+  virtual void HoldAddresses(Side side, bool hold) = 0;
+  // Asks the peers' segment who has the mate's address, claiming nothing; see Node::OnSegmentAnswered.
+  virtual void ProbeSegment() = 0;
+
+  // One authenticated datagram to the mate. It may be lost, repeated or late.
+  virtual void SendHeartbeat(pair::Network network, ByteView heartbeat) = 0;
+
+  // Dials an authenticated, encrypted byte stream to the mate. Node::OnLinkOpened or OnLinkClosed follows.
+  virtual ConnectionId OpenLink(pair::Network network) = 0;
+  // These three serve the link's connections and the applications'. A closed one is ignored.
+  virtual void Send(ConnectionId connection, ByteView bytes) = 0;
+  virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that the kernel has not yet taken
+  virtual void Close(ConnectionId connection) = 0;      // after one try to write them; the node is not told
+
+  virtual void AskArbiter(const pair::ArbiterRequest& request) = 0;
+
+  // Journal operations take effect in order. The first append to a segment creates it; segment numbers grow.
+  // Node::OnJournalSynced(ticket) follows once this append and all before it are durable. After a failure
+  // (Node::OnJournalFailed) nothing more is written to that segment, and none of its later tickets is reported.
+  virtual void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) = 0;
+  virtual void RemoveJournalBefore(uint64_t segment) = 0;
+
+  // Destroys `garbage` where that holds up nothing: freeing gigabytes would look like a pause to the mate.
+  virtual void Dispose(std::shared_ptr<void> garbage) = 0;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/names.h"
+#include "base/time.h"
+
+namespace hitless::pair {
+
+// The networks between the two machines.
+enum class Network : uint8_t { kLink, kManagement };
+
+// Both machines must have the same, but for `side`.
+struct Config {
+  Side side = Side::kA;
+  bool single = false;  // no mate and no arbiter
+
+  Duration heartbeat_interval = 4ms;
+  Duration suspect_after = 32ms;  // of silence; also the length of a lease
+  Duration slow_standby = 150ms;  // a standby that is heard, but holds up output this long, is dropped
+  Duration arbiter_poll = 1s;
+  Duration arbiter_timeout = 250ms;
+  Duration afresh_after = 15s;  // of silence from the only node with state
+
+  bool link_fallback = false;
+  bool adoption = false;
+  bool shadowing = false;  // implies adoption
+
+  bool journal_always = false;
+  Duration slow_journal = 400ms;  // a disk that holds up output this long is given up, and tried again later
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+
+#include "base/names.h"
+
+namespace hitless::pair {
+
+// Drawn at random whenever a node starts, or throws its state away.
+using Incarnation = Strong<struct IncarnationTag, uint64_t>;
+
+struct Member {
+  Side side = Side::kA;
+  Incarnation incarnation;
+
+  friend bool operator==(const Member&, const Member&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.side, self.incarnation); }
+};
+
+// The one journal that a restarted primary may resume from, and how far it is known to reach.
+struct JournalMark {
+  uint64_t id = 0;
+  uint64_t position = 0;
+
+  friend bool operator==(const JournalMark&, const JournalMark&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.position); }
+};
+
+// Why the epoch began.
+enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kResumed, kAfresh };
+
+// What the arbiter holds for a pair.
+struct Record {
+  Epoch epoch;
+  Lineage lineage;
+  Member primary;
+  std::optional<Member> standby;  // holds every fact that the primary has revealed
+  JournalMark journal;
+  Reason reason = Reason::kFirstStart;
+
+  friend bool operator==(const Record&, const Record&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
+  }
+};
+
+// The record as the arbiter had it at some moment.
+struct Reading {
+  uint64_t arbiter = 0;   // the store's identity, never zero; a wiped or restored store has a new one
+  uint64_t revision = 0;  // grows with every swap; zero while there is no record
+  std::optional<Record> record;
+
+  friend bool operator==(const Reading&, const Reading&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.arbiter, self.revision, self.record); }
+};
+
+// A linearizable read; or, with a `replacement`, a swap that takes effect only if the arbiter still has `expected`
+// (identity and revision).
+struct ArbiterRequest {
+  uint64_t id = 0;
+  Reading expected;
+  std::optional<Record> replacement;
+};
+
+// What the arbiter held just after the request, whether or not a swap took effect. No reading: the request failed,
+// though a swap may have landed or may yet land. A request may also never be answered.
+struct ArbiterReply {
+  uint64_t id = 0;
+  std::optional<Reading> reading;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/names.h"
+#include "base/time.h"
+#include "sctp/datagram.h"
+
+namespace hitless::sctp {
+
+inline constexpr size_t kMaxMessageSize = kMiB;
+
+// Our timers and limits towards a group of peers (RFC 9260, 16). An association keeps those that it opened with.
+struct PeerGroup {
+  std::string name = "default";
+  Duration rto_initial = 500ms;
+  Duration rto_min = 300ms;  // above a peer's 200 ms delayed SACK
+  Duration rto_max = 10s;
+  Duration heartbeat_interval = 30s;
+  Duration cookie_lifetime = 60s;
+  uint16_t path_max_retransmissions = 5;
+  uint16_t association_max_retransmissions = 10;
+  uint16_t init_max_retransmissions = 8;
+  uint16_t streams = 16;  // each way, at most
+  uint16_t path_mtu = 1500;
+  uint32_t receive_window = 2 * kMiB;
+  uint32_t send_buffer = 2 * kMiB;
+  // The operator's word for how long these peers' own timers take to leave a dead address; zero if not known.
+  Duration peer_failover = 0s;
+
+  friend bool operator==(const PeerGroup&, const PeerGroup&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.name, self.rto_initial, self.rto_min, self.rto_max, self.heartbeat_interval, self.cookie_lifetime,
+          self.path_max_retransmissions, self.association_max_retransmissions, self.init_max_retransmissions,
+          self.streams, self.path_mtu, self.receive_window, self.send_buffer, self.peer_failover);
+  }
+};
+
+// Several may share a port: the first that allows the peer takes the association.
+struct Listener {
+  uint16_t port = 0;
+  Transport transport = Transport::kUdp;
+  std::string application;
+  std::vector<IpNetwork> allow;  // empty allows all
+  PeerGroup group;
+};
+
+// An association that we open, and open again whenever it ends.
+struct Dial {
+  std::vector<IpAddress> addresses;
+  uint16_t port = 0;
+  uint16_t local_port = 0;
+  uint16_t udp_port = 9899;
+  Transport transport = Transport::kUdp;
+  std::string application;
+  Duration redial_after = 1s;
+  PeerGroup group;
+};
+
+struct Config {
+  Side side = Side::kA;
+  // The service addresses by Side, at most one of each family. A single gateway has none for kB.
+  std::array<std::vector<IpAddress>, 2> addresses;
+  std::vector<Listener> listeners;
+  std::vector<Dial> dials;
+  size_t max_associations = 200'000;
+  size_t receive_memory = 8192 * kMiB;  // over all associations
+  size_t send_memory = 8192 * kMiB;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/address.h"
+
+namespace hitless::sctp {
+
+enum class Transport : uint8_t { kUdp, kIp };  // RFC 6951, or directly over IP
+
+struct Route {
+  IpAddress local;
+  IpAddress remote;
+  uint16_t remote_udp_port = 0;  // 0 directly over IP
+  Transport transport = Transport::kUdp;
+
+  friend bool operator==(const Route&, const Route&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.local, self.remote, self.remote_udp_port, self.transport); }
+};
+
+// One SCTP packet, from its common header on, and the way that it came or is to go.
+struct Datagram {
+  Route route;
+  ByteView packet;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet); }
+};
+
+}  // namespace hitless::sctp

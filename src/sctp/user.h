@@ -1,0 +1,81 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/names.h"
+#include "base/payload.h"
+#include "sctp/datagram.h"
+
+// What SCTP and the layer above it say to each other (RFC 9260, 11), in the words of RFC 6458.
+namespace hitless::sctp {
+
+struct Message {
+  Payload payload;
+  uint32_t payload_protocol = 0;  // the number that IANA lists, in host order
+  uint16_t stream = 0;
+  bool unordered = false;
+
+  friend bool operator==(const Message&, const Message&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.stream, self.unordered, self.payload_protocol, self.payload);
+  }
+};
+
+// What a message of `size` bytes takes of a window or a send buffer: itself and our bookkeeping.
+constexpr size_t Charge(size_t size) { return size + 64; }
+
+struct Send {
+  RequestNumber number;
+  uint64_t context = 0;  // the application's own, returned if the send fails
+  Message message;
+
+  friend bool operator==(const Send&, const Send&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.context, self.message); }
+};
+
+struct AssociationInfo {
+  AssociationId id;
+  std::vector<IpAddress> peer_addresses;  // the one that the handshake used comes first
+  uint16_t peer_port = 0;
+  uint16_t local_port = 0;
+  uint16_t inbound_streams = 0;
+  uint16_t outbound_streams = 0;
+  uint32_t send_buffer = 0;
+  AssociationId restart_of;  // the association that the peer's restart ended; zero if none
+
+  friend bool operator==(const AssociationInfo&, const AssociationInfo&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.id, self.peer_addresses, self.peer_port, self.local_port, self.inbound_streams, self.outbound_streams,
+          self.send_buffer, self.restart_of);
+  }
+};
+
+enum class SendOutcome : uint8_t { kNeverSent, kUnknown };  // RFC 6458, 6.1.11
+
+enum class CloseReason : uint8_t {
+  kShutdown,  // gracefully, by either end
+  kPeerAborted,
+  kPeerRestarted,
+  kPeerUnreachable,
+  kProtocolViolation,
+  kApplicationAborted,
+  kGatewayFailed,  // more failed than the pair can hide
+};
+
+// Told what each fact means for the application, as the fact is applied: so on every replica alike.
+class User {
+ public:
+  virtual ~User() = default;
+  virtual void OnUp(const std::string& application, const AssociationInfo& info) = 0;
+  virtual void OnMessage(const std::string& application, AssociationId id, Message message) = 0;
+  // The peer has cumulatively acknowledged every send of this association up to `number`.
+  virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
+  // Once for each unconfirmed send, in order, before OnDown.
+  virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
+  // `inbound_may_be_missing` if data that we had SACKed goes undelivered.
+  virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason,
+                      bool inbound_may_be_missing) = 0;
+};
+
+}  // namespace hitless::sctp

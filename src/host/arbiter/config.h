@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace hitless::host::arbiter {
+
+enum class Kind : uint8_t { kEmbedded, kEtcd };
+
+// How the record names one of the pair's machines to people and to the fleet's tools.
+struct Machine {
+  std::string name;
+  std::string admin;  // "host:port" of its /health and /metrics
+};
+
+using Machines = std::array<Machine, 2>;  // by Side
+
+struct Config {
+  Kind kind = Kind::kEmbedded;
+  std::string pair;
+  Machines machines;
+  // Embedded: one "host:port", UDP. etcd: "https://host:port" or "http://host:port" for each member.
+  std::vector<std::string> endpoints;
+
+  Bytes key;  // embedded only: the pair's key
+
+  // etcd only; each may be empty.
+  std::string ca_file;
+  std::string certificate_file;
+  std::string private_key_file;
+  std::string user;
+  std::string password;
+};
+
+}  // namespace hitless::host::arbiter

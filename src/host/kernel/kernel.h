@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/event_log.h"
+#include "base/time.h"
+#include "host/kernel/config.h"
+
+namespace hitless::host::kernel {
+
+// What a node asks of its host's network stack; node::Environment says what each call means.
+// The methods are for one thread, and none of them blocks.
+class Kernel {
+ public:
+  // Closes the fence, installs the rules and removes the addresses that an earlier process left, in that order.
+  // `log` and `on_segment_answered` are called from other threads.
+  static absl::StatusOr<std::unique_ptr<Kernel>> Start(const Config& config, EventLog& log,
+                                                       std::function<void()> on_segment_answered);
+  // Closes the fence and gives up the addresses. The fence and the rules stay.
+  virtual ~Kernel() = default;
+
+  virtual void SetFence(Instant deadline) = 0;
+  virtual void HoldAddresses(Side side, bool hold) = 0;
+  virtual void ProbeSegment() = 0;
+
+  // The SO_MARK for a packet that is handed over now; zero for none. It changes whenever the fence reopens, which is
+  // how a packet from before stays in. An SCTP packet without it does not leave a service address.
+  virtual uint32_t mark() const = 0;
+  virtual bool fenced() const = 0;  // false if the fence is switched off, or BPF is not permitted
+};
+
+}  // namespace hitless::host::kernel

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace hitless::host {
+
+// CLOCK_MONOTONIC, which is also what the kernel's fence reads.
+inline Instant Now() { return Instant(std::chrono::steady_clock::now().time_since_epoch()); }
+
+}  // namespace hitless::host

@@ -1,0 +1,207 @@
+#include "host/config/config.h"
+
+#include <net/if.h>
+#include <sys/un.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "host/config/peers.h"
+#include "host/config/section.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr int kMaxShards = 16;
+
+void ReadProcess(Section& file, Config& config) {
+  file.Require("pair", R"("site-1")");
+  file.ReadName("pair", config.pair);
+  file.Require("key_file", R"("/etc/hitless/pair.key")");
+  file.Read("key_file", config.key);
+  file.Read("state_dir", config.state_dir);
+  if (file.Read("run_dir", config.run_dir) &&
+      config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {
+    file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
+  }
+  file.Read("shards", config.shards, 1, kMaxShards);
+  file.Read("realtime_priority", config.realtime_priority, 0, 99);
+  file.ReadChoice("log_format", config.log_format, {"text", "json"});
+}
+
+void ReadMachine(Section& section, Machine& machine) {
+  section.Require("service", R"("192.0.2.1/24")");
+  std::vector<IpNetwork>& service = machine.service;
+  if (section.Read("service", service)) {
+    std::sort(service.begin(), service.end(),
+              [](const IpNetwork& a, const IpNetwork& b) { return a.address.family() < b.address.family(); });
+    const bool one_of_each = service.size() == 2 && service[0].address.family() != service[1].address.family();
+    if (service.size() != 1 && !one_of_each) section.Reject("service", "must be one address, or one of each family");
+  }
+  section.Require("interface", R"("eth1")");
+  if (section.Read("interface", machine.interface) && machine.interface.size() >= IFNAMSIZ) {
+    section.Reject("interface", "is too long for an interface; `ip link` lists their names");
+  }
+  if (IpAddress link; section.Read("link", link)) machine.link = link;
+  section.Require("management", R"("203.0.113.1")");
+  section.Read("management", machine.management);
+}
+
+void CheckAgainstMate(Section& section, const Machine& machine, const Machine& mate) {
+  const auto suits = [](const IpAddress& a, const IpAddress& b) { return a != b && a.family() == b.family(); };
+  const std::string mend = fmt::format("must differ from node {}'s, and be of the same family", mate.name);
+  if (!std::equal(machine.service.begin(), machine.service.end(), mate.service.begin(), mate.service.end(),
+                  [&](const IpNetwork& a, const IpNetwork& b) { return suits(a.address, b.address); })) {
+    section.Reject("service", mend);
+  }
+  if (!suits(machine.management, mate.management)) section.Reject("management", mend);
+  if (!machine.link || !mate.link) {
+    section.Reject("link", R"(is needed for both nodes of a pair, such as `link = "198.51.100.1"`)");
+  } else if (!suits(*machine.link, *mate.link)) {
+    section.Reject("link", mend);
+  } else if (machine.link == machine.management || mate.link == mate.management) {
+    section.Reject("link", "must not be the management address: the pair needs two networks");
+  }
+}
+
+void ReadMachines(Section& file, Config& config) {
+  std::vector<Machine>& machines = config.machines;
+  file.EachNamed("nodes", [&](std::string_view name, Section& section) {
+    ReadMachine(section, machines.emplace_back(Machine{.name = std::string(name)}));
+    if (machines.size() == 2) CheckAgainstMate(section, machines[1], machines[0]);
+  });
+  std::string own_name;
+  file.Require("node", R"("a")");
+  const bool named = file.Read("node", own_name);
+  if (machines.empty() || machines.size() > 2) {
+    return file.Reject("nodes", "must have two tables, such as [nodes.a] and [nodes.b], or one for a single gateway");
+  }
+  if (named && own_name != machines.front().name && own_name != machines.back().name) {
+    file.Reject("node", fmt::format("must be this machine's name in [nodes], such as \"{}\"", machines.front().name));
+  }
+  config.node.pair.single = machines.size() == 1;
+  config.node.sctp.side = config.node.pair.side = own_name == machines.front().name ? Side::kA : Side::kB;
+  for (size_t side = 0; side < machines.size(); ++side) {
+    for (const IpNetwork& service : machines[side].service) config.node.sctp.addresses[side].push_back(service.address);
+  }
+}
+
+void ReadPorts(Section& section, Ports& ports) {
+  section.ReadPort("sctp_udp", ports.sctp_udp);
+  section.ReadPort("link", ports.link);
+  section.ReadPort("application", ports.application);
+  section.ReadPort("admin", ports.admin);
+  if (ports.application == ports.link) section.Reject("application", "must differ from the link's port");
+  if (ports.admin == ports.link || ports.admin == ports.application) {
+    section.Reject("admin", "must differ from the link's port and the applications'");
+  }
+}
+
+void ReadReadable(Section& section, std::string_view key, std::filesystem::path& path) {
+  if (section.Read(key, path) && !std::ifstream(path)) {
+    section.Reject(key, fmt::format("must name a readable file; {}: {}", path.string(), std::strerror(errno)));
+  }
+}
+
+void ReadCertificates(Section& section, Certificates& files) {
+  ReadReadable(section, "ca_file", files.ca_file);
+  ReadReadable(section, "certificate_file", files.certificate_file);
+  ReadReadable(section, "private_key_file", files.private_key_file);
+  if (section.Has("certificate_file")) section.Require("private_key_file", R"("key.pem")");
+  if (section.Has("private_key_file")) section.Require("certificate_file", R"("certificate.pem")");
+}
+
+void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
+  section.ReadChoice("kind", arbiter.kind, {"embedded", "etcd"});
+  if (!pair.single) section.Require("endpoints", R"(["203.0.113.9:7413"])");
+  if (section.Read("endpoints", arbiter.endpoints)) {
+    if (arbiter.endpoints.empty()) section.Reject("endpoints", "must list at least one");
+    if (arbiter.kind == ArbiterConfig::Kind::kEmbedded && arbiter.endpoints.size() > 1) {
+      section.Reject("endpoints", R"(must list just one embedded arbiter; for a cluster, set `kind = "etcd"`)");
+    }
+  }
+  ReadCertificates(section, arbiter.certificates);
+  if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
+  ReadReadable(section, "password_file", arbiter.password_file);
+  section.Read("poll_ms", pair.arbiter_poll, 10ms, 1min);
+  section.Read("timeout_ms", pair.arbiter_timeout, 10ms, 1min);
+}
+
+void ReadFailover(Section& section, pair::Config& pair) {
+  section.Read("heartbeat_interval_ms", pair.heartbeat_interval, 500us, 10s);
+  section.Read("suspect_after_ms", pair.suspect_after, 2ms, 1min);
+  section.Read("slow_standby_ms", pair.slow_standby, 2ms, 1min);
+  section.Read("afresh_after_ms", pair.afresh_after, 100ms, 24h * 365);
+  if (pair.suspect_after < 3 * pair.heartbeat_interval) {
+    section.Reject("suspect_after_ms", "must span at least three heartbeats, or one lost datagram ends the lease");
+  }
+  if (pair.afresh_after < 2 * pair.arbiter_poll + pair.arbiter_timeout) {
+    section.Reject("afresh_after_ms", "must exceed two of the arbiter's polls and its timeout");
+  }
+}
+
+void ReadPair(Section& file, Config& config) {
+  pair::Config& pair = config.node.pair;
+  file.Table("arbiter", [&](Section& section) { ReadArbiter(section, config.arbiter, pair); });
+  file.Table("failover", [&](Section& section) { ReadFailover(section, pair); });
+  file.Table("link", [&](Section& section) { section.Read("fallback", pair.link_fallback); });
+  file.Table("steering", [&](Section& section) {
+    section.Read("adoption", pair.adoption);
+    section.Read("shadowing", pair.shadowing);
+    pair.adoption |= pair.shadowing;
+  });
+  file.Table("journal", [&](Section& section) {
+    section.Read("always", pair.journal_always);
+    section.Read("slow_ms", pair.slow_journal, 10ms, 1h);
+    section.Read("slack", config.node.journal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
+  });
+  file.Table("kernel", [&](Section& section) {
+    section.Read("fence", config.kernel.fence);
+    section.Read("silence", config.kernel.silence);
+  });
+}
+
+void ReadApplications(Section& file, Config& config) {
+  file.Each("application", [&](Section& section) {
+    ApplicationConfig application;
+    section.Require("name", R"("echo")");
+    if (section.ReadName("name", application.name) &&
+        std::any_of(config.applications.begin(), config.applications.end(),
+                    [&](const ApplicationConfig& earlier) { return earlier.name == application.name; })) {
+      section.Reject("name", "belongs to an earlier [[application]]; choose another");
+    }
+    if (Key key; section.Read("key_file", key)) application.key = key;
+    config.applications.push_back(std::move(application));
+  });
+  file.Table("application_tls", [&](Section& section) {
+    ReadCertificates(section, config.application_tls);
+    if (section.Has("certificate_file")) section.Require("ca_file", R"("ca.pem")");
+    if (section.Has("ca_file")) section.Require("certificate_file", R"("certificate.pem")");
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  if (!in)
+    return absl::NotFoundError(fmt::format("{}: {}; name another with --config", file.string(), std::strerror(errno)));
+  Problems problems(file);
+  Config config;
+  try {
+    const toml::table table = toml::parse(in);
+    Section top(table, "the file", problems);
+    ReadProcess(top, config);
+    ReadMachines(top, config);
+    top.Table("ports", [&](Section& section) { ReadPorts(section, config.ports); });
+    ReadPair(top, config);
+    ReadApplications(top, config);
+    ReadPeers(top, config);
+  } catch (const toml::parse_error& error) {
+    problems.Add(error.source().begin.line, fmt::format("this is not TOML: {}", error.description()));
+  }
+  if (absl::Status status = problems.status(); !status.ok()) return status;
+  return config;
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <filesystem>
+
+#include "host/key.h"
+#include "node/config.h"
+
+// What the configuration file says; docs/configuration.md describes it key by key.
+namespace hitless::host {
+
+struct Machine {
+  std::string name;
+  std::vector<IpNetwork> service;  // at most one of each family
+  std::string interface;           // on the peers' network
+  std::optional<IpAddress> link;   // absent only for a single gateway
+  IpAddress management;
+
+  const IpAddress& On(pair::Network network) const { return network == pair::Network::kLink ? *link : management; }
+
+  friend bool operator==(const Machine&, const Machine&) = default;
+};
+
+struct Ports {
+  uint16_t sctp_udp = 9899;  // RFC 6951, 5.1
+  uint16_t link = 7410;      // TCP for the log, UDP for heartbeats
+  uint16_t application = 7411;
+  uint16_t admin = 7412;
+
+  friend bool operator==(const Ports&, const Ports&) = default;
+};
+
+// One end's credentials, in PEM files. Each may be empty.
+struct Certificates {
+  std::filesystem::path ca_file;  // vouches for the other end
+  std::filesystem::path certificate_file;
+  std::filesystem::path private_key_file;
+
+  friend bool operator==(const Certificates&, const Certificates&) = default;
+};
+
+struct ArbiterConfig {
+  enum class Kind { kEmbedded, kEtcd };
+
+  Kind kind = Kind::kEmbedded;
+  std::vector<std::string> endpoints;
+  Certificates certificates;
+  std::string user;
+  std::filesystem::path password_file;
+
+  friend bool operator==(const ArbiterConfig&, const ArbiterConfig&) = default;
+};
+
+struct KernelConfig {
+  bool fence = true;
+  bool silence = true;
+
+  friend bool operator==(const KernelConfig&, const KernelConfig&) = default;
+};
+
+struct ApplicationConfig {
+  std::string name;
+  std::optional<Key> key;  // without one it attaches with a certificate, or over the Unix socket
+};
+
+enum class LogFormat { kText, kJson };
+
+struct Config {
+  std::string pair;
+  Key key;
+  std::filesystem::path state_dir = "/var/lib/hitless";
+  std::filesystem::path run_dir = "/run/hitless";
+  unsigned shards = 1;
+  int realtime_priority = 10;
+  LogFormat log_format = LogFormat::kText;
+
+  std::vector<Machine> machines;  // by Side; a single gateway has one
+  Ports ports;
+  ArbiterConfig arbiter;
+  KernelConfig kernel;
+  std::vector<ApplicationConfig> applications;
+  Certificates application_tls;
+  node::Config node;
+
+  const Machine& self() const { return machines.at(Index(node.pair.side)); }
+  const Machine& mate() const { return machines.at(Index(Other(node.pair.side))); }
+  std::filesystem::path application_socket() const { return run_dir / "application.sock"; }
+  std::filesystem::path admin_socket() const { return run_dir / "admin.sock"; }
+};
+
+// Reads the file, and the keys that it names. The error has a line for each problem, as "FILE:LINE: what to do".
+absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file);
+
+}  // namespace hitless::host

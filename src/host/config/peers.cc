@@ -1,0 +1,114 @@
+#include "host/config/peers.h"
+
+#include <map>
+#include <set>
+
+namespace hitless::host {
+namespace {
+
+using Groups = std::map<std::string, sctp::PeerGroup, std::less<>>;
+
+void ReadGroup(Section& section, sctp::PeerGroup& group) {
+  section.Read("rto_initial_ms", group.rto_initial, 1ms, 10min);
+  section.Read("rto_min_ms", group.rto_min, 1ms, 10min);
+  section.Read("rto_max_ms", group.rto_max, 1ms, 10min);
+  section.Read("heartbeat_interval_ms", group.heartbeat_interval, 1ms, 24h);
+  section.Read("cookie_lifetime_ms", group.cookie_lifetime, 1ms, 1h);
+  section.Read("path_max_retransmissions", group.path_max_retransmissions, 0, 10'000);
+  section.Read("association_max_retransmissions", group.association_max_retransmissions, 0, 10'000);
+  section.Read("init_max_retransmissions", group.init_max_retransmissions, 0, 10'000);
+  section.Read("streams", group.streams, 1, 65535);
+  section.Read("path_mtu", group.path_mtu, 576, 9216);
+  section.Read("receive_window", group.receive_window, 1500, 1024 * kMiB);  // RFC 9260, 3.3.2
+  section.Read("send_buffer", group.send_buffer, 1500, 1024 * kMiB);
+  section.Read("peer_failover_ms", group.peer_failover, 0ms, 1h);
+  if (group.rto_initial < group.rto_min || group.rto_initial > group.rto_max) {
+    section.Reject("rto_initial_ms", fmt::format("is {}, but must lie from rto_min_ms ({}) to rto_max_ms ({})",
+                                                 Milliseconds(group.rto_initial), Milliseconds(group.rto_min),
+                                                 Milliseconds(group.rto_max)));
+  }
+}
+
+// What listeners and dials have in common.
+void ReadService(Section& section, const Config& config, const Groups& groups, auto& service) {
+  section.Require("port", "2905");
+  section.ReadPort("port", service.port);
+  section.ReadChoice("transport", service.transport, {"udp", "ip"});
+
+  section.Require("application", R"("echo")");
+  if (section.Read("application", service.application) &&
+      std::none_of(config.applications.begin(), config.applications.end(),
+                   [&](const ApplicationConfig& known) { return known.name == service.application; })) {
+    section.Reject("application", fmt::format("is unknown; add an [[application]] named \"{}\"", service.application));
+  }
+
+  std::string group = "default";
+  section.Read("group", group);
+  if (const auto found = groups.find(group); found != groups.end()) {
+    service.group = found->second;
+  } else {
+    section.Reject("group", fmt::format("is unknown; add a [group.{}]", group));
+  }
+}
+
+void ReadListeners(Section& file, const Groups& groups, Config& config) {
+  std::set<std::pair<uint16_t, sctp::Transport>> open_to_all;
+  file.Each("listener", [&](Section& section) {
+    sctp::Listener& listener = config.node.sctp.listeners.emplace_back();
+    ReadService(section, config, groups, listener);
+    section.Read("allow", listener.allow);
+    if (open_to_all.contains({listener.port, listener.transport})) {
+      section.Reject("port", "belongs to an earlier listener that allows every peer; give that one an `allow` list");
+    }
+    if (listener.allow.empty() && listener.port != 0) open_to_all.emplace(listener.port, listener.transport);
+  });
+}
+
+void ReadDials(Section& file, const Groups& groups, Config& config) {
+  const std::vector<IpAddress>& ours = config.node.sctp.addresses[0];
+  std::set<std::tuple<IpAddress, uint16_t, uint16_t>> dialled;
+  file.Each("dial", [&](Section& section) {
+    sctp::Dial& dial = config.node.sctp.dials.emplace_back();
+    ReadService(section, config, groups, dial);
+    dial.local_port = dial.port;
+    section.ReadPort("local_port", dial.local_port);
+    section.ReadPort("udp_port", dial.udp_port);
+    section.Read("redial_after_ms", dial.redial_after, 1ms, 24h);
+    section.Require("addresses", R"(["192.0.2.100"])");
+    if (section.Read("addresses", dial.addresses) && dial.addresses.empty()) {
+      section.Reject("addresses", "must list at least one of the peer's addresses");
+    }
+    for (const IpAddress& address : dial.addresses) {
+      const auto reaches = [&](const IpAddress& own) { return own.family() == address.family(); };
+      if (!ours.empty() && std::none_of(ours.begin(), ours.end(), reaches)) {
+        section.Reject("addresses",
+                       fmt::format("has {}; give the nodes a `service` address of that family", address.ToString()));
+      } else if (!dialled.emplace(address, dial.port, dial.local_port).second) {
+        section.Reject("addresses",
+                       fmt::format("has {}, which is dialled between these ports already; choose another `local_port`",
+                                   address.ToString()));
+      }
+    }
+  });
+}
+
+}  // namespace
+
+void ReadPeers(Section& file, Config& config) {
+  Groups groups = {{"default", {}}};
+  file.EachNamed("group", [&](std::string_view name, Section& section) {
+    sctp::PeerGroup& group = groups[std::string(name)];
+    group.name = name;
+    ReadGroup(section, group);
+  });
+  ReadListeners(file, groups, config);
+  ReadDials(file, groups, config);
+  file.Table("limits", [&](Section& section) {
+    constexpr int64_t kMaxMemory = int64_t{1} << 44;
+    section.Read("max_associations", config.node.sctp.max_associations, 1, 10'000'000);
+    section.Read("receive_memory", config.node.sctp.receive_memory, kMiB, kMaxMemory);
+    section.Read("send_memory", config.node.sctp.send_memory, kMiB, kMaxMemory);
+  });
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "host/config/config.h"
+#include "host/config/section.h"
+
+namespace hitless::host {
+
+// Reads [group.*], [[listener]], [[dial]] and [limits]. The machines and applications must have been read.
+void ReadPeers(Section& file, Config& config);
+
+}  // namespace hitless::host

@@ -1,0 +1,109 @@
+#include "host/config/config.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "scratch_folder.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr std::string_view kPair = R"(pair = "site-1"
+node = "b"
+key_file = "pair.key"
+nodes.a = {service = "192.0.2.1/24", interface = "peers0", link = "198.51.100.1", management = "203.0.113.1"}
+nodes.b = {service = "192.0.2.2/24", interface = "peers0", link = "198.51.100.2", management = "203.0.113.2"}
+arbiter.endpoints = ["203.0.113.9:7413"]
+[[application]]
+name = "echo"
+)";  // Whatever a test adds begins on line 9.
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() { folder_.Write("pair.key", "0123456789abcdef\n"); }
+
+  absl::StatusOr<Config> Load(std::string_view text) { return LoadConfig(folder_.Write("h.toml", text)); }
+  absl::StatusOr<Config> LoadPairWith(std::string_view more) { return Load(std::string(kPair).append(more)); }
+  std::string ProblemWith(std::string_view more) {
+    return std::string(LoadPairWith(more).status().message()).erase(0, folder_.path().string().size() + 1);
+  }
+
+  ScratchFolder folder_;
+};
+
+TEST_F(ConfigTest, SidesFollowTheOrderOfNames) {
+  const Config config = LoadPairWith("").value();
+  EXPECT_EQ(config.node.pair.side, Side::kB);
+  EXPECT_EQ(config.node.sctp.side, Side::kB);
+  EXPECT_FALSE(config.node.pair.single);
+  EXPECT_EQ(config.mate().name, "a");
+  EXPECT_EQ(config.node.sctp.addresses[1].at(0).ToString(), "192.0.2.2");
+}
+
+TEST_F(ConfigTest, OneNodeIsASingleGatewayWithoutLinkOrArbiter) {
+  const auto config = Load(R"(pair = "p"
+node = "x"
+key_file = "pair.key"
+nodes.x = {service = ["2001:db8::1/64", "192.0.2.1/24"], interface = "lo", management = "::1"})");
+  ASSERT_TRUE(config.ok()) << config.status();
+  EXPECT_TRUE(config->node.pair.single);
+  EXPECT_EQ(config->node.sctp.addresses[0].size(), 2);
+}
+
+TEST_F(ConfigTest, ListenersTakeTheirGroupsTimers) {
+  const Config config = LoadPairWith(R"(
+[[listener]]
+port = 2905
+transport = "ip"
+application = "echo"
+group = "fast"
+[group.fast]
+rto_min_ms = 0.5e2
+rto_initial_ms = 100)")
+                            .value();
+  const sctp::Listener& listener = config.node.sctp.listeners.at(0);
+  EXPECT_EQ(listener.transport, sctp::Transport::kIp);
+  EXPECT_EQ(listener.group.rto_min, 50ms);
+  EXPECT_EQ(listener.group.rto_initial, 100ms);
+}
+
+TEST_F(ConfigTest, MisspeltKeyIsNamedWithItsLineAndTheMend) {
+  EXPECT_EQ(ProblemWith("[link]\nfalback = true"), "h.toml:10: [link] has no key `falback`; did you mean `fallback`?");
+}
+
+TEST_F(ConfigTest, ValueOutOfRangeIsNamedWithTheRange) {
+  EXPECT_EQ(ProblemWith("[ports]\nlink = 70000"), "h.toml:10: `link` must be a whole number from 1 to 65535");
+}
+
+TEST_F(ConfigTest, MissingKeyIsShownByExample) {
+  EXPECT_EQ(ProblemWith("[[listener]]\napplication = 'echo'"),
+            "h.toml:9: [[listener]] needs a line such as `port = 2905`");
+}
+
+TEST_F(ConfigTest, ListenerMustNameAKnownApplication) {
+  EXPECT_EQ(ProblemWith("[[listener]]\nport = 1\napplication = 'x'"),
+            "h.toml:11: `application` is unknown; add an [[application]] named \"x\"");
+}
+
+TEST_F(ConfigTest, BadSyntaxIsNamedWithItsLine) {
+  EXPECT_TRUE(ProblemWith("\n[oops").starts_with("h.toml:10: this is not TOML"));
+}
+
+TEST_F(ConfigTest, ShortKeyIsRefused) {
+  folder_.Write("pair.key", "secret          \n");
+  EXPECT_TRUE(ProblemWith("").starts_with("h.toml:3: cannot use"));
+}
+
+TEST_F(ConfigTest, ThousandsOfDialsLoadButNoneTwice) {
+  std::string dials;
+  const auto add = [&](int port) {
+    dials += fmt::format("[[dial]]\naddresses = ['192.0.2.9']\nport = {}\napplication = 'echo'\n", port);
+  };
+  for (int port = 1; port <= 5000; ++port) add(port);
+  EXPECT_EQ(LoadPairWith(dials).value().node.sctp.dials.size(), 5000);
+  add(7);
+  EXPECT_TRUE(ProblemWith(dials).starts_with("h.toml:20010: `addresses` has 192.0.2.9, which is dialled"));
+}
+
+}  // namespace
+}  // namespace hitless::host

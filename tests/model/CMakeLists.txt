@@ -1,0 +1,26 @@
+# The arguments bound the revisions, crashes and arbiter resets of one behaviour.
+function(model_test name)
+  add_test(NAME model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${ARGN})
+endfunction()
+
+function(model_catches defect)
+  string(TOLOWER ${defect} name)
+  model_test(catches_${name} ${ARGN} ${defect})
+endfunction()
+
+model_test(safe_through_crashes 5 1 0)
+model_test(safe_through_arbiter_reset 4 1 1)
+
+model_catches(PROMOTE_WITHOUT_SWAP 3 0 0)
+model_catches(DROP_WITHOUT_SWAP 3 0 0)
+model_catches(FORGET_ADMISSION 3 0 0)
+model_catches(ADMIT_BEFORE_GATING 3 0 0)
+model_catches(ACKNOWLEDGE_ANY_EPOCH 3 0 0)
+model_catches(KEEP_INCARNATION 3 1 0)
+model_catches(PROMISE_WHILE_UNSETTLED 3 0 0)
+model_catches(BREAK_PROMISE 3 0 0)
+model_catches(ABANDON_NAMED_JOURNAL 2 1 0)
+model_catches(RESUME_FROM_ANY_JOURNAL 3 1 0)
+model_catches(ANYONE_HAS_LAST_WORD 4 1 0)
+model_catches(REWRITE_WITHOUT_AGREEMENT 5 0 1)
+model_catches(TRUST_RESTORED_RECORD 4 1 1)

@@ -1,0 +1,25 @@
+#!/bin/sh
+# check.sh REVISIONS CRASHES RESETS [DEFECT]
+#
+# Explores every behaviour of the model within those bounds. Without a defect, succeeds if none breaks the property;
+# with one, only if some behaviour does.
+set -eu
+
+model=$(cd "$(dirname "$0")" && pwd)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cp "$model"/*.pml "$work"
+cd "$work"
+
+if [ $# -eq 4 ]; then
+  defect=-DDEFECT_$4 optimise=-O0 verdict='assertion violated'
+else
+  defect='' optimise=-O1 verdict='errors: 0'
+fi
+
+spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" $defect pair.pml
+cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
+./pan -n -b -w23 > report
+grep -E 'assertion violated|errors:|states, stored' report
+grep -q "$verdict" report
+[ -n "$defect" ] || ! grep -q 'Search not completed' report

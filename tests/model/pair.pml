@@ -1,0 +1,139 @@
+/* Who may speak for a lineage of associations: the protocol of src/pair, without its clocks.
+
+   Any step may be taken whenever its guard holds, so every timeout may fire wrongly, and a pause, a cut or a lost
+   message is a step that is not taken. No lease is modelled, because safety must not rest on one.
+
+   The property: whoever takes over, reveals a fact, or hands deliveries over as exact, holds every fact that has
+   been revealed in that lineage. Two primaries that both spoke would break it, and so would a lost message.
+
+   Each DEFECT_ macro removes one rule. check.sh shows that the property then fails. */
+
+#include "arbiter.pml"
+
+#define JOINING 0
+#define FOLLOWER 1
+#define PRIMARY 2
+
+typedef Node {
+  unsigned role : 2;
+  unsigned incarnation : 4;
+  unsigned seen : 4;     /* the latest revision that it trusts */
+  unsigned foreign : 4;  /* a later one, in a store that it does not trust; or zero */
+  unsigned floor : 4;    /* after a restart, its first read returns no revision before this */
+  unsigned lineage : 4;  /* of the state in its memory */
+  unsigned epoch : 4;
+  unsigned gated_on : 4; /* the mate's incarnation that output waits for, or NOBODY */
+  unsigned promised : 4; /* the revision on which it will never promote */
+  bit unsettled;         /* a swap of its own may yet land... */
+  bit admitting;         /* ...and one such names the mate */
+  bit journaling;
+  bit whole;             /* ghost: its memory has every fact revealed in its lineage */
+}
+
+typedef Disk {
+  unsigned journal : 4;
+  unsigned lineage : 4;
+  bit whole; /* ghost */
+}
+
+Node node[2];
+Disk disk[2];
+byte promise_sent[2]; /* a promise may arrive after its sender has died */
+byte crashes;
+
+#define self node[me]
+#define mate node[1 - me]
+#define known history[self.seen]
+#define expected (self.foreign -> self.foreign : self.seen)
+#define NamesMePrimary (Exists(known) && known.primary == me && known.primary_incarnation == self.incarnation)
+#define NamesMeStandby (known.primary != me && known.standby_incarnation == self.incarnation)
+
+#include "roles.pml"
+#include "swaps.pml"
+
+/* Output needs an acknowledgement from the mate that it is gated on, and a follower acknowledges only its own epoch. */
+#ifdef DEFECT_ACKNOWLEDGE_ANY_EPOCH
+#define MateAcknowledges (mate.incarnation == self.gated_on)
+#else
+#define MateAcknowledges (mate.incarnation == self.gated_on && mate.role == FOLLOWER && mate.epoch == self.epoch)
+#endif
+#define MayReveal (self.role == PRIMARY && (self.gated_on == NOBODY || MateAcknowledges))
+
+/* The mate has caught up, and from now on output waits for it. */
+#define MayLevel (self.role == PRIMARY && self.gated_on == NOBODY && mate.role != PRIMARY && \
+                  history[mate.seen].epoch == self.epoch)
+inline Level() {
+  self.gated_on = mate.incarnation;
+  mate.role = FOLLOWER;
+  mate.lineage = self.lineage;
+  mate.epoch = self.epoch;
+  mate.whole = self.whole
+}
+
+#define HoldsPromise (promise_sent[1 - me] == self.seen)
+#if defined(DEFECT_DROP_WITHOUT_SWAP)
+#define MateCannotPromote true
+#elif defined(DEFECT_FORGET_ADMISSION)
+#define MateCannotPromote (known.standby_incarnation == NOBODY || HoldsPromise)
+#else
+#define MateCannotPromote (!self.admitting && (known.standby_incarnation == NOBODY || HoldsPromise))
+#endif
+#define MayGoAlone (self.role == PRIMARY && self.gated_on != NOBODY && MateCannotPromote)
+
+#ifdef DEFECT_PROMISE_WHILE_UNSETTLED
+#define MayPromise (self.role == FOLLOWER && NamesMeStandby)
+#else
+#define MayPromise (self.role == FOLLOWER && NamesMeStandby && !self.unsettled)
+#endif
+
+/* A journal that is still filling can never be resumed from, so here it counts as none. */
+#define MayStartJournal (self.role == PRIMARY && disk[me].journal != known.journal)
+inline StartJournal() {
+  self.journaling = true;
+  disk[me].journal = known.journal;
+  disk[me].lineage = self.lineage;
+  disk[me].whole = self.whole
+}
+
+#ifdef DEFECT_ABANDON_NAMED_JOURNAL
+#define MayStopJournal self.journaling
+#else
+#define MayStopJournal (self.journaling && disk[me].journal != known.journal)
+#endif
+
+#define MayLearn(revision) (revision > expected && revision >= self.floor && revision <= latest)
+
+proctype Machine(bit me) {
+end:
+  do
+  :: d_step { MayReveal -> Reveal() }
+  :: d_step { MayLevel -> Level() }
+  :: d_step { MayGoAlone -> self.gated_on = NOBODY }
+  :: d_step { MayPromise -> self.promised = self.seen; promise_sent[me] = self.seen }
+  :: d_step { MayStartJournal -> StartJournal() }
+  :: d_step { MayStopJournal -> self.journaling = false }
+
+  :: Swap(MayAdmit, Admit)
+  :: Swap(MayDrop, Drop)
+  :: Swap(MaySwitchOver, SwitchOver)
+  :: Swap(MayTakeOver, TakeOver)
+  :: Swap(MayResume, Resume)
+  :: Swap(MayStartAfresh, StartAfresh)
+
+  :: d_step { MayLearn(latest) -> Learn(latest) }
+  :: d_step { MayLearn(latest - 1) -> Learn(latest - 1) }
+  :: d_step { MayLearn(latest - 2) -> Learn(latest - 2) }
+  :: d_step { MayLearn(latest - 3) -> Learn(latest - 3) }
+  :: d_step { crashes < CRASHES -> crashes++; Restart() }
+  od
+}
+
+init {
+  atomic {
+    node[0].incarnation = 1;
+    node[1].incarnation = 1;
+    run Operator();
+    run Machine(0);
+    run Machine(1)
+  }
+}

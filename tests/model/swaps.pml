@@ -1,0 +1,93 @@
+/* The swaps that a node may ask for. None changes its role: only learning the outcome does. */
+
+#define next (expected + 1)
+#define MaySwap (expected < REVISIONS)
+
+inline DraftAsPrimary() {
+  Copy(draft, known);
+  draft.foreign = false;
+  draft.primary = me;
+  draft.primary_incarnation = self.incarnation;
+  draft.standby_incarnation = NOBODY
+}
+
+inline DraftNewEpoch() {
+  DraftAsPrimary();
+  draft.epoch = next;
+  draft.journal = next
+}
+
+#define Swap(guard, action) \
+  atomic { d_step { guard -> action(); self.unsettled = true; draft_expects = expected }; Arbitrate() }
+
+/* A store that is not trusted has forgotten whether the mate took over, so only the mate can say that it did not. */
+#ifdef DEFECT_REWRITE_WITHOUT_AGREEMENT
+#define MayRewrite (self.role == PRIMARY && MaySwap)
+#else
+#define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || MateCannotPromote))
+#endif
+
+/* This also ends a promise, and voids the journal. */
+#ifdef DEFECT_ADMIT_BEFORE_GATING
+#define MayAdmit (MayRewrite && mate.role == FOLLOWER)
+#define admitted mate.incarnation
+#else
+#define MayAdmit (MayRewrite && self.gated_on != NOBODY)
+#define admitted self.gated_on
+#endif
+inline Admit() {
+  DraftAsPrimary();
+  draft.standby_incarnation = admitted;
+  draft.journal = next;
+  self.admitting = true
+}
+
+/* A primary that is alone already uses it to void a journal that it cannot keep up. */
+#define MayDrop MayRewrite
+inline Drop() {
+  DraftAsPrimary();
+  draft.journal = (known.standby_incarnation == NOBODY -> next : known.journal)
+}
+
+#define MaySwitchOver (self.role == PRIMARY && MaySwap && !self.foreign && self.gated_on != NOBODY && \
+                       known.standby_incarnation == self.gated_on)
+inline SwitchOver() {
+  DraftNewEpoch();
+  draft.primary = 1 - me;
+  draft.primary_incarnation = self.gated_on;
+  draft.standby_incarnation = self.incarnation;
+  self.admitting = true
+}
+
+#ifdef DEFECT_BREAK_PROMISE
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby)
+#else
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && self.promised != self.seen)
+#endif
+inline TakeOver() {
+  DraftNewEpoch();
+#ifdef DEFECT_PROMOTE_WITHOUT_SWAP
+  self.role = PRIMARY;
+#endif
+}
+
+#ifdef DEFECT_RESUME_FROM_ANY_JOURNAL
+#define HasNamedJournal (disk[me].lineage == known.lineage)
+#else
+#define HasNamedJournal (disk[me].journal == known.journal)
+#endif
+#define MayResume (self.role == JOINING && MaySwap && !self.foreign && Exists(known) && known.primary == me && \
+                   HasNamedJournal)
+inline Resume() {
+  DraftNewEpoch();
+  draft.journal = known.journal
+}
+
+/* Also the first start. It inherits nothing, so it is safe whoever else is alive. */
+#define MayStartAfresh (self.role != PRIMARY && MaySwap && expected >= self.floor && (latest > 0 || me == 0))
+inline StartAfresh() {
+  DraftNewEpoch();
+  draft.lineage = next;
+  draft.replaced_epoch = (self.foreign -> 0 : known.epoch);
+  draft.replaced_journal = (self.foreign -> 0 : known.journal)
+}

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "hitless/types.h"
+
+namespace hitless::client {
+
+inline constexpr std::chrono::nanoseconds kForever = std::chrono::nanoseconds::max();
+
+// An application's attachment to a pair. A thread of its own keeps a connection to each machine and follows the
+// primary, so a takeover shows only as a short delay. Any thread may call any method, but one at a time should receive
+// and commit. docs/writing-an-application.md is the guide.
+class Client {
+ public:
+  // Returns null, and says why in `error`, only if the options are wrong. It does not wait for a gateway.
+  static std::unique_ptr<Client> Open(const Options& options, std::string& error);
+  // Like a crash, it commits nothing and waits for nothing. Call Finish first.
+  virtual ~Client() = default;
+
+  // Replaces `events` by the next ones, at most `limit`. Waits up to `timeout` for the first; false if none came.
+  virtual bool Receive(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
+                       size_t limit = 1024) = 0;
+  // For the caller's own event loop: readable while Receive, with no timeout, has something to do. Do not read it.
+  virtual int descriptor() const = 0;
+
+  // Queues a message without waiting for the gateway. If the association's queue is full, waits up to `timeout`.
+  virtual Result Send(const Outgoing& message, std::chrono::nanoseconds timeout = {}) = 0;
+  // Records as one step that every event received so far is consumed, these sends, and the checkpoint if one is given.
+  // A send to an association that has ended does not hold up the commit: it comes back as SendFailed.
+  virtual Result Commit(std::span<const Outgoing> sends = {},
+                        std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
+                        std::chrono::nanoseconds timeout = {}) = 0;
+  virtual Result Shutdown(Association association) = 0;  // once what is queued has been confirmed
+  virtual Result Abort(Association association) = 0;
+
+  // kOk once the request is safe from the failure of any one machine, or is covered by the notices after Lost.
+  virtual Status AwaitAcceptance(Ticket ticket, std::chrono::nanoseconds timeout = kForever) = 0;
+  // Commits every event received so far, and waits until that and all earlier requests are accepted.
+  virtual Status Finish(std::chrono::nanoseconds timeout) = 0;
+};
+
+const char* Describe(Status status);
+
+}  // namespace hitless::client

@@ -1,0 +1,164 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+// What an application and the library say to each other, in the words of RFC 6458.
+namespace hitless::client {
+
+using Association = uint64_t;  // never zero and never reused
+using Ticket = uint64_t;       // numbers this client's requests from 1
+
+inline constexpr size_t kMaxMessageSize = 1 << 20;
+inline constexpr size_t kMaxCheckpointSize = 64 << 10;
+inline constexpr size_t kMaxSendsInCommit = 8192;
+inline constexpr size_t kMaxBytesInCommit = 4 << 20;  // of its sends' payloads
+// The gateway delivers no further until some of these have been committed.
+inline constexpr size_t kMaxUncommittedEvents = 65536;
+
+struct Options {
+  std::string application;  // as the gateway's listeners and dials name it
+  // One for each machine of the pair: the path of a Unix socket, or HOST[:PORT] for TCP with TLS.
+  std::vector<std::string> endpoints;
+  // Over TCP, either the application's key, or a certificate in its name and the authority that signed the gateway's.
+  std::string key_file;
+  std::string certificate_file;
+  std::string private_key_file;
+  std::string authority_file;
+
+  // Each Receive commits what earlier ones returned. If false, only Commit does: call it after every batch.
+  bool auto_commit = true;
+  bool report_acceptance = false;           // whether there are Accepted events
+  size_t receive_buffer = 4 << 20;          // bytes of events that may wait in the library
+  std::chrono::milliseconds patience{500};  // with a silent TCP endpoint, before it is dialled again
+};
+
+// A message to send. The library copies the payload.
+struct Outgoing {
+  Association association = 0;
+  std::span<const uint8_t> payload;
+  uint16_t stream = 0;
+  uint32_t payload_protocol = 0;  // in host order
+  bool unordered = false;
+  uint64_t context = 0;  // the application's own, returned if the send fails
+};
+
+enum class Status {
+  kOk,
+  kQueueFull,      // try again after a Writable event
+  kNoAssociation,  // it has ended, or is shutting down
+  kInvalid,        // no such stream, an empty message, or one of the limits above
+  kNotOwner,       // this instance has not received Resumed, or has been deposed since
+  kTimedOut,
+};
+
+// A request that is not kOk has had no effect.
+struct [[nodiscard]] Result {
+  Status status = Status::kOk;
+  Ticket ticket = 0;
+
+  explicit operator bool() const { return status == Status::kOk; }
+};
+
+// An association has opened.
+struct Up {
+  Association association = 0;
+  std::vector<std::string> peer_addresses;  // the one that the handshake used comes first
+  uint16_t peer_port = 0;
+  uint16_t local_port = 0;
+  uint16_t inbound_streams = 0;
+  uint16_t outbound_streams = 0;
+  Association restart_of = 0;  // the association that the peer's restart ended, if any
+};
+
+struct Message {
+  Association association = 0;
+  std::vector<uint8_t> payload;
+  uint16_t stream = 0;
+  uint32_t payload_protocol = 0;
+  bool unordered = false;
+
+  Outgoing AsOutgoing() const { return {association, payload, stream, payload_protocol, unordered}; }
+};
+
+enum class SendOutcome { kNeverSent, kUnknown };  // RFC 6458, 6.1.11
+
+// A send that the peer has not confirmed, and never will.
+struct SendFailed {
+  Message message;
+  uint64_t context = 0;
+  SendOutcome outcome = SendOutcome::kUnknown;
+};
+
+enum class CloseReason {
+  kShutdown,  // gracefully, by either end
+  kPeerAborted,
+  kPeerRestarted,
+  kPeerUnreachable,
+  kProtocolViolation,
+  kApplicationAborted,
+  kGatewayFailed,  // more failed than the pair can hide
+};
+
+// An association has ended. Sends that were already on their way to the gateway may fail after this.
+struct Down {
+  Association association = 0;
+  CloseReason reason = CloseReason::kShutdown;
+  bool inbound_may_be_missing = false;  // the peer may have seen messages acknowledged that were not delivered
+  bool sends_may_be_missing = false;    // an earlier instance's sends may have failed, and cannot be listed
+};
+
+// This instance now owns the application's mailbox, and goes on from the last commit of any instance.
+struct Resumed {
+  std::vector<uint8_t> checkpoint;
+  std::vector<Up> associations;  // those that were up as of that commit
+  bool fresh = false;            // the gateway knows of no commit: it has just started, or started afresh
+};
+
+// Another instance owns the mailbox. Forget all uncommitted work and wait for Resumed. Each request that had not been
+// accepted took effect either wholly or not at all; the next owner's checkpoint shows which.
+struct Deposed {};
+
+// The gateway has lost its state. SendFailed and Down follow for all that this instance knows of; of any other
+// association, too, messages may be missing.
+struct Lost {};
+
+// A machine has come back with state that was lost, and that this instance never owned. It is as of that state's last
+// commit; what came after follows, flagged as late.
+struct Recovered {
+  std::vector<uint8_t> checkpoint;
+  std::vector<Up> associations;
+};
+
+// Every request up to `ticket` is safe from the failure of any one machine.
+struct Accepted {
+  Ticket ticket = 0;
+};
+
+// There is room again after kQueueFull: on this association or, if it is zero, in the library as a whole.
+struct Writable {
+  Association association = 0;
+};
+
+// An endpoint will not have us, for example because of a wrong key. The library keeps trying.
+struct Refused {
+  std::string endpoint;
+  std::string reason;
+};
+
+struct Event {
+  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Recovered, Accepted, Writable, Refused> what;
+  bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
+  bool late = false;        // from state that was Lost: its association takes no sends, and may be Down already
+
+  template <typename T>
+  const T* As() const {
+    return std::get_if<T>(&what);
+  }
+};
+
+}  // namespace hitless::client

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "sctp/user.h"
+
+// What a mailbox holds for its application.
+namespace hitless::mailbox {
+
+struct Up {
+  sctp::AssociationInfo info;
+
+  friend bool operator==(const Up&, const Up&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.info); }
+};
+
+struct Received {
+  AssociationId association;
+  sctp::Message message;
+
+  friend bool operator==(const Received&, const Received&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.message); }
+};
+
+struct SendFailed {
+  AssociationId association;
+  sctp::SendOutcome outcome = sctp::SendOutcome::kUnknown;
+  sctp::Send send;
+
+  friend bool operator==(const SendFailed&, const SendFailed&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.outcome, self.send); }
+};
+
+struct Down {
+  sctp::AssociationInfo info;  // for a successor, to which the association is up until it has consumed this
+  sctp::CloseReason reason = sctp::CloseReason::kShutdown;
+  bool inbound_may_be_missing = false;
+  RequestNumber last_queued;  // each send up to this one was either confirmed or has been reported as failed
+
+  friend bool operator==(const Down&, const Down&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued);
+  }
+};
+
+using Notice = std::variant<Up, SendFailed, Down>;
+
+// A message or a notice. Millions may wait, nearly all of them messages, so a notice is kept out of line.
+class Delivery {
+ public:
+  explicit Delivery(Received received) : received_(std::move(received)) {}
+  explicit Delivery(Notice notice) : notice_(std::make_unique<const Notice>(std::move(notice))) {}
+
+  void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
+
+  friend bool operator==(const Delivery& a, const Delivery& b) {
+    return a.notice_ && b.notice_ ? *a.notice_ == *b.notice_ : a.notice_ == b.notice_ && a.received_ == b.received_;
+  }
+
+ private:
+  Received received_;
+  std::unique_ptr<const Notice> notice_;
+};
+static_assert(sizeof(Delivery) == 32);
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <optional>
+
+#include "mailbox/delivery.h"
+#include "mailbox/names.h"
+
+// Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
+namespace hitless::mailbox {
+
+// Where an application stands: all of a mailbox but its deliveries.
+struct Position {
+  InstanceId owner;
+  RequestNumber last_request;
+  DeliveryNumber committed;
+  DeliveryNumber maybe_seen;  // an earlier owner was offered everything up to here
+  DeliveryNumber offered;
+  DeliveryNumber last;
+  // The last delivery when the store was salvaged. Later numbers may have meant something else in the lost history.
+  DeliveryNumber last_genuine;
+  Bytes checkpoint;
+
+  friend bool operator==(const Position&, const Position&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.last_genuine,
+          self.checkpoint);
+  }
+};
+
+struct Claimed {
+  static constexpr uint8_t kType = 64;
+  std::string application;
+  InstanceId owner;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.owner); }
+};
+
+struct Offered {
+  static constexpr uint8_t kType = 65;
+  std::string application;
+  DeliveryNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through); }
+};
+
+// Requests were carried out. What they did is in other facts of the same turn.
+struct Requested {
+  static constexpr uint8_t kType = 66;
+  std::string application;
+  RequestNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through); }
+};
+
+struct Committed {
+  static constexpr uint8_t kType = 67;
+  std::string application;
+  DeliveryNumber through;
+  std::optional<Bytes> checkpoint;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, self.checkpoint); }
+};
+
+// A send that no association could take comes back as never sent.
+struct Returned {
+  static constexpr uint8_t kType = 68;
+  std::string application;
+  AssociationId association;
+  sctp::Send send;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.association, self.send); }
+};
+
+struct Salvaged {
+  static constexpr uint8_t kType = 69;
+  static void Fields(auto&, auto&&) {}
+};
+
+// Only in snapshots.
+struct PositionRestated {
+  static constexpr uint8_t kType = 70;
+  std::string application;
+  Position position;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.position); }
+};
+
+template <uint8_t kRecordType, typename Content>
+struct Restated {
+  static constexpr uint8_t kType = kRecordType;
+  std::string application;
+  DeliveryNumber number;
+  Content content;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
+};
+using UpRestated = Restated<71, Up>;
+using ReceivedRestated = Restated<72, Received>;
+using SendFailedRestated = Restated<73, SendFailed>;
+using DownRestated = Restated<74, Down>;
+
+using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, Salvaged, PositionRestated, UpRestated,
+                          ReceivedRestated, SendFailedRestated, DownRestated>;
+
+// On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
+class Recorder {
+ public:
+  virtual ~Recorder() = default;
+  virtual void Record(const Fact& fact) = 0;
+};
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <deque>
+
+#include "mailbox/facts.h"
+
+namespace hitless::sctp {
+class Store;
+}
+
+namespace hitless::mailbox {
+
+// One application's durable state: its position, and the deliveries that it has not committed. Each takes up receive
+// memory until it is committed, and a message its association's window too.
+//
+// On a follower that is catching up, the oldest deliveries may not have arrived yet.
+class Mailbox {
+ public:
+  Mailbox(sctp::Store& associations, Position position)
+      : associations_(&associations), position_(std::move(position)) {}
+
+  void Append(Delivery delivery);
+  void Claim(InstanceId owner);
+  void Salvage();
+  [[nodiscard]] bool Offer(DeliveryNumber through);
+  [[nodiscard]] bool CountRequests(RequestNumber through);
+  [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
+  [[nodiscard]] bool Restate(DeliveryNumber number, Delivery delivery);
+
+  const Position& position() const { return position_; }
+  size_t size() const { return deliveries_.size(); }
+  const Delivery& at(DeliveryNumber number) const;
+  size_t failed_send_bytes() const { return failed_send_bytes_; }
+
+  // As of its last commit, the application knows the live associations, less those opening, plus those closing.
+  bool IsOpening(AssociationId id) const { return opening_.contains(id); }
+  const Down* NextClosingAfter(AssociationId id) const;
+
+  friend bool operator==(const Mailbox& a, const Mailbox& b) {
+    return a.position_ == b.position_ && a.deliveries_ == b.deliveries_;
+  }
+
+ private:
+  DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
+  void Enter(const Delivery& delivery);
+  void Leave(const Delivery& delivery);
+
+  sctp::Store* associations_;
+  Position position_;
+  std::deque<Delivery> deliveries_;  // the last is number position_.last
+  absl::btree_set<AssociationId> opening_;
+  absl::btree_map<AssociationId, const Down*> closing_;
+  size_t failed_send_bytes_ = 0;
+};
+
+}  // namespace hitless::mailbox

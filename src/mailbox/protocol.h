@@ -1,0 +1,194 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "mailbox/delivery.h"
+#include "mailbox/names.h"
+
+// The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
+namespace hitless::mailbox::frame {
+
+inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
+inline constexpr uint16_t kVersion = 1;
+
+inline constexpr size_t kMaxHelloSize = kKiB;
+inline constexpr size_t kMaxSize = 5 * kMiB;
+inline constexpr size_t kMaxSendsInCommit = 8192;
+inline constexpr size_t kMaxCredit = 16 * kMiB;
+// A commit frees what it consumes in one step, so this bounds how long that can take.
+inline constexpr uint64_t kMaxUncommitted = 65536;
+
+inline constexpr Duration kPingInterval = 10ms;
+inline constexpr Duration kRoleInterval = 50ms;
+
+// From the library.
+
+struct Hello {
+  static constexpr uint8_t kType = 1;
+  uint32_t magic = kMagic;
+  uint16_t version = kVersion;
+  std::string application;
+  static void Fields(auto& self, auto&& visit) { visit(self.magic, self.version, self.application); }
+};
+
+struct Ping {
+  static constexpr uint8_t kType = 2;
+  InstanceId instance;
+  static void Fields(auto& self, auto&& visit) { visit(self.instance); }
+};
+
+struct Attach {
+  static constexpr uint8_t kType = 3;
+  uint32_t term = 0;  // of the Role that this answers
+  InstanceId instance;
+  bool resuming = false;  // the instance believes that it owns the mailbox; otherwise it is a candidate
+  DeliveryNumber received;
+  RequestNumber accepted;
+  uint32_t credit = 0;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit);
+  }
+};
+
+// Room for this many more bytes of deliveries, counted as whole frames.
+struct Credit {
+  static constexpr uint8_t kType = 4;
+  uint32_t bytes = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.bytes); }
+};
+
+// A commit with nothing else in it. It can be repeated, so it needs no number.
+struct Consumed {
+  static constexpr uint8_t kType = 5;
+  DeliveryNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.through); }
+};
+
+struct Outgoing {
+  AssociationId association;
+  uint64_t context = 0;
+  sctp::Message message;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.context, self.message); }
+};
+
+struct Send {
+  static constexpr uint8_t kType = 6;
+  RequestNumber number;
+  Outgoing outgoing;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.outgoing); }
+};
+
+// Its sends take the numbers from `first` on, and the commit itself the next.
+struct Commit {
+  static constexpr uint8_t kType = 7;
+  RequestNumber first;
+  DeliveryNumber through;
+  std::optional<Bytes> checkpoint;
+  std::vector<Outgoing> sends;
+  static void Fields(auto& self, auto&& visit) { visit(self.first, self.through, self.checkpoint, self.sends); }
+};
+
+struct Close {
+  static constexpr uint8_t kType = 8;
+  RequestNumber number;
+  AssociationId association;
+  bool abort = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.abort); }
+};
+
+using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Attach, Hello>;
+
+// From the gateway.
+
+enum class Standing : uint8_t { kNone, kServing, kRetired };
+
+struct Role {
+  static constexpr uint8_t kType = 32;
+  uint32_t term = 0;  // changes whenever the rest does, which ends every attachment
+  Standing standing = Standing::kNone;
+  Lineage lineage;
+  Epoch epoch;
+  std::optional<DeliveryNumber> last_genuine;  // only from a salvaged store: see Position
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, self.standing, self.lineage, self.epoch, self.last_genuine);
+  }
+};
+
+enum class Fault : uint8_t { kMalformed, kVersion, kApplication, kOverrun };
+
+// The last frame on a connection.
+struct Refusal {
+  static constexpr uint8_t kType = 33;
+  Fault fault = Fault::kMalformed;
+  std::string reason;
+  static void Fields(auto& self, auto&& visit) { visit(self.fault, self.reason); }
+};
+
+// An association that a new owner inherits.
+struct Inherited {
+  static constexpr uint8_t kType = 34;
+  uint32_t term = 0;
+  sctp::AssociationInfo info;
+  bool up_to_come = false;    // its Up is not committed, so it is named here only for its send queue
+  uint64_t queued = 0;        // in units of sctp::Charge
+  RequestNumber unconfirmed;  // the last of its sends that may yet fail; zero if none
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, self.info, self.up_to_come, self.queued, self.unconfirmed);
+  }
+};
+
+struct Attached {
+  static constexpr uint8_t kType = 35;
+  uint32_t term = 0;
+  RequestNumber last_request;
+  DeliveryNumber committed;
+  DeliveryNumber maybe_seen;
+  uint64_t send_memory = 0;  // for this application's unconfirmed sends, in units of sctp::Charge
+  Bytes checkpoint;          // only for a new owner
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint);
+  }
+};
+
+struct Deposed {
+  static constexpr uint8_t kType = 36;
+  uint32_t term = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.term); }
+};
+
+struct Accepted {
+  static constexpr uint8_t kType = 37;
+  RequestNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.through); }
+};
+
+// The peer has acknowledged the association's sends up to this one.
+struct Confirmed {
+  static constexpr uint8_t kType = 38;
+  AssociationId association;
+  RequestNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.through); }
+};
+
+template <uint8_t kRecordType, typename Content>
+struct Delivered {
+  static constexpr uint8_t kType = kRecordType;
+  DeliveryNumber number;
+  Content content;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.content); }
+};
+
+inline auto Deliver(DeliveryNumber number, const Received& content) { return Delivered<39, Received>{number, content}; }
+inline auto Deliver(DeliveryNumber number, const Up& content) { return Delivered<40, Up>{number, content}; }
+inline auto Deliver(DeliveryNumber number, const SendFailed& content) {
+  return Delivered<41, SendFailed>{number, content};
+}
+inline auto Deliver(DeliveryNumber number, const Down& content) { return Delivered<42, Down>{number, content}; }
+template <typename Content>
+using DeliveryOf = decltype(Deliver({}, std::declval<Content>()));
+
+using FromGateway = std::variant<DeliveryOf<Received>, Confirmed, Accepted, Role, DeliveryOf<Up>,
+                                 DeliveryOf<SendFailed>, DeliveryOf<Down>, Inherited, Attached, Deposed, Refusal>;
+
+}  // namespace hitless::mailbox::frame

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "mailbox/store.h"
+
+namespace hitless::sctp {
+class Engine;
+}
+
+namespace hitless::mailbox {
+
+// Where the server's frames go.
+class Outbox {
+ public:
+  virtual ~Outbox() = default;
+  // Through the gate, and so dropped if the node is deposed first.
+  virtual void Send(ConnectionId connection, ByteView whole_frames) = 0;
+  // Past the gate: roles and refusals, which promise nothing.
+  virtual void SendNow(ConnectionId connection, ByteView whole_frames) = 0;
+  virtual void Close(ConnectionId connection) = 0;
+};
+
+// The state that a node serves applications from.
+struct Service {
+  Lineage lineage;
+  Epoch epoch;
+  Store& store;
+  sctp::Store& associations;
+  Recorder& recorder;
+  sctp::Engine* engine;  // null once retired: the node only hands over what is left, and sends fail as never sent
+};
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace hitless::mailbox {
+
+struct ApplicationStatus {
+  std::string name;
+  size_t connections = 0;
+  bool attached = false;  // its owner is being served by this node
+  size_t candidates = 0;  // instances that wait to take over
+  size_t uncommitted = 0;
+  size_t not_yet_offered = 0;
+  size_t checkpoint_size = 0;
+};
+
+}  // namespace hitless::mailbox

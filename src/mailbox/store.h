@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "mailbox/mailbox.h"
+
+namespace hitless::mailbox {
+
+// The durable state of every application. It changes only in Apply, and in the calls that sctp::Store makes as it
+// applies its own facts.
+class Store : public sctp::User {
+ public:
+  using Mailboxes = std::map<std::string, Mailbox, std::less<>>;
+  using ConfirmationWatcher = std::function<void(const std::string& application, AssociationId, RequestNumber)>;
+
+  // Called once, straight after both stores are constructed.
+  void Bind(sctp::Store& associations) { associations_ = &associations; }
+  // Returns false, and changes nothing, if the fact does not fit.
+  [[nodiscard]] bool Apply(const Fact& fact);
+  // Confirmations change no mailbox; only the primary passes them on.
+  void Watch(ConfirmationWatcher watcher) { watcher_ = std::move(watcher); }
+
+  const Mailboxes& mailboxes() const { return mailboxes_; }
+  const Mailbox* Find(std::string_view application) const;
+  const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
+  bool salvaged() const { return salvaged_; }
+  bool drained() const { return deliveries() == 0; }
+  size_t deliveries() const;  // that are not committed
+  size_t failed_send_bytes() const;
+
+  void OnUp(const std::string& application, const sctp::AssociationInfo& info) override;
+  void OnMessage(const std::string& application, AssociationId id, sctp::Message message) override;
+  void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
+  void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send,
+                    sctp::SendOutcome outcome) override;
+  void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
+              bool inbound_may_be_missing) override;
+
+  friend bool operator==(const Store& a, const Store& b) {
+    return a.salvaged_ == b.salvaged_ && a.mailboxes_ == b.mailboxes_;
+  }
+
+ private:
+  Mailbox& Open(const std::string& application);
+  bool Change(const Claimed& fact);
+  bool Change(const Offered& fact);
+  bool Change(const Requested& fact);
+  bool Change(const Committed& fact);
+  bool Change(const Returned& fact);
+  bool Change(const Salvaged& fact);
+  bool Change(const PositionRestated& fact);
+  template <uint8_t kType, typename Content>
+  bool Change(const Restated<kType, Content>& fact);
+
+  sctp::Store* associations_ = nullptr;
+  Mailboxes mailboxes_;
+  bool salvaged_ = false;
+  ConfirmationWatcher watcher_;
+};
+
+// The state is stale or incomplete: skips the deliveries that are missing and flags the rest as maybe seen. It must
+// come before the associations are closed, and before Server::Serve.
+void DeclareSalvaged(Store& store, Recorder& recorder);
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,5 @@
+# Without root, a user namespace gives the tests their networks.
+add_test(NAME reference_peer
+  COMMAND sh -c "[ $(id -u) = 0 ] || set -- unshare --map-root-user --net \"$@\"; exec \"$@\"" sh
+          ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(reference_peer PROPERTIES ENVIRONMENT HITLESS_PEER=$<TARGET_FILE:hitless-peer> TIMEOUT 300)

@@ -22,6 +22,7 @@ class Environment : public EventLog, public Random {
   // service address. It starts in the past. A packet handed over before the fence closed stays in when it reopens.
   virtual void SetFence(Instant deadline) = 0;
   // Takes and announces, or gives up, the service addresses of `side`. At the start none is held.
+  // Holding what is already held announces it again.
   virtual void HoldAddresses(Side side, bool hold) = 0;
   // Asks the peers' segment who has the mate's address, claiming nothing; see Node::OnSegmentAnswered.
   virtual void ProbeSegment() = 0;

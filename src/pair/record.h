@@ -31,6 +31,7 @@ enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kRe
 
 // What the arbiter holds for a pair.
 struct Record {
+  uint64_t sequence = 0;  // grows with every swap, and unlike a revision outlives the arbiter's store
   Epoch epoch;
   Lineage lineage;
   Member primary;
@@ -40,7 +41,7 @@ struct Record {
 
   friend bool operator==(const Record&, const Record&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
+    visit(self.sequence, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
   }
 };
 

@@ -1,0 +1,21 @@
+// What the application's record adds to the reference peer's format. docs/judge.md says how it is read.
+#pragma once
+
+#include "formats.h"
+
+namespace hitless::drill {
+
+// First in a tenure's file. `id` names the tenure. It continues from the checkpoint of the tenure `due_ns` (0 if of
+// none) at that one's commit `size`.
+inline constexpr peer::Kind kResumed{64};
+// `id` counts the tenure's commits from 1. This one covers everything recorded since the last.
+inline constexpr peer::Kind kCommitAsked{65};
+// Commit `id`, and those before it, have taken effect.
+inline constexpr peer::Kind kCommitConfirmed{66};
+
+// With kReceived: the library says that an earlier tenure may have seen the message.
+inline constexpr uint8_t kMaybeSeen = 128;
+// With kLost: the library says that inbound messages may be missing.
+inline constexpr uint8_t kInboundMayBeMissing = 128;
+
+}  // namespace hitless::drill

@@ -1,0 +1,120 @@
+// hitless-capture: records what enters the peers' network, for the judge. See docs/judge.md.
+#include <net/if.h>
+#include <pcap/pcap.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <fstream>
+#include <iostream>
+#include <optional>
+
+#include "judge/capture/ring.h"
+
+namespace hitless::judge {
+namespace {
+
+struct Options {
+  std::string out;
+  std::string pcap;
+  std::vector<std::string> machines;
+  std::vector<std::string> peers;
+  size_t ring_mebibytes = 256;
+};
+
+volatile std::sig_atomic_t stopping = 0;
+
+class PcapFile {
+ public:
+  explicit PcapFile(const std::string& path) {
+    if (dumper_.reset(pcap_dump_open(format_.get(), path.c_str())); !dumper_) {
+      throw std::runtime_error(pcap_geterr(format_.get()));
+    }
+  }
+
+  void Write(const Frame& frame) {
+    const auto size = static_cast<uint32_t>(frame.bytes.size());
+    const pcap_pkthdr header{{frame.time_ns / std::nano::den, frame.time_ns % std::nano::den}, size, size};
+    pcap_dump(reinterpret_cast<u_char*>(dumper_.get()), &header, frame.bytes.data());
+  }
+
+ private:
+  static constexpr int kLargestFrame = 1 << 18;
+  std::unique_ptr<pcap_t, decltype(&pcap_close)> format_{
+      pcap_open_dead_with_tstamp_precision(DLT_EN10MB, kLargestFrame, PCAP_TSTAMP_PRECISION_NANO), pcap_close};
+  std::unique_ptr<pcap_dumper_t, decltype(&pcap_dump_close)> dumper_{nullptr, pcap_dump_close};
+};
+
+std::map<int, Origin> FindPorts(const Options& options) {
+  std::map<int, Origin> ports;
+  const auto add = [&](const std::string& name, Origin origin) {
+    const unsigned index = if_nametoindex(name.c_str());
+    if (index == 0) throw std::runtime_error("there is no interface " + name);
+    ports[static_cast<int>(index)] = origin;
+  };
+  for (const std::string& machine : options.machines) {
+    if (!machine.starts_with("a=") && !machine.starts_with("b=")) {
+      throw std::runtime_error("--machine takes a=PORT or b=PORT");
+    }
+    add(machine.substr(2), machine[0] == 'a' ? Origin::kMachineA : Origin::kMachineB);
+  }
+  for (const std::string& name : options.peers) add(name, Origin::kPeers);
+  return ports;
+}
+
+int64_t NowNs() { return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
+void Capture(const Options& options) {
+  std::ofstream out(options.out, std::ios::binary);
+  std::optional<PcapFile> pcap;
+  if (!options.pcap.empty()) pcap.emplace(options.pcap);
+  Ring ring(FindPorts(options), options.ring_mebibytes);
+  Digester digester;
+  std::vector<Sighting>& sightings = digester.sightings();
+  const auto write = [&] {
+    if (const uint32_t dropped = ring.TakeDropCount(); dropped != 0) {
+      sightings.push_back({.time_ns = NowNs(), .kind = Sighting::Kind::kDropped, .dropped = dropped});
+    }
+    out.write(reinterpret_cast<const char*>(sightings.data()),
+              std::ssize(sightings) * std::streamsize{sizeof(Sighting)});
+    if (!out.flush()) throw std::runtime_error("cannot write " + options.out);
+    sightings.clear();
+  };
+  int64_t latest_ns = 0;
+  const auto copy_block = [&] {
+    const bool any = ring.ReadBlock([&](const Frame& frame) {
+      latest_ns = frame.time_ns;
+      digester.Digest(frame);
+      if (pcap) pcap->Write(frame);
+    });
+    write();
+    return any;
+  };
+  write();
+  std::cout << "ready" << std::endl;
+  while (stopping == 0) copy_block();
+  const int64_t stopped_ns = NowNs();
+  while (copy_block() && latest_ns < stopped_ns) continue;  // What entered before the signal is still in the ring.
+  sightings.push_back({.time_ns = stopped_ns, .kind = Sighting::Kind::kEnd});
+  write();
+}
+
+}  // namespace
+}  // namespace hitless::judge
+
+int main(int argc, char** argv) {
+  hitless::judge::Options options;
+  CLI::App app("Records the SCTP chunks that enter a switch, and through which port, for hitless-judge.");
+  app.add_option("--out", options.out, "The file for the judge")->required();
+  app.add_option("--machine", options.machines, "A machine's port, as a=PORT or b=PORT")->required();
+  app.add_option("--peers", options.peers, "The peers' ports")->delimiter(',')->required();
+  app.add_option("--pcap", options.pcap, "Also write every frame to this pcap file");
+  app.add_option("--ring-mib", options.ring_mebibytes, "The size of the ring")->capture_default_str();
+  CLI11_PARSE(app, argc, argv);
+  for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { hitless::judge::stopping = 1; });
+  try {
+    hitless::judge::Capture(options);
+  } catch (const std::exception& error) {
+    std::cerr << "hitless-capture: " << error.what() << '\n';
+    return 2;
+  }
+}

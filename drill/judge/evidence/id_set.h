@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace hitless::judge {
+
+// A set of one association's message ids, kept as ranges. Ids are dense, so its size depends on how much went wrong
+// and not on how long the run was.
+class IdSet {
+ public:
+  // Returns false if the id was there already.
+  bool Insert(uint32_t id);
+  bool Contains(uint32_t id) const;
+
+  bool empty() const { return ranges_.empty(); }
+  uint64_t size() const;
+  uint32_t first() const { return ranges_.front().first; }
+
+  friend IdSet operator-(const IdSet& from, const IdSet& taken);
+  friend IdSet operator&(const IdSet& a, const IdSet& b) { return a - (a - b); }
+
+ private:
+  struct Range {
+    uint64_t first;
+    uint64_t end;
+  };
+
+  std::vector<Range> ranges_;  // In order, with a gap between any two.
+};
+
+}  // namespace hitless::judge

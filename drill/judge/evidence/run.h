@@ -1,0 +1,109 @@
+// What the drill says about a run: its manifest. docs/judge.md has the format.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "judge/capture/sighting.h"
+#include "judge/evidence/time.h"
+
+namespace hitless::judge {
+
+enum Direction : uint8_t { kInbound, kOutbound };
+inline constexpr std::array kDirections{kInbound, kOutbound};
+inline constexpr std::array kDirectionNames{"inbound", "outbound"};
+template <typename Value>
+using ByDirection = std::array<Value, 2>;
+
+inline constexpr std::array kMachineNames{"a", "b"};  // In the order of Origin.
+
+struct Peer {
+  std::string name;
+  size_t profile;  // An index into Run::profiles.
+  std::vector<IpAddress> addresses;
+  std::vector<uint32_t> associations;
+  std::vector<std::filesystem::path> records;
+};
+
+struct Fault {
+  std::string action;
+  std::string target;
+  std::string host;
+  Time begin;  // kNever if it never struck.
+  Time end;    // kNever if it was never undone.
+
+  bool IsLethal() const { return action == "kill" || action == "power-off" || action == "wipe"; }
+  bool IsOnMachine() const { return host == kMachineNames[0] || host == kMachineNames[1]; }
+  bool Covers(Time time) const { return begin <= time && time < end; }
+};
+
+struct Member {
+  std::string node;
+  uint64_t incarnation;
+
+  bool operator==(const Member&) const = default;
+};
+
+struct ArbiterRecord {
+  Time seen;  // A little after the swap landed.
+  uint64_t epoch;
+  uint64_t lineage;
+  Member primary;
+  std::optional<Member> standby;
+};
+
+struct Expectations {
+  double max_stall_ms;
+  bool restarts_allowed;
+  std::optional<double> p99_ms;
+  std::optional<double> takeover_ms;
+  std::optional<double> redundant_s;
+  std::optional<size_t> takeovers;
+};
+
+struct MachineUsage {
+  double cpu_s;
+  double peak_rss_mb;
+};
+
+struct Run {
+  std::string workload;
+  std::string description;
+  std::string subject;
+  uint64_t seed;
+  double scale;
+  std::vector<std::string> notes;
+  std::vector<std::string> failures;
+
+  Time load_start;
+  Time load_end;
+  Time end;
+
+  std::vector<IpAddress> addresses;  // A, then B.
+  std::vector<std::string> profiles;
+  std::vector<Peer> peers;
+  std::vector<uint32_t> peer_of;  // For each association, an index into `peers`.
+  bool application_is_local;
+  std::vector<std::filesystem::path> application_records;
+  std::vector<std::filesystem::path> captures;
+  ByDirection<uint64_t> scheduled;
+
+  Expectations expect;
+  std::vector<Fault> faults;  // Those that struck, in that order.
+  std::vector<ArbiterRecord> arbiter;
+  std::vector<MachineUsage> machines;
+
+  size_t associations() const { return peer_of.size(); }
+  size_t ProfileOf(uint32_t association) const { return peers[peer_of[association]].profile; }
+  double SecondsInto(Time time) const { return Seconds(time - load_start); }
+  // Whether the workload killed that peer, or its host, by then. Its associations then fail through no one's error.
+  bool KilledPeer(size_t peer, Time by) const;
+};
+
+// Throws if the manifest is missing or makes no sense.
+Run ReadRun(const std::filesystem::path& folder);
+
+}  // namespace hitless::judge

@@ -1,0 +1,38 @@
+#include "judge/evidence/terms.h"
+
+#include <algorithm>
+
+namespace hitless::judge {
+namespace {
+
+// The winner of a swap may be heard on the wire before the drill hears of the swap.
+constexpr Duration kLongestObservationLag = 1s;
+
+}  // namespace
+
+std::vector<Term> TermsOf(const Run& run) {
+  if (run.arbiter.empty()) return {};
+  std::vector<Term> terms;
+  uint64_t lineage = run.arbiter.front().lineage;
+  for (const ArbiterRecord& record : run.arbiter) {
+    const Origin machine = record.primary.node == kMachineNames[0] ? Origin::kMachineA : Origin::kMachineB;
+    if (terms.empty() || terms.back().machine != machine) {
+      const Time earliest = terms.empty()
+                                ? Time::min()
+                                : record.seen - std::min(kLongestObservationLag, (record.seen - terms.back().seen) / 2);
+      terms.push_back({machine, record.seen, earliest, record.epoch, record.lineage == lineage});
+    }
+    lineage = record.lineage;
+  }
+  return terms;
+}
+
+std::optional<size_t> FindTerm(const std::vector<Term>& terms, Origin machine, Time time) {
+  auto term = std::partition_point(terms.begin(), terms.end(), [&](const Term& t) { return t.earliest <= time; });
+  while (term != terms.begin()) {
+    if ((--term)->machine == machine) return term - terms.begin();
+  }
+  return std::nullopt;
+}
+
+}  // namespace hitless::judge

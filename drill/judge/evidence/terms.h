@@ -1,0 +1,21 @@
+#pragma once
+
+#include "judge/evidence/run.h"
+
+namespace hitless::judge {
+
+// A time for which the arbiter's record names one machine as primary, whatever the epochs within it.
+struct Term {
+  Origin machine;
+  Time seen;
+  Time earliest;  // No packet of this term can have left before.
+  uint64_t epoch;
+  bool inherits;  // False if the machine started afresh.
+};
+
+std::vector<Term> TermsOf(const Run& run);
+
+// The term in whose name a machine sent DATA or a SACK at that time: its latest, if it has had one.
+std::optional<size_t> FindTerm(const std::vector<Term>& terms, Origin machine, Time time);
+
+}  // namespace hitless::judge

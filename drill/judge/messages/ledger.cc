@@ -1,0 +1,160 @@
+#include "judge/messages/ledger.h"
+
+#include <fmt/core.h>
+
+#include "application/entries.h"
+
+namespace hitless::judge {
+namespace {
+
+using peer::Kind;
+
+// The payload does not carry its protocol identifier; the schedules derive it from the identity.
+uint32_t ProtocolOf(const peer::Entry& message) { return 1 + (message.association + 7 * message.id) % 65521; }
+
+bool WasHeldUp(const Run& run, const std::string& host, Time due, Time sent) {
+  return std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
+    return fault.begin <= sent && due <= fault.end &&
+           (fault.host == host || (host == Ledger::kEitherMachine && fault.IsOnMachine()));
+  });
+}
+
+}  // namespace
+
+Ledger::Ledger(const Run& run, const Ledger* peers)
+    : run_(run),
+      peers_(peers),
+      receiving_(peers != nullptr ? kInbound : kOutbound),
+      accounts_(run.associations()),
+      findings_by_profile_(run.profiles.size()),
+      waits_(run, receiving_) {}
+
+void Ledger::Enter(const peer::Record& record, const std::string& host) {
+  const peer::Entry& entry = record.entry;
+  if (entry.association >= accounts_.size()) {
+    if (entry.kind == Kind::kReceived) Find(Defect::kMisrouted, record);
+    return;
+  }
+  Account& account = accounts_[entry.association];
+  switch (entry.kind) {
+    case Kind::kSent:
+      return EnterSent(record, host);
+    case Kind::kReceived:
+      return EnterReceived(record);
+    case Kind::kNotOffered:
+      ++not_offered_;
+      [[fallthrough]];
+    case Kind::kDropped:
+      ++played_;
+      if ((entry.flags & peer::kDormant) == 0) ++account.refused;
+      return;
+    case Kind::kSendFailed:
+      ((entry.flags & peer::kTransmitted) != 0 ? account.outcome_unknown : account.never_sent).Insert(entry.id);
+      return;
+    default:
+      if (TimeOf(record.time_ns) <= run_.end) EnterEvent(record);
+  }
+}
+
+void Ledger::EnterUncommitted(const peer::Record& record) {
+  if (record.entry.kind != Kind::kReceived || record.entry.association >= accounts_.size()) return;
+  if ((record.entry.flags & peer::kCorrupt) != 0) return Find(Defect::kCorrupted, record);
+  accounts_[record.entry.association].glimpsed.Insert(record.entry.id);
+}
+
+void Ledger::EnterRelaunch(const std::vector<uint32_t>& associations, Time time) {
+  for (const uint32_t association : associations) {
+    Account& account = accounts_[association];
+    if (account.up) End(account, true, time);
+  }
+}
+
+void Ledger::EnterSent(const peer::Record& record, const std::string& host) {
+  Account& account = accounts_[record.entry.association];
+  ++played_;
+  account.sent.Insert(record.entry.id);
+  account.next_id = record.entry.id + 1;
+  if ((record.entry.flags & peer::kWaited) != 0) return;
+  const Duration late = std::max(Duration(0), Duration(record.time_ns - record.entry.due_ns));
+  if (late < 1ms || !WasHeldUp(run_, host, TimeOf(record.entry.due_ns), TimeOf(record.time_ns))) lateness_.Add(late);
+}
+
+void Ledger::EnterReceived(const peer::Record& record) {
+  const peer::Entry& message = record.entry;
+  Account& account = accounts_[message.association];
+  if ((message.flags & peer::kCorrupt) != 0) return Find(Defect::kCorrupted, record);
+  if ((message.flags & peer::kMisrouted) != 0) return Find(Defect::kMisrouted, record);
+  if (!account.received.Insert(message.id)) return Find(Defect::kDuplicated, record);
+  if (message.protocol != ProtocolOf(message)) Find(Defect::kWrongProtocol, record);
+  if ((message.flags & drill::kMaybeSeen) == 0 && account.glimpsed.Contains(message.id)) {
+    Find(Defect::kSeenButNotFlagged, record);
+  }
+  if ((message.flags & peer::kUnordered) == 0) CheckOrder(record);
+  waits_.Add(message, TimeOf(record.time_ns));
+}
+
+// Order is promised within one opening only: what a failed association left behind may follow its successor's messages.
+void Ledger::CheckOrder(const peer::Record& record) {
+  const peer::Entry& message = record.entry;
+  Account& account = accounts_[message.association];
+  uint64_t opening = account.openings.size();
+  if (peers_ != nullptr) {
+    const std::vector<uint32_t>& openings = peers_->account(message.association).openings;
+    opening = std::upper_bound(openings.begin(), openings.end(), message.id) - openings.begin();
+  }
+  uint32_t& latest = account.latest_in_stream[opening << 16 | message.stream];
+  if (message.id < latest) return Find(Defect::kReordered, record);
+  latest = message.id;
+}
+
+void Ledger::EnterEvent(const peer::Record& record) {
+  Account& account = accounts_[record.entry.association];
+  const Time time = TimeOf(record.time_ns);
+  switch (record.entry.kind) {
+    case Kind::kAbort:
+      account.aborting = account.up;
+      return;
+    case Kind::kRestarted:
+      End(account, true, time);
+      [[fallthrough]];
+    case Kind::kUp:
+      if (account.up && account.aborting) End(account, true, time);
+      account.up = true;
+      account.openings.push_back(account.next_id);
+      return;
+    case Kind::kClosed:
+      return End(account, false, time);
+    case Kind::kLost:
+      account.told_of_missing |= (record.entry.flags & drill::kInboundMayBeMissing) != 0;
+      return End(account, true, time);
+    default:
+      return;
+  }
+}
+
+void Ledger::End(Account& account, bool abruptly, Time time) {
+  ++account.endings;
+  if (abruptly) {
+    ++account.abrupt_endings;
+    const uint32_t first = account.openings.empty() ? 0 : account.openings.back();
+    for (uint32_t id = first; id < account.next_id; ++id) account.sent_before_failure.Insert(id);
+    if (!account.aborting) {
+      ++account.failures;
+      account.first_failure = std::min(account.first_failure, time);
+    }
+  }
+  account.up = false;
+  account.aborting = false;
+}
+
+void Ledger::Find(Defect defect, const peer::Record& record) {
+  const auto describe = [&] {
+    return fmt::format("{} message {} of association {} at {:.4f} s", kDirectionNames[receiving_], record.entry.id,
+                       record.entry.association, run_.SecondsInto(TimeOf(record.time_ns)));
+  };
+  findings_.Add(defect, 1, describe);
+  if (record.entry.association >= accounts_.size()) return;
+  findings_by_profile_[run_.ProfileOf(record.entry.association)].Add(defect, 1, describe);
+}
+
+}  // namespace hitless::judge

@@ -1,0 +1,129 @@
+#include "judge/messages/records.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+#include <numeric>
+
+#include "application/entries.h"
+#include "judge/evidence/binary_file.h"
+
+namespace hitless::judge {
+namespace {
+
+using peer::Kind;
+using peer::Record;
+
+void ReadReferencePeer(const std::vector<std::filesystem::path>& paths, const std::string& host,
+                       const std::vector<uint32_t>& associations, Ledger& ledger) {
+  for (const std::filesystem::path& path : paths) {
+    BinaryFile<Record> file(path);
+    while (const Record* record = file.Next()) {
+      if (record->entry.kind == Kind::kLaunched) {
+        ledger.EnterRelaunch(associations, TimeOf(record->time_ns));
+      } else if (record->entry.kind == Kind::kAbort && record->entry.association == peer::kEveryAssociation) {
+        for (const uint32_t association : associations) {
+          ledger.Enter({record->time_ns, {.association = association, .kind = Kind::kAbort}}, host);
+        }
+      } else {
+        ledger.Enter(*record, host);
+      }
+    }
+  }
+}
+
+// The time for which one instance of the application owned the mailbox.
+struct Tenure {
+  std::filesystem::path path;
+  Record resumed;
+  Time succeeded = kNever;  // When the next one began.
+  uint64_t inherited = 0;   // The last of its commits that later ones built on.
+};
+
+std::vector<Tenure> FindTenures(const Run& run) {
+  std::vector<Tenure> tenures;
+  for (const std::filesystem::path& path : run.application_records) {
+    BinaryFile<Record> file(path);
+    const Record* first = file.Next();
+    if (first == nullptr) continue;  // It was killed at birth.
+    if (first->entry.kind != drill::kResumed) throw std::runtime_error(path.string() + " is not a tenure's record");
+    tenures.push_back({path, *first});
+  }
+  std::sort(tenures.begin(), tenures.end(), [](auto& a, auto& b) { return a.resumed.time_ns < b.resumed.time_ns; });
+  // From the last back through the checkpoints. A tenure that is passed over left no commit behind.
+  for (size_t heir = tenures.size() - 1, index = heir; !tenures.empty() && index-- > 0;) {
+    tenures[index].succeeded = TimeOf(tenures[index + 1].resumed.time_ns);
+    const peer::Entry& resumed = tenures[heir].resumed.entry;
+    if (tenures[index].resumed.entry.id != static_cast<uint64_t>(resumed.due_ns)) continue;
+    tenures[index].inherited = resumed.size;
+    heir = index;
+  }
+  return tenures;
+}
+
+// Holds a tenure's records back until it is known whether their commit took effect.
+class TenureReader {
+ public:
+  TenureReader(const Run& run, const Tenure& tenure, Ledger& ledger) : run_(run), tenure_(tenure), ledger_(ledger) {}
+
+  void Read() {
+    const bool is_last = tenure_.succeeded == kNever;
+    BinaryFile<Record> file(tenure_.path);
+    while (const Record* record = file.Next()) {
+      if (record->entry.kind != drill::kCommitConfirmed) {
+        open_.push_back(*record);
+      } else if (is_last || record->entry.id <= tenure_.inherited) {
+        // An instance that was paused hears late of a commit that its twin has long built on.
+        Settle(record->entry.id, std::min(TimeOf(record->time_ns), tenure_.succeeded));
+      } else {
+        ledger_.findings().Add(Defect::kCommitForgotten, 1, [&] {
+          return fmt::format("confirmed at {:.4f} s", run_.SecondsInto(TimeOf(record->time_ns)));
+        });
+      }
+    }
+    Settle(tenure_.inherited, tenure_.succeeded);
+    for (const Record& record : open_) {
+      const bool needs_commit = !is_last || (run_.application_is_local && record.entry.kind == Kind::kReceived);
+      needs_commit ? ledger_.EnterUncommitted(record) : ledger_.Enter(record, host_);
+    }
+  }
+
+ private:
+  void Settle(uint64_t commit, Time time) {
+    for (; settled_ < commit && !open_.empty(); open_.pop_front()) {
+      Record& record = open_.front();
+      if (record.entry.kind == drill::kCommitAsked) {
+        settled_ = record.entry.id;
+        continue;
+      }
+      if (run_.application_is_local && record.entry.kind == Kind::kReceived) {
+        record.time_ns = time.time_since_epoch().count();
+      }
+      ledger_.Enter(record, host_);
+    }
+  }
+
+  const Run& run_;
+  const Tenure& tenure_;
+  Ledger& ledger_;
+  const std::string host_ = run_.application_is_local ? Ledger::kEitherMachine : "application";
+  std::deque<Record> open_;
+  uint64_t settled_ = 0;
+};
+
+}  // namespace
+
+void ReadPeers(const Run& run, Ledger& ledger) {
+  for (const Peer& peer : run.peers) ReadReferencePeer(peer.records, peer.name, peer.associations, ledger);
+}
+
+void ReadApplication(const Run& run, Ledger& ledger) {
+  if (run.subject == "baseline") {
+    std::vector<uint32_t> all(run.associations());
+    std::iota(all.begin(), all.end(), 0);
+    return ReadReferencePeer(run.application_records, Ledger::kEitherMachine, all, ledger);
+  }
+  for (const Tenure& tenure : FindTenures(run)) TenureReader(run, tenure, ledger).Read();
+}
+
+}  // namespace hitless::judge

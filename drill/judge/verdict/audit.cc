@@ -1,0 +1,146 @@
+#include "judge/verdict/audit.h"
+
+#include <fmt/core.h>
+
+namespace hitless::judge {
+namespace {
+
+// Faults with the same time in the workload are injected one after the other, within this.
+constexpr Duration kTogether = 100ms;
+
+class Auditor {
+ public:
+  Auditor(const Run& run, uint32_t association, const Account& peer, const Account& application, Audit& audit)
+      : run_(run), association_(association), peer_(peer), application_(application), audit_(audit) {}
+
+  // Promise 1.
+  void AuditInbound(const Wire::Acknowledged& sacked, bool all_copies_destroyed) {
+    Audit::Counts& counts = audit_.counts[profile_][kInbound];
+    counts.sent += peer_.sent.size();
+    IdSet lost = sacked.all - application_.received;
+    if (all_copies_destroyed && application_.told_of_missing) {
+      counts.excused += (lost - sacked.since_destruction).size();
+      lost = lost & sacked.since_destruction;
+    }
+    const IdSet unconfirmed = peer_.sent - application_.received - sacked.all;
+    const IdSet undelivered = unconfirmed - peer_.sent_before_failure;
+    counts.failed += unconfirmed.size() - undelivered.size();
+    counts.lost += Find(Defect::kSackedButLost, kInbound, lost);
+    if (peer_killed_) return;  // The end of its record went with it.
+    counts.lost += Find(Defect::kUndelivered, kInbound, undelivered);
+    Find(Defect::kInvented, kInbound, application_.received - peer_.sent);
+  }
+
+  // Promise 2.
+  void AuditOutbound(const Wire::Acknowledged& sacked) {
+    Audit::Counts& counts = audit_.counts[profile_][kOutbound];
+    counts.sent += application_.sent.size();
+    const IdSet missing = application_.sent - peer_.received;
+    IdSet lost = missing - application_.never_sent - application_.outcome_unknown;
+    // A stack discards what its own program has not read when the association is aborted under it.
+    if (peer_.abrupt_endings > 0 || peer_killed_) lost = lost - sacked.all;
+    counts.failed += missing.size() - lost.size();
+    counts.lost += Find(Defect::kAcceptedButLost, kOutbound, lost);
+    Find(Defect::kInvented, kOutbound, peer_.received - application_.sent);
+    const IdSet never_sent = application_.never_sent - application_.outcome_unknown;
+    Find(Defect::kNeverSentButArrived, kOutbound, never_sent & peer_.received);
+  }
+
+  // Promise 3.
+  void AuditLife() {
+    if (peer_.openings.empty()) Find(Defect::kNeverUp, 1);
+    if (peer_killed_) return;
+    const uint32_t told_to_abort = peer_.abrupt_endings - peer_.failures;
+    const uint32_t restarts =
+        std::max(peer_.failures, application_.failures - std::min(application_.failures, told_to_abort));
+    audit_.restarts[profile_] += restarts;
+    if (!run_.expect.restarts_allowed) {
+      audit_.findings.Add(Defect::kRestarted, restarts, [&] {
+        return fmt::format("association {} at {:.4f} s", association_,
+                           run_.SecondsInto(std::min(peer_.first_failure, application_.first_failure)));
+      });
+    } else if (peer_.failures > application_.abrupt_endings) {
+      Find(Defect::kUnreportedFailure, peer_.failures - application_.abrupt_endings);
+    }
+    if (peer_.endings == 0 && application_.endings == 0 && !peer_.aborting) {
+      Find(Defect::kRefusedWhileUp,
+           peer_.refused + application_.refused + application_.never_sent.size() + application_.outcome_unknown.size());
+    }
+  }
+
+ private:
+  uint64_t Find(Defect defect, Direction direction, const IdSet& ids) {
+    audit_.findings.Add(defect, ids.size(), [&] {
+      return fmt::format("{} message {} of association {}", kDirectionNames[direction], ids.first(), association_);
+    });
+    return ids.size();
+  }
+
+  void Find(Defect defect, uint64_t count) {
+    audit_.findings.Add(defect, count, [&] { return fmt::format("association {}", association_); });
+  }
+
+  const Run& run_;
+  const uint32_t association_;
+  const Account& peer_;
+  const Account& application_;
+  Audit& audit_;
+  const size_t profile_ = run_.ProfileOf(association_);
+  const bool peer_killed_ = run_.KilledPeer(run_.peer_of[association_], run_.end);
+};
+
+void AuditTotals(const Run& run, Direction direction, const Ledger& sender, const Ledger& receiver, const Wire& wire,
+                 Findings& findings) {
+  const auto shortfall = [](uint64_t wanted, uint64_t had) { return wanted - std::min(wanted, had); };
+  const auto name = [&] { return kDirectionNames[direction]; };
+  findings.Add(Defect::kCaptureMissed, shortfall(receiver.waits().All().count(), wire.messages[direction]), name);
+  const bool sender_killed = std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
+    return fault.IsLethal() && (direction == kInbound ? fault.target == "peer" : run.subject == "baseline");
+  });
+  if (!sender_killed) findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
+}
+
+bool LosesMemory(const Run& run, const std::string& machine, Time time) {
+  return std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
+    return fault.IsLethal() && fault.host == machine && fault.begin <= time + kTogether && time < fault.end;
+  });
+}
+
+// Whether a fault leaves nothing of the primary's state, in a memory or on a disk that will be seen again.
+bool DestroysEveryCopy(const Run& run, const Fault& fault) {
+  if (!fault.IsLethal() || !fault.IsOnMachine()) return false;
+  const auto next = std::partition_point(run.arbiter.begin(), run.arbiter.end(),
+                                         [&](const ArbiterRecord& record) { return record.seen <= fault.begin; });
+  if (next == run.arbiter.begin()) return true;  // Not a pair.
+  const ArbiterRecord& record = *(next - 1);
+  if (!record.standby) return fault.host == record.primary.node && (fault.action == "wipe" || fault.end == kNever);
+  // While the record names a standby, the two memories are all there is.
+  return LosesMemory(run, record.primary.node, fault.begin) && LosesMemory(run, record.standby->node, fault.begin);
+}
+
+}  // namespace
+
+Time LastDestruction(const Run& run) {
+  Time last = Time::min();
+  for (const Fault& fault : run.faults) {
+    if (DestroysEveryCopy(run, fault)) last = fault.begin + kTogether;
+  }
+  return last;
+}
+
+Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application, const Wire& wire) {
+  Audit audit{.counts = std::vector<ByDirection<Audit::Counts>>(run.profiles.size()),
+              .restarts = std::vector<uint64_t>(run.profiles.size())};
+  const bool all_copies_destroyed = LastDestruction(run) != Time::min();
+  for (uint32_t association = 0; association < run.associations(); ++association) {
+    Auditor auditor(run, association, peers.account(association), application.account(association), audit);
+    auditor.AuditInbound(wire.acknowledged[association][kInbound], all_copies_destroyed);
+    auditor.AuditOutbound(wire.acknowledged[association][kOutbound]);
+    auditor.AuditLife();
+  }
+  AuditTotals(run, kInbound, peers, application, wire, audit.findings);
+  AuditTotals(run, kOutbound, application, peers, wire, audit.findings);
+  return audit;
+}
+
+}  // namespace hitless::judge

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "judge/messages/ledger.h"
+#include "judge/wire/wire.h"
+
+namespace hitless::judge {
+
+// What comes of laying both ends' books and the capture side by side.
+struct Audit {
+  struct Counts {
+    uint64_t sent = 0;
+    uint64_t lost = 0;
+    uint64_t failed = 0;   // Not delivered, as their association ended, and their sender knew.
+    uint64_t excused = 0;  // SACKed and missing, but every copy was destroyed and the application was told.
+  };
+
+  Findings findings;
+  std::vector<ByDirection<Counts>> counts;  // By profile.
+  std::vector<uint64_t> restarts;           // By profile.
+};
+
+Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application, const Wire& wire);
+
+// The last moment at which the workload destroyed every copy of the gateway's state; Time::min() if it never did.
+Time LastDestruction(const Run& run);
+
+}  // namespace hitless::judge

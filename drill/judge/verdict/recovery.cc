@@ -1,0 +1,102 @@
+#include "judge/verdict/recovery.h"
+
+#include <algorithm>
+
+namespace hitless::judge {
+namespace {
+
+// A machine that is back may yet be dropped for its absence. A record counts only if it lasts this long.
+constexpr Duration kSettled = 1s;
+
+// The index of the record in force at that time.
+size_t RecordAt(const Run& run, Time time) {
+  const auto next = std::partition_point(run.arbiter.begin() + 1, run.arbiter.end(),
+                                         [&](const ArbiterRecord& record) { return record.seen <= time; });
+  return next - run.arbiter.begin() - 1;
+}
+
+bool TakesMachineOut(const Fault& fault) {
+  return fault.action == "cut-link" || (fault.IsOnMachine() && fault.action != "cut-arbiter");
+}
+
+// The latest fault to strike the old primary during its term, or else the latest to cut the link under it.
+const Fault* FindCause(const Run& run, const Term& before, const Term& term) {
+  const Fault* on_primary = nullptr;
+  const Fault* on_link = nullptr;
+  for (const Fault& fault : run.faults) {
+    if (fault.begin > term.seen || fault.end < term.seen - kSettled) continue;
+    if (fault.host == kMachineNames.at(static_cast<size_t>(before.machine))) on_primary = &fault;
+    if (fault.action == "cut-link") on_link = &fault;
+  }
+  for (const Fault& fault : run.faults) {
+    const bool is_switchover = fault.action == "switchover" && fault.begin > before.seen && fault.begin <= term.seen;
+    if (is_switchover && (on_primary == nullptr || on_primary->begin < fault.begin)) on_primary = &fault;
+  }
+  return on_primary != nullptr ? on_primary : on_link;
+}
+
+// A record that names a process which the fault killed is out of date, however long it stands.
+bool IsRedundant(const Run& run, const ArbiterRecord& record, const Fault& fault) {
+  if (!record.standby) return false;
+  if (!fault.IsLethal()) return true;
+  const ArbiterRecord& before = run.arbiter[RecordAt(run, fault.begin)];
+  const std::optional<Member> victim = before.primary.node == fault.host ? before.primary : before.standby;
+  return record.primary != victim && record.standby != victim;
+}
+
+Time FindRedundancy(const Run& run, const Fault& fault, Time until) {
+  Time since = kNever;
+  for (size_t index = RecordAt(run, fault.end); index < run.arbiter.size(); ++index) {
+    const ArbiterRecord& record = run.arbiter[index];
+    if (record.seen >= until || (since != kNever && record.seen - since >= kSettled)) break;
+    since = IsRedundant(run, record, fault) ? std::min(since, std::max(record.seen, fault.end)) : kNever;
+  }
+  return since;
+}
+
+}  // namespace
+
+std::optional<Duration> Takeover::Took() const {
+  if (cause == nullptr || first_packet == kNever) return std::nullopt;
+  return first_packet - cause->begin;
+}
+
+std::vector<Takeover> FindTakeovers(const Run& run, const std::vector<Time>& first_output) {
+  const std::vector<Term> terms = TermsOf(run);
+  std::vector<Takeover> takeovers;
+  for (size_t index = 1; index < terms.size(); ++index) {
+    takeovers.push_back({terms[index], FindCause(run, terms[index - 1], terms[index]), first_output[index]});
+  }
+  return takeovers;
+}
+
+std::vector<Rejoin> FindRejoins(const Run& run) {
+  std::vector<Rejoin> rejoins;
+  for (const Fault& fault : run.faults) {
+    if (run.arbiter.empty() || !TakesMachineOut(fault) || fault.end >= run.end) continue;
+    Time until = run.end;
+    for (const Fault& other : run.faults) {
+      const bool hinders = TakesMachineOut(other) || other.action == "cut-arbiter" || other.host == "arbiter";
+      if (hinders && other.end > fault.end) until = std::min(until, other.begin);
+    }
+    // If another fault is still in force, the clock starts when that one ends.
+    if (until > fault.end) rejoins.push_back({&fault, FindRedundancy(run, fault, until), until});
+  }
+  return rejoins;
+}
+
+std::vector<const Fault*> FindUnansweredFaults(const Run& run, const std::vector<Takeover>& takeovers) {
+  std::vector<const Fault*> unanswered;
+  for (const Fault& fault : run.faults) {
+    if (run.arbiter.empty() || !fault.IsLethal()) continue;
+    const ArbiterRecord& record = run.arbiter[RecordAt(run, fault.begin)];
+    if (record.primary.node != fault.host || !record.standby) continue;
+    const auto follows = [&](const Takeover& takeover) {
+      return takeover.term.seen >= fault.begin && takeover.term.seen - kSettled < fault.end;
+    };
+    if (std::none_of(takeovers.begin(), takeovers.end(), follows)) unanswered.push_back(&fault);
+  }
+  return unanswered;
+}
+
+}  // namespace hitless::judge

@@ -1,0 +1,28 @@
+// How the pair recovered: when the primary changed, and when a machine that came back was a standby again.
+#pragma once
+
+#include "judge/evidence/terms.h"
+
+namespace hitless::judge {
+
+struct Takeover {
+  Term term;
+  const Fault* cause;  // Null if no fault explains it.
+  Time first_packet;   // kNever if the new primary sent no DATA or SACK.
+
+  std::optional<Duration> Took() const;
+};
+
+struct Rejoin {
+  const Fault* fault;  // The clock starts at its end.
+  Time redundant;      // kNever if it was not, by `watched_until`.
+  Time watched_until;  // The next fault, or the end of the run.
+};
+
+std::vector<Takeover> FindTakeovers(const Run& run, const std::vector<Time>& first_output);
+std::vector<Rejoin> FindRejoins(const Run& run);
+
+// The faults that ended a primary with a standby at its side, and that no takeover followed.
+std::vector<const Fault*> FindUnansweredFaults(const Run& run, const std::vector<Takeover>& takeovers);
+
+}  // namespace hitless::judge

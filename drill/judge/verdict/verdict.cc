@@ -1,0 +1,106 @@
+#include "judge/verdict/verdict.h"
+
+#include <fmt/core.h>
+
+#include <future>
+
+#include "judge/messages/records.h"
+
+namespace hitless::judge {
+
+Verdict::Verdict(const Run& judged) : run(judged), notes(run.notes) {
+  std::future<Wire> reading = std::async(std::launch::async, [this] { return ReadWire(run, LastDestruction(run)); });
+  ReadPeers(run, peers);
+  ReadApplication(run, application);
+  wire = reading.get();
+  audit = AuditBooks(run, peers, application, wire);
+  takeovers = FindTakeovers(run, wire.first_output);
+  rejoins = FindRejoins(run);
+
+  for (const Findings* some : {&peers.findings(), &application.findings(), &audit.findings, &wire.findings}) {
+    findings.Add(*some);
+  }
+  for (const std::string& failure : run.failures) Fail(failure);
+  for (const auto& [defect, finding] : findings.all()) {
+    Fail(SentenceFor(defect, finding), SpoilsEvidence(defect) ? Outcome::kInconclusive : Outcome::kFailed);
+  }
+  for (const Direction direction : kDirections) CheckWaits(direction);
+  CheckTakeovers();
+  CheckRejoins();
+}
+
+// A limit that the sender's own lateness breaks says nothing about the gateway. It is no pass either.
+void Verdict::CheckWaits(Direction direction) {
+  const char* name = kDirectionNames[direction];
+  const Histogram& lateness = sender(direction).lateness();
+  const Waits& waits = receiver(direction).waits();
+  const auto check = [&](double share, double limit_ms, const std::string& sentence) {
+    if (Milliseconds(waits.All().Quantile(share)) <= limit_ms) return;
+    const double late_ms = Milliseconds(lateness.Quantile(share));
+    if (late_ms <= limit_ms) return Fail(fmt::format("{}; the limit is {} ms.", sentence, limit_ms));
+    generator_was_the_limit = true;
+    Fail(fmt::format("{}; the limit is {} ms, but the load generator itself was {:.2f} ms behind its schedule.",
+                     sentence, limit_ms, late_ms),
+         Outcome::kInconclusive);
+  };
+  const Waits::Longest& longest = waits.longest();
+  check(1, run.expect.max_stall_ms,
+        fmt::format("The {} message {} of association {}, due at {:.4f} s, waited {:.1f} ms", name, longest.message.id,
+                    longest.message.association, run.SecondsInto(TimeOf(longest.message.due_ns)),
+                    Milliseconds(longest.wait)));
+  const Duration p99 = waits.All().Quantile(0.99);
+  if (run.expect.p99_ms) {
+    check(0.99, *run.expect.p99_ms, fmt::format("The {} p99 is {:.2f} ms", name, Milliseconds(p99)));
+  }
+  if (const Duration late = lateness.Quantile(0.99); late > 1ms && 2 * late > p99) {
+    generator_was_the_limit = true;
+    notes.push_back(
+        fmt::format("The load generator limits the {} p99 of {:.2f} ms: its own lateness has one of {:.2f} ms.", name,
+                    Milliseconds(p99), Milliseconds(late)));
+  }
+}
+
+void Verdict::CheckTakeovers() {
+  if (run.arbiter.empty()) return;  // There is no pair to expect anything of.
+  if (run.expect.takeovers && takeovers.size() != *run.expect.takeovers) {
+    Fail(fmt::format("The primary changed {} times, not {}.", takeovers.size(), *run.expect.takeovers));
+  }
+  for (const Takeover& takeover : takeovers) {
+    const double at_s = run.SecondsInto(takeover.term.seen);
+    if (takeover.cause == nullptr) {
+      notes.push_back(fmt::format("No fault explains the change of primary at {:.3f} s.", at_s));
+    } else if (run.expect.takeover_ms && !takeover.Took()) {
+      Fail(fmt::format("The machine that became primary at {:.3f} s sent no DATA or SACK.", at_s));
+    } else if (run.expect.takeover_ms && Milliseconds(*takeover.Took()) > *run.expect.takeover_ms) {
+      Fail(fmt::format("The takeover after the {} at {:.3f} s took {:.1f} ms; the limit is {} ms.",
+                       takeover.cause->action, run.SecondsInto(takeover.cause->begin), Milliseconds(*takeover.Took()),
+                       *run.expect.takeover_ms));
+    }
+  }
+  if (!run.expect.takeover_ms) return;
+  for (const Fault* fault : FindUnansweredFaults(run, takeovers)) {
+    Fail(fmt::format("No takeover followed the {} at {:.3f} s.", fault->action, run.SecondsInto(fault->begin)));
+  }
+}
+
+void Verdict::CheckRejoins() {
+  for (const Rejoin& rejoin : rejoins) {
+    const bool reached = rejoin.redundant != kNever;
+    const double took_s = Seconds((reached ? rejoin.redundant : rejoin.watched_until) - rejoin.fault->end);
+    const std::string sentence =
+        fmt::format("The pair was {} redundant {:.2f} s after the {} ended at {:.3f} s", reached ? "only" : "not yet",
+                    took_s, rejoin.fault->action, run.SecondsInto(rejoin.fault->end));
+    if (run.expect.redundant_s && took_s > *run.expect.redundant_s) {
+      Fail(fmt::format("{}; the limit is {} s.", sentence, *run.expect.redundant_s));
+    } else if (!reached) {
+      notes.push_back(sentence + ", when the run went on to another fault or ended.");
+    }
+  }
+}
+
+void Verdict::Fail(std::string sentence, Outcome as) {
+  failures.push_back(std::move(sentence));
+  if (outcome != Outcome::kFailed) outcome = as;
+}
+
+}  // namespace hitless::judge

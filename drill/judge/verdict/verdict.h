@@ -1,0 +1,40 @@
+#pragma once
+
+#include "judge/verdict/audit.h"
+#include "judge/verdict/recovery.h"
+
+namespace hitless::judge {
+
+// All that the judge has learned about a run, and what it makes of it.
+class Verdict {
+ public:
+  enum class Outcome { kPassed = 0, kFailed = 1, kInconclusive = 2 };  // Also the exit status.
+
+  // Reads the whole run. Throws if a file cannot be read.
+  explicit Verdict(const Run& run);
+
+  const Ledger& sender(Direction direction) const { return direction == kInbound ? peers : application; }
+  const Ledger& receiver(Direction direction) const { return direction == kInbound ? application : peers; }
+
+  const Run& run;
+  Ledger peers{run, nullptr};
+  Ledger application{run, &peers};
+  Wire wire;
+  Audit audit;
+  std::vector<Takeover> takeovers;
+  std::vector<Rejoin> rejoins;
+
+  Findings findings;
+  Outcome outcome = Outcome::kPassed;
+  std::vector<std::string> failures;
+  std::vector<std::string> notes;
+  bool generator_was_the_limit = false;
+
+ private:
+  void CheckWaits(Direction direction);
+  void CheckTakeovers();
+  void CheckRejoins();
+  void Fail(std::string sentence, Outcome as = Outcome::kFailed);
+};
+
+}  // namespace hitless::judge

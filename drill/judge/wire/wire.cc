@@ -1,0 +1,220 @@
+#include "judge/wire/wire.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include "judge/evidence/binary_file.h"
+#include "judge/evidence/bins.h"
+#include "judge/evidence/terms.h"
+#include "judge/wire/flow.h"
+
+namespace hitless::judge {
+namespace {
+
+// From the drill's command to the last ABORT of a peer with many associations.
+constexpr Duration kLongestAbort = 2s;
+
+// An acknowledged TSN can be sent again by a machine that slept through the acknowledgement, or whose SACK was lost.
+Duration TsnMemory(const Run& run) {
+  Duration longest{0};
+  for (const Fault& fault : run.faults) {
+    if (fault.IsOnMachine() && fault.end != kNever) longest = std::max(longest, fault.end - fault.begin);
+  }
+  return longest + 10s;
+}
+
+// What an address stands for.
+struct Host {
+  std::optional<size_t> peer;
+  std::optional<size_t> gateway_address;
+};
+
+struct Capture {
+  BinaryFile<Sighting> file;
+  const Sighting* next = nullptr;
+  std::vector<Host> hosts = std::vector<Host>(UINT16_MAX + 1);
+  bool complete = false;
+};
+
+class WireReader {
+ public:
+  WireReader(const Run& run, Time destruction) : run_(run), destruction_(destruction) {
+    wire_.acknowledged.resize(run.associations());
+    wire_.retransmissions.resize(run.profiles.size());
+    wire_.first_output.assign(terms_.size(), kNever);
+    wire_.to_address.fill(std::vector<uint32_t>(bins_.count()));
+    wire_.from_machine = wire_.to_address;
+  }
+
+  void Read(const Sighting& sighting, Capture& capture) {
+    time_ = TimeOf(sighting.time_ns);
+    switch (sighting.kind) {
+      case Sighting::Kind::kAddress:
+        capture.hosts[sighting.source] = Identify(sighting.address);
+        return;
+      case Sighting::Kind::kDropped:
+        return wire_.findings.Add(Defect::kCaptureDropped, sighting.dropped, [&] { return When(); });
+      case Sighting::Kind::kEnd:
+        capture.complete = time_ >= run_.end;
+        return;
+      case Sighting::Kind::kUnreachable:
+        if (sighting.origin != Origin::kPeers) Find(Defect::kUnreachable, sighting);
+        return;
+      case Sighting::Kind::kUndecodable:
+        return Find(Defect::kUndecodable, sighting);
+      case Sighting::Kind::kFirstChunk:
+        CountPacket(sighting, capture.hosts[sighting.destination]);
+        [[fallthrough]];
+      case Sighting::Kind::kNextChunk:
+        const Host& far_end = capture.hosts[sighting.origin == Origin::kPeers ? sighting.source : sighting.destination];
+        if (far_end.peer && time_ <= run_.end) ReadChunk(sighting, *far_end.peer);
+    }
+  }
+
+  Wire& wire() { return wire_; }
+
+ private:
+  Host Identify(const IpAddress& address) const {
+    Host host;
+    for (size_t index = 0; index < run_.peers.size(); ++index) {
+      const std::vector<IpAddress>& addresses = run_.peers[index].addresses;
+      if (std::count(addresses.begin(), addresses.end(), address) != 0) host.peer = index;
+    }
+    for (size_t index = 0; index < run_.addresses.size(); ++index) {
+      if (run_.addresses[index] == address) host.gateway_address = index;
+    }
+    return host;
+  }
+
+  void CountPacket(const Sighting& chunk, const Host& destination) {
+    ++wire_.packets;
+    if (time_ < run_.load_start || time_ > run_.end) return;
+    if (chunk.origin != Origin::kPeers) ++wire_.from_machine.at(static_cast<size_t>(chunk.origin))[bins_.Of(time_)];
+    if (destination.gateway_address) ++wire_.to_address.at(*destination.gateway_address)[bins_.Of(time_)];
+  }
+
+  void ReadChunk(const Sighting& chunk, size_t peer) {
+    const Direction direction = chunk.origin == Origin::kPeers ? kInbound : kOutbound;
+    const uint32_t ports = direction == kInbound ? uint32_t{chunk.source_port} << 16 | chunk.destination_port
+                                                 : uint32_t{chunk.destination_port} << 16 | chunk.source_port;
+    Flow& flow = flows_[uint64_t{peer} << 32 | ports];
+    switch (flow.Follow(chunk, direction)) {
+      case Flow::Event::kStray:
+        return;
+      case Flow::Event::kAbort:
+        if (direction == kOutbound || !WasToldToAbort(peer)) FindRestart(Defect::kAbort, chunk, peer);
+        return;
+      case Flow::Event::kInit:
+        return FindRestart(Defect::kInit, chunk, peer);
+      case Flow::Event::kTagChange:
+        return FindRestart(Defect::kTagChange, chunk, peer);
+      case Flow::Event::kShutdown:
+        if (direction == kOutbound) FindRestart(Defect::kShutdown, chunk, peer);
+        [[fallthrough]];
+      case Flow::Event::kOnAssociation:
+        if (chunk.type == ChunkType::kData) ReadData(chunk, direction, flow.latest(), peer);
+        if (chunk.type == ChunkType::kSack || chunk.type == ChunkType::kShutdown) {
+          ReadAcknowledgement(chunk, direction == kInbound ? kOutbound : kInbound, flow.latest());
+        }
+        if (direction == kOutbound && (chunk.type == ChunkType::kData || chunk.type == ChunkType::kSack)) {
+          CheckTerm(chunk, flow.latest(), peer);
+        }
+    }
+  }
+
+  void ReadData(const Sighting& chunk, Direction direction, Flow::Association& association, size_t peer) {
+    association.data[direction].Forget(time_, tsn_memory_);
+    switch (association.data[direction].OnData(chunk)) {
+      case TsnWindow::Transmission::kFirst:
+        if ((chunk.flags & kFirstFragment) != 0) ++wire_.messages[direction];
+        return;
+      case TsnWindow::Transmission::kRepeat:
+        ++wire_.retransmissions[run_.peers[peer].profile][direction];
+        return;
+      case TsnWindow::Transmission::kDifferent:
+        Find(Defect::kTsnReused, chunk, peer);
+    }
+  }
+
+  void ReadAcknowledgement(const Sighting& chunk, Direction of_data, Flow::Association& association) {
+    association.data[of_data].OnAcknowledgement(chunk.acknowledgement, [this, of_data](uint32_t index, uint32_t id) {
+      if (index >= run_.associations()) return;  // A corrupt payload, as its receiver will say.
+      Wire::Acknowledged& acknowledged = wire_.acknowledged[index][of_data];
+      acknowledged.all.Insert(id);
+      if (time_ > destruction_) acknowledged.since_destruction.Insert(id);
+    });
+  }
+
+  // Only DATA and SACK are the primary's alone: a standby answers heartbeats and handshakes on its behalf.
+  void CheckTerm(const Sighting& chunk, Flow::Association& association, size_t peer) {
+    if (terms_.empty()) return;
+    const std::optional<size_t> term = FindTerm(terms_, chunk.origin, time_);
+    if (!term || *term < association.term) return Find(Defect::kStaleOutput, chunk, peer);
+    association.term = *term;
+    wire_.first_output[*term] = std::min(wire_.first_output[*term], time_);
+  }
+
+  bool WasToldToAbort(size_t peer) const {
+    return std::any_of(run_.faults.begin(), run_.faults.end(), [&](const Fault& fault) {
+      return fault.action == "abort" && fault.host == run_.peers[peer].name && time_ >= fault.begin &&
+             time_ < fault.begin + kLongestAbort;
+    });
+  }
+
+  void FindRestart(Defect defect, const Sighting& chunk, size_t peer) {
+    if (!run_.expect.restarts_allowed && !run_.KilledPeer(peer, time_)) Find(defect, chunk, peer);
+  }
+
+  void Find(Defect defect, const Sighting& sighting, std::optional<size_t> peer = std::nullopt) {
+    if (time_ > run_.end) return;
+    wire_.findings.Add(defect, 1, [&] {
+      if (sighting.origin == Origin::kPeers) {
+        return peer ? fmt::format("from {} port {} {}", run_.peers[*peer].name, sighting.source_port, When())
+                    : "from a peer " + When();
+      }
+      const std::string to =
+          peer ? fmt::format(" to {} port {}", run_.peers[*peer].name, sighting.destination_port) : "";
+      return fmt::format("from machine {}{} {}", kMachineNames.at(static_cast<size_t>(sighting.origin)), to, When());
+    });
+  }
+
+  std::string When() const { return fmt::format("at {:.4f} s", run_.SecondsInto(time_)); }
+
+  const Run& run_;
+  const Time destruction_;
+  const std::vector<Term> terms_ = TermsOf(run_);
+  const Bins bins_{run_};
+  const Duration tsn_memory_ = TsnMemory(run_);
+  absl::flat_hash_map<uint64_t, Flow> flows_;
+  Time time_;  // Of the sighting in hand.
+  Wire wire_;
+};
+
+Capture* Earliest(std::vector<Capture>& captures) {
+  Capture* earliest = nullptr;
+  for (Capture& capture : captures) {
+    if (capture.next == nullptr) continue;
+    if (earliest == nullptr || capture.next->time_ns < earliest->next->time_ns) earliest = &capture;
+  }
+  return earliest;
+}
+
+}  // namespace
+
+Wire ReadWire(const Run& run, Time destruction) {
+  std::vector<Capture> captures;
+  for (const std::filesystem::path& path : run.captures) captures.push_back({BinaryFile<Sighting>(path)});
+  for (Capture& capture : captures) capture.next = capture.file.Next();
+  WireReader reader(run, destruction);
+  while (Capture* capture = Earliest(captures)) {
+    reader.Read(*capture->next, *capture);
+    capture->next = capture->file.Next();
+  }
+  for (size_t index = 0; index < captures.size(); ++index) {
+    reader.wire().findings.Add(Defect::kCaptureCutShort, captures[index].complete ? 0 : 1,
+                               [&] { return run.captures[index].filename().string(); });
+  }
+  return std::move(reader.wire());
+}
+
+}  // namespace hitless::judge

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "judge/evidence/findings.h"
+#include "judge/evidence/id_set.h"
+#include "judge/evidence/run.h"
+
+namespace hitless::judge {
+
+// What the capture shows.
+struct Wire {
+  // The messages of one association and direction of which every fragment was acknowledged.
+  struct Acknowledged {
+    IdSet all;
+    IdSet since_destruction;  // After the workload last destroyed every copy of the gateway's state.
+  };
+
+  Findings findings;
+  std::vector<ByDirection<Acknowledged>> acknowledged;  // By association.
+  ByDirection<uint64_t> messages{};
+  std::vector<ByDirection<uint64_t>> retransmissions;  // DATA chunks, by profile.
+  std::vector<Time> first_output;                      // DATA or SACK, by term.
+  uint64_t packets = 0;
+
+  // Packets in each bin of time.
+  std::array<std::vector<uint32_t>, 2> to_address;
+  std::array<std::vector<uint32_t>, 2> from_machine;
+};
+
+Wire ReadWire(const Run& run, Time destruction);
+
+}  // namespace hitless::judge

@@ -1,0 +1,1 @@
+"""The drill: runs a workload on real processes in network namespaces, and has the record judged."""

@@ -1,0 +1,31 @@
+"""Who has which address and port."""
+
+import ipaddress
+
+MACHINES = ("a", "b")
+SCTP_PORT = 2905
+UDP_PORT = 9899  # RFC 6951
+FIRST_PEER_PORT = 10000
+
+LINK = {"a": "10.2.0.1", "b": "10.2.0.2"}
+MANAGEMENT = {"a": "10.3.0.1", "b": "10.3.0.2", "arbiter": "10.3.0.3", "application": "10.3.0.4"}
+
+
+def mate_of(machine):
+    return "b" if machine == "a" else "a"
+
+
+class PeersNetwork:
+    """One segment, shared by the peers and the machines' service addresses."""
+
+    def __init__(self, ipv6):
+        self.ipv6 = ipv6
+        self.prefix = ipaddress.ip_network("fd00:1::/64" if ipv6 else "10.1.0.0/16")
+        self.service = {"a": str(self.prefix[1]), "b": str(self.prefix[2])}
+        self.visitor = str(self.prefix[3])
+
+    def peer(self, index, count):
+        return tuple(str(self.prefix[(1 + 128 * path) * 256 + index]) for path in range(count))
+
+    def with_prefix(self, address):
+        return f"{address}/{self.prefix.prefixlen}"

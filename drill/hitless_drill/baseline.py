@@ -1,0 +1,47 @@
+"""An unreplicated usrsctp endpoint in the pair's place, with both addresses and prompt SACKs."""
+
+from . import peers
+from .addresses import mate_of
+from .blow import Blow
+from .subject import Subject
+from .waiting import require
+
+_ADDRESS_OF = {"primary": "a", "standby": "b"}
+
+
+class Baseline(Subject):
+    def __init__(self, setting, topology, announce):
+        super().__init__(setting, topology, announce)
+        workload, record = setting.workload, "baseline.record"
+        verb = "listen" if workload.peers.initiator == "peer" else "dial"
+        command = [
+            setting.tool("hitless-peer"),
+            *peers.stack_options(setting, "usrsctp", setting.network.service.values()),
+        ]
+        command += ["--associations", peers.write_gateway_table(setting, setting.path("baseline.table"), verb)]
+        command += ["--schedule", peers.outbound_schedule(setting), "--record", setting.path(record)]
+        command += ["--sack-delay-ms", 0]
+        self._endpoint = peers.ReferencePeer("baseline", command, setting.log("baseline"))
+        self.servers["a"] = self.applications["a"] = self._endpoint
+        self.application_records = [record]
+        topology.machines["a"].programs.append(self._endpoint)
+
+    async def bring_up(self):
+        self.topology.machines["a"].start(self._endpoint)
+        self._endpoint.order("open", "open")
+        await require(lambda: self._endpoint.ready, [self._endpoint], "The baseline endpoint was not ready")
+
+    def aim(self, fault):
+        if fault.target in _ADDRESS_OF and fault.do in ("power-off", "wipe", "isolate", "cut-peers"):
+            return Blow(fault, self.topology.machines["a"], self._cut_address(_ADDRESS_OF[fault.target]))
+        return super().aim(fault)
+
+    def _cut_address(self, name):
+        """usrsctp lets the kernel choose its source address, so the switch turns the dead one into the live one."""
+        network = self.setting.network
+        family = "ip6" if network.ipv6 else "ip"
+        dead, live = network.service[name], network.service[mate_of(name)]
+        return [
+            f"{family} daddr {dead} drop",
+            f"{family} saddr {dead} meta l4proto {{ udp, sctp }} {family} saddr set {live}",
+        ]

@@ -1,0 +1,31 @@
+"""A fault aimed at a particular host, and what it does for as long as it lasts."""
+
+from dataclasses import dataclass, field
+
+from .host import Host
+from .workload import Fault
+
+
+@dataclass(eq=False)
+class Blow:
+    fault: Fault
+    host: Host | None = None
+    rules: list = field(default_factory=list)  # For the switch's filter.
+    kills: list = field(default_factory=list)  # Programs.
+    cuts_power: bool = False
+    freezes: bool = False
+    begin_ns: int | None = None
+    end_ns: int | None = None
+
+    def __str__(self):
+        where = f" ({self.host.name})" if self.host and self.host.name != self.fault.target else ""
+        return f"{self.fault}{where}"
+
+    def describe(self):
+        return {
+            "do": self.fault.do,
+            "target": self.fault.target,
+            "host": self.host and self.host.name,
+            "begin_ns": self.begin_ns,
+            "end_ns": self.end_ns,
+        }

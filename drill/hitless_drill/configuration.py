@@ -1,0 +1,88 @@
+"""The gateway's configuration file for a run. docs/configuration.md has the keys."""
+
+import json
+import secrets
+
+from . import addresses, peers
+from .sandbox import SCRATCH
+
+PAIR = "drill"
+APPLICATION = "drill"
+APPLICATION_PORT = 7411
+
+
+def key_file(setting, name):
+    path = setting.path(f"keys/{name}.key")
+    if not path.exists():
+        path.touch(0o600)
+        path.write_text(secrets.token_hex(32))
+    return path
+
+
+def run_folder(machine):
+    return SCRATCH / "run" / machine
+
+
+def write(setting, topology, machine, arbiter, associations):
+    """`associations` holds the [[listener]] and [[dial]] tables."""
+    workload, network = setting.workload, setting.workload.network
+    document = {
+        "pair": PAIR,
+        "node": machine,
+        "key_file": key_file(setting, "pair"),
+        "state_dir": topology.machines[machine].disk.path,
+        "run_dir": run_folder(machine),
+        "nodes": {name: _node(setting, host) for name, host in topology.machines.items()},
+        "group": {"default": {"streams": workload.peers.streams, "receive_window": workload.peers.receive_window}},
+        "application": [{"name": APPLICATION, "key_file": key_file(setting, "application")}],
+        **associations,
+    }
+    if arbiter:
+        document["arbiter"] = arbiter.client_settings()
+        document["link"] = {"fallback": network.link_fallback}
+        document["steering"] = {"adoption": network.adoption or network.shadowing, "shadowing": network.shadowing}
+    if not setting.sandbox.privileged:
+        document |= {"kernel": {"fence": False}, "realtime_priority": 0}
+        setting.note("Without root there is no eBPF and no real-time priority, so the gateway ran without both.")
+    for dotted, value in setting.overrides:
+        *tables, name = dotted.split(".")
+        _table(document, tables)[name] = value
+    path = setting.path(f"{machine}.toml")
+    path.write_text("".join(f"{name} = {_toml(value)}\n" for name, value in document.items()))
+    return path
+
+
+def associations_of(setting):
+    """The [[listener]] or [[dial]] tables that meet the workload's peers."""
+    common = {"transport": setting.workload.peers.transport, "application": APPLICATION}
+    if setting.workload.peers.initiator == "peer":
+        return {"listener": [{"port": addresses.SCTP_PORT, **common}]}
+    return {
+        "dial": [
+            {"addresses": each.peer_addresses, "port": each.peer_port, "local_port": addresses.SCTP_PORT, **common}
+            for each in peers.associations(setting)
+        ]
+    }
+
+
+def _node(setting, host):
+    node = {
+        "service": setting.network.with_prefix(setting.network.service[host.name]),
+        "interface": host.port("peers").interface,
+        "management": addresses.MANAGEMENT[host.name],
+    }
+    return node | {"link": addresses.LINK[host.name]} if setting.subject == "pair" else node
+
+
+def _table(document, names):
+    for name in names:
+        document = document.setdefault(name, {})
+    return document
+
+
+def _toml(value):
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{name} = {_toml(each)}" for name, each in value.items()) + " }"
+    if isinstance(value, (list, tuple)):
+        return "[" + ", ".join(map(_toml, value)) + "]"
+    return json.dumps(value, default=str)

@@ -1,0 +1,58 @@
+"""Hitless itself as the subject: one gateway with its application. pair.py adds the mate and the arbiter."""
+
+from . import addresses, configuration, peers
+from .player import Player
+from .program import Program
+from .subject import Subject
+from .waiting import require
+
+
+class SingleGateway(Subject):
+    arbiter = None
+
+    def install(self, associations):
+        """`associations` holds the configuration's [[listener]] and [[dial]] tables."""
+        self.configurations = {}
+        for name, host in self.topology.machines.items():
+            configuration.run_folder(name).mkdir(parents=True)
+            path = configuration.write(self.setting, self.topology, name, self.arbiter, associations)
+            command = [self.setting.hitless, "run", "--config", path]
+            self.configurations[name] = path
+            self.servers[name] = Program(f"gateway on {name}", command, self.setting.log(name))
+            host.programs.append(self.servers[name])
+
+    def application_hosts(self):
+        return [self.topology.application] if self.topology.application else list(self.topology.machines.values())
+
+    def endpoints(self, host):
+        """Where an application on the host finds the machines."""
+        return [
+            configuration.run_folder(name) / "application.sock"
+            if name == host.name
+            else f"{addresses.MANAGEMENT[name]}:{configuration.APPLICATION_PORT}"
+            for name in self.topology.machines
+        ]
+
+    def install_application(self):
+        setting, hosts = self.setting, self.application_hosts()
+        records = setting.path("application")
+        records.mkdir()
+        self.application_records = [records.name]
+        command = [setting.tool("hitless-drill-application"), "--name", configuration.APPLICATION, "--record", records]
+        command += ["--key-file", configuration.key_file(setting, "application")]
+        command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
+        command += ["--schedule", peers.outbound_schedule(setting), *(["--twin"] if len(hosts) > 1 else [])]
+        for host in hosts:
+            gateways = [word for endpoint in self.endpoints(host) for word in ("--gateway", endpoint)]
+            name = "application" if host is self.topology.application else f"application on {host.name}"
+            self.applications[host.name] = Player(name, command + gateways, setting.log(name.replace(" on ", "-")))
+            host.programs.append(self.applications[host.name])
+
+    async def bring_up(self):
+        await self.start_gateways()
+        for host in self.application_hosts():
+            host.start(self.applications[host.name])
+        await require(lambda: self.owner().status["owner"], self.topology.programs, "The application did not attach")
+
+    async def start_gateways(self):
+        self.topology.machines["a"].start(self.servers["a"])

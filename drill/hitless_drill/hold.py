@@ -1,0 +1,90 @@
+"""--hold: a pair with an echo application, left running for a client of one's own and faults by hand."""
+
+import asyncio
+import os
+
+from . import addresses, configuration, schema
+from .injector import Injector
+from .pair import Pair
+from .program import Program, lines_from
+from .sandbox import SCRATCH
+from .topology import Topology
+from .workload import MACHINE_ROLES, Fault
+
+_FAULTS = SCRATCH / "faults"
+_BY_HAND = ("switchover", "kill", "power-off", "wipe", "pause", "isolate", "cut-peers", "cut-arbiter", "cut-link")
+
+
+async def hold(setting, progress):
+    topology = Topology(setting, peer_count=0, visitor=True)
+    pair = Pair(setting, topology, progress.announce)
+    listener = {"port": addresses.SCTP_PORT, "application": configuration.APPLICATION}
+    pair.install({"listener": [listener | {"transport": transport} for transport in ("udp", "ip")]})
+    echoes = {}
+    for host in pair.application_hosts():
+        command = [
+            setting.tool("hitless-echo"),
+            configuration.APPLICATION,
+            configuration.key_file(setting, "application"),
+        ]
+        echo = Program(f"echo on {host.name}", command + pair.endpoints(host), setting.log(f"echo-{host.name}"))
+        echoes[host] = echo
+        host.programs.append(echo)
+    for wire in topology.wires.values():
+        wire.start()
+    await pair.start_gateways()
+    for host, echo in echoes.items():
+        host.start(echo)
+
+    os.mkfifo(_FAULTS)
+    progress.say(_instructions(setting, topology, pair))
+    injector = Injector(pair, peers=[])
+    async for line in await lines_from(open(_FAULTS, "r+b", buffering=0)):  # Also a writer, so that it never ends.
+        try:
+            injector.strike([parse_fault(line.decode())])
+        except ValueError as error:
+            progress.say(f"{line.decode().strip()}: {error}")
+
+
+def parse_fault(line):
+    """Reads `DO [TARGET or ONE_WAY] [SECONDS]`."""
+    do, *words = line.split() or [""]
+    values = {"do": schema.one_of(*_BY_HAND)(do)}
+    for word in words:
+        if word[0].isdigit():
+            values["for_s"] = float(word)
+        elif do == "cut-link":
+            values["one_way"] = word
+        else:
+            values["target"] = schema.one_of(*MACHINE_ROLES, "arbiter")(word)
+    try:
+        return schema.read(Fault, values)
+    except schema.BadKey as error:
+        raise ValueError(f"{error.path[-1]}: {error.problem}") from None
+
+
+def _instructions(setting, topology, pair):
+    outside = f"/proc/{setting.sandbox.outer_pid}"
+    enter = f"nsenter -t {setting.sandbox.outer_pid} -m -w{os.getcwd()}"
+    if not setting.sandbox.privileged:
+        enter += " -U --preserve-credentials"
+    a, b = setting.network.service.values()
+    return f"""
+The pair is running, with an echo on SCTP port {addresses.SCTP_PORT} of {a} and {b},
+over UDP port {addresses.UDP_PORT} and directly over IP. Ctrl-C ends it. In another terminal:
+
+Run a client of your own, on a host with the address {setting.network.visitor}:
+  {enter} --net={outside}/fd/{topology.visitor.namespace} COMMAND
+
+Ask machine a (or b) how it is, and read its log:
+  {enter} {setting.hitless} status --config {pair.configurations["a"]}
+  {enter} tail -f {setting.log("a")}
+
+Strike a fault. Without the number of seconds it lasts for ever:
+  echo 'power-off primary 5' > {outside}/root{_FAULTS}
+
+  switchover
+  kill | power-off | wipe | pause | isolate   primary | standby | arbiter   [SECONDS]
+  cut-peers | cut-arbiter                     primary | standby             [SECONDS]
+  cut-link                                    [to-standby | to-primary]     [SECONDS]
+"""

@@ -1,0 +1,132 @@
+"""A host: a network namespace with its ports, its programs and perhaps a disk."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import subprocess
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from . import linux
+
+
+@dataclass(frozen=True)
+class Port:
+    """A cable from the host's interface `network`0 to the switch."""
+
+    host: str
+    network: str  # peers, link or mgmt
+    addresses: tuple = ()  # With prefix lengths. These come back at every boot; what a program adds does not.
+
+    @property
+    def interface(self):
+        return f"{self.network}0"
+
+    @property
+    def switch_side(self):
+        return f"{self.host[:9]}-{self.network}"
+
+
+@dataclass(eq=False)
+class Host:
+    name: str
+    ports: list
+    disk: object = None
+    programs: list = field(default_factory=list)
+    namespace: int = field(default_factory=lambda: _new_namespace())
+    frozen: bool = False
+
+    def port(self, network):
+        return next((port for port in self.ports if port.network == network), None)
+
+    @property
+    def namespace_path(self):
+        return f"/proc/{os.getpid()}/fd/{self.namespace}"
+
+    def entered(self):
+        return _entered(self.namespace)
+
+    def configure(self):
+        """What the host's own start-up does."""
+        lines = ["link set lo up"]
+        for port in self.ports:
+            lines += [f"address add {address} dev {port.interface}" for address in port.addresses]
+            lines.append(f"link set {port.interface} up")
+        with self.entered():
+            linux.ip(*lines)
+
+    def start(self, program):
+        with self.entered():
+            program.start()
+
+    def run(self, *command):
+        """Runs a command as an operator would, and returns its exit status and all that it printed."""
+        with self.entered():
+            done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        return done.returncode, (done.stdout + done.stderr).strip()
+
+    def freeze(self, frozen):
+        if frozen == self.frozen:
+            return
+        self.frozen = frozen
+        number = signal.SIGSTOP if frozen else signal.SIGCONT
+        for program in self.programs:
+            program.signal(number)
+        self.signal_strays(number)
+
+    async def power_cycle(self, wipe):
+        """Leaves the host as it is after a boot, with nothing running. It must be silenced and killed first."""
+        if self.disk:
+            await asyncio.to_thread(self.disk.lose_power)
+        await asyncio.to_thread(self.signal_strays, signal.SIGKILL)
+        for program in self.programs:
+            await program.exited()
+        await asyncio.to_thread(self._renew_namespace)
+        if self.disk:
+            await asyncio.to_thread(self.disk.restore_power, wipe)
+
+    def signal_strays(self, number):
+        """Reaches the processes that left their program's process group, as a guest kernel does."""
+        ours = os.fstat(self.namespace).st_ino
+        for folder in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if int(folder.name) == os.getpid() or (folder / "ns/net").stat().st_ino != ours:
+                    continue
+                if "TracerPid:\t0\n" in (folder / "status").read_text() or number == signal.SIGKILL:
+                    os.kill(int(folder.name), number)  # A guest's processes stop when its kernel does.
+
+    def _renew_namespace(self):
+        """Addresses, sockets, rules and filters stay behind. The switch's ends of the cables never notice."""
+        old, self.namespace = self.namespace, _new_namespace()
+        with _entered(old):
+            linux.ip(*(f"link set {port.interface} netns {self.namespace_path}" for port in self.ports))
+        os.close(old)
+        self.configure()
+
+
+@contextlib.contextmanager
+def _entered(namespace):
+    home = _open_own_namespace()
+    try:
+        linux.enter_network(namespace)
+        yield
+    finally:
+        linux.enter_network(home)
+        os.close(home)
+
+
+def _open_own_namespace():
+    return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+def _new_namespace():
+    home = _open_own_namespace()
+    with _entered(home):
+        linux.unshare(linux.CLONE_NEWNET)
+        # Duplicate address detection would keep IPv6 addresses unusable for the first second or two.
+        linux.sysctl("net/ipv6/conf/default/accept_dad", 0)
+        linux.sysctl("net/ipv6/conf/default/router_solicitations", 0)
+        namespace = _open_own_namespace()
+    os.close(home)
+    return namespace

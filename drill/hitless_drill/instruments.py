@@ -1,0 +1,44 @@
+"""The programs that run in the switch: the capture and the wires."""
+
+from .program import Program
+
+
+class Instrument(Program):
+    """Prints `ready` when it is."""
+
+    talks = True
+    ready = False
+
+    def on_line(self, line):
+        self.ready |= line == "ready"
+
+
+class Capture(Instrument):
+    FILE = "capture.bin"
+
+    def __init__(self, setting, machines, peers):
+        command = [setting.tool("hitless-capture"), "--out", setting.path(self.FILE)]
+        for machine in machines:
+            command += ["--machine", f"{machine.name}={machine.port('peers').switch_side}"]
+        command += ["--peers", ",".join(peer.port("peers").switch_side for peer in peers)]
+        if setting.pcap:
+            command += ["--pcap", setting.pcap]
+        super().__init__("capture", command, setting.log("capture"))
+
+
+class Wire(Instrument):
+    def __init__(self, setting, network, ends, **conditions):
+        command = [setting.tool("hitless-wire"), *ends, "--seed", setting.workload.seed]
+        for name, value in conditions.items():
+            command += ["--" + name.replace("_", "-"), value]
+        super().__init__(f"wire of the {network} network", command, setting.log(f"wire-{network}"))
+        self._setting = setting
+
+    def on_line(self, line):
+        super().on_line(line)
+        match line.split():
+            case ["overflows", count] if count != "0":
+                self._setting.note(f"The {self.name} fell behind and lost {count} frames more than it was asked to.")
+
+    def ask_to_stop(self):
+        self.tell("quit")

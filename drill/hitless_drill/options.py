@@ -1,0 +1,92 @@
+"""The command line."""
+
+import argparse
+import os
+import tomllib
+from pathlib import Path
+
+from . import schema
+from .sandbox import PRIVATE_MOUNT
+
+_EPILOG = """Exits with 0 if the workload's expectations hold, with 1 if they do not, and with 2 for a bad file or a
+machine that cannot offer the load. docs/drill.md says more."""
+
+
+def parse(arguments):
+    parser = argparse.ArgumentParser(
+        prog="hitless-drill",
+        description="Runs a workload on real processes, injects its faults and judges the record.",
+        epilog=_EPILOG,
+    )
+    add = parser.add_argument
+    add("file", nargs="?", metavar="FILE", help="the workload; --soak and --hold can do without")
+    add("--seed", type=_checked(int, schema.integer(0, 2**63 - 1)), metavar="N", help="in place of the file's")
+    add("--scale", type=_scale, default=1.0, metavar="F", help="multiplies peers, associations and rates; or `auto`")
+    add("--json", type=_output, metavar="OUT", help="writes the report for programs")
+    add("--html", type=_output, metavar="OUT", help="writes the report for people")
+    add("--pcap", type=_output, metavar="OUT", help="writes the peers' network for Wireshark")
+    add(
+        "--keep", type=_output, metavar="DIR", help="keeps the records, logs and configuration in a new or empty folder"
+    )
+    add("--ipv6", action="store_true", help="puts the peers' network on IPv6")
+
+    subject = parser.add_argument_group("what to test")
+    kind = subject.add_mutually_exclusive_group().add_argument
+    kind("--single", dest="subject", action="store_const", const="single", help="one gateway with no standby")
+    kind("--baseline", dest="subject", action="store_const", const="baseline", help="a plain usrsctp endpoint")
+    add = subject.add_argument
+    add("--arbiter", choices=("embedded", "etcd"), default="embedded", help="etcd has three members and TLS")
+    add("--bin", type=Path, metavar="DIR", help="takes `hitless` from another build")
+    add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")
+
+    mode = parser.add_argument_group("instead of the workload's faults").add_mutually_exclusive_group().add_argument
+    mode("--soak", type=_checked(float, schema.positive), metavar="MINUTES", help="draws faults at random")
+    mode("--hold", action="store_true", help="leaves a pair with an echo running, to try by hand")
+
+    parser.set_defaults(subject="pair")
+    options = parser.parse_args(arguments)
+    if not (options.file or options.soak or options.hold):
+        parser.error("name a workload, such as workloads/card-failure.toml")
+    if (options.soak or options.hold) and options.subject != "pair":
+        parser.error(f"--soak and --hold need the pair, not --{options.subject}")
+    if options.keep and options.keep.exists() and (not options.keep.is_dir() or any(options.keep.iterdir())):
+        parser.error(f"--keep: {options.keep} is not an empty folder")
+    return options
+
+
+def _checked(convert, check):
+    def parse_value(text):
+        try:
+            return check(convert(text))
+        except ValueError as error:
+            raise argparse.ArgumentTypeError(str(error)) from None
+
+    return parse_value
+
+
+def _scale(text):
+    """The rated load keeps about twelve cores busy, most of them with the peers. `auto` leaves half the machine free."""
+    if text == "auto":
+        return min(1.0, round(len(os.sched_getaffinity(0)) / 24, 2))
+    return _checked(float, schema.positive)(text)
+
+
+def _output(text):
+    path = Path(text).resolve()
+    if path.is_relative_to(PRIVATE_MOUNT):
+        raise argparse.ArgumentTypeError(f"the drill has a {PRIVATE_MOUNT} of its own; choose another place")
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+    return path
+
+
+def _override(text):
+    name, equals, value = text.partition("=")
+    if not equals:
+        raise argparse.ArgumentTypeError("must be KEY=VALUE, such as shards=4 or journal.always=true")
+    try:
+        return name, tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        return name, value  # A string without its quotes.

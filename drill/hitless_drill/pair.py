@@ -1,0 +1,85 @@
+"""The pair as the subject. Who holds which role is read from the arbiter's record, never asked of a gateway."""
+
+import asyncio
+
+from . import switch
+from .addresses import mate_of
+from .arbiters import ARBITERS
+from .blow import Blow
+from .gateway import SingleGateway
+from .waiting import require
+
+
+class Pair(SingleGateway):
+    def __init__(self, setting, topology, announce):
+        super().__init__(setting, topology, announce)
+        self.arbiter = ARBITERS[setting.arbiter](setting, topology.arbiter, self._on_record)
+        self._life_of = {}  # For each incarnation, which life of its machine's process it was.
+
+    @property
+    def _record(self):
+        return self.history[-1]["record"]
+
+    async def start_gateways(self):
+        programs = self.topology.programs
+        await self.arbiter.bring_up()
+        for name, host in self.topology.machines.items():
+            host.start(self.servers[name])
+        await require(lambda: self.history and self.is_in("redundant"), programs, "The pair did not become redundant")
+
+    def is_in(self, state):
+        both_run = all(self._runs(name) for name in self.servers)
+        protected = both_run and all(self._is_current(self._record[role]) for role in ("primary", "standby"))
+        return {"now": True, "redundant": protected, "resyncing": both_run and not self._record["standby"]}[state]
+
+    def roles(self):
+        return _describe(self._record) if self.history else ""
+
+    def holder(self, role):
+        primary = self._record["primary"]["node"]
+        return self.topology.machines[primary if role == "primary" else mate_of(primary)]
+
+    def aim(self, fault):
+        primary, standby = (self.holder(role).port("link") for role in ("primary", "standby"))
+        if fault.do == "switchover":
+            return Blow(fault, self.holder("primary"))
+        if fault.do == "cut-link":
+            rules = {"to-standby": switch.deaf(standby), "to-primary": switch.deaf(primary)}
+            return Blow(fault, rules=rules.get(fault.one_way) or switch.unplugged(primary))
+        if fault.do == "cut-arbiter":
+            host, _ = self.locate(fault.target)
+            ours, arbiters = host.port("mgmt"), self.topology.arbiter.port("mgmt")
+            return Blow(fault, host, switch.blocked(ours, arbiters) + switch.blocked(arbiters, ours))
+        return super().aim(fault)
+
+    def locate(self, target):
+        return (self.topology.arbiter, self.arbiter.servers) if target == "arbiter" else super().locate(target)
+
+    async def switch_over(self, host):
+        """A refusal is the right answer to a switchover that could not be hitless, and only to that."""
+        was_redundant = self.is_in("redundant")
+        command = self.setting.hitless, "switchover", "--config", self.configurations[host.name]
+        status, output = await asyncio.to_thread(host.run, *command)
+        if status != 0:
+            sentence = f"`hitless switchover` on {host.name} ended with status {status}: {output}"
+            (self.failures.append if was_redundant else self.setting.note)(sentence)
+
+    def _runs(self, name):
+        return self.servers[name].running and not self.topology.machines[name].frozen
+
+    def _is_current(self, member):
+        """The record goes on naming a process that has died, until someone changes it."""
+        return member and self._life_of[member["node"], member["incarnation"]] == self.servers[member["node"]].lives
+
+    def _on_record(self, record, at_ns):
+        for member in filter(None, (record["primary"], record["standby"])):
+            self._life_of.setdefault((member["node"], member["incarnation"]), self.servers[member["node"]].lives)
+        if self.history and all(record[key] == self._record[key] for key in ("epoch", "lineage", "primary", "standby")):
+            return  # A lone primary's sign of life.
+        self.history.append({"at_ns": at_ns, "record": record})
+        self.announce(f"arbiter: {_describe(record)} ({record.get('reason')})", at_ns)
+
+
+def _describe(record):
+    standby = f"standby {record['standby']['node']}" if record["standby"] else "no standby"
+    return f"epoch {record['epoch']}, primary {record['primary']['node']}, {standby}"

@@ -1,0 +1,136 @@
+"""The reference peers: their associations, their options and, for the kernel's stack, their guests."""
+
+import asyncio
+import os
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from . import addresses, profiles
+from .player import Player
+
+# How long to try one of the gateway's addresses is the choice of a switch's program, not of its stack.
+_DIALING = ("--init-max-retrans", 2, "--init-rto-max-ms", 3000)
+_CLOCK_SAMPLES = 40
+_GUEST = Path(__file__).parents[2] / "tools/guest.sh"
+
+
+class Association(NamedTuple):
+    index: int
+    peer: int
+    peer_port: int
+    peer_addresses: tuple
+
+
+def associations(setting):
+    """Associations are dealt to the peers in turn, and each has a port of its own there."""
+    peers = setting.workload.peers
+    own = [setting.network.peer(peer, peers.addresses) for peer in range(peers.count)]
+    return [
+        Association(
+            index, index % peers.count, addresses.FIRST_PEER_PORT + index // peers.count, own[index % peers.count]
+        )
+        for index in range(peers.associations)
+    ]
+
+
+def write_gateway_table(setting, path, verb):
+    """The associations as the gateway's side sees them."""
+    lines = (
+        f"{each.index} {addresses.SCTP_PORT} {each.peer_port} {','.join(each.peer_addresses)} {verb}\n"
+        for each in associations(setting)
+    )
+    path.write_text("".join(lines))
+    return path
+
+
+def inbound_schedule(setting, peer):
+    return setting.path(f"peers/{peer}.schedule")
+
+
+def outbound_schedule(setting):
+    return setting.path("application.schedule")
+
+
+def stack_options(setting, stack, own_addresses):
+    workload = setting.workload
+    options = ["--stack", stack, "--address", ",".join(own_addresses), *_DIALING]
+    options += ["--streams", workload.peers.streams, "--receive-window", workload.peers.receive_window]
+    if workload.peers.transport == "udp":
+        options += ["--udp-port", addresses.UDP_PORT]
+    if workload.has("withhold"):
+        options.append("--unlimited-chunk-sends")
+    return options
+
+
+class ReferencePeer(Player):
+    def begin(self, origin_ns):
+        """A peer that is started again passes over what fell due before."""
+        first_life = self.lives
+        self.order(
+            "start", lambda: f"start {origin_ns} {0 if self.lives == first_life else time.time_ns() - origin_ns}"
+        )
+
+
+class GuestPeer(ReferencePeer):
+    def on_ready(self):
+        self._setting_clock = asyncio.ensure_future(self._set_clock())
+
+    async def _set_clock(self):
+        for _ in range(_CLOCK_SAMPLES):
+            self.tell(f"clock {time.time_ns()}")
+            await asyncio.sleep(0.003)
+        super().on_ready()
+
+
+def install(setting, hosts):
+    """Puts a peer on each host, and returns the peers with what the manifest says of each."""
+    everyone = associations(setting)
+    installed = [_install(setting, host, index, everyone[index :: len(hosts)]) for index, host in enumerate(hosts)]
+    return [player for player, _ in installed], [description for _, description in installed]
+
+
+def _install(setting, host, index, own):
+    peers = setting.workload.peers
+    profile, own_addresses = peers.profile_of(index), own[0].peer_addresses
+    gateway = ",".join(list(setting.network.service.values())[: 1 if setting.subject == "single" else 2])
+    verb = "dial" if peers.initiator == "peer" else "listen"
+    table, record = setting.path(f"peers/{index}.table"), f"peers/{index}.record"
+    table.write_text("".join(f"{each.index} {each.peer_port} {addresses.SCTP_PORT} {gateway} {verb}\n" for each in own))
+    command = [setting.tool("hitless-peer"), *stack_options(setting, peers.stack, own_addresses)]
+    command += [*profiles.options(profile), "--associations", table]
+    command += ["--schedule", inbound_schedule(setting, index), "--record", setting.path(record)]
+    if peers.stack == "linux":
+        player = GuestPeer(host.name, _in_guest(setting, host, index, own, command), setting.log(host.name))
+    else:
+        player = ReferencePeer(host.name, command, setting.log(host.name))
+    host.programs.append(player)
+    description = {
+        "name": host.name,
+        "profile": profile,
+        "stack": peers.stack,
+        "addresses": own_addresses,
+        "associations": [each.index for each in own],
+        "records": [record],
+    }
+    return player, description
+
+
+def _in_guest(setting, host, index, own, command):
+    """A guest has one processor, and keeps up only if it stays on one core."""
+    cores = sorted(os.sched_getaffinity(0))
+    core = cores[(setting.sandbox.outer_pid + index) % len(cores)]  # Two drills at once choose differently.
+    own_addresses = ",".join(map(setting.network.with_prefix, own[0].peer_addresses))
+    guest = [_GUEST, host.port("peers").interface, own_addresses]
+    return [
+        "env",
+        "GUEST_MEMORY=1G",
+        f"GUEST_WRITABLE={setting.folder}",
+        "taskset",
+        "-c",
+        core,
+        *guest,
+        *command,
+        "--flush-ms",
+        20,
+    ]

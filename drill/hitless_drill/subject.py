@@ -1,0 +1,75 @@
+"""What the drill tests: the pair, a single gateway or the baseline. This is the part that they share."""
+
+import random
+
+from . import switch
+from .blow import Blow
+
+
+class Subject:
+    """Its machine `a` is the only one, and so is always the primary, unless a subclass says otherwise."""
+
+    def __init__(self, setting, topology, announce):
+        self.announce = announce
+        self.setting = setting
+        self.topology = topology
+        self.servers = {}  # The program that speaks SCTP on each machine.
+        self.applications = {}  # By the name of the host.
+        self.application_records = []
+        self.history = []  # Of the arbiter's record.
+        self.failures = []
+        self._random = random.Random(setting.workload.seed)
+
+    async def bring_up(self):
+        raise NotImplementedError
+
+    def is_in(self, state):
+        """Whether a fault's `when` holds. Without a mate there is nothing to wait for."""
+        return True
+
+    def roles(self):
+        """A few words for the progress display."""
+        return ""
+
+    def holder(self, role):
+        return self.topology.machines["a"] if role == "primary" else None
+
+    def owner(self):
+        """The application that is at work."""
+        return max(
+            self.applications.values(), key=lambda each: (each.running, each.status["owner"], each.status_asked_ns)
+        )
+
+    def aim(self, fault):
+        """Returns the blow, or None if this subject has nothing that the fault could hit."""
+        if fault.do in ("switchover", "cut-link", "cut-arbiter"):
+            return None
+        if fault.target is None:
+            return Blow(fault)
+        host, programs = self.locate(fault.target)
+        if host is None:
+            return None
+        blow = Blow(fault, host)
+        match fault.do:
+            case "kill":
+                blow.kills = programs
+            case "power-off" | "wipe":
+                blow.rules, blow.kills, blow.cuts_power = switch.unplugged(*host.ports), host.programs, True
+            case "pause":
+                blow.freezes = True
+            case "isolate":
+                blow.rules = switch.unplugged(*host.ports)
+            case "cut-peers":
+                blow.rules = switch.unplugged(host.port("peers"))
+        return blow
+
+    def locate(self, target):
+        """The target's host, and the programs that `kill` ends there."""
+        if target == "peer":
+            host = self._random.choice(self.topology.peers)
+            return host, host.programs
+        if target == "application":
+            name = next(name for name, each in self.applications.items() if each is self.owner())
+            return self.topology.machines.get(name, self.topology.application), [self.owner()]
+        host = self.holder(target)
+        return host, host and [self.servers[host.name]]

@@ -1,0 +1,105 @@
+"""The switch: the drill's own network namespace, with a bridge for each network and a filter that cuts cables.
+
+A cut is silent. Frames vanish in the switch and no host loses its carrier, which is the harder case to detect.
+"""
+
+import ctypes
+
+from . import linux
+from .errors import CannotRun
+
+_WIRE_SIDES = ("near", "far")
+
+
+class Switch:
+    def __init__(self):
+        # Each frame is spared a walk through the IP firewall, and the switch itself stays silent.
+        for family in ("iptables", "ip6tables", "arptables"):
+            linux.sysctl(f"net/bridge/bridge-nf-call-{family}", 0)
+        linux.sysctl("net/ipv6/conf/default/disable_ipv6", 1)
+        self._nftables = _Nftables()
+        self._nftables.run(
+            "add table bridge drill", "add chain bridge drill cuts { type filter hook forward priority 0; }"
+        )
+        self._rules = []
+        self._lines = []
+        self._wires = []
+
+    def add_bridge(self, name):
+        self._lines.append(f"link add {name}-bridge up type bridge mcast_snooping 0")
+
+    def add_wire(self, name, *bridges):
+        """Returns two interfaces, one in each bridge, between which a program is to carry the frames."""
+        ends = [f"{name}-{side}" for side in _WIRE_SIDES]
+        for end, bridge in zip(ends, bridges):
+            self._lines.append(f"link add {end}-in up master {bridge}-bridge type veth peer name {end}")
+            self._lines.append(f"link set {end} up")
+            self._wires.append(f"{end}-in")
+        return ends
+
+    def plug(self, host, port, bridge, isolated=False):
+        """Isolated ports do not hear each other, which keeps a flooded frame from being copied to every peer."""
+        self._lines.append(
+            f"link add {port.switch_side} up master {bridge}-bridge"
+            f" type veth peer name {port.interface} netns {host.namespace_path}"
+        )
+        if isolated:
+            self._lines.append(f"link set {port.switch_side} type bridge_slave isolated on")
+
+    def build(self):
+        linux.ip(*self._lines)
+        for interface in self._wires:
+            finish_frames(interface)
+
+    def cap(self, port, mbit_s):
+        """Limits what the switch sends to the port, behind a queue of 10 ms."""
+        burst = max(72_000, int(mbit_s * 125))  # A millisecond's worth, and at least one offloaded TCP segment.
+        shape = f"rate {int(mbit_s * 1e6)}bit burst {burst} latency 10ms"
+        linux.run("tc", "qdisc", "add", "dev", port.switch_side, "root", "tbf", *shape.split())
+
+    def filter(self, rules):
+        """Replaces all the cuts, in one atomic step."""
+        if rules != self._rules:
+            self._nftables.run(
+                "flush chain bridge drill cuts", *(f"add rule bridge drill cuts {rule}" for rule in rules)
+            )
+            self._rules = rules
+
+
+def blocked(source, destination):
+    return [f'iifname "{source.switch_side}" oifname "{destination.switch_side}" drop']
+
+
+def mute(port):
+    return [f'iifname "{port.switch_side}" drop']
+
+
+def deaf(port):
+    return [f'oifname "{port.switch_side}" drop']
+
+
+def unplugged(*ports):
+    return [rule for port in ports for rule in mute(port) + deaf(port)]
+
+
+def finish_frames(interface):
+    """Makes the kernel cut and checksum what it sends there, as a card would, for a reader that is not a kernel."""
+    linux.run("ethtool", "-K", interface, "tx", "off")
+
+
+class _Nftables:
+    """The library and not the command, which would take ten milliseconds to start."""
+
+    def __init__(self):
+        try:
+            self._library = library = ctypes.CDLL("libnftables.so.1")
+        except OSError:
+            raise CannotRun("nftables is not installed: run `make setup`") from None
+        library.nft_ctx_new.restype = ctypes.c_void_p
+        library.nft_ctx_get_error_buffer.restype = ctypes.c_char_p
+        self._context = ctypes.c_void_p(library.nft_ctx_new(0))
+        library.nft_ctx_buffer_error(self._context)
+
+    def run(self, *commands):
+        if self._library.nft_run_cmd_from_buffer(self._context, "\n".join(commands).encode()) != 0:
+            raise CannotRun(f"nftables: {self._library.nft_ctx_get_error_buffer(self._context).decode()}")

@@ -1,0 +1,104 @@
+"""Builds the hosts and the three networks that a run needs. docs/drill.md has the picture."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from . import addresses, linux, switch
+from .disk import make_disk
+from .host import Host, Port
+from .instruments import Wire
+from .sandbox import SCRATCH
+
+
+class Topology:
+    def __init__(self, setting, peer_count, visitor=False):
+        self._setting = setting
+        self.switch = switch.Switch()
+        self.wires = {}
+        self.machines = {
+            name: self._machine(name) for name in addresses.MACHINES[: 2 if setting.subject == "pair" else 1]
+        }
+        self.peers = [self._peer(index) for index in range(peer_count)]
+        self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
+        self.arbiter = self._on_management("arbiter") if setting.subject == "pair" else None
+        remote = setting.subject != "baseline" and setting.workload.application.placement == "remote"
+        self.application = self._on_management("application") if remote else None
+        self._cable()
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self._furnish, self.hosts))
+
+    @property
+    def hosts(self):
+        others = (self.arbiter, self.application, self.visitor)
+        return [*self.machines.values(), *filter(None, others), *self.peers]
+
+    @property
+    def programs(self):
+        return [program for host in self.hosts for program in host.programs]
+
+    def _machine(self, name):
+        network = self._setting.network
+        if self._setting.subject == "baseline":
+            return self._on_peers_network(name, network.service.values())
+        ports = [
+            Port(name, "peers"),  # The gateway adds its service address itself.
+            Port(name, "link", (f"{addresses.LINK[name]}/24",)),
+            Port(name, "mgmt", (f"{addresses.MANAGEMENT[name]}/24",)),
+        ]
+        return Host(name, ports)
+
+    def _peer(self, index):
+        peers = self._setting.workload.peers
+        in_guest = peers.stack == "linux"  # Then the addresses are the guest's.
+        return self._on_peers_network(
+            f"peer{index}", () if in_guest else self._setting.network.peer(index, peers.addresses)
+        )
+
+    def _on_peers_network(self, name, own):
+        return Host(name, [Port(name, "peers", tuple(map(self._setting.network.with_prefix, own)))])
+
+    @staticmethod
+    def _on_management(name):
+        return Host(name, [Port(name, "mgmt", (f"{addresses.MANAGEMENT[name]}/24",))])
+
+    def _cable(self):
+        workload = self._setting.workload
+        network = workload.network
+        impairments = {
+            name: getattr(network, name) for name in ("loss_percent", "duplicate_percent", "delay_ms", "jitter_ms")
+        }
+        outside, inside = self._lay("peers", any(impairments.values()) or workload.has("withhold"), impairments)
+        link = dict(
+            zip(addresses.MACHINES, self._lay("link", network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
+        )
+        self.switch.add_bridge("mgmt")
+        for host in self.hosts:
+            is_machine = host.name in self.machines
+            bridges = {"peers": inside if is_machine else outside, "link": link.get(host.name), "mgmt": "mgmt"}
+            for port in host.ports:
+                self.switch.plug(host, port, bridges[port.network], isolated=port.network == "peers" and not is_machine)
+        self.switch.build()
+
+    def _lay(self, name, impaired, conditions):
+        """Returns the bridge for each side of a network. They are the same one, unless a wire must come between."""
+        self.switch.add_bridge(name)
+        if not impaired:
+            return name, name
+        far = f"{name}2"
+        self.switch.add_bridge(far)
+        self.wires[name] = Wire(self._setting, name, self.switch.add_wire(name, name, far), **conditions)
+        return name, far
+
+    def _furnish(self, host):
+        setting = self._setting
+        host.configure()
+        if host is self.arbiter or (host.name in self.machines and setting.subject != "baseline"):
+            host.disk = make_disk(SCRATCH / "disks" / host.name, setting.sandbox.privileged)
+            if not host.disk.forgets_unsynced:
+                setting.note("Without root there are no loop devices, so a power loss keeps what was not synced.")
+        if host.name in self.machines:
+            with host.entered():  # The capture must see packets as they would be on a cable.
+                linux.run("ethtool", "-K", host.port("peers").interface, "tx-udp-segmentation", "off")
+            if host.port("link") and setting.workload.network.link_mbit_s:
+                self.switch.cap(host.port("link"), setting.workload.network.link_mbit_s)
+        elif host in self.peers and setting.workload.peers.stack == "linux":
+            switch.finish_frames(host.port("peers").switch_side)

@@ -27,6 +27,7 @@ Wording WordingOf(Defect defect) {
     case kWrongProtocol:       return {"wrong_protocol", "Messages with the wrong payload protocol identifier"};
     case kInvented:            return {"invented", "Messages delivered, though no send of them took effect"};
     case kNeverSentButArrived: return {"never_sent_but_arrived", "Messages listed as never sent that did arrive"};
+    case kNoticeRepeated:      return {"notice_repeated", "Messages listed in more than one failure notice"};
     case kRefusedWhileUp:      return {"refused_while_up", "Messages given up on an association that never ended"};
     case kCommitForgotten:     return {"commit_forgotten", "Confirmed commits that the next instance did not inherit"};
     case kUnplayed:            return {"unplayed", "Messages that fell due and were never taken from their sender"};

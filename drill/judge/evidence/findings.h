@@ -19,6 +19,7 @@ enum class Defect : uint8_t {
   kWrongProtocol,
   kInvented,
   kNeverSentButArrived,
+  kNoticeRepeated,
   kRefusedWhileUp,
   kCommitForgotten,
   kUnplayed,

@@ -49,8 +49,7 @@ void Ledger::Enter(const peer::Record& record, const std::string& host) {
       if ((entry.flags & peer::kDormant) == 0) ++account.refused;
       return;
     case Kind::kSendFailed:
-      ((entry.flags & peer::kTransmitted) != 0 ? account.outcome_unknown : account.never_sent).Insert(entry.id);
-      return;
+      return EnterNotice(record);
     default:
       if (TimeOf(record.time_ns) <= run_.end) EnterEvent(record);
   }
@@ -77,6 +76,19 @@ void Ledger::EnterSent(const peer::Record& record, const std::string& host) {
   if ((record.entry.flags & peer::kWaited) != 0) return;
   const Duration late = std::max(Duration(0), Duration(record.time_ns - record.entry.due_ns));
   if (late < 1ms || !WasHeldUp(run_, host, TimeOf(record.entry.due_ns), TimeOf(record.time_ns))) lateness_.Add(late);
+}
+
+void Ledger::EnterNotice(const peer::Record& record) {
+  const peer::Entry& message = record.entry;
+  Account& account = accounts_[message.association];
+  // A stack gives back each fragment, but the gateway must list a message once.
+  if (peers_ != nullptr && run_.subject != "baseline" &&
+      (account.never_sent.Contains(message.id) || account.outcome_unknown.Contains(message.id))) {
+    findings_.Add(Defect::kNoticeRepeated, 1, [&] {
+      return fmt::format("outbound message {} of association {}", message.id, message.association);
+    });
+  }
+  ((message.flags & peer::kTransmitted) != 0 ? account.outcome_unknown : account.never_sent).Insert(message.id);
 }
 
 void Ledger::EnterReceived(const peer::Record& record) {

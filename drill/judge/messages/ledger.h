@@ -58,6 +58,7 @@ class Ledger {
 
  private:
   void EnterSent(const peer::Record& record, const std::string& host);
+  void EnterNotice(const peer::Record& record);
   void EnterReceived(const peer::Record& record);
   void EnterEvent(const peer::Record& record);
   void End(Account& account, bool abruptly, Time time);

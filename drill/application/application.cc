@@ -1,0 +1,100 @@
+#include "application/application.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <array>
+#include <iostream>
+
+#include "application/schedule.h"
+
+namespace hitless::drill {
+
+Application::Application(client::Client& client, const std::string& table, const std::string& schedule,
+                         std::filesystem::path records)
+    : client_(client),
+      directory_(table),
+      outbox_(MapSchedule(schedule), directory_.size()),
+      records_(std::move(records)) {}
+
+void Application::Run() {
+  prctl(PR_SET_TIMERSLACK, 1000);  // The default would add 50 microseconds to every wait.
+  std::cout << "ready" << std::endl;
+  std::optional<int64_t> next_work_ns;
+  while (true) {
+    std::array<pollfd, 2> sources{{{STDIN_FILENO, POLLIN}, {WantsEvents() ? client_.descriptor() : -1, POLLIN}}};
+    const int64_t sleep_ns = std::max<int64_t>(0, next_work_ns.value_or(0) - NowNs());
+    const timespec timeout{sleep_ns / std::nano::den, sleep_ns % std::nano::den};
+    ppoll(sources.data(), sources.size(), next_work_ns ? &timeout : nullptr, nullptr);
+    if (sources[0].revents != 0 && !ReadCommands()) return EndTenure();
+    if (sources[1].revents != 0 && WantsEvents()) ReceiveEvents();
+    next_work_ns = tenure_ ? tenure_->Work() : std::nullopt;
+    if (!next_work_ns) EndTenure();
+  }
+}
+
+// An instance that must not consume still has to hear that the mailbox is now its own, and nothing more.
+void Application::ReceiveEvents() {
+  if (!client_.Receive(events_, {}, orders_.reading ? 1024 : 1)) return;
+  int64_t now_ns = NowNs();
+  for (const client::Event& event : events_) {
+    if (const auto* resumed = event.As<client::Resumed>()) {
+      EndTenure();
+      tenure_.emplace(Tenure::Surroundings{client_, directory_, outbox_, orders_, records_}, *resumed);
+      now_ns = NowNs();
+    } else if (event.As<client::Deposed>() != nullptr) {
+      EndTenure();
+    } else if (const auto* refused = event.As<client::Refused>()) {
+      std::cerr << refused->endpoint << " refuses us: " << refused->reason << '\n';
+    } else if (tenure_) {
+      tenure_->OnEvent(event, now_ns);
+    }
+  }
+}
+
+void Application::EndTenure() {
+  if (tenure_) tenure_->End();
+  tenure_.reset();
+}
+
+bool Application::ReadCommands() {
+  std::array<char, 4096> buffer;
+  const ssize_t size = read(STDIN_FILENO, buffer.data(), buffer.size());
+  if (size <= 0) return false;
+  input_.append(buffer.data(), size);
+  for (size_t end; (end = input_.find('\n')) != std::string::npos; input_.erase(0, end + 1)) {
+    if (!Obey(input_.substr(0, end))) return false;
+  }
+  return true;
+}
+
+bool Application::Obey(const std::string& command) {
+  if (command.starts_with("start ")) {
+    orders_.origin_ns = std::stoll(command.substr(command.find(' ')));
+  } else if (command == "wake") {
+    orders_.awake = true;
+  } else if (command == "stop-reading" || command == "resume-reading") {
+    orders_.reading = command == "resume-reading";
+  } else if (command == "status") {
+    PrintStatus();
+  } else if (command != "quit") {
+    throw std::runtime_error("no such command: " + command);
+  }
+  return command != "quit";
+}
+
+void Application::PrintStatus() const {
+  const Counts counts = tenure_ ? tenure_->counts() : Counts{};
+  const bool playing = !tenure_ || !tenure_->settled() || !outbox_.at_end();
+  std::cout << fmt::format(
+                   R"({{"time_ns":{},"owner":{:d},"associations":{},"up":{},"playing":{:d},"queued":{},"sent":{},)"
+                   R"("received":{},"not_offered":{},"dropped":{},"send_failed":{},"lost":{},"corrupt":{}}})",
+                   NowNs(), tenure_.has_value(), directory_.size(), directory_.CountOpen(), playing, outbox_.queued(),
+                   counts.sent, counts.received, counts.not_offered, counts.dropped, counts.send_failed, counts.lost,
+                   counts.corrupt)
+            << std::endl;
+}
+
+}  // namespace hitless::drill

@@ -1,0 +1,134 @@
+// How a tenure begins, and what it does with events. tenure_commits.cc has the sending.
+#include "application/tenure.h"
+
+#include <random>
+
+#include "application/entries.h"
+
+namespace hitless::drill {
+namespace {
+
+using peer::Kind;
+
+uint8_t FlagIf(bool condition, uint8_t flag) { return condition ? flag : 0; }
+
+uint64_t DrawName() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(device);
+}
+
+}  // namespace
+
+int64_t NowNs() { return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
+Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
+    : client_(surroundings.client),
+      directory_(surroundings.directory),
+      outbox_(surroundings.outbox),
+      orders_(surroundings.orders),
+      checkpoint_{.tenure = DrawName()},
+      record_(surroundings.records / (std::to_string(checkpoint_.tenure) + ".record")),
+      held_until_ns_(NowNs()) {
+  directory_.CloseAll();
+  Inherit(resumed.checkpoint, held_until_ns_);
+  for (const client::Up& up : resumed.associations) directory_.Open(up);
+  record_.Flush();
+}
+
+void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
+  Checkpoint inherited{};
+  bookmark_.assign(1, 0);
+  if (!checkpoint.empty()) {
+    if (checkpoint.size() <= sizeof inherited || checkpoint.size() % sizeof(Outbox::Position) != 0) {
+      throw std::runtime_error("the checkpoint is not one that this program wrote");
+    }
+    std::memcpy(&inherited, checkpoint.data(), sizeof inherited);
+    checkpoint = checkpoint.subspan(sizeof inherited);
+    bookmark_.resize(checkpoint.size() / sizeof(Outbox::Position));
+    std::memcpy(bookmark_.data(), checkpoint.data(), checkpoint.size());
+  }
+  record_.Add(now_ns, {.due_ns = static_cast<int64_t>(inherited.tenure),
+                       .id = checkpoint_.tenure,
+                       .association = peer::kEveryAssociation,
+                       .size = static_cast<uint32_t>(inherited.commit),
+                       .kind = kResumed});
+  checkpoint_.counts = inherited.counts;
+  outbox_.Restore(bookmark_);
+  // With the checkpoint gone, the past may have been sent already. No association is open yet, so none of it is
+  // offered.
+  while (inherited.tenure == 0 && QueueWhatIsDue(now_ns)) continue;
+}
+
+void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
+  if (event.As<client::Accepted>() != nullptr) return;  // It has done its job by waking us.
+  if (const auto* writable = event.As<client::Writable>()) {
+    return writable->association == 0 ? outbox_.UnblockAll()
+                                      : outbox_.Unblock(directory_.IndexOf(writable->association));
+  }
+  uncommitted_ = true;
+  if (const auto* message = event.As<client::Message>()) {
+    OnMessage(*message, event.maybe_seen, now_ns);
+  } else if (const auto* up = event.As<client::Up>()) {
+    record_.Add(now_ns, {.association = event.late ? directory_.Learn(*up) : directory_.Open(*up), .kind = Kind::kUp});
+  } else if (const auto* down = event.As<client::Down>()) {
+    OnDown(*down, now_ns);
+  } else if (const auto* failed = event.As<client::SendFailed>()) {
+    ++checkpoint_.counts.send_failed;
+    const bool maybe_sent = failed->outcome != client::SendOutcome::kNeverSent;
+    record_.Add(now_ns, {.id = failed->context,
+                         .association = directory_.IndexOf(failed->message.association),
+                         .kind = Kind::kSendFailed,
+                         .flags = FlagIf(maybe_sent, peer::kTransmitted)});
+  } else if (const auto* recovered = event.As<client::Recovered>()) {
+    for (const client::Up& old : recovered->associations) directory_.Learn(old);
+  }
+}
+
+void Tenure::OnMessage(const client::Message& message, bool maybe_seen, int64_t now_ns) {
+  peer::Entry entry{.association = directory_.IndexOf(message.association),
+                    .size = static_cast<uint32_t>(message.payload.size()),
+                    .protocol = message.payload_protocol,
+                    .stream = message.stream,
+                    .kind = Kind::kReceived,
+                    .flags = FlagIf(message.unordered, peer::kUnordered)};
+  if (const std::optional<peer::PayloadHeader> header = peer::CheckPayload(message.payload)) {
+    entry.id = header->id;
+    entry.due_ns = header->due_ns;
+    if (header->association != entry.association || header->stream != entry.stream || header->flags != entry.flags) {
+      entry.flags |= peer::kMisrouted;
+    }
+  } else {
+    entry.flags |= peer::kCorrupt;
+  }
+  if (maybe_seen) entry.flags |= kMaybeSeen;
+  ++checkpoint_.counts.received;
+  if ((entry.flags & (peer::kCorrupt | peer::kMisrouted)) != 0) ++checkpoint_.counts.corrupt;
+  record_.Add(now_ns, entry);
+}
+
+void Tenure::OnDown(const client::Down& down, int64_t now_ns) {
+  const uint32_t index = directory_.IndexOf(down.association);
+  const bool graceful = down.reason == client::CloseReason::kShutdown;
+  if (!graceful) ++checkpoint_.counts.lost;
+  record_.Add(now_ns, {.association = index,
+                       .protocol = static_cast<uint32_t>(down.reason),
+                       .kind = graceful ? Kind::kClosed : Kind::kLost,
+                       .flags = FlagIf(down.inbound_may_be_missing, kInboundMayBeMissing)});
+  if (!directory_.Close(down.association)) return;
+  for (const Outbox::Position position : outbox_.Drop(index)) {
+    ++checkpoint_.counts.dropped;
+    Note(outbox_[position], Kind::kDropped, now_ns);
+  }
+}
+
+void Tenure::Note(peer::Entry message, Kind kind, int64_t now_ns) {
+  message.kind = kind;
+  record_.Add(now_ns, WithAbsoluteTime(message));
+}
+
+peer::Entry Tenure::WithAbsoluteTime(peer::Entry message) const {
+  message.due_ns += orders_.origin_ns.value_or(0);
+  return message;
+}
+
+}  // namespace hitless::drill

@@ -1,0 +1,103 @@
+#pragma once
+
+#include "application/directory.h"
+#include "application/outbox.h"
+#include "application/record_file.h"
+#include "hitless/client.h"
+
+namespace hitless::drill {
+
+int64_t NowNs();
+
+// What the drill has told this process. It outlasts a tenure.
+struct Orders {
+  std::optional<int64_t> origin_ns;
+  bool awake = false;
+  bool reading = true;
+};
+
+struct Counts {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+  uint64_t not_offered = 0;
+  uint64_t dropped = 0;
+  uint64_t send_failed = 0;
+  uint64_t lost = 0;
+  uint64_t corrupt = 0;
+};
+
+// The application's work for as long as it owns the mailbox. Every send is part of a commit whose checkpoint holds the
+// place in the schedule, so whoever comes next sends each message once, whenever this process dies.
+class Tenure {
+ public:
+  struct Surroundings {
+    client::Client& client;
+    Directory& directory;
+    Outbox& outbox;
+    const Orders& orders;
+    std::filesystem::path records;
+  };
+
+  Tenure(const Surroundings& surroundings, const client::Resumed& resumed);
+  Tenure(const Tenure&) = delete;
+  Tenure& operator=(const Tenure&) = delete;
+
+  void OnEvent(const client::Event& event, int64_t now_ns);
+  // Sends what is due and commits what was received. Returns when to call again, or nothing if it has been deposed.
+  std::optional<int64_t> Work();
+  void End() { record_.Flush(); }
+
+  const Counts& counts() const { return checkpoint_.counts; }
+  bool settled() const { return !uncommitted_ && unconfirmed_.empty(); }
+
+ private:
+  // The outbox's bookmark follows it.
+  struct Checkpoint {
+    uint64_t tenure;
+    uint64_t commit;
+    Counts counts;
+  };
+  struct Unconfirmed {
+    client::Ticket ticket;
+    uint64_t commit;
+    size_t bytes;
+  };
+
+  void Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns);
+  void OnMessage(const client::Message& message, bool maybe_seen, int64_t now_ns);
+  void OnDown(const client::Down& down, int64_t now_ns);
+  void Note(peer::Entry message, peer::Kind kind, int64_t now_ns);
+  peer::Entry WithAbsoluteTime(peer::Entry message) const;
+
+  bool CollectConfirmations();
+  bool HasRoom() const;
+  bool QueueWhatIsDue(int64_t now_ns);
+  client::Status Commit();
+  size_t PrepareSends(int64_t now_ns);
+  void PrepareCheckpoint();
+  int64_t NextWork(int64_t now_ns) const;
+
+  client::Client& client_;
+  Directory& directory_;
+  Outbox& outbox_;
+  const Orders& orders_;
+  Checkpoint checkpoint_;
+  RecordFile record_;
+
+  bool uncommitted_ = true;
+  std::deque<Unconfirmed> unconfirmed_;
+  size_t unconfirmed_bytes_ = 0;
+  size_t width_ = Outbox::kMostQueues;  // Of the next batch, in associations.
+  int64_t resting_until_ns_ = 0;
+  int64_t held_until_ns_;  // What fell due before this was not late by this program's own doing.
+  int64_t next_unblock_ns_ = 0;
+
+  // The commit in hand.
+  std::vector<Outbox::Position> batch_;
+  std::vector<client::Outgoing> sends_;
+  std::vector<uint8_t> payloads_;
+  std::vector<Outbox::Position> bookmark_;
+  std::vector<uint8_t> checkpoint_bytes_;
+};
+
+}  // namespace hitless::drill

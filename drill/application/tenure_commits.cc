@@ -1,0 +1,156 @@
+// How a tenure plays the schedule and commits. tenure.cc has the rest.
+#include "application/entries.h"
+#include "application/tenure.h"
+
+namespace hitless::drill {
+namespace {
+
+using client::Status;
+using peer::Kind;
+
+// While the gateway is away, messages wait in the schedule and not in the library, which keeps checkpoints small.
+constexpr size_t kMostUnconfirmed = 256;
+constexpr size_t kMostUnconfirmedBytes = 4 << 20;
+constexpr size_t kMostQueuedAtOnce = 1024;
+constexpr size_t kMostCommitsInTurn = 32;
+
+// The rest between commits counts towards each message's wait. A long checkpoint makes it longer.
+constexpr int64_t kRestNs = 100'000;
+constexpr int64_t kRestPerQueueNs = 2'000;
+// While the events are left unread, so are those that tell of confirmations and of room.
+constexpr int64_t kConfirmationPollNs = 1'000'000;
+constexpr int64_t kRoomPollNs = 100'000'000;
+
+}  // namespace
+
+std::optional<int64_t> Tenure::Work() {
+  const bool was_held = !HasRoom();
+  const bool is_owner = CollectConfirmations();
+  const int64_t now_ns = NowNs();
+  if (was_held) held_until_ns_ = now_ns;
+  if (!orders_.reading && now_ns >= next_unblock_ns_) {
+    outbox_.UnblockAll();
+    next_unblock_ns_ = now_ns + kRoomPollNs;
+  }
+  bool deposed = !is_owner;
+  if (now_ns >= resting_until_ns_) {
+    for (size_t commits = 0; commits < kMostCommitsInTurn && !deposed && HasRoom(); ++commits) {
+      QueueWhatIsDue(now_ns);
+      if (!uncommitted_ && !(outbox_.has_ready() && orders_.origin_ns)) break;
+      deposed = Commit() == Status::kNotOwner;
+      resting_until_ns_ = now_ns + kRestNs + kRestPerQueueNs * std::ssize(bookmark_);
+    }
+  }
+  return deposed ? std::nullopt : std::optional(NextWork(now_ns));
+}
+
+bool Tenure::CollectConfirmations() {
+  Status status = Status::kOk;
+  uint64_t confirmed = 0;
+  while (!unconfirmed_.empty() && (status = client_.AwaitAcceptance(unconfirmed_.front().ticket, {})) == Status::kOk) {
+    confirmed = unconfirmed_.front().commit;
+    unconfirmed_bytes_ -= unconfirmed_.front().bytes;
+    unconfirmed_.pop_front();
+  }
+  if (confirmed != 0) {
+    record_.Add(NowNs(), {.id = confirmed, .association = peer::kEveryAssociation, .kind = kCommitConfirmed});
+  }
+  return status != Status::kNotOwner;
+}
+
+bool Tenure::HasRoom() const {
+  return unconfirmed_.size() < kMostUnconfirmed && unconfirmed_bytes_ < kMostUnconfirmedBytes;
+}
+
+// Returns whether there may be more.
+bool Tenure::QueueWhatIsDue(int64_t now_ns) {
+  for (size_t count = 0; count < kMostQueuedAtOnce; ++count) {
+    const peer::Entry* message = outbox_.Next();
+    if (message == nullptr && !outbox_.at_end()) held_until_ns_ = now_ns;
+    if (message == nullptr || !orders_.origin_ns || *orders_.origin_ns + message->due_ns > now_ns) return false;
+    if (directory_.OpenAt(message->association) != 0 && (orders_.awake || (message->flags & peer::kDormant) == 0)) {
+      outbox_.QueueNext();
+      continue;
+    }
+    ++checkpoint_.counts.not_offered;
+    Note(*message, Kind::kNotOffered, now_ns);
+    outbox_.SkipNext();
+    uncommitted_ = true;
+  }
+  return true;
+}
+
+// A commit is refused whole if any of its associations is full. Halving the batch finds out which.
+Status Tenure::Commit() {
+  const int64_t now_ns = NowNs();
+  const size_t queues = outbox_.Take(orders_.origin_ns ? width_ : 0, batch_);
+  const Checkpoint before = checkpoint_;
+  ++checkpoint_.commit;
+  checkpoint_.counts.sent += batch_.size();
+  const size_t bytes = PrepareSends(now_ns);
+  PrepareCheckpoint();
+  record_.Add(now_ns, {.id = checkpoint_.commit, .association = peer::kEveryAssociation, .kind = kCommitAsked});
+  record_.Flush();
+
+  const client::Result result = client_.Commit(sends_, checkpoint_bytes_);
+  if (result) {
+    unconfirmed_.push_back({result.ticket, checkpoint_.commit, bytes + checkpoint_bytes_.size()});
+    unconfirmed_bytes_ += unconfirmed_.back().bytes;
+    uncommitted_ = false;
+    width_ = std::min(2 * width_, Outbox::kMostQueues);
+    return result.status;
+  }
+  if (result.status != Status::kQueueFull && result.status != Status::kNotOwner) {
+    throw std::runtime_error(std::string("a commit was refused: ") + client::Describe(result.status));
+  }
+  record_.Withdraw(batch_.size() + 1);
+  checkpoint_ = before;
+  outbox_.PutBack(batch_);
+  if (queues == 1) outbox_.BlockFirst();
+  width_ = std::max<size_t>(queues / 2, 1);
+  held_until_ns_ = now_ns;
+  return result.status;
+}
+
+size_t Tenure::PrepareSends(int64_t now_ns) {
+  size_t bytes = 0;
+  for (const Outbox::Position position : batch_) bytes += outbox_[position].size;
+  if (payloads_.size() < bytes) payloads_.resize(bytes);
+  uint8_t* payload = payloads_.data();
+  sends_.clear();
+  for (const Outbox::Position position : batch_) {
+    peer::Entry message = WithAbsoluteTime(outbox_[position]);
+    peer::WritePayload(message, payload);
+    sends_.push_back({.association = directory_.OpenAt(message.association),
+                      .payload = {payload, message.size},
+                      .stream = message.stream,
+                      .payload_protocol = message.protocol,
+                      .unordered = (message.flags & peer::kUnordered) != 0,
+                      .context = message.id});
+    payload += message.size;
+    message.kind = Kind::kSent;
+    if (message.due_ns <= held_until_ns_ || outbox_.WasBlocked(position)) message.flags |= peer::kWaited;
+    record_.Add(now_ns, message);
+  }
+  return bytes;
+}
+
+void Tenure::PrepareCheckpoint() {
+  outbox_.WriteBookmark(bookmark_);
+  const auto bookmark = std::as_bytes(std::span(bookmark_));
+  checkpoint_bytes_.resize(sizeof checkpoint_ + bookmark.size());
+  std::memcpy(checkpoint_bytes_.data(), &checkpoint_, sizeof checkpoint_);
+  std::memcpy(checkpoint_bytes_.data() + sizeof checkpoint_, bookmark.data(), bookmark.size());
+}
+
+int64_t Tenure::NextWork(int64_t now_ns) const {
+  int64_t next_ns = now_ns + (unconfirmed_.empty() ? kRoomPollNs : kConfirmationPollNs);
+  if (!HasRoom()) return next_ns;
+  if (uncommitted_ || (outbox_.has_ready() && orders_.origin_ns)) return resting_until_ns_;
+  if (const peer::Entry* message = outbox_.Next(); message != nullptr && orders_.origin_ns) {
+    next_ns = std::min(next_ns, *orders_.origin_ns + message->due_ns);
+  }
+  return std::max(next_ns, resting_until_ns_);
+}
+
+}  // namespace hitless::drill

@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup test format lint clean
+.PHONY: all setup demo test format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -14,11 +14,16 @@ all: setup
 setup:
 	@tools/setup.sh
 
+demo: all
+	$(BUILD)/bin/hitless-drill drill/demo.toml --scale auto --html $(BUILD)/demo.html
+	@echo "The report, with its plots: file://$(abspath $(BUILD)/demo.html)"
+
 test: all
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
 
 format: setup
 	clang-format -i $(SOURCES)
+	black --quiet drill tests/drill
 
 lint: all
 	clang-format --dry-run --Werror $(SOURCES)

@@ -50,11 +50,12 @@ END
 cat > "$scratch/init" <<END
 #!/bin/sh
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin
-mount -t proc proc /proc
-mount -t sysfs sysfs /sys
+# Not mount(8): it is setuid, and in a user namespace its owner is nobody.
+busybox mount -t proc proc /proc
+busybox mount -t sysfs sysfs /sys
 for folder in $(quoted "$scratch" ${GUEST_WRITABLE:+"$GUEST_WRITABLE"}); do
   mkdir -p "\$folder"
-  mount -t hostfs -o "\$folder" none "\$folder"
+  busybox mount -t hostfs -o "\$folder" none "\$folder"
 done
 busybox stty -echo -onlcr
 sh $scratch/job

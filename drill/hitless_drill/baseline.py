@@ -1,7 +1,6 @@
 """An unreplicated usrsctp endpoint in the pair's place, with both addresses and prompt SACKs."""
 
-from . import peers
-from .addresses import mate_of
+from . import linux, peers
 from .blow import Blow
 from .subject import Subject
 from .waiting import require
@@ -33,15 +32,16 @@ class Baseline(Subject):
 
     def aim(self, fault):
         if fault.target in _ADDRESS_OF and fault.do in ("power-off", "wipe", "isolate", "cut-peers"):
-            return Blow(fault, self.topology.machines["a"], self._cut_address(_ADDRESS_OF[fault.target]))
+            return Blow(fault, self.topology.machines["a"], self._cut(_ADDRESS_OF[fault.target]))
         return super().aim(fault)
 
-    def _cut_address(self, name):
-        """usrsctp lets the kernel choose its source address, so the switch turns the dead one into the live one."""
+    def prepare_for(self, rules):
+        """usrsctp lets the kernel choose its source address, so the route must name one that is alive."""
         network = self.setting.network
-        family = "ip6" if network.ipv6 else "ip"
-        dead, live = network.service[name], network.service[mate_of(name)]
-        return [
-            f"{family} daddr {dead} drop",
-            f"{family} saddr {dead} meta l4proto {{ udp, sctp }} {family} saddr set {live}",
-        ]
+        source = network.service["b" if self._cut("a")[0] in rules else "a"]
+        with self.topology.machines["a"].entered():
+            linux.ip(f"route replace {network.prefix} dev peers0 src {source}" + " metric 1" * network.ipv6)
+
+    def _cut(self, name):
+        family = "ip6" if self.setting.network.ipv6 else "ip"
+        return [f"{family} {end} {self.setting.network.service[name]} drop" for end in ("daddr", "saddr")]

@@ -95,7 +95,9 @@ class Injector:
             await self.strike([dataclasses.replace(blow.fault, for_s=None)])
 
     def _filter(self):
-        self._topology.switch.filter([rule for blow in self._in_force for rule in blow.rules])
+        rules = [rule for blow in self._in_force for rule in blow.rules]
+        self._subject.prepare_for(rules)
+        self._topology.switch.filter(rules)
 
     def _reconcile(self):
         frozen = {blow.host for blow in self._in_force if blow.freezes}

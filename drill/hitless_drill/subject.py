@@ -63,6 +63,9 @@ class Subject:
                 blow.rules = switch.unplugged(host.port("peers"))
         return blow
 
+    def prepare_for(self, rules):
+        """Is told of the switch's rules just before they take effect."""
+
     def locate(self, target):
         """The target's host, and the programs that `kill` ends there."""
         if target == "peer":

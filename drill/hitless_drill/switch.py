@@ -88,7 +88,7 @@ def finish_frames(interface):
 
 
 class _Nftables:
-    """The library and not the command, which would take ten milliseconds to start."""
+    """The library and not the command, which would take 20 ms."""
 
     def __init__(self):
         try:

@@ -1,0 +1,119 @@
+#include "pair/arbiter.h"
+
+#include <algorithm>
+
+namespace hitless::pair {
+namespace {
+
+constexpr Duration kHurriedPause = 10ms;
+constexpr Duration kPauseWhileLost = 100ms;
+
+}  // namespace
+
+void Arbiter::Swap(Record replacement) {
+  if (stray_) return;
+  replacement.sequence = sequence() + 1;
+  if (config_.single) return Accept({.arbiter = 1, .revision = replacement.sequence, .record = replacement});
+  Propose(trusted_, replacement);
+}
+
+void Arbiter::Restore(Record replacement) {
+  replacement.sequence = sequence() + 2;  // above any swap that the former store took unseen
+  if (stray_) Propose(*stray_, replacement);
+}
+
+void Arbiter::Propose(const Reading& expected, const Record& replacement) {
+  if (swap_ || watch_.now() < swap_failed_at_ + kHurriedPause) return;
+  swap_ = Begin();
+  proposal_ = {swap_->id, expected, replacement};
+  // Only whom they name matters, which keeps this short however long the arbiter is away.
+  const auto alike = [&](const Record& other) {
+    return other.sequence == replacement.sequence && other.primary == replacement.primary &&
+           other.standby == replacement.standby;
+  };
+  std::erase_if(unsettled_, alike);
+  unsettled_.push_back(replacement);
+}
+
+Arbiter::Pending Arbiter::Begin() { return {++last_id_, watch_.now(), watch_.awake(), sequence()}; }
+
+std::optional<ArbiterRequest> Arbiter::PollRequest() {
+  if (config_.single) return std::nullopt;
+  if (proposal_) return std::exchange(proposal_, std::nullopt);
+  Expire(swap_);
+  Expire(read_);
+
+  const Duration pause = hurry_ ? kHurriedPause : lost() || unsettled() ? kPauseWhileLost : config_.arbiter_poll;
+  if (read_ || watch_.now() < read_at_ + pause) return std::nullopt;
+  hurry_ = false;
+  read_at_ = watch_.now();
+  read_ = Begin();
+  return ArbiterRequest{.id = read_->id};
+}
+
+void Arbiter::Expire(std::optional<Pending>& pending) {
+  if (!pending || watch_.AwakeSince(pending->asked_at_awake) < config_.arbiter_timeout) return;
+  pending.reset();
+  unreachable_ = true;
+}
+
+void Arbiter::OnReply(const ArbiterReply& reply) {
+  const bool was_swap = swap_ && swap_->id == reply.id;
+  if (!was_swap && !(read_ && read_->id == reply.id)) return;
+  const Pending request = *std::exchange(was_swap ? swap_ : read_, std::nullopt);
+  unreachable_ = !reply.reading;
+  if (unreachable_) {
+    if (was_swap) swap_failed_at_ = watch_.now();
+    return;
+  }
+
+  const Reading& reading = *reply.reading;
+  if (Continues(reading, request)) {
+    if (!record() || (reading.record && reading.record->sequence > sequence())) Accept(reading);
+    if (reading == trusted_) {
+      stray_.reset();
+      confirmed_at_ = std::max(confirmed_at_, request.asked_at);
+    }
+  } else if (request.known_sequence == sequence()) {
+    // The store that had our swaps is gone. Nothing that it still says may be heard, so they are void.
+    if (!stray_) {
+      unsettled_.clear();
+      swap_.reset();
+      read_.reset();
+      proposal_.reset();
+    }
+    stray_ = reading;
+  }
+}
+
+bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
+  if (!record()) return true;
+  if (!reading.record) return request.known_sequence == 0;
+  const auto restored_by_us = [&](const Record& ours) {
+    return ours.sequence == reading.record->sequence && ours.primary == reading.record->primary;
+  };
+  if (stray_) return reading == trusted_ || std::any_of(unsettled_.begin(), unsettled_.end(), restored_by_us);
+  return reading.arbiter == trusted_.arbiter && reading.record->lineage.realm == record()->lineage.realm &&
+         reading.record->sequence >= request.known_sequence;
+}
+
+void Arbiter::Learn(const Reading& reading) {
+  if (!reading.record) return;
+  if (!record() || (reading.record->lineage.realm == record()->lineage.realm && reading.record->sequence > sequence())) {
+    Accept(reading);
+  }
+}
+
+void Arbiter::Accept(const Reading& reading) {
+  if (reading == trusted_) return;
+  trusted_ = reading;
+  changed_at_ = watch_.awake();
+  unsettled_.clear();
+  stray_.reset();
+}
+
+bool Arbiter::MayNameStandby() const {
+  return std::any_of(unsettled_.begin(), unsettled_.end(), [](const Record& record) { return record.standby.has_value(); });
+}
+
+}  // namespace hitless::pair

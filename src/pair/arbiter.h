@@ -1,0 +1,82 @@
+#pragma once
+
+#include <vector>
+
+#include "pair/config.h"
+#include "pair/record.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// A node's knowledge of the arbiter: the latest record, the swaps whose fate is open, and whether to believe it.
+//
+// Nobody waits for "my swap succeeded". The record is the truth, and a node acts on the latest that it has seen,
+// whoever showed it.
+class Arbiter {
+ public:
+  Arbiter(const Config& config, const Watch& watch) : config_(config), watch_(watch) {}
+
+  // Asks to replace the current record, unless a swap is under way or has just failed. Call it for as long as the
+  // change is wanted. The sequence number is filled in.
+  void Swap(Record replacement);
+  // The same for an arbiter that has strayed, once both nodes agree on what it should say.
+  void Restore(Record replacement);
+  // Asks for a read sooner than the routine one.
+  void ReadSoon() { hurry_ = true; }
+
+  std::optional<ArbiterRequest> PollRequest();
+  void OnReply(const ArbiterReply& reply);
+  // A reading that the mate trusts. It is taken if it is later than ours.
+  void Learn(const Reading& reading);
+  // Takes `reading` whether or not it continues ours.
+  void Accept(const Reading& reading);
+
+  bool known() const { return trusted_.arbiter != 0; }
+  const Reading& reading() const { return trusted_; }
+  const std::optional<Record>& record() const { return trusted_.record; }
+  Duration unchanged_for() const { return watch_.AwakeSince(changed_at_); }
+  // When the latest request was made that found the arbiter holding record().
+  Instant confirmed_at() const { return confirmed_at_; }
+
+  // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
+  const std::optional<Reading>& stray() const { return stray_; }
+  bool lost() const { return unreachable_ || stray_; }
+
+  // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
+  bool unsettled() const { return !unsettled_.empty(); }
+  bool MayNameStandby() const;
+
+ private:
+  struct Pending {
+    uint64_t id;
+    Instant asked_at;
+    Instant asked_at_awake;
+    uint64_t known_sequence;
+  };
+
+  void Propose(const Reading& expected, const Record& replacement);
+  Pending Begin();
+  void Expire(std::optional<Pending>& pending);
+  bool Continues(const Reading& reading, const Pending& request) const;
+  uint64_t sequence() const { return record() ? record()->sequence : 0; }
+
+  const Config& config_;
+  const Watch& watch_;
+
+  Reading trusted_;
+  std::optional<Reading> stray_;
+  std::vector<Record> unsettled_;
+  Instant changed_at_ = kLongAgo;
+  Instant confirmed_at_ = kLongAgo;
+  bool unreachable_ = false;
+
+  uint64_t last_id_ = 0;
+  std::optional<ArbiterRequest> proposal_;
+  std::optional<Pending> swap_;
+  std::optional<Pending> read_;
+  Instant swap_failed_at_ = kLongAgo;
+  Instant read_at_ = kLongAgo;
+  bool hurry_ = false;
+};
+
+}  // namespace hitless::pair

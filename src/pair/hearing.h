@@ -1,0 +1,36 @@
+#pragma once
+
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// Finds out whether the primary has lost the peers' network while its standby has not.
+//
+// A cut can be silent, and silent peers may only be idle. So after a quiet spell the primary sends a few peers a
+// HEARTBEAT, and from the second round has the standby send some too. It is deaf if the standby's are answered, and
+// go on being answered, while it hears nothing at all.
+class Hearing {
+ public:
+  enum class Step { kNothing, kProbe, kProbeFromBoth, kGiveWay };
+
+  explicit Hearing(const Watch& watch) : watch_(watch), heard_at_(watch.awake()) {}
+
+  void OnPeerHeard() {
+    heard_at_ = watch_.awake();
+    rounds_ = 0;
+  }
+  // `mate_answers` counts the answers that have reached the standby.
+  Step Poll(uint32_t mate_answers);
+
+  bool hears_peers() const;
+
+ private:
+  const Watch& watch_;
+  Instant heard_at_;
+  Instant probed_at_ = kLongAgo;
+  int rounds_ = 0;
+  int rounds_answered_to_mate_ = 0;
+  uint32_t mate_answers_ = 0;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+
+#include "base/time.h"
+#include "pair/record.h"
+
+namespace hitless::pair {
+
+enum class Role : uint8_t {
+  kJoining,     // has no say yet
+  kCatchingUp,  // follows the primary, but is not in the record
+  kStandby,
+  kPrimary,
+  kRetired,  // hands applications what is left of a lineage that has ended, then joins
+};
+
+const char* ToString(Role role);
+
+// All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
+struct Stance {
+  Member member;
+  Role role = Role::kJoining;
+  Reading reading;               // the latest that the sender trusts
+  std::array<uint8_t, 2> hears;  // by Network: whether the mate's heartbeats arrive there
+  Duration lease{};              // granted from the echoed stamp; zero for none
+  bool arbiter_lost = false;     // from a primary, this asks for the promise
+  uint64_t promise = 0;          // the sender will never promote on the record with this sequence number
+  bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
+
+  bool lends_address = false;  // a primary that could adopt the standby's address leaves it to the standby
+  bool holds_own_address = false;
+  bool holds_mate_address = false;
+  bool hears_segment = false;
+  uint32_t probe_answers = 0;  // HEARTBEAT ACKs that have reached the standby
+
+  friend bool operator==(const Stance&, const Stance&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.promise, self.stuck,
+          self.lends_address, self.holds_own_address, self.holds_mate_address, self.hears_segment, self.probe_answers);
+  }
+};
+
+// A moment in the life of one process, by its own clock.
+struct Stamp {
+  uint64_t process = 0;
+  Instant at;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.process, self.at); }
+};
+
+struct Heartbeat {
+  static constexpr uint8_t kType = 1;  // also the version: an incompatible heartbeat would take another
+
+  uint64_t sequence = 0;
+  Stamp sent;
+  Stamp echo;  // of the latest heartbeat that the sender has heard
+  Stance stance;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.sequence, self.sent, self.echo, self.stance); }
+};
+
+}  // namespace hitless::pair

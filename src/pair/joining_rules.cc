@@ -1,0 +1,58 @@
+#include "pair/joining_rules.h"
+
+namespace hitless::pair {
+namespace {
+
+// Long enough to hear a mate that is there, and for a standby to take over if it can.
+constexpr Duration kCourtesy = 1500ms;
+
+bool NamesJournal(const Record& record, const Remains& remains) {
+  return remains.sound && remains.lineage == record.lineage && remains.mark.id == record.journal.id &&
+         remains.mark.position >= record.journal.position;
+}
+
+// Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.
+bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration joining_for) {
+  if (arbiter.lost()) return false;
+  const std::optional<Record>& record = arbiter.record();
+  if (!record) {
+    if (!mate.alive()) return joining_for >= kCourtesy;
+    // A mate that knows of a record would have told us. So this is a first start, and A goes first.
+    return config.side == Side::kA || joining_for >= kCourtesy;
+  }
+  if (record->primary.side == config.side) {
+    if (!record->standby || mate.HasOutlived(record->standby->incarnation)) return true;
+  } else if (mate.alive() && mate.stance().role == Role::kRetired && mate.stance().reading == arbiter.reading()) {
+    return true;
+  }
+  return HasGivenUpOnMate(config, arbiter, mate, joining_for);
+}
+
+}  // namespace
+
+bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
+  return !arbiter.lost() && std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
+}
+
+Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
+                      const std::optional<Remains>& remains, Duration joining_for) {
+  if (!arbiter.known()) return Prospect::kWait;
+  if (const std::optional<Record>& record = arbiter.record()) {
+    // The record must be the arbiter's own word of late before it costs us a journal, or ends a lineage.
+    const bool confirmed = config.single || (!arbiter.lost() && arbiter.confirmed_at() > kLongAgo);
+    if (remains && !confirmed) return Prospect::kWait;
+    if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSalvage;
+    if (mate.IsAliveAs(record->primary.incarnation)) {
+      return mate.stance().role == Role::kPrimary ? Prospect::kFollow : Prospect::kWait;
+    }
+    if (!confirmed) return Prospect::kWait;
+    if (remains && record->primary.side == config.side && NamesJournal(*record, *remains)) {
+      const bool standby_may_take_over = record->standby && !mate.HasOutlived(record->standby->incarnation);
+      return standby_may_take_over && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
+    }
+  }
+  if (!config.single && !LineageHasEnded(config, arbiter, mate, joining_for)) return Prospect::kWait;
+  return remains ? Prospect::kSalvage : Prospect::kFound;
+}
+
+}  // namespace hitless::pair

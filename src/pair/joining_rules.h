@@ -1,0 +1,25 @@
+#pragma once
+
+#include "pair/arbiter.h"
+#include "pair/mate.h"
+#include "pair/progress.h"
+
+namespace hitless::pair {
+
+// What a node without a say should do next.
+enum class Prospect {
+  kWait,
+  kFollow,   // the mate is primary
+  kResume,   // the record names our journal
+  kSalvage,  // what our journal holds can never be resumed, and nobody else is known to have it
+  kFound,    // nobody has any state: begin a lineage
+};
+
+// `joining_for` is how long the node has been listening for its mate.
+Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
+                      const std::optional<Remains>& remains, Duration joining_for);
+
+// Whether the record's primary, on the other machine, has been silent for so long that we give it up.
+bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for);
+
+}  // namespace hitless::pair

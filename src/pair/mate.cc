@@ -1,0 +1,72 @@
+#include "pair/mate.h"
+
+#include "base/codec.h"
+
+namespace hitless::pair {
+
+Mate::Mate(const Config& config, const Watch& watch, uint64_t process) : config_(config), watch_(watch) {
+  ours_.sent = {process, kLongAgo};
+}
+
+bool Mate::OnHeartbeat(Network network, ByteView bytes) {
+  const auto raw = TakeRecord(bytes);
+  const auto decoded = raw ? DecodeRecord<std::variant<Heartbeat>>(*raw) : std::nullopt;
+  if (!decoded) return false;
+  const Heartbeat& heartbeat = std::get<0>(*decoded);
+  const Stance& said = heartbeat.stance;
+  if (said.member.side != Other(config_.side) || said.lease < 0s || said.lease > 1h) return false;
+
+  const bool answers_us = AnswersUs(heartbeat);
+  if (heartbeat.sent.process != latest_.sent.process) {
+    if (!answers_us && alive()) return true;  // It may be a straggler from before a restart.
+    latest_ = {};
+    sequences_ = {};
+    heard_at_ = {kLongAgo, kLongAgo};
+  }
+
+  const auto index = static_cast<size_t>(network);
+  if (heartbeat.sequence <= sequences_[index]) return true;
+  sequences_[index] = heartbeat.sequence;
+  if (answers_us) heard_at_[index] = watch_.awake();
+
+  if (heartbeat.sequence <= latest_.sequence) return true;
+  latest_ = heartbeat;
+  latest_arrived_at_ = watch_.now();
+  if (answers_us && said.lease > 0s && said.reading.record) {
+    lease_held_ = {said.member.incarnation, said.reading.record->epoch, heartbeat.echo.at,
+                   heartbeat.echo.at + said.lease};
+  }
+  return true;
+}
+
+// Only a heartbeat that echoes a recent one of ours is a sign of life. Any other may be a recording.
+bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
+  const Duration recent = std::max<Duration>(1s, 2 * config_.suspect_after);
+  return heartbeat.echo.process == ours_.sent.process && heartbeat.echo.at <= watch_.now() &&
+         heartbeat.echo.at > watch_.now() - recent;
+}
+
+std::optional<ByteView> Mate::PollHeartbeat(const Stance& stance) {
+  if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && stance == ours_.stance) return std::nullopt;
+  ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, stance};
+  if (stance.lease > 0s) {
+    // The mate counts from when it sent the echoed heartbeat, which was before that arrived; 1% covers drift.
+    lease_granted_until_ = std::max(lease_granted_until_, latest_arrived_at_ + stance.lease + stance.lease / 100);
+  }
+  encoded_.clear();
+  AppendRecord(encoded_, ours_);
+  return encoded_;
+}
+
+Instant Mate::deadline() const {
+  const Instant next_heartbeat = ours_.sent.at + config_.heartbeat_interval;
+  return alive() ? std::min(next_heartbeat, watch_.now() + (config_.suspect_after - silence())) : next_heartbeat;
+}
+
+std::optional<Network> Mate::LogNetwork() const {
+  if (WorksBothWays(Network::kLink)) return Network::kLink;
+  if (config_.link_fallback && WorksBothWays(Network::kManagement)) return Network::kManagement;
+  return std::nullopt;
+}
+
+}  // namespace hitless::pair

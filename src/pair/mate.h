@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "pair/config.h"
+#include "pair/heartbeat.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// What heartbeats tell of the other machine: whether it runs, over which networks, and the leases between us.
+//
+// Heartbeats are made by the thread that serves traffic, so they stop when it does.
+class Mate {
+ public:
+  Mate(const Config& config, const Watch& watch, uint64_t process);
+
+  // Returns false if it is malformed, or not from the other side.
+  bool OnHeartbeat(Network network, ByteView bytes);
+  // The heartbeat to send on every network, if one is due or `stance` is news.
+  std::optional<ByteView> PollHeartbeat(const Stance& stance);
+  Instant deadline() const;
+
+  // The last that it said, however long ago.
+  const Stance& stance() const { return latest_.stance; }
+  Duration silence() const { return std::min(Silence(Network::kLink), Silence(Network::kManagement)); }
+  bool alive() const { return silence() < config_.suspect_after; }
+  bool IsAliveAs(Incarnation incarnation) const { return alive() && stance().member.incarnation == incarnation; }
+  // It has been heard under another name, so whatever `incarnation` held in memory is gone.
+  bool HasOutlived(Incarnation incarnation) const { return alive() && stance().member.incarnation != incarnation; }
+
+  bool Hears(Network network) const { return Silence(network) < config_.suspect_after; }
+  bool WorksBothWays(Network network) const { return Hears(network) && stance().hears[static_cast<size_t>(network)]; }
+  // The network that can carry the log now, the link for choice.
+  std::optional<Network> LogNetwork() const;
+
+  struct Lease {
+    Incarnation grantor;
+    Epoch epoch;
+    Instant from = kLongAgo;  // when we sent the heartbeat that it answers
+    Instant until = kLongAgo;
+  };
+  const Lease& lease_held() const { return lease_held_; }
+  // By then, on our clock, every lease that we have granted has run out on the mate's.
+  Instant lease_granted_until() const { return lease_granted_until_; }
+
+ private:
+  Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[static_cast<size_t>(network)]); }
+  bool AnswersUs(const Heartbeat& heartbeat) const;
+
+  const Config& config_;
+  const Watch& watch_;
+
+  Heartbeat latest_{};
+  Instant latest_arrived_at_ = kLongAgo;
+  std::array<uint64_t, 2> sequences_{};
+  std::array<Instant, 2> heard_at_{kLongAgo, kLongAgo};
+  Lease lease_held_;
+  Instant lease_granted_until_ = kLongAgo;
+
+  Heartbeat ours_{};
+  Bytes encoded_;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,232 @@
+#include "pair/membership.h"
+
+namespace hitless::pair {
+namespace {
+
+// Nobody can inherit a lone primary's associations, so it leases to itself. The limit only keeps a dead one's host
+// from answering ARP.
+constexpr Duration kLoneLease = 2s;
+
+}  // namespace
+
+Membership::Membership(const Config& config, const Watch& watch, const Mate& mate, Arbiter& arbiter, Random& random,
+                       EventLog& log)
+    : config_(config),
+      watch_(watch),
+      mate_(mate),
+      arbiter_(arbiter),
+      random_(random),
+      log_(log),
+      incarnation_{random.Next()},
+      role_began_at_(watch.awake()) {
+  if (config_.single) arbiter_.Accept({.arbiter = 1});
+}
+
+void Membership::Inherit(const Remains& remains) {
+  remains_ = remains;
+  if (!config_.single) return;
+  // A single gateway has only its journal's word for what the record was.
+  arbiter_.Swap({.epoch = remains.epoch, .lineage = remains.lineage, .primary = {}, .journal = remains.mark});
+}
+
+bool Membership::Step(const Progress& progress) {
+  const auto before = std::pair(role_, incarnation_);
+  WeighArbiter();
+  switch (role_) {
+    case Role::kJoining:
+      StepJoining();
+      break;
+    case Role::kCatchingUp:
+      StepCatchingUp();
+      break;
+    case Role::kStandby:
+      StepStandby();
+      break;
+    case Role::kPrimary:
+      StepPrimary(progress);
+      break;
+    case Role::kRetired:
+      if (progress.drained) Rejoin();
+      break;
+  }
+  ConsiderPromise();
+  return before != std::pair(role_, incarnation_);
+}
+
+// An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record. But
+// if the mate has meanwhile founded a lineage on the new store, it is ours that has ended.
+void Membership::WeighArbiter() {
+  const Stance& mate = mate_.stance();
+  arbiter_.Learn(mate.reading);
+  const std::optional<Reading>& stray = arbiter_.stray();
+  if (stray && !stray_reported_) {
+    log_.Write(Severity::kAlarm, "arbiter_strayed",
+               "The arbiter is empty, another one, or older than it was. No node will promote until both agree.");
+  }
+  stray_reported_ = stray.has_value();
+  if (stray && stray->record && mate_.IsAliveAs(stray->record->primary.incarnation) && mate.role == Role::kPrimary &&
+      mate.reading == *stray) {
+    arbiter_.Accept(Reading(*stray));
+  }
+}
+
+// With the promise, a primary that has lost the arbiter can still go on without us.
+void Membership::ConsiderPromise() {
+  if (role_ == Role::kPrimary || !record() || !arbiter_.lost() || arbiter_.unsettled()) return;
+  if (remains_ && remains_->lineage == record()->lineage && remains_->epoch > record()->epoch) return;
+  const Stance& mate = mate_.stance();
+  const bool asked = mate_.IsAliveAs(record()->primary.incarnation) && mate.role == Role::kPrimary &&
+                     mate.arbiter_lost && mate.reading == arbiter_.reading();
+  if (!asked || has_promised()) return;
+  promise_ = record()->sequence;
+  log_.Write(Severity::kWarning, "promised", "Both nodes have lost the arbiter. This one will not promote meanwhile.");
+}
+
+void Membership::StepJoining() {
+  if (is_named_primary()) return Become(Role::kPrimary);
+  switch (FindProspect(config_, arbiter_, mate_, remains_, in_role_for())) {
+    case Prospect::kWait:
+      if (arbiter_.confirmed_at() == kLongAgo) arbiter_.ReadSoon();
+      return;
+    case Prospect::kFollow:
+      return Become(Role::kCatchingUp);
+    case Prospect::kSalvage:
+      term_ = {.epoch = remains_->epoch, .lineage = remains_->lineage};
+      return Retire(/*salvaging=*/true);
+    case Prospect::kResume:
+      arbiter_.Swap(Successor(Reason::kResumed));
+      break;
+    case Prospect::kFound:
+      arbiter_.Swap(Successor(record() ? Reason::kAfresh : Reason::kFirstStart));
+      break;
+  }
+  if (is_named_primary()) Become(Role::kPrimary);
+}
+
+void Membership::StepCatchingUp() {
+  if (corrupt_) return Rejoin();
+  if (is_named_standby()) return Become(Role::kStandby);
+  if (dismissed_ || record()->primary != term_.primary || record()->epoch != term_.epoch) return Rejoin();
+  if (mate_.IsAliveAs(term_.primary.incarnation)) return;
+  // The primary may have swapped us in with its last breath, so we keep what we have until that is beyond doubt.
+  if (mate_.silence() < config_.arbiter_poll) arbiter_.ReadSoon();
+  const bool read_since = arbiter_.confirmed_at() > mate_.lease_granted_until() + config_.arbiter_timeout;
+  if (read_since) Rejoin();
+}
+
+void Membership::StepStandby() {
+  if (corrupt_) return Rejoin();
+  if (is_named_primary()) {
+    // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
+    const bool expecting = record()->standby && mate_.IsAliveAs(record()->standby->incarnation) &&
+                           arbiter_.unchanged_for() < config_.slow_standby;
+    if (handed_over_ || (!expecting && watch_.now() >= mate_.lease_granted_until())) Become(Role::kPrimary);
+    return;
+  }
+  if (record()->lineage != term_.lineage) return Retire(/*salvaging=*/true);
+  if (!is_named_standby()) return Rejoin();
+  if (!SuspectsPrimary()) return;
+  if (!has_promised()) return arbiter_.Swap(Successor(Reason::kTakeover));
+
+  // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
+  const Stance& mate = mate_.stance();
+  const bool came_back_empty = mate_.HasOutlived(record()->primary.incarnation) && !arbiter_.lost() &&
+                               !mate.arbiter_lost && watch_.now() > mate_.lease_granted_until() + config_.afresh_after;
+  if (came_back_empty || HasGivenUpOnMate(config_, arbiter_, mate_, in_role_for())) Retire(/*salvaging=*/true);
+}
+
+void Membership::StepPrimary(const Progress& progress) {
+  if (progress.proven_stale) {
+    log_.Write(Severity::kAlarm, "state_stale", "An application has seen more than this node holds: its journal is old.");
+    return Retire(/*salvaging=*/true);
+  }
+  if (is_named_primary()) return primary_->Step(progress);
+
+  quiet_until_ = watch_.now() + config_.suspect_after;
+  if (is_named_standby()) return Become(Role::kStandby);
+  if (record()->lineage == term_.lineage) return Rejoin();
+  const bool last_of_lineage = record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
+  Retire(/*salvaging=*/!last_of_lineage);
+}
+
+void Membership::OnHandedOver(const Reading& reading) {
+  arbiter_.Learn(reading);
+  handed_over_ = is_named_primary();
+}
+
+void Membership::Become(Role role) {
+  primary_.reset();
+  role_ = role;
+  role_began_at_ = watch_.awake();
+  remains_.reset();
+  handed_over_ = dismissed_ = corrupt_ = false;
+  if (role != Role::kJoining && role != Role::kRetired) term_ = *record();
+  if (role == Role::kPrimary) primary_.emplace(config_, watch_, mate_, arbiter_, random_, log_);
+}
+
+void Membership::Rejoin() {
+  incarnation_ = {random_.Next()};
+  Become(Role::kJoining);
+}
+
+void Membership::Retire(bool salvaging) {
+  incarnation_ = {random_.Next()};
+  salvaging_ = salvaging;
+  Become(Role::kRetired);
+}
+
+Record Membership::Successor(Reason reason) {
+  Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(random_.Next())}});
+  next.epoch = next.epoch.next();
+  next.primary = self();
+  next.standby.reset();
+  next.reason = reason;
+  if (reason != Reason::kResumed) next.journal = {.id = random_.Next()};
+  if (reason == Reason::kFirstStart || reason == Reason::kAfresh) next.lineage.first_epoch = next.epoch;
+  return next;
+}
+
+bool Membership::SuspectsPrimary() const {
+  return !mate_.IsAliveAs(record()->primary.incarnation) || (mate_.stance().stuck && !arbiter_.lost());
+}
+
+bool Membership::GrantsLease() const {
+  if (role_ == Role::kPrimary) return true;
+  return (role_ == Role::kCatchingUp || role_ == Role::kStandby) && !is_named_primary() && !SuspectsPrimary();
+}
+
+Instant Membership::fence() const {
+  const Mate::Lease& lease = mate_.lease_held();
+  const auto from = [&](Incarnation grantor) {
+    return lease.grantor == grantor && lease.epoch == term_.epoch ? lease.until : kLongAgo;
+  };
+  if (primary_) return primary_->gating_mate() ? from(*primary_->gating_mate()) : watch_.now() + kLoneLease;
+  // A former primary stays fenced for a while, for packets of its epoch that are still on their way out.
+  if (watch_.now() < quiet_until_ || (role_ != Role::kCatchingUp && role_ != Role::kStandby)) return kLongAgo;
+  return from(term_.primary.incarnation);
+}
+
+Instant Membership::confirmed_at() const {
+  if (config_.single) return kNever;
+  const Mate::Lease& lease = mate_.lease_held();
+  const bool from_standby = record()->standby && lease.grantor == record()->standby->incarnation;
+  return std::max(arbiter_.confirmed_at(), from_standby && lease.epoch == term_.epoch ? lease.from : kLongAgo);
+}
+
+Stance Membership::stance() const {
+  return {.member = self(),
+          .role = role_,
+          .reading = arbiter_.reading(),
+          .hears = {mate_.Hears(Network::kLink), mate_.Hears(Network::kManagement)},
+          .lease = GrantsLease() ? config_.suspect_after : 0s,
+          .arbiter_lost = arbiter_.lost(),
+          .promise = promise_,
+          .stuck = primary_ && primary_->stuck()};
+}
+
+Instant Membership::deadline() const {
+  const bool waiting = role_ == Role::kStandby && is_named_primary() && mate_.lease_granted_until() > watch_.now();
+  return waiting ? mate_.lease_granted_until() : kNever;
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "pair/joining_rules.h"
+#include "pair/primary_rules.h"
+
+namespace hitless::pair {
+
+// Which role this node has, and when that changes. tests/model holds the same rules for SPIN.
+//
+//              +------------- resumes its journal, or founds a lineage ------------+
+//              |                                                                   v
+//   start -> joining --> catching up --> standby <---- switchover, takeover ---> primary
+//              ^  ^           |             |                                      |
+//              |  +-----------+-- dropped --+------------- deposed ----------------+
+//              +--- retired <------------- its lineage has ended ------------------+
+//
+// Every way back to joining or retired takes a new incarnation, so a record can never name state that is gone.
+class Membership {
+ public:
+  Membership(const Config& config, const Watch& watch, const Mate& mate, Arbiter& arbiter, Random& random,
+             EventLog& log);
+
+  // Before the first step, if there was a journal.
+  void Inherit(const Remains& remains);
+  // Changes the role at most once, so that the node can keep up. Returns whether it did.
+  bool Step(const Progress& progress);
+
+  // The former primary has sent its last fact and fallen silent.
+  void OnHandedOver(const Reading& reading);
+  // The primary will not feed us, or has fed us something that does not fit.
+  void OnDismissed() { dismissed_ = true; }
+  void OnStateCorrupt() { corrupt_ = true; }
+
+  Role role() const { return role_; }
+  Member self() const { return {config_.side, incarnation_}; }
+  // The record under which the role began.
+  const Record& term() const { return term_; }
+  // Of a retired node: its state may be incomplete, or not the last of its lineage.
+  bool salvaging() const { return salvaging_; }
+  PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
+  const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
+
+  // Until when this node may speak on the peers' network.
+  Instant fence() const;
+  // When the latest round trip began that found this node still primary.
+  Instant confirmed_at() const;
+  // The part of the stance that is about roles.
+  Stance stance() const;
+  // For a role that begins when a lease runs out.
+  Instant deadline() const;
+
+ private:
+  void WeighArbiter();
+  void ConsiderPromise();
+  void StepJoining();
+  void StepCatchingUp();
+  void StepStandby();
+  void StepPrimary(const Progress& progress);
+
+  void Become(Role role);
+  void Rejoin();
+  void Retire(bool salvaging);
+  Record Successor(Reason reason);
+  bool SuspectsPrimary() const;
+  bool GrantsLease() const;
+
+  const std::optional<Record>& record() const { return arbiter_.record(); }
+  bool is_named_primary() const { return record() && record()->primary == self(); }
+  bool is_named_standby() const { return record() && record()->standby == self(); }
+  bool has_promised() const { return record() && promise_ == record()->sequence; }
+  Duration in_role_for() const { return watch_.AwakeSince(role_began_at_); }
+
+  const Config& config_;
+  const Watch& watch_;
+  const Mate& mate_;
+  Arbiter& arbiter_;
+  Random& random_;
+  EventLog& log_;
+
+  Role role_ = Role::kJoining;
+  Incarnation incarnation_;
+  Record term_;
+  Instant role_began_at_;
+  std::optional<PrimaryRules> primary_;
+  std::optional<Remains> remains_;
+
+  uint64_t promise_ = 0;
+  Instant quiet_until_ = kLongAgo;
+  bool handed_over_ = false;
+  bool dismissed_ = false;
+  bool corrupt_ = false;
+  bool salvaging_ = false;
+  bool stray_reported_ = false;
+};
+
+}  // namespace hitless::pair

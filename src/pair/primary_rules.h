@@ -1,0 +1,85 @@
+#pragma once
+
+#include <string>
+
+#include "base/event_log.h"
+#include "base/random.h"
+#include "pair/arbiter.h"
+#include "pair/mate.h"
+#include "pair/progress.h"
+
+namespace hitless::pair {
+
+// Whom a primary's output waits for, and what it writes in the record. One of these lasts one epoch.
+//
+// The invariant: output waits for every follower that the record names *or may come to name*, the standby and the
+// journal alike. So gating starts before a follower is swapped in, and ends only after it is seen to be out.
+class PrimaryRules {
+ public:
+  PrimaryRules(const Config& config, const Watch& watch, const Mate& mate, Arbiter& arbiter, Random& random,
+               EventLog& log);
+
+  void Step(const Progress& progress);
+  // Returns why not, if it would not be hitless.
+  std::optional<std::string> RequestSwitchover(Reason reason);
+
+  // The mate that output waits for.
+  const std::optional<Incarnation>& gating_mate() const { return gating_; }
+  // The journal to write, and that output waits for.
+  std::optional<uint64_t> journal() const;
+  // A follower that is to get nothing more.
+  bool Dismisses(Incarnation follower) const { return dismissed_ == follower; }
+  bool accepts_follower() const { return !gating_ && watch_.awake() >= closed_until_; }
+
+  bool stuck() const;
+  // Why a failure of this machine would be noticed; nothing if it would not.
+  std::optional<std::string> WhyUnprotected() const;
+
+ private:
+  enum class Trouble { kNone, kRestarted, kSilent, kNoLink, kSlow };
+  static const char* Describe(Trouble trouble);
+
+  void WatchCandidate(const std::optional<FollowerProgress>& follower);
+  void WatchGatingMate(const std::optional<FollowerProgress>& follower);
+  Trouble FindTrouble(const std::optional<FollowerProgress>& follower) const;
+  void Dismiss(Incarnation follower);
+  void LengthenProbation();
+  void WatchJournal(const std::optional<JournalProgress>& journal);
+  Record Desired(const Progress& progress) const;
+  void WriteRecord(const Progress& progress);
+
+  const Record& record() const { return *arbiter_.record(); }
+  bool has_standby() const { return gating_ && record().standby; }
+  bool promised() const { return mate_.stance().promise == record().sequence || promised_on_ == record().sequence; }
+
+  const Config& config_;
+  const Watch& watch_;
+  const Mate& mate_;
+  Arbiter& arbiter_;
+  Random& random_;
+  EventLog& log_;
+
+  std::optional<Incarnation> gating_;
+  std::optional<Incarnation> dismissed_;
+  bool admitted_ = false;  // the record has been seen to name gating_
+  Trouble trouble_ = Trouble::kNone;
+  uint64_t promised_on_ = 0;
+
+  // A mate that was too slow must keep up for longer each time before it is let back.
+  Duration probation_{};
+  Instant behind_at_;
+  Instant admitted_at_;
+  Instant closed_until_ = kLongAgo;
+
+  uint64_t journal_id_;
+  uint64_t next_journal_id_;
+  bool journal_troubled_ = false;
+  Duration journal_rest_{};
+  Instant journal_rests_until_ = kLongAgo;
+
+  Instant unhindered_at_;
+  std::optional<Reason> switchover_;
+  Instant switchover_asked_at_;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/time.h"
+#include "pair/record.h"
+
+// What the pair's rules need to know about the data, and nothing more.
+namespace hitless::pair {
+
+struct FollowerProgress {
+  Incarnation incarnation;
+  bool linked = false;
+  bool has_snapshot = false;
+  bool holds_released = false;  // every fact that any output has revealed
+  Duration delay{};             // of its oldest unacknowledged batch
+  size_t backlog = 0;
+};
+
+struct JournalProgress {
+  JournalMark durable;
+  bool failed = false;
+  Duration delay{};
+};
+
+struct Progress {
+  std::optional<FollowerProgress> follower;  // of a primary
+  std::optional<JournalProgress> journal;    // of a primary
+  bool linked = false;                       // of a follower
+  bool drained = false;                      // of a retired node: applications have taken everything
+  bool proven_stale = false;                 // an application has seen more than this state holds
+};
+
+// What a starting node found in its journal.
+struct Remains {
+  Lineage lineage;
+  Epoch epoch;
+  JournalMark mark;
+  bool sound = false;  // a whole snapshot, and no damage after it
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,83 @@
+#include "pair/steering.h"
+
+namespace hitless::pair {
+namespace {
+
+constexpr Duration kSegmentProbeInterval = 25ms;
+constexpr Duration kSegmentPatience = 200ms;
+constexpr Duration kLinger = 300ms;  // for the peers to hear that an address has moved
+
+}  // namespace
+
+void Steering::OnRoleChanged(Role role, Reason reason) {
+  const bool was_following = following();
+  const bool swapped_roles = (role_ == Role::kPrimary || role == Role::kPrimary) && reason == Reason::kSwitchover;
+  role_ = role;
+  if (was_following && following()) return;
+  // In a planned switchover both machines are well, and no address need move.
+  lends_ = swapped_roles;
+  segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgo;
+  changed_ = holds_;
+}
+
+void Steering::Step(bool linked, bool hears_peers) {
+  const bool serving = role_ == Role::kPrimary || following();
+  if (!serving) {
+    Hold(config_.side, false);
+    Hold(Other(config_.side), false);
+  } else if (!adopting()) {
+    Hold(config_.side, true);
+    Hold(Other(config_.side), config_.shadowing);
+  } else if (role_ == Role::kPrimary) {
+    StepPrimary(linked, hears_peers);
+  } else {
+    StepFollower();
+  }
+}
+
+void Steering::StepPrimary(bool linked, bool hears_peers) {
+  const Stance& mate = mate_.stance();
+  const bool settling = mate.role == Role::kPrimary && mate_.alive();  // Its word is from before the switchover.
+  if (!linked || !mate_.LogNetwork()) {
+    lends_ = false;
+  } else if (mate.hears_segment) {
+    lends_ = true;
+  } else if (hears_peers && !settling) {
+    lends_ = false;  // The segment is there, so it is the mate that has lost it.
+  }
+  if (!lends_) needed_mate_address_at_ = watch_.awake();
+  const Side other = Other(config_.side);
+  if (Holds(other) && !mate.holds_own_address) needed_mate_address_at_ = watch_.awake();
+  Hold(config_.side, true);
+  Hold(other, !lends_ || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kLinger));
+}
+
+void Steering::StepFollower() {
+  const Stance& mate = mate_.stance();
+  if (mate.role != Role::kPrimary) return;
+  Hold(config_.side, mate.lends_address);
+  Hold(Other(config_.side), false);
+  // While both held it, a peer that asked may have believed the primary.
+  if (std::exchange(mate_held_ours_, mate.holds_mate_address) && !mate.holds_mate_address && Holds(config_.side)) {
+    changed_[Index(config_.side)] = true;
+  }
+}
+
+void Steering::Hold(Side side, bool hold) {
+  if (std::exchange(holds_[Index(side)], hold) != hold) changed_[Index(side)] = true;
+}
+
+bool Steering::PollSegmentProbe() {
+  if (!adopting() || !following() || watch_.AwakeSince(segment_probed_at_) < kSegmentProbeInterval) return false;
+  segment_probed_at_ = watch_.awake();
+  return true;
+}
+
+void Steering::FillIn(Stance& stance) const {
+  stance.lends_address = lends_;
+  stance.holds_own_address = Holds(config_.side);
+  stance.holds_mate_address = Holds(Other(config_.side));
+  stance.hears_segment = following() && watch_.AwakeSince(segment_heard_at_) < kSegmentPatience;
+}
+
+}  // namespace hitless::pair

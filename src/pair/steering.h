@@ -1,0 +1,50 @@
+#pragma once
+
+#include "pair/mate.h"
+
+namespace hitless::pair {
+
+// Which service addresses this machine holds.
+//
+//   plain:      its own.
+//   adoption:   the primary also holds the mate's, except while it lends that to a follower that can relay.
+//   shadowing:  both hold both.
+//
+// An address is given back make-before-break: the follower claims it, and only then does the primary let go.
+class Steering {
+ public:
+  Steering(const Config& config, const Watch& watch, const Mate& mate) : config_(config), watch_(watch), mate_(mate) {}
+
+  void OnRoleChanged(Role role, Reason reason);
+  // `linked`: relayed packets would reach the primary. `hears_peers`: some have just reached this machine.
+  void Step(bool linked, bool hears_peers);
+  void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
+
+  bool Holds(Side side) const { return holds_[Index(side)]; }
+  // Whether the host must be told Holds(side), because it has changed or is worth announcing again.
+  bool PollChanged(Side side) { return std::exchange(changed_[Index(side)], false); }
+  bool PollSegmentProbe();
+  void FillIn(Stance& stance) const;
+
+ private:
+  void StepPrimary(bool linked, bool hears_peers);
+  void StepFollower();
+  void Hold(Side side, bool hold);
+  bool following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
+  bool adopting() const { return config_.adoption && !config_.shadowing; }
+
+  const Config& config_;
+  const Watch& watch_;
+  const Mate& mate_;
+
+  Role role_ = Role::kJoining;
+  std::array<bool, 2> holds_{};
+  std::array<bool, 2> changed_{};
+  bool lends_ = false;
+  bool mate_held_ours_ = false;
+  Instant needed_mate_address_at_ = kLongAgo;
+  Instant segment_heard_at_ = kLongAgo;
+  Instant segment_probed_at_ = kLongAgo;
+};
+
+}  // namespace hitless::pair

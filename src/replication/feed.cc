@@ -1,0 +1,34 @@
+#include "replication/feed.h"
+
+#include <utility>
+
+namespace hitless::replication {
+
+const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, Instant now) {
+  if (open_.empty()) return nullptr;
+  sealed_ = sealed_.next();
+  backlog_ += open_.size();
+  pacer_.OnSent(snapshot_bytes);
+  // The batch gets a copy of exactly its size, and `open_` keeps its room unless a rare turn made that huge.
+  constexpr size_t kKeptRoom = 2 * kMiB;
+  Bytes facts = open_.capacity() > kKeptRoom ? std::exchange(open_, {}) : Bytes(open_);
+  open_.clear();
+  return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, now, snapshot_bytes});
+}
+
+bool Feed::OnAcknowledged(Position position, Instant now) {
+  if (position > sealed_) return false;
+  for (; acknowledged_ < position; unacknowledged_.pop_front()) {
+    const Batch& batch = unacknowledged_.front();
+    acknowledged_ = batch.position;
+    backlog_ -= batch.facts.size();
+    pacer_.OnAcknowledged(batch.snapshot_bytes, now - batch.sealed_at);
+  }
+  return true;
+}
+
+LogIndex Feed::Holds(LogIndex latest) const {
+  return unacknowledged_.empty() ? latest : LogIndex{unacknowledged_.front().lacks.value - 1};
+}
+
+}  // namespace hitless::replication

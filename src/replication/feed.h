@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "replication/pacer.h"
+#include "replication/position.h"
+
+namespace hitless::replication {
+
+// The facts of one turn, which a follower applies all together or not at all.
+struct Batch {
+  Position position;
+  Bytes facts;
+
+  LogIndex lacks;  // until it has this batch, the follower lacks this index and all later ones
+  Instant sealed_at;
+  size_t snapshot_bytes = 0;
+};
+
+// The log on its way to one follower, the mate or the journal. Batches stay until they are acknowledged, so that a
+// broken link can resume.
+class Feed {
+ public:
+  explicit Feed(Position after = {}) : sealed_(after), acknowledged_(after) {}
+
+  // The encoded facts of the current turn, to append to.
+  Bytes& open() { return open_; }
+  // Ends the turn. `snapshot_bytes` of it count against the pacer. Returns nothing if the turn added nothing.
+  const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, Instant now);
+  // Returns false for a position that was never sealed.
+  [[nodiscard]] bool OnAcknowledged(Position position, Instant now);
+
+  // The follower has every fact up to the result, of a log that ends at `latest`.
+  LogIndex Holds(LogIndex latest) const;
+  // How long the oldest unacknowledged batch has waited.
+  Duration Delay(Instant now) const { return unacknowledged_.empty() ? 0s : now - unacknowledged_.front().sealed_at; }
+
+  const std::deque<Batch>& unacknowledged() const { return unacknowledged_; }
+  size_t backlog() const { return backlog_; }
+  Position sealed() const { return sealed_; }
+  Position acknowledged() const { return acknowledged_; }
+  size_t snapshot_allowance() const { return pacer_.allowance(); }
+
+ private:
+  Bytes open_;
+  std::deque<Batch> unacknowledged_;
+  size_t backlog_ = 0;
+  Position sealed_;
+  Position acknowledged_;
+  Pacer pacer_;
+};
+
+}  // namespace hitless::replication

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "base/codec.h"
+#include "base/names.h"
+#include "replication/position.h"
+#include "sctp/datagram.h"
+
+namespace hitless::replication {
+
+struct ToPeer {
+  static constexpr uint8_t kType = 1;
+  sctp::Datagram datagram;
+  static void Fields(auto& self, auto&& visit) { visit(self.datagram); }
+};
+
+struct ToApplication {
+  static constexpr uint8_t kType = 2;
+  ConnectionId connection;
+  ByteView frames;
+  static void Fields(auto& self, auto&& visit) { visit(self.connection, self.frames); }
+};
+
+using Output = std::variant<ToPeer, ToApplication>;
+
+// Holds each output until the followers have the facts that it reveals: the one rule of the design.
+//
+// Nobody works out which facts those are. A turn's output waits for every fact up to the end of that turn.
+class OutputGate {
+ public:
+  // Copies the output's bytes.
+  void Hold(const Output& output);
+  // What was held since the last call leaves once `needs` is committed.
+  void EndTurn(LogIndex needs, Instant now);
+
+  // Hands `emit` all output that `committed` allows, in order. Returns how long the oldest of it had waited.
+  std::optional<Duration> Release(LogIndex committed, Instant now, auto&& emit) {
+    std::optional<Duration> waited;
+    for (; !turns_.empty() && turns_.front().needs <= committed; DropOldest()) {
+      if (!waited) waited = now - turns_.front().ended_at;
+      ByteView outputs = turns_.front().outputs;
+      while (const auto raw = TakeRecord(outputs)) std::visit(emit, *DecodeRecord<Output>(*raw));
+    }
+    return waited;
+  }
+
+  size_t bytes() const { return bytes_; }
+
+ private:
+  struct Turn {
+    LogIndex needs;
+    Instant ended_at;
+    Bytes outputs;
+  };
+
+  void DropOldest();
+
+  Bytes open_;
+  Bytes spare_;  // a released turn's buffer, so that a steady load allocates nothing
+  std::deque<Turn> turns_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace hitless::replication

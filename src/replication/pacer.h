@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace hitless::replication {
+
+// Keeps a snapshot behind live traffic, on a link or a disk whose speed nobody has told us.
+//
+// It allows a window of unacknowledged snapshot bytes, and steers that by delay: the window grows while batches come
+// back about as fast as they ever have, and shrinks once they queue. It never closes, so a snapshot always ends.
+class Pacer {
+ public:
+  // How many bytes of snapshot this turn may add.
+  size_t allowance() const;
+
+  void OnSent(size_t bytes) { in_flight_ += bytes; }
+  // For every batch: `bytes` of it were snapshot, and it took `delay`.
+  void OnAcknowledged(size_t bytes, Duration delay);
+
+ private:
+  size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one batch
+  size_t in_flight_ = 0;
+  Duration least_delay_ = Duration::max();
+};
+
+}  // namespace hitless::replication

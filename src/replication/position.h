@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/strong.h"
+
+namespace hitless::replication {
+
+// Counts the turns in which the primary recorded facts. Only the primary knows it.
+using LogIndex = Strong<struct LogIndexTag, uint64_t>;
+
+// Counts the batches of one follower, from 1. Followers differ, because each has its own snapshot mixed in.
+using Position = Strong<struct PositionTag, uint64_t>;
+
+}  // namespace hitless::replication

@@ -1,0 +1,65 @@
+#include "replication/segment_reader.h"
+
+#include <algorithm>
+
+namespace hitless::replication {
+
+void SegmentReader::Feed(ByteView piece) {
+  piece_ = piece;
+  fed_ += piece.size();
+  records_.Feed(piece);
+}
+
+std::optional<JournalEntry> SegmentReader::Next() {
+  if (const auto raw = flawed_ ? std::nullopt : records_.Next()) {
+    const auto entry = DecodeEntry(segment_, *raw);
+    if (entry && Continues(*entry)) {
+      sound_ += kRecordLengthSize + sizeof raw->type + raw->fields.size();
+      aftermath_.clear();
+      return entry;
+    }
+    flawed_ = true;
+  }
+  KeepAftermath(piece_.last(std::min(piece_.size(), fed_ - sound_)));
+  piece_ = {};
+  return std::nullopt;
+}
+
+bool SegmentReader::Continues(const JournalEntry& entry) {
+  if (const auto* header = std::get_if<SegmentHeader>(&entry)) {
+    if (position_ || header->version != kJournalVersion) return false;
+    position_ = header->after;
+    return true;
+  }
+  if (!position_ || std::get<JournalBatch>(entry).position != position_->next()) return false;
+  position_ = position_->next();
+  return true;
+}
+
+void SegmentReader::KeepAftermath(ByteView bytes) {
+  constexpr size_t kLimit = 64 * kMiB;  // well above what is ever written between two syncs
+  Append(aftermath_, bytes.first(std::min(bytes.size(), kLimit - aftermath_.size())));
+}
+
+// The flaw may be in a length, so this looks for a later entry at every offset. Unsynced writes can reach the disk in
+// any order, so an intact entry proves nothing by itself; what it says about the durable position does.
+SegmentReader::Ending SegmentReader::ending() const {
+  // A file is grown ahead of its use, with zeros.
+  if (std::all_of(aftermath_.begin(), aftermath_.end(), [](uint8_t byte) { return byte == 0; })) return Ending::kClean;
+
+  const Position last_good = position_.value_or(Position{});
+  for (ByteView rest = aftermath_; !rest.empty(); rest = rest.subspan(1)) {
+    ByteView candidate = rest;
+    const auto raw = TakeRecord(candidate);
+    if (!raw || raw->type != JournalBatch::kType) continue;
+    const auto unchecked = DecodeRecord<std::variant<JournalBatch>>(*raw);
+    if (!unchecked) continue;
+    const JournalBatch& batch = std::get<0>(*unchecked);
+    constexpr uint64_t kPlausibleDistance = uint64_t{1} << 32;  // spares the checksum for nearly every false start
+    if (batch.durable <= last_good || batch.position - batch.durable > kPlausibleDistance) continue;
+    if (DecodeEntry(segment_, *raw)) return Ending::kCorrupt;
+  }
+  return Ending::kTorn;
+}
+
+}  // namespace hitless::replication

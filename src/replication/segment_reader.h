@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/record_stream.h"
+#include "replication/journal_format.h"
+
+namespace hitless::replication {
+
+// No turn records this much.
+inline constexpr size_t kMaxBatchSize = 1024 * kMiB;
+
+// Reads one segment of the journal up to its first flaw, and tells what kind of flaw that was.
+class SegmentReader {
+ public:
+  enum class Ending {
+    kClean,
+    kTorn,     // by a crash in mid-write: what is missing was never reported durable, so nobody heard of it
+    kCorrupt,  // a later entry says that what is missing had been synced
+  };
+
+  explicit SegmentReader(uint64_t segment) : segment_(segment) {}
+
+  // `piece` must stay valid until Next() has returned nothing.
+  void Feed(ByteView piece);
+  // The header, and then batches without a gap.
+  std::optional<JournalEntry> Next();
+
+  // Once all has been fed.
+  Ending ending() const;
+  uint64_t segment() const { return segment_; }
+
+ private:
+  bool Continues(const JournalEntry& entry);
+  void KeepAftermath(ByteView bytes);
+
+  uint64_t segment_;
+  RecordStream records_{kMaxBatchSize};
+  std::optional<Position> position_;
+  size_t fed_ = 0;
+  size_t sound_ = 0;  // bytes up to the end of the last good entry
+  bool flawed_ = false;
+  ByteView piece_;
+  Bytes aftermath_;  // what follows the last good entry, up to a limit
+};
+
+}  // namespace hitless::replication

@@ -22,8 +22,9 @@ void Arbiter::Restore(Record replacement) {
   if (stray_) Propose(*stray_, replacement);
 }
 
-void Arbiter::Propose(const Reading& expected, const Record& replacement) {
+void Arbiter::Propose(const Reading& expected, Record replacement) {
   if (swap_ || watch_.now() < swap_failed_at_ + kHurriedPause) return;
+  replacement.arbiter = expected.arbiter;
   swap_ = Begin();
   proposal_ = {swap_->id, expected, replacement};
   // Only whom they name matters, which keeps this short however long the arbiter is away.
@@ -67,7 +68,9 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
     return;
   }
 
-  const Reading& reading = *reply.reading;
+  Reading reading = *reply.reading;
+  // A restored copy may be of any age, which a node that has just started cannot tell. It counts as no record.
+  if (reading.record && reading.record->arbiter != reading.arbiter) reading.record.reset();
   if (Continues(reading, request)) {
     if (!record() || (reading.record && reading.record->sequence > sequence())) Accept(reading);
     if (reading == trusted_) {

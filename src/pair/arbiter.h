@@ -54,7 +54,7 @@ class Arbiter {
     uint64_t known_sequence;
   };
 
-  void Propose(const Reading& expected, const Record& replacement);
+  void Propose(const Reading& expected, Record replacement);
   Pending Begin();
   void Expire(std::optional<Pending>& pending);
   bool Continues(const Reading& reading, const Pending& request) const;

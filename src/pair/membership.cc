@@ -221,7 +221,8 @@ Stance Membership::stance() const {
           .lease = GrantsLease() ? config_.suspect_after : 0s,
           .arbiter_lost = arbiter_.lost(),
           .promise = promise_,
-          .stuck = primary_ && primary_->stuck()};
+          .stuck = primary_ && primary_->stuck(),
+          .speaks = fence() > watch_.now()};
 }
 
 Instant Membership::deadline() const {

@@ -32,6 +32,7 @@ enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kRe
 // What the arbiter holds for a pair.
 struct Record {
   uint64_t sequence = 0;  // grows with every swap, and unlike a revision outlives the arbiter's store
+  uint64_t arbiter = 0;   // the store that it was written to: found in any other, it is a restored copy
   Epoch epoch;
   Lineage lineage;
   Member primary;
@@ -41,7 +42,7 @@ struct Record {
 
   friend bool operator==(const Record&, const Record&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.sequence, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
+    visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
   }
 };
 

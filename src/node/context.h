@@ -1,0 +1,29 @@
+#pragma once
+
+#include "node/config.h"
+#include "node/counters.h"
+#include "node/link.h"
+#include "pair/membership.h"
+#include "pair/steering.h"
+
+namespace hitless::node {
+
+// The parts of a node that last as long as its process, whatever its role.
+struct Context {
+  Context(Config settings, Environment& world, Instant now)
+      : config(std::move(settings)), environment(world), watch(now, config.pair.heartbeat_interval) {}
+  Context(const Context&) = delete;
+
+  Config config;
+  Environment& environment;
+  Counters counters;
+  pair::Watch watch;
+  pair::Mate mate{config.pair, watch, environment.Next()};
+  pair::Arbiter arbiter{config.pair, watch};
+  pair::Membership membership{config.pair, watch, mate, arbiter, environment, environment};
+  pair::Steering steering{config.pair, watch, mate};
+  Link link{environment};
+  uint64_t next_segment = 1;  // of the journal
+};
+
+}  // namespace hitless::node

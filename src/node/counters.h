@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.h"
+#include "mailbox/counters.h"
+#include "sctp/counters.h"
+
+namespace hitless::node {
+
+struct Histogram {
+  static constexpr std::array<Duration, 14> kUpperBounds = {50us, 100us, 250us, 500us, 1ms,   2ms,   5ms,
+                                                            10ms, 25ms,  50ms,  100ms, 250ms, 500ms, 1s};
+  std::array<uint64_t, kUpperBounds.size() + 1> counts{};  // not cumulative; the last is for all that is longer
+  Duration sum{};
+
+  void Add(Duration sample) {
+    ++counts[std::lower_bound(kUpperBounds.begin(), kUpperBounds.end(), sample) - kUpperBounds.begin()];
+    sum += sample;
+  }
+};
+
+struct Counters {
+  sctp::Counters sctp;
+  mailbox::Counters mailbox;
+  Histogram commit;    // how long output waited in the gate
+  Histogram takeover;  // from the last sign of the former primary to our first output
+
+  uint64_t role_changes = 0;
+  uint64_t takeovers = 0;
+  uint64_t catch_ups = 0;
+  uint64_t link_batches = 0;
+  uint64_t link_bytes = 0;
+  uint64_t link_resumptions = 0;
+  uint64_t journal_bytes = 0;
+  uint64_t journal_segments = 0;
+  uint64_t journal_failures = 0;
+  uint64_t packets_relayed = 0;
+  uint64_t packets_replayed = 0;
+  uint64_t packets_shed = 0;
+  uint64_t heartbeats_answered = 0;
+  uint64_t malformed_from_mate = 0;
+
+  static void Each(auto& self, auto&& visit) {
+    visit("role_changes", "Changes of this node's role", self.role_changes);
+    visit("takeovers", "Times that this node went from standby to primary", self.takeovers);
+    visit("catch_ups", "Snapshots begun for the mate", self.catch_ups);
+    visit("link_batches", "Batches of facts sent to the mate", self.link_batches);
+    visit("link_bytes", "Bytes of facts sent to the mate", self.link_bytes);
+    visit("link_resumptions", "Times that the log went on over a new connection", self.link_resumptions);
+    visit("journal_bytes", "Bytes written to the journal", self.journal_bytes);
+    visit("journal_segments", "Journal segments begun", self.journal_segments);
+    visit("journal_failures", "Journal writes that failed", self.journal_failures);
+    visit("packets_relayed", "Peers' packets relayed to the primary", self.packets_relayed);
+    visit("packets_replayed", "Peers' packets kept as standby and processed at takeover", self.packets_replayed);
+    visit("packets_shed", "Peers' packets dropped because the link or a queue was full", self.packets_shed);
+    visit("standby_heartbeats_answered", "Peers' heartbeats answered as standby", self.heartbeats_answered);
+    visit("malformed_from_mate", "Heartbeats and link messages that made no sense", self.malformed_from_mate);
+  }
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "mailbox/snapshot.h"
+#include "node/log.h"
+#include "replication/feed.h"
+#include "sctp/snapshot.h"
+
+namespace hitless::node {
+
+// The primary's view of one follower, the mate or the journal: the live log with a snapshot mixed in.
+//
+// A snapshot is facts too, which restate what the follower lacks. Control state goes first, and held payloads behind
+// it. The live log is never filtered or held back: a fact about something not yet restated has that restated first.
+class Follower final : private sctp::Recorder, private mailbox::Recorder {
+ public:
+  Follower(Log& log, replication::Position after);
+  Follower(const Follower&) = delete;
+  ~Follower() override;
+
+  // Not needed for a follower that is known to hold the same state.
+  void BeginSnapshot();
+
+  void Add(const sctp::Fact& fact);
+  void Add(const mailbox::Fact& fact);
+  // Ends the turn, after adding as much of the snapshot as the pacer allows.
+  const replication::Batch* Seal(Instant awake);
+
+  replication::LogIndex Holds() const { return feed_.Holds(log_.latest()); }
+  bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
+  bool wants_turn() const { return snapshot_ && feed_.snapshot_allowance() > 0; }
+  replication::Feed& feed() { return feed_; }
+  const replication::Feed& feed() const { return feed_; }
+
+ private:
+  struct Snapshot {
+    Snapshot(Follower& follower, const Replica& replica);
+
+    sctp::Snapshot associations;
+    mailbox::Snapshot mailboxes;
+  };
+
+  // The snapshot's way in.
+  void Record(const sctp::Fact& fact) override;
+  void Record(const mailbox::Fact& fact) override;
+  void Restate(const auto& fact);
+  void AdvanceSnapshot();
+
+  Log& log_;
+  replication::Feed feed_;
+  std::optional<Snapshot> snapshot_;
+  replication::Position snapshot_end_;
+  size_t restated_ = 0;                         // bytes, in this turn
+  std::optional<replication::LogIndex> lacks_;  // the first index that this turn's batch brings
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,98 @@
+#include "node/journal.h"
+
+#include <fmt/core.h>
+
+namespace hitless::node {
+namespace {
+
+using replication::Position;
+
+// A ticket is a segment and a position, so that one from an earlier journal is recognised.
+constexpr int kPositionBits = 40;
+
+// Usually the journal is struck from the record long before this. Where it cannot be, output waits for the disk.
+constexpr Duration kRetryAfter = 1s;
+
+}  // namespace
+
+Journal::Journal(Context& context, Log& log, const replication::JournalName& name, Position after)
+    : context_(context), log_(log), name_(name), durable_(after) {
+  StartOver(after);
+}
+
+void Journal::StartOver(Position after) {
+  follower_.emplace(log_, after);
+  failed_at_.reset();
+  whole_ = false;
+  first_segment_ = context_.next_segment;
+  BeginSegment();
+}
+
+void Journal::BeginSegment() {
+  segment_ = context_.next_segment++;
+  segment_size_ = 0;
+  stands_alone_ = false;
+  ++context_.counters.journal_segments;
+  // The header goes out with the first batch, so that both take one sync.
+  encoded_.clear();
+  AppendEntry(encoded_, segment_, replication::SegmentHeader{.name = name_, .after = follower_->feed().sealed()});
+  follower_->BeginSnapshot();
+}
+
+void Journal::EndTurn() {
+  const replication::Batch* batch = follower_->Seal(context_.watch.awake());
+  if (failed_at_) {
+    if (context_.watch.AwakeSince(*failed_at_) < kRetryAfter) return;
+    StartOver(follower_->feed().sealed());
+    batch = follower_->Seal(context_.watch.awake());
+  }
+  if (batch) Write(replication::JournalBatch{batch->position, durable_, batch->facts}, batch->position);
+  if (stands_alone_ && WorthCompacting()) BeginSegment();
+}
+
+void Journal::Write(const replication::JournalEntry& entry, Position position) {
+  AppendEntry(encoded_, segment_, entry);
+  context_.environment.AppendJournal(segment_, encoded_, segment_ << kPositionBits | position.value);
+  segment_size_ += encoded_.size();
+  context_.counters.journal_bytes += encoded_.size();
+  encoded_.clear();
+  if (encoded_.capacity() > 4 * kMiB) encoded_ = Bytes();
+}
+
+bool Journal::WorthCompacting() const {
+  constexpr size_t kImageSize = 256;  // roughly
+  const sctp::Store& store = log_.replica().associations;
+  const size_t described = store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize;
+  return segment_size_ > 2 * described + context_.config.journal_slack;
+}
+
+void Journal::OnSynced(uint64_t ticket) {
+  const Position position{ticket & ((uint64_t{1} << kPositionBits) - 1)};
+  if (failed_at_ || ticket >> kPositionBits < first_segment_) return;
+  if (!follower_->feed().OnAcknowledged(position, context_.watch.awake())) return;
+  durable_ = follower_->feed().acknowledged();
+  if (!stands_alone_ && follower_->has_snapshot()) {
+    stands_alone_ = whole_ = true;
+    context_.environment.RemoveJournalBefore(segment_);
+  }
+}
+
+void Journal::OnFailed(uint64_t segment, std::string_view why) {
+  if (failed_at_ || segment < first_segment_) return;
+  failed_at_ = context_.watch.awake();
+  ++context_.counters.journal_failures;
+  context_.environment.Write(Severity::kAlarm, "journal_failed", fmt::format("Cannot write the journal: {}.", why));
+}
+
+pair::JournalProgress Journal::progress() const {
+  return {.durable = {name_.id, durable_.value},
+          .failed = failed_at_.has_value(),
+          .delay = follower_->feed().Delay(context_.watch.awake())};
+}
+
+JournalState Journal::state() const {
+  if (failed_at_) return JournalState::kFailed;
+  return whole_ ? JournalState::kComplete : JournalState::kFilling;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "node/context.h"
+#include "node/follower.h"
+#include "node/status.h"
+#include "replication/journal_format.h"
+
+namespace hitless::node {
+
+// The follower on the local disk. Earlier segments are removed once its own snapshot is whole.
+class Journal {
+ public:
+  Journal(Context& context, Log& log, const replication::JournalName& name, replication::Position after);
+
+  // Removes every segment: for when they are void.
+  static void Erase(Context& context) { context.environment.RemoveJournalBefore(context.next_segment); }
+
+  void OnSynced(uint64_t ticket);
+  void OnFailed(uint64_t segment, std::string_view why);
+  void EndTurn();
+
+  const Follower& follower() const { return *follower_; }
+  uint64_t id() const { return name_.id; }
+  pair::JournalProgress progress() const;
+  JournalState state() const;
+
+ private:
+  void StartOver(replication::Position after);
+  void BeginSegment();
+  void Write(const replication::JournalEntry& entry, replication::Position position);
+  bool WorthCompacting() const;
+
+  Context& context_;
+  Log& log_;
+  replication::JournalName name_;
+  std::optional<Follower> follower_;
+  replication::Position durable_;
+  uint64_t first_segment_ = 0;
+  uint64_t segment_ = 0;
+  size_t segment_size_ = 0;
+  bool stands_alone_ = false;  // the current segment's snapshot is on the disk
+  bool whole_ = false;         // some segment's is
+  std::optional<Instant> failed_at_;
+  Bytes encoded_;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,35 @@
+#include "node/link.h"
+
+#include "replication/segment_reader.h"
+
+namespace hitless::node {
+
+void Link::OnOpened(ConnectionId id) { streams_.emplace(id, std::make_shared<RecordStream>(replication::kMaxBatchSize)); }
+
+void Link::Send(ConnectionId id, const link::Message& message) {
+  encoded_.clear();
+  AppendRecord(encoded_, message);
+  environment_.Send(id, encoded_);
+  if (encoded_.capacity() > 4 * kMiB) encoded_ = Bytes();
+}
+
+bool Link::Offer(ConnectionId id, const link::Message& message) {
+  constexpr size_t kBacklogLimit = 2 * kMiB;
+  if (environment_.Backlog(id) > kBacklogLimit) return false;
+  Send(id, message);
+  return true;
+}
+
+void Link::Close(ConnectionId id) {
+  streams_.erase(id);
+  environment_.Close(id);
+}
+
+void Link::CloseAllBut(const std::optional<Session>& kept) {
+  for (auto it = streams_.begin(); it != streams_.end();) {
+    const ConnectionId id = (it++)->first;
+    if (!kept || id != kept->connection) Close(id);
+  }
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <map>
+
+#include "base/record_stream.h"
+#include "node/environment.h"
+#include "replication/position.h"
+
+// The byte stream between the two machines. The follower dials, and speaks first.
+namespace hitless::node {
+
+namespace link {
+
+// Raised only for a change that an older node cannot skip; see base/codec.h.
+inline constexpr uint32_t kVersion = 1;
+
+// Asks for a snapshot if `empty`, and otherwise for the log after `position`.
+struct Hello {
+  static constexpr uint8_t kType = 1;
+  uint32_t version = kVersion;
+  pair::Incarnation follower;
+  Lineage lineage;
+  Epoch epoch;
+  pair::Network network = pair::Network::kLink;
+  bool empty = true;
+  replication::Position position;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.version, self.follower, self.lineage, self.epoch, self.network, self.empty, self.position);
+  }
+};
+
+struct Facts {
+  static constexpr uint8_t kType = 2;
+  Epoch epoch;
+  replication::Position position;
+  ByteView facts;
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position, self.facts); }
+};
+
+struct Acknowledgement {
+  static constexpr uint8_t kType = 3;
+  Epoch epoch;
+  replication::Position position;
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.position); }
+};
+
+// A peer's packet that reached the follower.
+struct Relay {
+  static constexpr uint8_t kType = 4;
+  sctp::Datagram datagram;
+  bool answered = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.datagram, self.answered); }
+};
+
+// A packet that has passed the gate, and should leave from the follower's address.
+struct Emit {
+  static constexpr uint8_t kType = 5;
+  sctp::Datagram datagram;
+  static void Fields(auto& self, auto&& visit) { visit(self.datagram); }
+};
+
+// The primary's last word in a switchover. After it the connection runs the other way, from position zero.
+struct HandOver {
+  static constexpr uint8_t kType = 6;
+  replication::Position last;
+  pair::Reading reading;
+  static void Fields(auto& self, auto&& visit) { visit(self.last, self.reading); }
+};
+
+// The follower will get no more of this log, and must start again.
+struct Dismissal {
+  static constexpr uint8_t kType = 7;
+  std::string reason;
+  static void Fields(auto& self, auto&& visit) { visit(self.reason); }
+};
+
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal>;
+
+}  // namespace link
+
+// The connection that carries the log.
+struct Session {
+  ConnectionId connection;
+  pair::Network network = pair::Network::kLink;
+};
+
+// The open connections to the mate, as messages. There is more than one only while a new one replaces an old.
+class Link {
+ public:
+  explicit Link(Environment& environment) : environment_(environment) {}
+
+  void OnOpened(ConnectionId id);
+  void OnClosed(ConnectionId id) { streams_.erase(id); }
+  // Hands `handle` each message, for as long as the connection stays open. Returns false if it closed it for nonsense.
+  bool OnBytes(ConnectionId id, ByteView bytes, auto&& handle) {
+    if (!IsOpen(id)) return true;
+    const std::shared_ptr<RecordStream> stream = streams_.at(id);  // `handle` may close the connection
+    stream->Feed(bytes);
+    bool sound = true;
+    for (std::optional<RawRecord> raw; sound && IsOpen(id) && (raw = stream->Next());) {
+      if (raw->type > std::variant_size_v<link::Message>) continue;  // from a later version
+      const auto message = DecodeRecord<link::Message>(*raw);
+      sound = message && handle(*message);
+    }
+    if (sound && !stream->broken()) return true;
+    Close(id);
+    return false;
+  }
+
+  bool IsOpen(ConnectionId id) const { return streams_.contains(id); }
+  void Send(ConnectionId id, const link::Message& message);
+  // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
+  bool Offer(ConnectionId id, const link::Message& message);
+  void Close(ConnectionId id);
+  void CloseAllBut(const std::optional<Session>& kept);
+
+ private:
+  Environment& environment_;
+  std::map<ConnectionId, std::shared_ptr<RecordStream>> streams_;
+  Bytes encoded_;
+};
+
+}  // namespace hitless::node

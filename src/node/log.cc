@@ -1,0 +1,29 @@
+#include "node/log.h"
+
+#include "base/assert.h"
+#include "node/follower.h"
+
+namespace hitless::node {
+
+void Log::Record(const sctp::Fact& fact) {
+  NoteFact();
+  for (Follower* follower : followers_) follower->Add(fact);
+  HITLESS_ASSERT(replica_.associations.Apply(fact));
+}
+
+void Log::Record(const mailbox::Fact& fact) {
+  NoteFact();
+  for (Follower* follower : followers_) follower->Add(fact);
+  HITLESS_ASSERT(replica_.mailboxes.Apply(fact));
+}
+
+void Log::NoteFact() {
+  if (!std::exchange(turn_has_facts_, true)) latest_ = latest_.next();
+}
+
+replication::LogIndex Log::EndTurn() {
+  turn_has_facts_ = false;
+  return latest_;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "node/replica.h"
+#include "replication/position.h"
+
+namespace hitless::node {
+
+class Follower;
+
+// The one way in which a primary changes its state: each fact goes to every follower, and is then applied.
+class Log final : public sctp::Recorder, public mailbox::Recorder {
+ public:
+  explicit Log(Replica& replica) : replica_(replica) {}
+
+  void Record(const sctp::Fact& fact) override;
+  void Record(const mailbox::Fact& fact) override;
+
+  // The index that covers every fact so far. After this call, the next fact begins another.
+  replication::LogIndex EndTurn();
+  replication::LogIndex latest() const { return latest_; }
+  Replica& replica() const { return replica_; }
+
+  // Stands for the state that the log began with, so that even output which follows no fact waits for a new follower.
+  static constexpr replication::LogIndex kInherited{1};
+
+ private:
+  friend class Follower;  // which adds and removes itself
+
+  void NoteFact();
+
+  Replica& replica_;
+  std::vector<Follower*> followers_;
+  replication::LogIndex latest_ = kInherited;
+  bool turn_has_facts_ = false;
+};
+
+}  // namespace hitless::node

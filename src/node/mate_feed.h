@@ -1,0 +1,37 @@
+#pragma once
+
+#include "node/context.h"
+#include "node/follower.h"
+
+namespace hitless::node {
+
+// The follower on the other machine. It belongs to one incarnation, and outlives any one connection.
+class MateFeed {
+ public:
+  // `in_sync` after a switchover; otherwise the mate is empty and gets a snapshot.
+  MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync);
+
+  // Goes on over a new connection. Returns false if we no longer have what follows `position`.
+  bool Resume(Session session, replication::Position position);
+  bool OnAcknowledged(replication::Position position);
+  void EndTurn();
+  // Sends the last facts and the word that they are the last.
+  void HandOver();
+
+  // Nothing while no connection is open.
+  std::optional<Session> session() const;
+  const Follower& follower() const { return follower_; }
+  pair::Incarnation incarnation() const { return incarnation_; }
+  pair::FollowerProgress progress(replication::LogIndex released) const;
+
+ private:
+  void Send(const replication::Batch& batch);
+
+  Context& context_;
+  Follower follower_;
+  const pair::Incarnation incarnation_;
+  const Epoch epoch_;
+  Session session_;
+};
+
+}  // namespace hitless::node

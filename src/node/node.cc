@@ -1,0 +1,179 @@
+#include "node/node.h"
+
+#include "node/primary.h"
+#include "node/recovery.h"
+#include "node/retiree.h"
+#include "node/standby.h"
+
+namespace hitless::node {
+
+Node::Node(Config config, Environment& environment, Instant now)
+    : context_(std::move(config), environment, now),
+      recovery_(std::make_unique<Recovery>(environment)),
+      replica_(std::make_unique<Replica>()),
+      server_(context_.config.sctp, *this, environment, context_.counters.mailbox) {}
+
+Node::~Node() = default;
+
+void Node::Recover(uint64_t segment, ByteView piece) {
+  context_.next_segment = segment + 1;
+  recovery_->Read(segment, piece);
+}
+
+void Node::FinishRecovery() {
+  auto found = std::exchange(recovery_, nullptr)->Finish();
+  if (!found) return;
+  replica_ = std::move(found->replica);
+  recovered_to_ = replication::Position{found->remains.mark.position};
+  context_.membership.Inherit(found->remains);
+}
+
+void Node::OnPacket(Instant now, const sctp::Datagram& datagram) {
+  context_.watch.Advance(now);
+  if (primary_) primary_->OnPacket(datagram);
+  if (standby_) standby_->OnPacket(datagram);
+}
+
+void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
+  context_.watch.Advance(now);
+  if (!context_.mate.OnHeartbeat(network, heartbeat)) ++context_.counters.malformed_from_mate;
+}
+
+void Node::OnSegmentAnswered(Instant now) {
+  context_.watch.Advance(now);
+  context_.steering.OnSegmentAnswered();
+}
+
+void Node::OnArbiterReply(Instant now, const pair::ArbiterReply& reply) {
+  context_.watch.Advance(now);
+  context_.arbiter.OnReply(reply);
+}
+
+void Node::OnJournalSynced(Instant now, uint64_t ticket) {
+  context_.watch.Advance(now);
+  if (journal()) journal()->OnSynced(ticket);
+}
+
+void Node::OnJournalFailed(Instant now, uint64_t segment, std::string_view why) {
+  context_.watch.Advance(now);
+  if (journal()) journal()->OnFailed(segment, why);
+}
+
+void Node::OnLinkOpened(Instant now, ConnectionId id) {
+  context_.watch.Advance(now);
+  context_.link.OnOpened(id);
+  if (standby_) standby_->OnLinkOpened(id);
+  if (!standby_ && !primary_) context_.link.Close(id);
+}
+
+void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
+  context_.watch.Advance(now);
+  const bool sound = context_.link.OnBytes(id, bytes, [&](const link::Message& message) {
+    return primary_ ? primary_->OnLinkMessage(id, message) : standby_ && standby_->OnLinkMessage(id, message);
+  });
+  if (sound) return;
+  ++context_.counters.malformed_from_mate;
+  OnLinkClosed(now, id);
+}
+
+void Node::OnLinkClosed(Instant now, ConnectionId id) {
+  context_.watch.Advance(now);
+  context_.link.OnClosed(id);
+  if (standby_) standby_->OnLinkClosed(id);
+}
+
+void Node::OnApplicationOpened(Instant now, ConnectionId id, std::string application) {
+  server_.OnOpened(now, id, std::move(application));
+}
+
+void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
+  context_.watch.Advance(now);
+  server_.OnBytes(now, id, bytes);
+}
+
+void Node::OnApplicationClosed(Instant now, ConnectionId id) { server_.OnClosed(now, id); }
+
+void Node::Send(ConnectionId connection, ByteView frames) {
+  if (primary_) primary_->Hold(replication::ToApplication{connection, frames});
+  if (retiree_) retiree_->Hold(replication::ToApplication{connection, frames});
+}
+
+Instant Node::Turn(Instant now) {
+  context_.watch.Advance(now);
+  if (recovery_) FinishRecovery();
+
+  Instant deadline = Flush();
+  while (context_.membership.Step(Progress())) {
+    ChangeRole();
+    deadline = Flush();
+  }
+  Steer();
+  if (standby_) standby_->EndTurn();
+  if (primary_) deadline = std::min(deadline, primary_->EndTurn());
+  if (retiree_) deadline = std::min(deadline, retiree_->EndTurn());
+  SpeakToMateAndArbiter();
+  return std::min({deadline, context_.mate.deadline(), context_.membership.deadline()});
+}
+
+// Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
+Instant Node::Flush() {
+  const Instant now = context_.watch.now();
+  if (retiree_) {
+    if (const auto service = retiree_->Prepare()) server_.Serve(now, *service);
+  }
+  if (!primary_) return server_.Flush(now);
+  return std::min({primary_->ProcessQueued(), server_.Flush(now), primary_->FlushEngine()});
+}
+
+pair::Progress Node::Progress() const {
+  pair::Progress progress = primary_ ? primary_->progress() : pair::Progress{};
+  if (standby_) progress.linked = standby_->linked();
+  progress.drained = retiree_ && retiree_->drained();
+  progress.proven_stale = server_.saw_later_state();
+  return progress;
+}
+
+// Addresses first, then the fence, then packets: the fence must not open on an address that is no longer ours.
+void Node::Steer() {
+  pair::Steering& steering = context_.steering;
+  steering.Step(Progress().linked, primary_ && primary_->hears_peers());
+  for (const Side side : {Side::kA, Side::kB}) {
+    if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));
+  }
+  if (const Instant fence = context_.membership.fence(); fence != fence_) context_.environment.SetFence(fence_ = fence);
+  if (steering.PollSegmentProbe()) context_.environment.ProbeSegment();
+}
+
+void Node::SpeakToMateAndArbiter() {
+  while (const auto request = context_.arbiter.PollRequest()) context_.environment.AskArbiter(*request);
+
+  pair::Stance stance = context_.membership.stance();
+  context_.steering.FillIn(stance);
+  stance.probe_answers = standby_ ? standby_->probe_answers() : 0;
+  const auto heartbeat = context_.mate.PollHeartbeat(stance);
+  if (!heartbeat || context_.config.pair.single) return;
+  context_.environment.SendHeartbeat(pair::Network::kLink, *heartbeat);
+  context_.environment.SendHeartbeat(pair::Network::kManagement, *heartbeat);
+}
+
+bool Node::WantsInput() const { return !primary_ || primary_->wants_input(); }
+
+bool Node::AwaitingCommit() const { return primary_ && primary_->awaits_commit(); }
+
+std::optional<std::string> Node::Switchover(Instant now) {
+  context_.watch.Advance(now);
+  if (!primary_) return "this node is not the primary";
+  return context_.membership.primary()->RequestSwitchover(pair::Reason::kSwitchover);
+}
+
+void Node::Reconfigure(Instant now, sctp::Config config) {
+  context_.config.sctp = std::move(config);
+  if (primary_) primary_->engine().Reconfigure(now);
+}
+
+Journal* Node::journal() const {
+  if (primary_) return primary_->journal();
+  return retiree_ ? retiree_->journal() : nullptr;
+}
+
+}  // namespace hitless::node

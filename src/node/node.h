@@ -1,0 +1,96 @@
+#pragma once
+
+#include "mailbox/server.h"
+#include "node/context.h"
+#include "node/status.h"
+#include "sctp/engine.h"
+
+namespace hitless::node {
+
+class Journal;
+class Primary;
+class Recovery;
+class Retiree;
+class Standby;
+struct Replica;
+
+// One machine's gateway, without a socket, clock, thread or disk.
+//
+// It works in turns: the host feeds it whatever has arrived, then calls Turn(). The facts of a turn are one atomic
+// batch, so batches grow with the load and never wait for a timer.
+class Node final : private mailbox::Outbox {
+ public:
+  Node(Config config, Environment& environment, Instant now);
+  ~Node() override;
+
+  // Before anything else: the journal's segments in ascending order, each in pieces of any size, and at least one.
+  void Recover(uint64_t segment, ByteView piece);
+
+  void OnPacket(Instant now, const sctp::Datagram& datagram);
+  void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);
+  void OnSegmentAnswered(Instant now);
+  void OnArbiterReply(Instant now, const pair::ArbiterReply& reply);
+  void OnJournalSynced(Instant now, uint64_t ticket);
+  void OnJournalFailed(Instant now, uint64_t segment, std::string_view why);
+
+  // Dialled or accepted, once it is authenticated.
+  void OnLinkOpened(Instant now, ConnectionId id);
+  void OnLinkBytes(Instant now, ConnectionId id, ByteView bytes);
+  void OnLinkClosed(Instant now, ConnectionId id);
+
+  // `application` is the name that the host has authenticated, or empty for any.
+  void OnApplicationOpened(Instant now, ConnectionId id, std::string application);
+  void OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes);
+  void OnApplicationClosed(Instant now, ConnectionId id);
+
+  // Returns when to call it again if nothing arrives; at once, if that is not in the future.
+  Instant Turn(Instant now);
+  // While this is false, the host leaves peers' packets and applications' bytes in the kernel.
+  bool WantsInput() const;
+  // A batch is in flight. A host may let input gather until it is acknowledged.
+  bool AwaitingCommit() const;
+
+  // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
+  std::optional<std::string> Switchover(Instant now);
+  // Listeners and dials may change; live associations are not touched.
+  void Reconfigure(Instant now, sctp::Config config);
+
+  Role role() const { return role_; }
+  Status status() const;
+  // Empty unless this node is primary.
+  std::vector<sctp::AssociationStatus> Describe(AssociationId after, size_t limit) const;
+  const Counters& counters() const { return context_.counters; }
+
+ private:
+  void Send(ConnectionId connection, ByteView frames) override;
+  void SendNow(ConnectionId connection, ByteView frames) override { context_.environment.Send(connection, frames); }
+  void Close(ConnectionId connection) override { context_.environment.Close(connection); }
+
+  void FinishRecovery();
+  Instant Flush();
+  pair::Progress Progress() const;
+  void ChangeRole();
+  void BecomePrimary(Role former);
+  void DiscardState();
+  void AnnounceRole(Role former);
+  void Steer();
+  void SpeakToMateAndArbiter();
+  std::optional<std::string> WhyUnprotected() const;
+  Journal* journal() const;
+
+  Context context_;
+  std::unique_ptr<Recovery> recovery_;
+  std::optional<replication::Position> recovered_to_;
+
+  Role role_ = Role::kJoining;
+  std::unique_ptr<Replica> replica_;
+  // At most one of these, by role.
+  std::unique_ptr<Standby> standby_;
+  std::unique_ptr<Primary> primary_;
+  std::unique_ptr<Retiree> retiree_;
+
+  mailbox::Server server_;
+  Instant fence_ = kLongAgo;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,100 @@
+// What happens to a node's state and connections when its role changes. When it changes is pair/membership.h's matter.
+
+#include <fmt/core.h>
+
+#include "node/node.h"
+#include "node/primary.h"
+#include "node/retiree.h"
+#include "node/standby.h"
+
+namespace hitless::node {
+namespace {
+
+const char* Explain(pair::Reason reason) {
+  switch (reason) {
+    case pair::Reason::kFirstStart:
+      return "the pair's first start";
+    case pair::Reason::kTakeover:
+      return "a takeover";
+    case pair::Reason::kSwitchover:
+      return "a planned switchover";
+    case pair::Reason::kGaveWay:
+      return "the primary losing the peers' network";
+    case pair::Reason::kResumed:
+      return "the primary resuming from its journal";
+    case pair::Reason::kAfresh:
+      return "a fresh start, which inherited no association";
+  }
+  return "something that this version does not know";
+}
+
+}  // namespace
+
+void Node::ChangeRole() {
+  const Role former = std::exchange(role_, context_.membership.role());
+  const Instant now = context_.watch.now();
+  AnnounceRole(former);
+  context_.steering.OnRoleChanged(role_, context_.membership.term().reason);
+  if (primary_) context_.environment.SetFence(fence_ = kLongAgo);
+  if (primary_ || retiree_) server_.Withdraw(now);
+
+  switch (role_) {
+    case Role::kJoining:
+    case Role::kCatchingUp:
+      DiscardState();
+      if (role_ == Role::kCatchingUp) standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt);
+      break;
+    case Role::kStandby:
+      if (former == Role::kCatchingUp) break;
+      standby_ = std::make_unique<Standby>(context_, *replica_, std::exchange(primary_, nullptr)->HandOver());
+      context_.link.CloseAllBut(standby_->session());
+      Journal::Erase(context_);
+      break;
+    case Role::kPrimary:
+      BecomePrimary(former);
+      break;
+    case Role::kRetired:
+      standby_.reset();
+      primary_.reset();
+      context_.link.CloseAllBut(std::nullopt);
+      retiree_ = std::make_unique<Retiree>(context_, *replica_);
+      break;
+  }
+  recovered_to_.reset();
+}
+
+void Node::BecomePrimary(Role former) {
+  const bool resuming = former == Role::kJoining && context_.membership.term().reason == pair::Reason::kResumed;
+  if (former == Role::kJoining && !resuming) DiscardState();
+  context_.counters.takeovers += former == Role::kStandby;
+
+  Standby::Legacy legacy = standby_ ? std::exchange(standby_, nullptr)->Promote() : Standby::Legacy{};
+  context_.link.CloseAllBut(legacy.session);
+  primary_ = std::make_unique<Primary>(context_, *replica_, std::move(legacy), resuming ? recovered_to_ : std::nullopt);
+  server_.Serve(context_.watch.now(), primary_->service());
+}
+
+void Node::DiscardState() {
+  struct Garbage {
+    std::unique_ptr<Replica> replica;  // first, so that it is destroyed last
+    std::unique_ptr<Standby> standby;
+    std::unique_ptr<Primary> primary;
+    std::unique_ptr<Retiree> retiree;
+  };
+  context_.link.CloseAllBut(std::nullopt);
+  Journal::Erase(context_);
+  context_.environment.Dispose(std::make_shared<Garbage>(Garbage{
+      std::exchange(replica_, std::make_unique<Replica>()), std::move(standby_), std::move(primary_), std::move(retiree_)}));
+}
+
+void Node::AnnounceRole(Role former) {
+  ++context_.counters.role_changes;
+  const std::optional<pair::Record>& record = context_.arbiter.record();
+  const std::string epoch =
+      record ? fmt::format(" Epoch {} began with {}.", record->epoch.value, Explain(record->reason)) : "";
+  const bool routine = role_ == Role::kStandby || role_ == Role::kCatchingUp;
+  context_.environment.Write(routine ? Severity::kInfo : Severity::kWarning, "role_changed",
+                             fmt::format("Now {}, was {}.{}", ToString(role_), ToString(former), epoch));
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,54 @@
+// What a node tells its operator.
+
+#include "node/node.h"
+#include "node/primary.h"
+
+namespace hitless::node {
+
+Status Node::status() const {
+  const std::optional<std::string> why_unprotected = WhyUnprotected();
+  const std::optional<Session> session = primary_ ? primary_->session() : standby_ ? standby_->session() : std::nullopt;
+  const std::optional<pair::Record>& record = context_.arbiter.record();
+  const uint64_t promise = primary_ ? context_.mate.stance().promise : context_.membership.stance().promise;
+  return {
+      .role = role_,
+      .reading = context_.arbiter.reading(),
+      .is_protected = !why_unprotected,
+      .why_unprotected = why_unprotected.value_or(""),
+      .mate_heard = {context_.mate.Hears(pair::Network::kLink), context_.mate.Hears(pair::Network::kManagement)},
+      .log_network = session ? std::optional(session->network) : std::nullopt,
+      .arbiter_reachable = context_.arbiter.known() && !context_.arbiter.lost(),
+      .promised = record && record->standby && promise == record->sequence,
+      .holds_addresses = {context_.steering.Holds(Side::kA), context_.steering.Holds(Side::kB)},
+      .journal = journal() ? journal()->state() : JournalState::kOff,
+      .associations = replica_->associations.associations(),
+      .inbound_bytes = replica_->associations.inbound_bytes(),
+      .outbound_bytes = replica_->associations.outbound_bytes(),
+      .replication_lag_bytes = primary_ ? primary_->lag_bytes() : 0,
+      .applications = server_.Describe(),
+  };
+}
+
+std::optional<std::string> Node::WhyUnprotected() const {
+  switch (role_) {
+    case Role::kPrimary:
+      return context_.membership.primary()->WhyUnprotected();
+    case Role::kStandby:
+      if (!standby_->linked()) return "the primary cannot be reached over the link";
+      if (context_.arbiter.lost()) return "the arbiter cannot be reached";
+      return std::nullopt;
+    case Role::kCatchingUp:
+      return "this node is catching up";
+    case Role::kRetired:
+      return "this node is handing applications what it had left";
+    case Role::kJoining:
+      break;
+  }
+  return context_.arbiter.lost() ? "the arbiter cannot be reached" : "this node is waiting to hear from its mate";
+}
+
+std::vector<sctp::AssociationStatus> Node::Describe(AssociationId after, size_t limit) const {
+  return primary_ ? primary_->engine().Describe(after, limit) : std::vector<sctp::AssociationStatus>{};
+}
+
+}  // namespace hitless::node

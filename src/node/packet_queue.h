@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "sctp/engine.h"
+
+namespace hitless::node {
+
+// Peers' packets that cannot be processed yet. When it is full the oldest go.
+class PacketQueue {
+ public:
+  struct Entry {
+    Instant arrived_at;
+    sctp::Arrival arrival;
+    sctp::Route route;
+    Bytes packet;
+  };
+
+  // Returns how many packets it dropped to make room.
+  size_t Push(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
+    entries_.push_back({now, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
+    bytes_ += Cost(entries_.back());
+    size_t dropped = 0;
+    for (; bytes_ > kLimit; ++dropped) Pop();
+    return dropped;
+  }
+
+  void Pop() {
+    bytes_ -= Cost(entries_.front());
+    entries_.pop_front();
+  }
+
+  void DropBefore(Instant time) {
+    while (!empty() && front().arrived_at < time) Pop();
+  }
+
+  const Entry& front() const { return entries_.front(); }
+  bool empty() const { return entries_.empty(); }
+  size_t size() const { return entries_.size(); }
+
+ private:
+  static constexpr size_t kLimit = 32 * kMiB;
+
+  static size_t Cost(const Entry& entry) { return sizeof entry + entry.packet.size(); }
+
+  std::deque<Entry> entries_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,226 @@
+#include "node/primary.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+
+namespace hitless::node {
+namespace {
+
+using replication::LogIndex;
+
+// Input waits in the kernel while this much is uncommitted.
+constexpr size_t kBacklogLimit = 8 * kMiB;
+constexpr size_t kGateLimit = 32 * kMiB;
+
+constexpr int kQueuedPacketsPerTurn = 1024;
+
+}  // namespace
+
+Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
+                 std::optional<replication::Position> journal_after)
+    : context_(context),
+      term_(context.membership.term()),
+      log_(replica),
+      queued_(std::move(legacy.packets)),
+      hearing_(context.watch) {
+  if (!std::exchange(replica.whole, true)) log_.Record(sctp::Found(context_.environment));
+  if (legacy.session && term_.standby) {
+    mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
+  }
+  if (journal_after) {
+    journal_.emplace(context_, log_, replication::JournalName{term_.journal.id, term_.lineage, term_.epoch},
+                     *journal_after);
+  }
+  if (term_.reason == pair::Reason::kTakeover) predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
+  context_.counters.packets_replayed += queued_.size();
+  engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
+                  context_.environment, context_.environment, context_.counters.sctp, context_.watch.now());
+}
+
+mailbox::Service Primary::service() {
+  return {term_.lineage, term_.epoch, log_.replica().mailboxes, log_.replica().associations, log_, &*engine_};
+}
+
+void Primary::OnPacket(const sctp::Datagram& datagram) {
+  hearing_.OnPeerHeard();
+  Receive(datagram, sctp::Arrival::kDirect);
+}
+
+void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  if (queued_.empty() && wants_input()) return engine_->OnPacket(context_.watch.now(), datagram, arrival);
+  context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
+}
+
+bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
+  if (const auto* hello = std::get_if<link::Hello>(&message)) {
+    Greet(id, *hello);
+    return true;
+  }
+  if (!session() || session()->connection != id) return false;
+  if (const auto* relay = std::get_if<link::Relay>(&message)) {
+    Receive(relay->datagram, relay->answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kRelayed);
+    return true;
+  }
+  const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
+  return acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
+}
+
+void Primary::Greet(ConnectionId id, const link::Hello& hello) {
+  if (hello.version != link::kVersion) {
+    const auto reason = fmt::format("One node speaks version {} of the link, the other {}.", hello.version, link::kVersion);
+    context_.environment.Write(Severity::kAlarm, "link_version", reason);
+    return Dismiss(id, reason);
+  }
+  if (hello.lineage != term_.lineage || hello.epoch != term_.epoch || hello.network > pair::Network::kManagement) {
+    return Dismiss(id, "The primary is in another epoch.");
+  }
+  const Session offered{id, hello.network};
+  if (mate_ && mate_->incarnation() == hello.follower) {
+    if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
+  } else if (!hello.empty || rules().Dismisses(hello.follower)) {
+    return Dismiss(id, "The primary has gone on without this node.");
+  } else if (rules().accepts_follower()) {
+    mate_.emplace(context_, log_, hello.follower, offered, /*in_sync=*/false);
+  } else {
+    return context_.link.Close(id);  // It will dial again, by when its predecessor may be out of the record.
+  }
+  context_.link.CloseAllBut(offered);
+}
+
+void Primary::Dismiss(ConnectionId id, std::string reason) {
+  context_.link.Send(id, link::Dismissal{std::move(reason)});
+  context_.link.Close(id);
+}
+
+Instant Primary::ProcessQueued() {
+  for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
+    if (count == kQueuedPacketsPerTurn) return context_.watch.now();
+    const PacketQueue::Entry& entry = queued_.front();
+    engine_->OnPacket(context_.watch.now(), {entry.route, entry.packet}, entry.arrival);
+  }
+  return kNever;
+}
+
+Instant Primary::FlushEngine() {
+  Listen();
+  // With the gate shut for this long, timers would only add retransmissions of what has not left.
+  return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now()) : kNever;
+}
+
+// A primary that has lost the peers' network gives way.
+void Primary::Listen() {
+  if (!wants_input() || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
+  const Side side = context_.config.pair.side;
+  switch (hearing_.Poll(context_.mate.stance().probe_answers)) {
+    case pair::Hearing::Step::kNothing:
+      break;
+    case pair::Hearing::Step::kProbeFromBoth:
+      if (context_.mate.stance().holds_own_address) engine_->ProbePeers(context_.watch.now(), Other(side));
+      [[fallthrough]];
+    case pair::Hearing::Step::kProbe:
+      engine_->ProbePeers(context_.watch.now(), side);
+      break;
+    case pair::Hearing::Step::kGiveWay:
+      const auto refusal = rules().RequestSwitchover(pair::Reason::kGaveWay);
+      context_.environment.Write(Severity::kAlarm, "peers_network_lost",
+                                 "The peers answer the standby but not this node. " +
+                                     (refusal ? "It cannot give way: " + *refusal + "." : "Giving way."));
+      break;
+  }
+}
+
+Instant Primary::EndTurn() {
+  MatchFollowersToRules();
+  barrier_.Pass(context_.membership.confirmed_at(), gate_);
+  if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
+
+  gate_.EndTurn(log_.EndTurn(), context_.watch.now());
+  if (mate_) mate_->EndTurn();
+  if (journal_) journal_->EndTurn();
+  Release();
+
+  const bool more = (mate_ && mate_->follower().wants_turn()) || (journal_ && journal_->follower().wants_turn()) ||
+                    (!queued_.empty() && wants_input());
+  return more ? context_.watch.now() : kNever;
+}
+
+void Primary::MatchFollowersToRules() {
+  if (mate_ && rules().Dismisses(mate_->incarnation())) {
+    if (session()) Dismiss(session()->connection, "The primary has dropped this node.");
+    mate_.reset();
+  }
+  const std::optional<uint64_t> wanted = rules().journal();
+  if (journal_ && journal_->id() != wanted) {
+    journal_.reset();
+    Journal::Erase(context_);
+  }
+  if (wanted && !journal_) {
+    journal_.emplace(context_, log_, replication::JournalName{*wanted, term_.lineage, term_.epoch},
+                     replication::Position{});
+  }
+}
+
+LogIndex Primary::Committed() const {
+  LogIndex committed = log_.latest();
+  if (const auto& gating = rules().gating_mate()) {
+    committed = mate_ && mate_->incarnation() == *gating ? mate_->follower().Holds() : LogIndex{};
+  }
+  return journal_ ? std::min(committed, journal_->follower().Holds()) : committed;
+}
+
+void Primary::Release() {
+  // Output that the fence would drop is better kept: the lease may yet be renewed.
+  const Instant now = context_.watch.now();
+  if (context_.membership.fence() < now + context_.config.pair.suspect_after / 8) return;
+
+  const LogIndex committed = Committed();
+  const auto waited = gate_.Release(
+      committed, now,
+      Overloaded{[&](const replication::ToPeer& out) { Transmit(out.datagram); },
+                 [&](const replication::ToApplication& out) { context_.environment.Send(out.connection, out.frames); }});
+  if (!waited) return;
+  released_ = std::max(released_, committed);
+  context_.counters.commit.Add(*waited);
+  if (const auto since = std::exchange(predecessor_heard_at_, std::nullopt)) {
+    context_.counters.takeover.Add(context_.watch.AwakeSince(*since));
+  }
+}
+
+// An answer should leave from the address that the peer wrote to, which may be on the other machine.
+void Primary::Transmit(sctp::Datagram datagram) {
+  const Side side = context_.config.pair.side;
+  const std::vector<IpAddress>& own = context_.config.sctp.addresses[Index(side)];
+  if (std::find(own.begin(), own.end(), datagram.route.local) == own.end()) {
+    const pair::Stance& mate = context_.mate.stance();
+    const bool mate_can = session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
+    if (mate_can && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
+    for (const IpAddress& address : own) {
+      if (!context_.steering.Holds(Other(side)) && address.family() == datagram.route.remote.family()) {
+        datagram.route.local = address;
+      }
+    }
+  }
+  context_.environment.SendPacket(datagram);
+}
+
+std::optional<Session> Primary::HandOver() {
+  if (mate_) mate_->HandOver();
+  return session();
+}
+
+pair::Progress Primary::progress() const {
+  pair::Progress progress;
+  if (mate_) progress.follower = mate_->progress(released_);
+  if (journal_) progress.journal = journal_->progress();
+  progress.linked = progress.follower && progress.follower->linked;
+  return progress;
+}
+
+bool Primary::wants_input() const {
+  const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
+  const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
+  return std::max(for_mate, for_journal) < kBacklogLimit && gate_.bytes() < kGateLimit;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "mailbox/server.h"
+#include "node/journal.h"
+#include "node/mate_feed.h"
+#include "node/standby.h"
+#include "pair/hearing.h"
+#include "replication/barrier.h"
+
+namespace hitless::node {
+
+// The work of the primary, for one epoch. A message passes through here in one direction:
+//
+//   input -> engine -> facts -> log -> followers
+//               \                          | acknowledged
+//                `--> output ----------> gate ----------> peers and applications
+class Primary final : private sctp::PacketSink {
+ public:
+  // `journal_after` is where the journal ends that `replica` was recovered from, if it was.
+  Primary(Context& context, Replica& replica, Standby::Legacy legacy, std::optional<replication::Position> journal_after);
+  Primary(const Primary&) = delete;
+
+  mailbox::Service service();
+  void Hold(const replication::Output& output) { gate_.Hold(output); }
+
+  void OnPacket(const sctp::Datagram& datagram);
+  // Returns false for a message that breaks the protocol.
+  bool OnLinkMessage(ConnectionId id, const link::Message& message);
+
+  // A turn ends in these three steps, with the pair's rules run before the last. Each returns a deadline.
+  Instant ProcessQueued();
+  Instant FlushEngine();
+  Instant EndTurn();
+  // In place of EndTurn, when the record has made the standby primary. Output still in the gate is dropped, as in
+  // any takeover. Returns the session on which the mate will be in sync, if it is open.
+  std::optional<Session> HandOver();
+
+  pair::Progress progress() const;
+  bool wants_input() const;
+  bool awaits_commit() const { return Committed() < log_.latest(); }
+  bool hears_peers() const { return hearing_.hears_peers(); }
+  std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
+  size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
+  sctp::Engine& engine() { return *engine_; }
+  Journal* journal() { return journal_ ? &*journal_ : nullptr; }
+
+ private:
+  void Send(const sctp::Datagram& datagram) override { gate_.Hold(replication::ToPeer{datagram}); }
+  void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
+
+  void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Greet(ConnectionId id, const link::Hello& hello);
+  void Dismiss(ConnectionId id, std::string reason);
+  void Listen();
+  void MatchFollowersToRules();
+  replication::LogIndex Committed() const;
+  void Release();
+  void Transmit(sctp::Datagram datagram);
+
+  pair::PrimaryRules& rules() const { return *context_.membership.primary(); }
+
+  Context& context_;
+  const pair::Record term_;
+  Log log_;
+  std::optional<MateFeed> mate_;
+  std::optional<Journal> journal_;
+  replication::OutputGate gate_;
+  replication::Barrier barrier_;
+  replication::LogIndex released_;
+  std::optional<sctp::Engine> engine_;
+  PacketQueue queued_;
+  pair::Hearing hearing_;
+  std::optional<Instant> predecessor_heard_at_;  // until our first output
+};
+
+}  // namespace hitless::node

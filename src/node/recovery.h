@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "base/event_log.h"
+#include "node/replica.h"
+#include "pair/progress.h"
+#include "replication/segment_reader.h"
+
+namespace hitless::node {
+
+// Rebuilds what the journal holds, and says how far it can be trusted. Whether it is still *current* is for the
+// arbiter's record to say.
+class Recovery {
+ public:
+  struct Found {
+    std::unique_ptr<Replica> replica = std::make_unique<Replica>();
+    pair::Remains remains;
+  };
+
+  explicit Recovery(EventLog& log) : log_(log) {}
+
+  void Read(uint64_t segment, ByteView piece);
+  std::optional<Found> Finish();
+
+ private:
+  void Take(const replication::SegmentHeader& header);
+  void Take(const replication::JournalBatch& batch);
+  void EndSegment();
+
+  EventLog& log_;
+  std::optional<replication::SegmentReader> reader_;
+  std::optional<Found> latest_;
+  std::optional<Found> fallback_;  // whole, but followed by a gap
+  bool damaged_ = false;           // latest_ lacks something that was once durable
+  bool misfit_ = false;            // the rest of this segment cannot be applied
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "mailbox/store.h"
+#include "sctp/store.h"
+
+namespace hitless::node {
+
+// The node's own fact: the follower that has applied it holds everything.
+struct SnapshotEnded {
+  static constexpr uint8_t kType = 128;
+  static void Fields(auto&, auto&&) {}
+};
+
+// All durable state. The primary's, the standby's and one recovered from the journal are the same thing.
+struct Replica {
+  Replica() { mailboxes.Bind(associations); }
+  Replica(const Replica&) = delete;
+
+  // Applies a batch. False means that a fact was malformed or did not fit, and the replica can no longer be trusted.
+  [[nodiscard]] bool Apply(ByteView facts);
+
+  mailbox::Store mailboxes;
+  sctp::Store associations{mailboxes};
+  bool whole = false;  // it has had the end of a snapshot
+};
+
+}  // namespace hitless::node

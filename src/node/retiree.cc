@@ -1,0 +1,43 @@
+#include "node/retiree.h"
+
+#include "base/overloaded.h"
+
+namespace hitless::node {
+
+Retiree::Retiree(Context& context, Replica& replica) : context_(context), log_(replica) {
+  if (!context_.membership.salvaging()) return;
+  context_.environment.Write(Severity::kAlarm, "salvaging",
+                             "This node's state may be old or incomplete, so it resumes no association. Applications "
+                             "get what it has, and are told that messages may be missing.");
+  mailbox::DeclareSalvaged(replica.mailboxes, log_);
+}
+
+std::optional<mailbox::Service> Retiree::Prepare() {
+  constexpr size_t kClosesPerTurn = 64;
+  Replica& replica = log_.replica();
+  if (serving_ || !sctp::CloseSome(replica.associations, log_, kClosesPerTurn, context_.membership.salvaging())) {
+    return std::nullopt;
+  }
+  serving_ = true;
+  // Under a name that no record has, so that this can never be resumed.
+  const pair::Record& term = context_.membership.term();
+  journal_.emplace(context_, log_, replication::JournalName{context_.environment.Next(), term.lineage, term.epoch},
+                   replication::Position{});
+  return mailbox::Service{term.lineage, term.epoch, replica.mailboxes, replica.associations, log_, nullptr};
+}
+
+Instant Retiree::EndTurn() {
+  // Without the journal, a crash would at worst offer some deliveries again, flagged.
+  if (journal_ && journal_->progress().failed) journal_.reset();
+
+  const Instant now = context_.watch.now();
+  gate_.EndTurn(log_.EndTurn(), now);
+  if (journal_) journal_->EndTurn();
+  gate_.Release(
+      journal_ ? journal_->follower().Holds() : log_.latest(), now,
+      Overloaded{[](const replication::ToPeer&) {},
+                 [&](const replication::ToApplication& out) { context_.environment.Send(out.connection, out.frames); }});
+  return !serving_ || (journal_ && journal_->follower().wants_turn()) ? now : kNever;
+}
+
+}  // namespace hitless::node

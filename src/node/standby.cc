@@ -1,0 +1,149 @@
+#include "node/standby.h"
+
+#include "base/overloaded.h"
+#include "sctp/standby.h"
+
+namespace hitless::node {
+namespace {
+
+using pair::Network;
+
+// A packet that reached us this long before the primary's last sign of life is taken to be in the log.
+constexpr Duration kTailMargin = 40ms;
+
+constexpr Duration kRedialAfter = 20ms;
+constexpr Duration kSessionPatience = 1s;
+constexpr Duration kReturnToLinkAfter = 2s;
+
+bool BeginsWithHeartbeatAck(ByteView packet) {
+  constexpr size_t kCommonHeaderSize = 12;
+  constexpr uint8_t kHeartbeatAck = 5;  // RFC 9260, 3.3.6
+  return packet.size() > kCommonHeaderSize && packet[kCommonHeaderSize] == kHeartbeatAck;
+}
+
+}  // namespace
+
+Standby::Standby(Context& context, Replica& replica, std::optional<Session> session)
+    : context_(context),
+      replica_(replica),
+      term_(context.membership.term()),
+      session_(session),
+      session_worked_at_(context.watch.awake()),
+      link_failed_at_(context.watch.awake()),
+      empty_(context.membership.role() == pair::Role::kCatchingUp) {}
+
+void Standby::OnPacket(const sctp::Datagram& datagram) {
+  probe_answers_ += BeginsWithHeartbeatAck(datagram.packet);
+  Keep(datagram);
+  if (context_.config.pair.shadowing || !linked()) return;  // With shadowing, the primary has heard it too.
+
+  const bool may_speak = context_.membership.fence() > context_.watch.now();
+  const auto answer = may_speak ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
+  if (answer) {
+    context_.environment.SendPacket(*answer);
+    ++context_.counters.heartbeats_answered;
+  }
+  const bool relayed = context_.link.Offer(session_->connection, link::Relay{datagram, answer.has_value()});
+  ++(relayed ? context_.counters.packets_relayed : context_.counters.packets_shed);
+}
+
+void Standby::Keep(const sctp::Datagram& datagram) {
+  tail_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
+}
+
+bool Standby::linked() const {
+  return session_ && context_.link.IsOpen(session_->connection) && context_.mate.WorksBothWays(session_->network);
+}
+
+void Standby::OnLinkOpened(ConnectionId id) {
+  if (!session_ || session_->connection != id) return context_.link.Close(id);
+  context_.link.Send(id, link::Hello{.follower = context_.membership.self().incarnation,
+                                     .lineage = term_.lineage,
+                                     .epoch = term_.epoch,
+                                     .network = session_->network,
+                                     .empty = empty_,
+                                     .position = applied_});
+  acknowledged_ = applied_;
+}
+
+void Standby::OnLinkClosed(ConnectionId id) {
+  if (session_ && session_->connection == id) session_.reset();
+}
+
+bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
+  if (!session_ || session_->connection != id) return false;
+  bool sound = true;
+  std::visit(Overloaded{
+                 [&](const link::Facts& batch) { sound = Apply(batch); },
+                 [&](const link::Emit& emit) { context_.environment.SendPacket(emit.datagram); },
+                 [&](const link::HandOver& hand_over) {
+                   sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
+                   if (sound) context_.membership.OnHandedOver(hand_over.reading);
+                 },
+                 [&](const link::Dismissal& dismissal) {
+                   context_.environment.Write(Severity::kWarning, "dismissed", dismissal.reason);
+                   context_.membership.OnDismissed();
+                   dismissed_ = true;
+                   HangUp();
+                 },
+                 // Around a switchover the mate may already, or still, be speaking as a follower.
+                 [&](const link::Relay& relay) { Keep(relay.datagram); },
+                 [&](const link::Acknowledgement&) {},
+                 [&](const link::Hello&) { sound = false; },
+             },
+             message);
+  return sound;
+}
+
+bool Standby::Apply(const link::Facts& batch) {
+  if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
+  empty_ = false;
+  if (!replica_.Apply(batch.facts)) {
+    context_.environment.Write(Severity::kAlarm, "log_misfit", "A fact from the primary does not fit. Starting again.");
+    context_.membership.OnStateCorrupt();
+    return false;
+  }
+  applied_ = batch.position;
+  return true;
+}
+
+void Standby::EndTurn() {
+  if (acknowledged_ != applied_ && session_ && context_.link.IsOpen(session_->connection) && !handed_over_) {
+    context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_});
+    acknowledged_ = applied_;
+  }
+  if (!handed_over_) TendSession();
+
+  // While the primary is in doubt, all is kept: for as long as a peer might wait.
+  const Instant awake = context_.watch.awake();
+  const bool in_doubt = !linked() || context_.mate.stance().role != pair::Role::kPrimary;
+  tail_.DropBefore(in_doubt ? awake - 3s : awake - context_.mate.silence() - kTailMargin);
+}
+
+// Keeps the log flowing over the best network that works. A new connection resumes where the old one stopped.
+void Standby::TendSession() {
+  const pair::Watch& watch = context_.watch;
+  const std::optional<Network> best = context_.mate.LogNetwork();
+  if (best != Network::kLink) link_failed_at_ = watch.awake();
+  if (linked()) session_worked_at_ = watch.awake();
+
+  if (session_) {
+    const bool overtaken = best && best != session_->network &&
+                           (!context_.mate.WorksBothWays(session_->network) ||
+                            watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
+    if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionPatience) return;
+    HangUp();
+  }
+  if (!best || dismissed_ || watch.AwakeSince(dialled_at_) < kRedialAfter) return;
+  session_ = {context_.environment.OpenLink(*best), *best};
+  dialled_at_ = session_worked_at_ = watch.awake();
+}
+
+void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullopt)->connection); }
+
+Standby::Legacy Standby::Promote() {
+  if (session_ && !handed_over_) HangUp();
+  return {std::move(tail_), session_};
+}
+
+}  // namespace hitless::node

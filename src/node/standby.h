@@ -1,0 +1,62 @@
+#pragma once
+
+#include "node/context.h"
+#include "node/packet_queue.h"
+#include "node/replica.h"
+
+namespace hitless::node {
+
+// The work of a node that follows the primary, from its first batch on: it applies the log, answers the peers'
+// heartbeats, relays their other packets, and keeps the latest of those in case the primary never logs them.
+class Standby {
+ public:
+  // A former primary starts with its state, and with the session that it had if that is still open.
+  Standby(Context& context, Replica& replica, std::optional<Session> session);
+  Standby(const Standby&) = delete;
+
+  void OnPacket(const sctp::Datagram& datagram);
+  void OnLinkOpened(ConnectionId id);
+  void OnLinkClosed(ConnectionId id);
+  // Returns false for a message that breaks the protocol.
+  bool OnLinkMessage(ConnectionId id, const link::Message& message);
+  void EndTurn();
+
+  // Whether DATA that reaches this machine would be served.
+  bool linked() const;
+  uint32_t probe_answers() const { return probe_answers_; }
+  const std::optional<Session>& session() const { return session_; }
+
+  // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
+  struct Legacy {
+    PacketQueue packets;
+    std::optional<Session> session;
+  };
+  Legacy Promote();
+
+ private:
+  bool Apply(const link::Facts& batch);
+  void Keep(const sctp::Datagram& datagram);
+  void TendSession();
+  void HangUp();
+
+  Context& context_;
+  Replica& replica_;
+  const pair::Record term_;
+
+  std::optional<Session> session_;
+  Instant dialled_at_ = kLongAgo;
+  Instant session_worked_at_;
+  Instant link_failed_at_;
+  bool dismissed_ = false;
+  bool handed_over_ = false;
+
+  bool empty_;
+  replication::Position applied_;
+  replication::Position acknowledged_;
+
+  PacketQueue tail_;
+  uint32_t probe_answers_ = 0;
+  Bytes answer_;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "mailbox/status.h"
+#include "pair/config.h"
+#include "pair/heartbeat.h"
+
+namespace hitless::node {
+
+using Role = pair::Role;
+
+enum class JournalState { kOff, kFilling, kComplete, kFailed };
+
+struct Status {
+  Role role = Role::kJoining;
+  pair::Reading reading;
+  bool is_protected = false;  // the pair would survive the failure of either machine
+  std::string why_unprotected;
+
+  std::array<bool, 2> mate_heard{};  // by pair::Network
+  std::optional<pair::Network> log_network;
+  bool arbiter_reachable = false;
+  bool promised = false;  // the standby will not promote until the arbiter is back
+  std::array<bool, 2> holds_addresses{};
+  JournalState journal = JournalState::kOff;
+
+  size_t associations = 0;
+  size_t inbound_bytes = 0;
+  size_t outbound_bytes = 0;
+  size_t replication_lag_bytes = 0;
+  std::vector<mailbox::ApplicationStatus> applications;
+};
+
+}  // namespace hitless::node

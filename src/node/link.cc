@@ -4,7 +4,9 @@
 
 namespace hitless::node {
 
-void Link::OnOpened(ConnectionId id) { streams_.emplace(id, std::make_shared<RecordStream>(replication::kMaxBatchSize)); }
+void Link::OnOpened(ConnectionId id) {
+  streams_.emplace(id, std::make_shared<RecordStream>(replication::kMaxBatchSize));
+}
 
 void Link::Send(ConnectionId id, const link::Message& message) {
   encoded_.clear();

@@ -83,8 +83,9 @@ void Node::DiscardState() {
   };
   context_.link.CloseAllBut(std::nullopt);
   Journal::Erase(context_);
-  context_.environment.Dispose(std::make_shared<Garbage>(Garbage{
-      std::exchange(replica_, std::make_unique<Replica>()), std::move(standby_), std::move(primary_), std::move(retiree_)}));
+  context_.environment.Dispose(
+      std::make_shared<Garbage>(Garbage{std::exchange(replica_, std::make_unique<Replica>()), std::move(standby_),
+                                        std::move(primary_), std::move(retiree_)}));
 }
 
 void Node::AnnounceRole(Role former) {

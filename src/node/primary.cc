@@ -68,7 +68,8 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
 
 void Primary::Greet(ConnectionId id, const link::Hello& hello) {
   if (hello.version != link::kVersion) {
-    const auto reason = fmt::format("One node speaks version {} of the link, the other {}.", hello.version, link::kVersion);
+    const auto reason =
+        fmt::format("One node speaks version {} of the link, the other {}.", hello.version, link::kVersion);
     context_.environment.Write(Severity::kAlarm, "link_version", reason);
     return Dismiss(id, reason);
   }
@@ -175,10 +176,11 @@ void Primary::Release() {
   if (context_.membership.fence() < now + context_.config.pair.suspect_after / 8) return;
 
   const LogIndex committed = Committed();
-  const auto waited = gate_.Release(
-      committed, now,
-      Overloaded{[&](const replication::ToPeer& out) { Transmit(out.datagram); },
-                 [&](const replication::ToApplication& out) { context_.environment.Send(out.connection, out.frames); }});
+  const auto waited = gate_.Release(committed, now,
+                                    Overloaded{[&](const replication::ToPeer& out) { Transmit(out.datagram); },
+                                               [&](const replication::ToApplication& out) {
+                                                 context_.environment.Send(out.connection, out.frames);
+                                               }});
   if (!waited) return;
   released_ = std::max(released_, committed);
   context_.counters.commit.Add(*waited);
@@ -193,7 +195,8 @@ void Primary::Transmit(sctp::Datagram datagram) {
   const std::vector<IpAddress>& own = context_.config.sctp.addresses[Index(side)];
   if (std::find(own.begin(), own.end(), datagram.route.local) == own.end()) {
     const pair::Stance& mate = context_.mate.stance();
-    const bool mate_can = session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
+    const bool mate_can =
+        session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
     if (mate_can && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
     for (const IpAddress& address : own) {
       if (!context_.steering.Holds(Other(side)) && address.family() == datagram.route.remote.family()) {

@@ -17,7 +17,8 @@ namespace hitless::node {
 class Primary final : private sctp::PacketSink {
  public:
   // `journal_after` is where the journal ends that `replica` was recovered from, if it was.
-  Primary(Context& context, Replica& replica, Standby::Legacy legacy, std::optional<replication::Position> journal_after);
+  Primary(Context& context, Replica& replica, Standby::Legacy legacy,
+          std::optional<replication::Position> journal_after);
   Primary(const Primary&) = delete;
 
   mailbox::Service service();

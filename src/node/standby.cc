@@ -128,9 +128,9 @@ void Standby::TendSession() {
   if (linked()) session_worked_at_ = watch.awake();
 
   if (session_) {
-    const bool overtaken = best && best != session_->network &&
-                           (!context_.mate.WorksBothWays(session_->network) ||
-                            watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
+    const bool overtaken =
+        best && best != session_->network &&
+        (!context_.mate.WorksBothWays(session_->network) || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
     if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionPatience) return;
     HangUp();
   }

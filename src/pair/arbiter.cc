@@ -102,7 +102,8 @@ bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
 
 void Arbiter::Learn(const Reading& reading) {
   if (!reading.record) return;
-  if (!record() || (reading.record->lineage.realm == record()->lineage.realm && reading.record->sequence > sequence())) {
+  if (!record() ||
+      (reading.record->lineage.realm == record()->lineage.realm && reading.record->sequence > sequence())) {
     Accept(reading);
   }
 }
@@ -116,7 +117,8 @@ void Arbiter::Accept(const Reading& reading) {
 }
 
 bool Arbiter::MayNameStandby() const {
-  return std::any_of(unsettled_.begin(), unsettled_.end(), [](const Record& record) { return record.standby.has_value(); });
+  return std::any_of(unsettled_.begin(), unsettled_.end(),
+                     [](const Record& record) { return record.standby.has_value(); });
 }
 
 }  // namespace hitless::pair

@@ -28,7 +28,7 @@ struct Stance {
   uint64_t promise = 0;          // the sender will never promote on the record with this sequence number
   bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
 
-  bool speaks = false;  // its fence is open
+  bool speaks = false;         // its fence is open
   bool lends_address = false;  // a primary that could adopt the standby's address leaves it to the standby
   bool holds_own_address = false;
   bool holds_mate_address = false;
@@ -38,7 +38,8 @@ struct Stance {
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.promise, self.stuck,
-          self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address, self.hears_segment, self.probe_answers);
+          self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address, self.hears_segment,
+          self.probe_answers);
   }
 };
 

@@ -137,7 +137,8 @@ void Membership::StepStandby() {
 
 void Membership::StepPrimary(const Progress& progress) {
   if (progress.proven_stale) {
-    log_.Write(Severity::kAlarm, "state_stale", "An application has seen more than this node holds: its journal is old.");
+    log_.Write(Severity::kAlarm, "state_stale",
+               "An application has seen more than this node holds: its journal is old.");
     return Retire(/*salvaging=*/true);
   }
   if (is_named_primary()) return primary_->Step(progress);

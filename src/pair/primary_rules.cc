@@ -174,12 +174,14 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   }
   // Any later record releases the standby from its promise. A lone primary's also tells the mate that it lives, and
   // marks every shorter copy of the journal as old.
-  const bool routine = promised() || ((!has_standby() || journal()) && arbiter_.unchanged_for() >= config_.arbiter_poll);
+  const bool routine =
+      promised() || ((!has_standby() || journal()) && arbiter_.unchanged_for() >= config_.arbiter_poll);
   const bool doubtful = gating_ && trouble_ != Trouble::kNone;  // An admission may be on its way.
   if (desired == record() && !doubtful && !(routine && !arbiter_.lost())) return;
   // With the arbiter away, a swap that names the standby would only spoil the promise.
   if (desired.standby && arbiter_.lost()) return;
-  if (progress.journal && progress.journal->durable.id == desired.journal.id) desired.journal = progress.journal->durable;
+  if (progress.journal && progress.journal->durable.id == desired.journal.id)
+    desired.journal = progress.journal->durable;
   arbiter_.Swap(desired);
 }
 

@@ -4,3 +4,5 @@ hitless_layer(base absl::flat_hash_map absl::flat_hash_set absl::btree absl::inl
 hitless_layer(host hitless_base absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
               PkgConfig::toml spdlog::spdlog Threads::Threads)
 target_include_directories(hitless_host PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})  # Until node is a layer.
+target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgConfig::netlink PkgConfig::sqlite)
+hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/time.h"
 #include "host/arbiter/config.h"
 #include "pair/record.h"
 

@@ -1,0 +1,92 @@
+#include "host/arbiter/arbiter.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "host/arbiter/record_json.h"
+#include "host/arbiter/store.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+// Of reads and of swaps, counted apart, so that no number of stuck reads can keep a swap out.
+constexpr int kMaxWaiting = 32;
+
+class JsonArbiter : public Arbiter {
+ public:
+  JsonArbiter(Machines machines, std::unique_ptr<Store> store)
+      : machines_(std::move(machines)), store_(std::move(store)) {}
+
+  void Ask(const pair::ArbiterRequest& request, Done done) override {
+    std::atomic<int>& waiting = request.replacement ? swaps_waiting_ : reads_waiting_;
+    if (++waiting > kMaxWaiting) {
+      --waiting;
+      return done(absl::ResourceExhaustedError("too many requests are waiting for the arbiter"));
+    }
+    auto finish = [this, &waiting, done = std::move(done)](absl::StatusOr<Stored> stored) {
+      --waiting;
+      done(stored.ok() ? ToReading(*stored) : stored.status());
+    };
+    if (request.replacement) {
+      store_->CompareAndSwap(ToSwap(request.expected, *request.replacement), std::move(finish));
+    } else {
+      store_->Read(std::move(finish));
+    }
+  }
+
+  absl::StatusOr<std::vector<EpochStart>> History() override {
+    const auto entries = store_->History();
+    if (!entries.ok()) return entries.status();
+    std::vector<EpochStart> history;
+    for (const std::string& entry : *entries) {
+      const auto named = RecordFromJson(entry);
+      if (!named.ok()) return named.status();
+      history.push_back({named->written_at, named->record});
+    }
+    std::sort(history.begin(), history.end(),
+              [](const EpochStart& a, const EpochStart& b) { return a.record.epoch < b.record.epoch; });
+    return history;
+  }
+
+ private:
+  Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
+    Swap swap{expected.arbiter, expected.revision, ToJson({record, machines_, std::chrono::system_clock::now()})};
+    if (!expected.record || expected.record->epoch != record.epoch) {
+      swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), swap.record};
+    }
+    return swap;
+  }
+
+  absl::StatusOr<pair::Reading> ToReading(const Stored& stored) const {
+    if (stored.revision == 0) return pair::Reading{stored.identity};
+    const auto named = RecordFromJson(stored.record);
+    if (!named.ok()) return named.status();
+    const auto& [a, b] = named->machines;
+    if (a.name != machines_[0].name || b.name != machines_[1].name) {
+      return absl::FailedPreconditionError(
+          fmt::format("the record belongs to nodes {} and {}: give each pair a name of its own", a.name, b.name));
+    }
+    return pair::Reading{stored.identity, stored.revision, named->record};
+  }
+
+  const Machines machines_;
+  std::atomic<int> reads_waiting_ = 0;
+  std::atomic<int> swaps_waiting_ = 0;
+  std::unique_ptr<Store> store_;  // last, so that its thread ends first
+};
+
+}  // namespace
+
+absl::StatusOr<pair::Reading> Arbiter::Read() {
+  return Await<pair::Reading>([this](Done done) { Ask({}, std::move(done)); });
+}
+
+absl::StatusOr<std::unique_ptr<Arbiter>> Connect(const Config& config) {
+  auto store = config.kind == Kind::kEtcd ? ConnectToEtcd(config) : ConnectToEmbedded(config);
+  if (!store.ok()) return store.status();
+  return std::make_unique<JsonArbiter>(config.machines, *std::move(store));
+}
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,92 @@
+#include "host/arbiter/embedded_database.h"
+
+#include <fmt/core.h>
+#include <sqlite3.h>
+
+#include "host/system/entropy.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+// A failure to open shows in the first statement.
+sqlite3* OpenFile(const std::filesystem::path& file) {
+  std::error_code ignored;
+  std::filesystem::create_directories(file.parent_path(), ignored);
+  sqlite3* database = nullptr;
+  sqlite3_open(file.c_str(), &database);
+  return database;
+}
+
+std::string_view AdviceFor(int error) {
+  if (error == SQLITE_BUSY) return "another arbiter is using it";
+  if (error == SQLITE_CORRUPT || error == SQLITE_NOTADB) return "move its folder away, and the pairs will agree anew";
+  return "check the disk and the folder's permissions";
+}
+
+}  // namespace
+
+EmbeddedDatabase::EmbeddedDatabase(const std::filesystem::path& folder, bool new_identity)
+    : file_(folder / "arbiter.sqlite"), database_(OpenFile(file_), sqlite3_close) {
+  Execute("PRAGMA locking_mode = EXCLUSIVE");
+  Execute("PRAGMA journal_mode = WAL");
+  Execute("PRAGMA synchronous = FULL");
+  Execute("BEGIN EXCLUSIVE");
+  Execute("CREATE TABLE IF NOT EXISTS identity (number INTEGER)");
+  Execute("CREATE TABLE IF NOT EXISTS records (pair TEXT PRIMARY KEY, revision INTEGER, record TEXT)");
+  Execute("CREATE TABLE IF NOT EXISTS history (pair TEXT, slot INTEGER, entry TEXT, PRIMARY KEY (pair, slot))");
+  if (new_identity) Execute("DELETE FROM identity");
+  identity_ = Execute("SELECT number, '' FROM identity").number;
+  if (identity_ == 0) {
+    identity_ = RandomNumber() | 1;
+    Execute("INSERT INTO identity VALUES (?)", {identity_});
+  }
+}
+
+Stored EmbeddedDatabase::Read(const std::string& pair) {
+  Row row = Execute("SELECT revision, record FROM records WHERE pair = ?", {pair});
+  return {identity_, row.number, std::move(row.text)};
+}
+
+std::string EmbeddedDatabase::ReadHistory(const std::string& pair, uint32_t slot) {
+  return Execute("SELECT slot, entry FROM history WHERE pair = ? AND slot = ?", {pair, slot}).text;
+}
+
+bool EmbeddedDatabase::CompareAndSwap(const std::string& pair, const Swap& swap) {
+  if (swap.identity != identity_ || swap.revision != Read(pair).revision) return false;
+  Execute("REPLACE INTO records VALUES (?, ?, ?)", {pair, swap.revision + 1, swap.record});
+  if (swap.history) {
+    Execute("REPLACE INTO history VALUES (?, ?, ?)", {pair, swap.history->slot % kEpochsKept, swap.history->text});
+  }
+  return true;
+}
+
+absl::Status EmbeddedDatabase::Commit() {
+  Execute("COMMIT");
+  Execute("BEGIN");
+  return status_;
+}
+
+EmbeddedDatabase::Row EmbeddedDatabase::Execute(const char* sql, std::initializer_list<Argument> arguments) {
+  if (!status_.ok()) return {};
+  sqlite3_stmt* statement = nullptr;
+  int result = sqlite3_prepare_v2(database_.get(), sql, -1, &statement, nullptr);
+  for (int position = 1; const Argument& argument : arguments) {
+    if (result != SQLITE_OK) break;
+    const auto* text = std::get_if<std::string_view>(&argument);
+    result = text ? sqlite3_bind_text(statement, position++, text->data(), text->size(), SQLITE_STATIC)
+                  : sqlite3_bind_int64(statement, position++, std::get<uint64_t>(argument));
+  }
+  if (result == SQLITE_OK) result = sqlite3_step(statement);
+
+  Row row;
+  if (result == SQLITE_ROW) {
+    row.number = sqlite3_column_int64(statement, 0);
+    if (const auto* text = sqlite3_column_text(statement, 1)) row.text = reinterpret_cast<const char*>(text);
+  } else if (result != SQLITE_DONE) {
+    status_ = absl::DataLossError(fmt::format("{}: {}; {}", file_.string(), sqlite3_errstr(result), AdviceFor(result)));
+  }
+  sqlite3_finalize(statement);
+  return row;
+}
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include "base/codec.h"
+#include "host/arbiter/store.h"
+
+// The embedded arbiter speaks UDP: every request may be repeated, so there is no connection to be cold or stuck.
+//
+// A datagram is one record followed by its HMAC-SHA-256 under the pair's key. Playing one back gains nothing: a
+// reply must carry the nonce of a request that is still waiting, and a swap names a revision that never returns.
+namespace hitless::host::arbiter {
+
+inline constexpr size_t kMaxDatagram = 2 * kKiB;
+
+// With neither a swap nor a slot, it reads the record.
+struct Question {
+  static constexpr uint8_t kType = 1;
+  uint64_t nonce = 0;
+  std::string pair;
+  std::optional<Swap> swap;
+  std::optional<uint32_t> history_slot;  // asks for that entry in place of the record
+
+  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.pair, self.swap, self.history_slot); }
+};
+
+struct Answer {
+  static constexpr uint8_t kType = 2;
+  uint64_t nonce = 0;
+  Stored stored;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.nonce, self.stored); }
+};
+
+void AppendSignature(Bytes& datagram, ByteView key);
+bool IsSignedWith(ByteView datagram, ByteView key);
+
+Bytes Seal(const auto& message, ByteView key) {
+  Bytes datagram;
+  AppendRecord(datagram, message);
+  AppendSignature(datagram, key);
+  return datagram;
+}
+
+// Does not check the signature: the server needs the pair's name to find the key.
+template <typename Message>
+std::optional<Message> Peek(ByteView datagram) {
+  const auto raw = TakeRecord(datagram);
+  auto decoded = raw ? DecodeRecord<std::variant<Message>>(*raw) : std::nullopt;
+  return decoded ? std::optional(std::get<Message>(std::move(*decoded))) : std::nullopt;
+}
+
+struct UdpAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  static absl::StatusOr<UdpAddress> Resolve(const std::string& host_and_port);
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+};
+
+}  // namespace hitless::host::arbiter

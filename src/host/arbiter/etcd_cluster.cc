@@ -1,0 +1,100 @@
+#include "host/arbiter/etcd_cluster.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "host/arbiter/arbiter.h"
+#include "host/system/errors.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kWarmEvery = 20s;  // well within a token's five minutes, and a firewall's memory
+constexpr int kWarmConnections = 2;   // to each member: one for a read that is stuck, and one for the swap
+
+}  // namespace
+
+struct EtcdCluster::Call {
+  Duration patience;
+  Attempt attempt;
+  EtcdMember::Done done;  // empty once called
+  size_t first = 0;
+  size_t started = 0;
+  std::vector<std::string> failures;
+
+  void Finish(absl::StatusOr<Json> result) {
+    if (done) std::exchange(done, nullptr)(std::move(result));
+  }
+  void Fail() { Finish(absl::UnavailableError(fmt::format("etcd: {}", fmt::join(failures, "; ")))); }
+};
+
+absl::Status EtcdCluster::Check(const Config& config) {
+  if (config.endpoints.empty()) return absl::InvalidArgumentError("name at least one of etcd's endpoints");
+  for (const std::string& url : config.endpoints) {
+    if (url.starts_with("https://")) continue;
+    if (!url.starts_with("http://") || !config.ca_file.empty() || !config.certificate_file.empty()) {
+      return absl::InvalidArgumentError(fmt::format("write etcd's endpoint \"{}\" as https://host:port", url));
+    }
+  }
+  for (const std::string& file : {config.ca_file, config.certificate_file, config.private_key_file}) {
+    if (!file.empty() && access(file.c_str(), R_OK) != 0) return SystemError("read " + file);
+  }
+  return absl::OkStatus();
+}
+
+EtcdCluster::EtcdCluster(const Config& config)
+    : login_{config.user, config.password},
+      preferred_(Crc32c(AsBytes(config.pair)) % config.endpoints.size()),  // spreads a fleet over the members
+      loop_(config) {
+  for (const std::string& url : config.endpoints) {
+    members_.emplace_back(url.substr(0, url.find_last_not_of('/') + 1), login_, loop_);
+  }
+}
+
+void EtcdCluster::Ask(Duration patience, Attempt attempt, EtcdMember::Done done) {
+  const auto call = std::make_shared<Call>(Call{patience, std::move(attempt), std::move(done)});
+  loop_.After(0s, [this, call] {
+    call->first = preferred_;
+    TryNext(call);
+  });
+  loop_.After(kGiveUpAfter, [call] {
+    call->failures.push_back("no answer in time; is a majority of its members up?");
+    call->Fail();
+  });
+}
+
+void EtcdCluster::TryNext(const std::shared_ptr<Call>& call) {
+  if (!call->done || call->started == members_.size()) return;
+  const size_t member = (call->first + call->started++) % members_.size();
+  loop_.After(call->patience, [this, call] { TryNext(call); });
+  call->attempt(members_[member],
+                [this, call, member](absl::StatusOr<Json> result) { OnAttemptEnded(call, member, std::move(result)); });
+}
+
+void EtcdCluster::OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<Json> result) {
+  if (!call->done) return;
+  if (!result.ok()) {
+    call->failures.emplace_back(result.status().message());
+    return call->failures.size() == members_.size() ? call->Fail() : TryNext(call);
+  }
+  preferred_ = member;
+  if (on_first_answer_) std::exchange(on_first_answer_, nullptr)();
+  call->Finish(std::move(result));
+}
+
+void EtcdCluster::KeepWarm(std::string read) {
+  loop_.After(0s, [this, read] { on_first_answer_ = [this, read] { Warm(read); }; });
+}
+
+void EtcdCluster::Warm(const std::string& read) {
+  for (EtcdMember& member : members_) {
+    for (int count = 0; count < kWarmConnections; ++count) member.Transact(read, [](absl::StatusOr<Json>) {});
+  }
+  loop_.After(kWarmEvery, [this, read] { Warm(read); });
+}
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "host/arbiter/etcd_member.h"
+
+namespace hitless::host::arbiter {
+
+// Asks etcd's members in turn without waiting for any to fail, since a dead machine does not refuse: it says nothing.
+// The first answer wins, and its member is asked first next time.
+class EtcdCluster {
+ public:
+  using Attempt = std::function<void(EtcdMember&, EtcdMember::Done)>;
+
+  static absl::Status Check(const Config& config);
+  explicit EtcdCluster(const Config& config);
+
+  // From any thread. Another member joins in whenever one fails, and after each `patience`.
+  void Ask(Duration patience, Attempt attempt, EtcdMember::Done done);
+  // From the first answer on, sends every member `read` now and then, which keeps connections and the token alive.
+  void KeepWarm(std::string read);
+
+ private:
+  struct Call;
+
+  void TryNext(const std::shared_ptr<Call>& call);
+  void OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<nlohmann::json> result);
+  void Warm(const std::string& read);
+
+  EtcdLogin login_;
+  std::deque<EtcdMember> members_;
+  size_t preferred_;
+  std::function<void()> on_first_answer_;
+  HttpLoop loop_;  // last, so that its thread ends first
+};
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,94 @@
+#include "host/arbiter/etcd_member.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace hitless::host::arbiter {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr char kTransactPath[] = "/v3/kv/txn";
+
+absl::StatusOr<Json> Interpret(const absl::StatusOr<HttpResponse>& response) {
+  if (!response.ok()) return response.status();
+  Json json = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  if (response->code == 200 && NumberAt(json, "/header/cluster_id") != 0) return json;
+
+  std::string why = TextAt(json, "/message");
+  if (why.empty()) why = fmt::format("HTTP {}: {:.200}", response->code, response->body);
+  // A signed token goes stale when any user or role changes, which etcd reports as a bad argument.
+  if (response->code == 401 || why.find(" is old") != std::string::npos) return absl::UnauthenticatedError(why);
+  return response->code == 403 ? absl::PermissionDeniedError(why) : absl::UnavailableError(why);
+}
+
+}  // namespace
+
+std::string TextAt(const Json& object, const char* path) {
+  const Json::json_pointer pointer(path);
+  return object.contains(pointer) && object[pointer].is_string() ? object[pointer].get<std::string>() : "";
+}
+
+uint64_t NumberAt(const Json& object, const char* path) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(TextAt(object, path), &number) ? number : 0;
+}
+
+void EtcdMember::Transact(std::string transaction, Done done) {
+  PostLoggedIn({url_ + kTransactPath, std::move(transaction)}, std::move(done));
+}
+
+void EtcdMember::TransactKnowingCluster(std::function<std::string(uint64_t)> make, std::string read, Done done) {
+  const auto post = [this, make](Done then) {
+    PostLoggedIn({.url = url_ + kTransactPath, .body = make(*cluster_id_), .warm_only = true}, std::move(then));
+  };
+  const auto read_then_post = [this, post, read, done] {
+    Transact(read, [post, done](absl::StatusOr<Json> result) { result.ok() ? post(done) : done(result); });
+  };
+  if (!cluster_id_) return read_then_post();
+  post([read_then_post, done](absl::StatusOr<Json> result) {
+    absl::IsAborted(result.status()) ? read_then_post() : done(std::move(result));
+  });
+}
+
+void EtcdMember::PostLoggedIn(HttpRequest request, Done done) {
+  if (login_.user.empty()) return Post(std::move(request), std::move(done));
+  const auto log_in_then_post = [this, request, done] {
+    LogIn([this, request = request, done](absl::Status status) mutable {
+      request.authorization = login_.token;
+      status.ok() ? Post(request, done) : done(status);
+    });
+  };
+  if (login_.token.empty()) return log_in_then_post();
+  request.authorization = login_.token;
+  Post(std::move(request), [log_in_then_post, done](absl::StatusOr<Json> result) {
+    absl::IsUnauthenticated(result.status()) ? log_in_then_post() : done(std::move(result));
+  });
+}
+
+void EtcdMember::LogIn(std::function<void(absl::Status)> done) {
+  awaiting_login_.push_back(std::move(done));
+  if (awaiting_login_.size() > 1) return;
+  const Json credentials = {{"name", login_.user}, {"password", login_.password}};
+  Post({url_ + "/v3/auth/authenticate", credentials.dump(-1, ' ', false, Json::error_handler_t::replace)},
+       [this](absl::StatusOr<Json> result) {
+         if (result.ok()) login_.token = TextAt(*result, "/token");
+         for (const auto& waiter : std::exchange(awaiting_login_, {})) waiter(result.status());
+       });
+}
+
+void EtcdMember::Post(HttpRequest request, Done done) {
+  loop_.Post(std::move(request), [this, done = std::move(done)](absl::StatusOr<HttpResponse> response) {
+    absl::StatusOr<Json> result = Interpret(response);
+    if (result.ok()) {
+      cluster_id_ = NumberAt(*result, "/header/cluster_id");
+      return done(std::move(result));
+    }
+    if (response.ok()) cluster_id_.reset();  // that connection stays open, and did not say whose it is
+    done(absl::Status(result.status().code(), fmt::format("{}: {}", url_, std::string(result.status().message()))));
+  });
+}
+
+}  // namespace hitless::host::arbiter

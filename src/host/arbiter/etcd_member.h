@@ -1,0 +1,46 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+
+#include "host/arbiter/http_loop.h"
+
+namespace hitless::host::arbiter {
+
+// One member honours the token that another gave, and each costs etcd a bcrypt, so all share it.
+struct EtcdLogin {
+  std::string user;  // empty for none
+  std::string password;
+  std::string token;
+};
+
+// Transactions with one member of etcd, through its JSON gateway. It lives on the HttpLoop's thread.
+class EtcdMember {
+ public:
+  using Done = std::function<void(absl::StatusOr<nlohmann::json>)>;
+
+  EtcdMember(std::string url, EtcdLogin& login, HttpLoop& loop) : url_(std::move(url)), login_(login), loop_(loop) {}
+
+  void Transact(std::string transaction, Done done);
+
+  // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that has
+  // answered before, so if there is none, `read` goes first and opens one.
+  void TransactKnowingCluster(std::function<std::string(uint64_t cluster_id)> make, std::string read, Done done);
+
+ private:
+  void PostLoggedIn(HttpRequest request, Done done);
+  void LogIn(std::function<void(absl::Status)> done);
+  void Post(HttpRequest request, Done done);
+
+  const std::string url_;
+  EtcdLogin& login_;
+  HttpLoop& loop_;
+  std::optional<uint64_t> cluster_id_;  // from the latest response, if that was a success
+  std::vector<std::function<void(absl::Status)>> awaiting_login_;
+};
+
+// The gateway writes a 64-bit number as a string, and leaves it out if it is zero.
+uint64_t NumberAt(const nlohmann::json& object, const char* path);
+std::string TextAt(const nlohmann::json& object, const char* path);
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <map>
+
+#include "host/arbiter/record_json.h"
+
+namespace hitless::host::arbiter {
+
+// A pair touches no key outside these two, so they are all that its role needs.
+std::array<std::string, 2> EtcdPrefixes(const std::string& pair);
+
+// Every pair that has a record in this etcd, by name. It blocks.
+absl::StatusOr<std::map<std::string, absl::StatusOr<NamedRecord>>> ListPairs(const Config& config);
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,147 @@
+#include "host/arbiter/http_loop.h"
+
+#include <curl/curl.h>
+
+#include "base/assert.h"
+#include "host/arbiter/arbiter.h"
+#include "host/system/clock.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+constexpr long kMaxIdleConnections = 32;
+constexpr size_t kMaxResponse = 64 * kMiB;
+
+long WholeMilliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
+
+}  // namespace
+
+struct HttpLoop::Transfer {
+  HttpRequest request;
+  Done done;
+  CURL* handle = curl_easy_init();
+  curl_slist* headers = nullptr;
+  std::string received;
+  std::array<char, CURL_ERROR_SIZE> error{};
+  bool was_cold = false;
+
+  ~Transfer() {
+    curl_easy_cleanup(handle);
+    curl_slist_free_all(headers);
+  }
+
+  static size_t OnBytes(char* bytes, size_t, size_t size, Transfer* self) {
+    if (self->received.size() + size > kMaxResponse) return 0;
+    self->received.append(bytes, size);
+    return size;
+  }
+
+  static int OnNewSocket(Transfer* self, curl_socket_t, curlsocktype) {
+    self->was_cold = self->request.warm_only;
+    return self->was_cold ? CURL_SOCKOPT_ERROR : CURL_SOCKOPT_OK;
+  }
+
+  void Set(CURLoption option, auto value) { curl_easy_setopt(handle, option, value); }
+
+  void Prepare(const Config& tls) {
+    HITLESS_ASSERT(handle);
+    headers = curl_slist_append(headers, "Expect:");  // no round trip to ask whether the body is welcome
+    if (!request.authorization.empty()) {
+      headers = curl_slist_append(headers, ("Authorization: " + request.authorization).c_str());
+    }
+    Set(CURLOPT_URL, request.url.c_str());
+    Set(CURLOPT_POSTFIELDS, request.body.c_str());
+    Set(CURLOPT_HTTPHEADER, headers);
+    Set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // HTTP/2 would put a swap behind a lost segment
+    Set(CURLOPT_PROXY, "");
+    Set(CURLOPT_NOSIGNAL, 1L);
+    Set(CURLOPT_QUICK_EXIT, 1L);  // a timeout does not wait for a name lookup that hangs
+    Set(CURLOPT_TIMEOUT_MS, WholeMilliseconds(kGiveUpAfter));
+    Set(CURLOPT_ERRORBUFFER, error.data());
+    Set(CURLOPT_WRITEFUNCTION, &OnBytes);
+    Set(CURLOPT_WRITEDATA, this);
+    Set(CURLOPT_SOCKOPTFUNCTION, &OnNewSocket);
+    Set(CURLOPT_SOCKOPTDATA, this);
+    if (!tls.ca_file.empty()) {
+      Set(CURLOPT_CAINFO, tls.ca_file.c_str());
+      Set(CURLOPT_CAPATH, nullptr);
+    }
+    if (!tls.certificate_file.empty()) Set(CURLOPT_SSLCERT, tls.certificate_file.c_str());
+    if (!tls.private_key_file.empty()) Set(CURLOPT_SSLKEY, tls.private_key_file.c_str());
+  }
+
+  absl::StatusOr<HttpResponse> Result(CURLcode result) {
+    if (was_cold) return absl::AbortedError("the connection closed");
+    if (result != CURLE_OK) return absl::UnavailableError(error[0] ? error.data() : curl_easy_strerror(result));
+    HttpResponse response{.body = std::move(received)};
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.code);
+    return response;
+  }
+};
+
+HttpLoop::HttpLoop(const Config& tls) : tls_(tls) {
+  HITLESS_ASSERT(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
+  multi_ = curl_multi_init();
+  HITLESS_ASSERT(multi_);
+  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxIdleConnections);
+  thread_ = std::thread([this] { Run(); });
+}
+
+HttpLoop::~HttpLoop() {
+  stopping_ = true;
+  curl_multi_wakeup(multi_);
+  thread_.join();
+  for (const auto& [handle, transfer] : transfers_) curl_multi_remove_handle(multi_, handle);
+  transfers_.clear();
+  curl_multi_cleanup(multi_);
+}
+
+void HttpLoop::After(Duration delay, std::function<void()> task) {
+  const std::lock_guard lock(mutex_);
+  tasks_.emplace(Now() + delay, std::move(task));
+  curl_multi_wakeup(multi_);
+}
+
+void HttpLoop::Post(HttpRequest request, Done done) {
+  auto transfer = std::make_unique<Transfer>();
+  transfer->request = std::move(request);
+  transfer->done = std::move(done);
+  transfer->Prepare(tls_);
+  HITLESS_ASSERT(curl_multi_add_handle(multi_, transfer->handle) == CURLM_OK);
+  transfers_.emplace(transfer->handle, std::move(transfer));
+}
+
+void HttpLoop::Run() {
+  pthread_setname_np(pthread_self(), "arbiter");
+  while (!stopping_) {
+    const Instant next = RunDueTasks();
+    int running = 0;
+    curl_multi_perform(multi_, &running);
+    if (FinishTransfers()) continue;
+    curl_multi_poll(multi_, nullptr, 0, WholeMilliseconds(std::max<Duration>(next - Now(), 0s)), nullptr);
+  }
+}
+
+Instant HttpLoop::RunDueTasks() {
+  std::unique_lock lock(mutex_);
+  while (!tasks_.empty() && tasks_.begin()->first <= Now()) {
+    const auto task = tasks_.extract(tasks_.begin());
+    lock.unlock();
+    task.mapped()();
+    lock.lock();
+  }
+  return tasks_.empty() ? Now() + 1min : tasks_.begin()->first;
+}
+
+bool HttpLoop::FinishTransfers() {
+  bool any = false;
+  for (int left = 0; const CURLMsg* message = curl_multi_info_read(multi_, &left); any = true) {
+    const auto transfer = std::move(transfers_.extract(message->easy_handle).mapped());
+    auto result = transfer->Result(message->data.result);
+    curl_multi_remove_handle(multi_, transfer->handle);
+    transfer->done(std::move(result));
+  }
+  return any;
+}
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/time.h"
+#include "host/arbiter/config.h"
+
+namespace hitless::host::arbiter {
+
+struct HttpRequest {
+  std::string url;
+  std::string body;
+  std::string authorization;
+  bool warm_only = false;  // fail with kAborted, sending nothing, rather than open a connection
+};
+
+struct HttpResponse {
+  long code = 0;
+  std::string body;
+};
+
+// A thread that runs timers and any number of POSTs at once. Each has a connection to itself while it runs, and
+// leaves it open for the next.
+class HttpLoop {
+ public:
+  using Done = std::function<void(absl::StatusOr<HttpResponse>)>;
+
+  explicit HttpLoop(const Config& tls);
+  ~HttpLoop();  // drops whatever is unfinished
+
+  void After(Duration delay, std::function<void()> task);  // from any thread
+  void Post(HttpRequest request, Done done);               // only from a task or a callback
+
+ private:
+  struct Transfer;
+
+  void Run();
+  Instant RunDueTasks();
+  bool FinishTransfers();
+
+  const Config tls_;
+  void* multi_;
+  std::map<void*, std::unique_ptr<Transfer>> transfers_;
+  std::mutex mutex_;
+  std::multimap<Instant, std::function<void()>> tasks_;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace hitless::host::arbiter

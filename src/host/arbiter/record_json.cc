@@ -1,0 +1,84 @@
+#include "host/arbiter/record_json.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace hitless::host::arbiter {
+namespace {
+
+using Json = nlohmann::json;
+using std::chrono::milliseconds;
+
+constexpr std::array<std::string_view, 6> kReasons = {"first-start", "takeover", "switchover",
+                                                      "gave-way",    "resumed",  "afresh"};
+static_assert(kReasons.size() == static_cast<size_t>(pair::Reason::kAfresh) + 1);
+
+Json MemberToJson(const pair::Member& member, const Machines& machines) {
+  return {{"node", machines[Index(member.side)].name}, {"incarnation", member.incarnation.value}};
+}
+
+pair::Member MemberFromJson(const Json& json, const Machines& machines) {
+  const std::string name = json.at("node");
+  if (name != machines[0].name && name != machines[1].name) throw std::out_of_range("unknown node " + name);
+  return {name == machines[0].name ? Side::kA : Side::kB, {json.at("incarnation")}};
+}
+
+// The reason decides nothing, so one that a later version invented must not make the record unreadable.
+pair::Reason ReasonFromJson(const Json& json) {
+  const auto found = std::find(kReasons.begin(), kReasons.end(), json.get<std::string>());
+  return found == kReasons.end() ? pair::Reason::kTakeover : static_cast<pair::Reason>(found - kReasons.begin());
+}
+
+NamedRecord Decode(const Json& json) {
+  NamedRecord named;
+  for (size_t side = 0; side < named.machines.size(); ++side) {
+    const Json& machine = json.at("nodes").at(side);
+    named.machines[side] = {machine.at("name"), machine.at("admin")};
+  }
+  named.written_at += milliseconds(json.at("written_ms").get<int64_t>());
+
+  pair::Record& record = named.record;
+  const uint64_t lineage = json.at("lineage");
+  record.sequence = json.at("sequence");
+  record.arbiter = json.at("arbiter");
+  record.epoch = {json.at("epoch")};
+  record.lineage = {static_cast<uint32_t>(lineage >> 32), {static_cast<uint32_t>(lineage)}};
+  record.primary = MemberFromJson(json.at("primary"), named.machines);
+  if (!json.at("standby").is_null()) record.standby = MemberFromJson(json.at("standby"), named.machines);
+  record.journal = {json.at("journal").at("id"), json.at("journal").at("position")};
+  record.reason = ReasonFromJson(json.at("reason"));
+  return named;
+}
+
+}  // namespace
+
+std::string_view NameOf(pair::Reason reason) { return kReasons.at(static_cast<size_t>(reason)); }
+
+std::string ToJson(const NamedRecord& named) {
+  const auto& [record, machines, written_at] = named;
+  Json json = {
+      {"sequence", record.sequence},
+      {"arbiter", record.arbiter},
+      {"epoch", record.epoch.value},
+      {"lineage", uint64_t{record.lineage.realm} << 32 | record.lineage.first_epoch.value},
+      {"primary", MemberToJson(record.primary, machines)},
+      {"standby", record.standby ? MemberToJson(*record.standby, machines) : Json()},
+      {"journal", {{"id", record.journal.id}, {"position", record.journal.position}}},
+      {"reason", NameOf(record.reason)},
+      {"written_ms", std::chrono::floor<milliseconds>(written_at.time_since_epoch()).count()},
+  };
+  for (const Machine& machine : machines) json["nodes"].push_back({{"name", machine.name}, {"admin", machine.admin}});
+  return json.dump();
+}
+
+absl::StatusOr<NamedRecord> RecordFromJson(std::string_view text) {
+  try {
+    return Decode(Json::parse(text));
+  } catch (const std::exception& error) {
+    return absl::DataLossError(fmt::format("the arbiter holds something that is not a record: {}", error.what()));
+  }
+}
+
+}  // namespace hitless::host::arbiter

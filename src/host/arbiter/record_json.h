@@ -1,0 +1,20 @@
+#pragma once
+
+#include "host/arbiter/arbiter.h"
+
+// The record as people read it, with etcdctl or in the embedded arbiter's output. Unknown keys are ignored.
+namespace hitless::host::arbiter {
+
+// A record, and the names that it gives the two sides.
+struct NamedRecord {
+  pair::Record record;
+  Machines machines;
+  std::chrono::system_clock::time_point written_at;  // by its writer's clock
+};
+
+std::string ToJson(const NamedRecord& named);
+absl::StatusOr<NamedRecord> RecordFromJson(std::string_view text);
+
+std::string_view NameOf(pair::Reason reason);
+
+}  // namespace hitless::host::arbiter

@@ -1,0 +1,115 @@
+// Runs on every packet that leaves the peers' interface. It judges only those of its own pair's service addresses,
+// and hands everything else to the next filter, which may be another pair's fence.
+
+#include <linux/bpf.h>
+#include <linux/icmpv6.h>
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/ipv6.h>
+#include <linux/pkt_cls.h>
+#include <stdbool.h>
+#include <stddef.h>
+// libbpf's headers need the kernel's types first.
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+#include "fence_state.h"
+
+enum { kPass = TC_ACT_UNSPEC, kDrop = TC_ACT_SHOT };
+
+enum {
+  kArpSender = 14,  // RFC 826
+  // RFC 4861, 4.3 and 4.4
+  kNeighbourSolicitation = 135,
+  kNeighbourAdvertisement = 136,
+  kDiscovery = sizeof(struct ipv6hdr),
+  kDiscoveryTarget = kDiscovery + 8,
+  kDiscoveryOption = kDiscovery + 24,
+  kSourceLinkLayerOption = 1,
+  kTargetLinkLayerOption = 2,
+};
+
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, 1);
+  __uint(key_size, sizeof(__u32));
+  __uint(value_size, sizeof(struct FenceState));
+} fence_state SEC(".maps");
+
+typedef const volatile struct FenceState State;
+
+static __always_inline bool Load(struct __sk_buff* packet, __u32 offset, void* to, __u32 size) {
+  return bpf_skb_load_bytes_relative(packet, offset, to, size, BPF_HDR_START_NET) == 0;
+}
+
+// The side whose service address is at `offset`, or -1.
+static __always_inline int SideAt(State* state, struct __sk_buff* packet, __u32 offset, bool ipv6) {
+  __u32 words[4] = {0, 0, bpf_htonl(0xffff), 0};
+  if (!(ipv6 ? Load(packet, offset, words, 16) : Load(packet, offset, &words[3], 4))) return -1;
+  if (!(words[0] | words[1] | words[2] | words[3])) return -1;
+#pragma unroll
+  for (int index = 0; index < kFenceAddresses; ++index) {
+    const volatile __u32* own = state->addresses[index].words;
+    if (own[3] == words[3] && own[2] == words[2] && own[1] == words[1] && own[0] == words[0]) {
+      return state->addresses[index].side & 1;
+    }
+  }
+  return -1;
+}
+
+static __always_inline bool IsOpen(State* state) { return (__s64)bpf_ktime_get_ns() < state->deadline; }
+
+static __always_inline int JudgeClaim(State* state, int side) {
+  if (side < 0) return kPass;
+  return IsOpen(state) && (side ? state->claimed[1] : state->claimed[0]) ? kPass : kDrop;
+}
+
+static __always_inline int JudgeData(State* state, struct __sk_buff* packet, __u32 source, bool ipv6) {
+  if ((packet->mark ^ state->mark) & ~kFenceGeneration || SideAt(state, packet, source, ipv6) < 0) return kPass;
+  return IsOpen(state) && packet->mark == state->mark ? kPass : kDrop;
+}
+
+// Linux puts its own MAC in the one option that it sends. (For ARP, which has no checksum, a rule does this.)
+static __always_inline void NameShadowMac(State* state, struct __sk_buff* packet) {
+  __u8 before[8] __attribute__((aligned(4)));
+  if (!state->shadow_mac[0] || !Load(packet, kDiscoveryOption, before, sizeof before)) return;
+  if (before[0] != kSourceLinkLayerOption && before[0] != kTargetLinkLayerOption) return;
+  __u8 after[8] __attribute__((aligned(4))) = {before[0], before[1]};
+#pragma unroll
+  for (int index = 0; index < ETH_ALEN; ++index) after[2 + index] = state->shadow_mac[index];
+
+  const __s64 change = bpf_csum_diff((__be32*)before, sizeof before, (__be32*)after, sizeof after, 0);
+  bpf_skb_store_bytes(packet, ETH_HLEN + kDiscoveryOption, after, sizeof after, 0);
+  bpf_l4_csum_replace(packet, ETH_HLEN + kDiscovery + offsetof(struct icmp6hdr, icmp6_cksum), 0, change, 0);
+}
+
+static __always_inline int JudgeIpv6(State* state, struct __sk_buff* packet) {
+  const __u32 source = offsetof(struct ipv6hdr, saddr);
+  __u8 protocol = 0, type = 0;
+  Load(packet, offsetof(struct ipv6hdr, nexthdr), &protocol, 1);
+  if (protocol == IPPROTO_ICMPV6) Load(packet, kDiscovery, &type, 1);
+  if (type != kNeighbourSolicitation && type != kNeighbourAdvertisement) return JudgeData(state, packet, source, true);
+
+  // A solicitation teaches its receiver the sender's MAC, just as an ARP request does.
+  const int side = SideAt(state, packet, type == kNeighbourSolicitation ? source : kDiscoveryTarget, true);
+  if (side >= 0) NameShadowMac(state, packet);
+  return JudgeClaim(state, side);
+}
+
+SEC("tc")
+int hitless_fence(struct __sk_buff* packet) {
+  const __u32 key = 0;
+  State* state = bpf_map_lookup_elem(&fence_state, &key);
+  if (!state) return kPass;
+  switch (packet->protocol) {
+    case bpf_htons(ETH_P_IP):
+      return JudgeData(state, packet, offsetof(struct iphdr, saddr), false);
+    case bpf_htons(ETH_P_ARP):
+      return JudgeClaim(state, SideAt(state, packet, kArpSender, false));
+    case bpf_htons(ETH_P_IPV6):
+      return JudgeIpv6(state, packet);
+  }
+  return kPass;
+}

@@ -1,0 +1,110 @@
+#include "host/kernel/fence.h"
+
+#include <bpf/libbpf.h>
+#include <sys/mman.h>
+
+#include <atomic>
+#include <cstring>
+#include <memory>
+
+#include "base/assert.h"
+#include "host/kernel/identity.h"
+#include "host/system/entropy.h"
+#include "host/system/errors.h"
+
+namespace hitless::host::kernel {
+
+extern const ByteView kFenceProgram;  // fence.bpf.c, as the build compiled it
+
+namespace {
+
+// Early, because a filter that accepts a packet keeps it from all later ones.
+constexpr uint32_t kFilterPriority = 2;
+
+bpf_tc_hook EgressOf(int interface_index) {
+  libbpf_set_print(nullptr);
+  bpf_tc_hook hook;
+  std::memset(&hook, 0, sizeof hook);  // libbpf checks the padding
+  hook.sz = sizeof hook;
+  hook.ifindex = interface_index;
+  hook.attach_point = BPF_TC_EGRESS;
+  return hook;
+}
+
+bpf_tc_opts FilterOf(const Config& config) {
+  bpf_tc_opts filter;
+  std::memset(&filter, 0, sizeof filter);
+  filter.sz = sizeof filter;
+  filter.handle = FilterHandle(config);
+  filter.priority = kFilterPriority;
+  return filter;
+}
+
+}  // namespace
+
+Fence::Fence(const Config& config) {
+  unshared_.mark = BaseMark(config) | (RandomNumber() & kFenceGeneration);
+  size_t count = 0;
+  for (const Side side : {Side::kA, Side::kB}) {
+    for (const IpNetwork& network : config.service[Index(side)]) {
+      HITLESS_ASSERT(count < kFenceAddresses);
+      FenceAddress& address = unshared_.addresses[count++];
+      std::memcpy(address.words, network.address.octets.data(), sizeof address.words);
+      address.side = Index(side);
+    }
+  }
+  if (config.shadowing) std::memcpy(unshared_.shadow_mac, ShadowMac(config).data(), sizeof(Mac));
+}
+
+Fence::~Fence() {
+  std::atomic_ref(state_->deadline) = 0;
+  if (attached()) munmap(state_, sizeof *state_);
+}
+
+absl::Status Fence::Attach(const Config& config, int interface_index) {
+  bpf_tc_hook hook = EgressOf(interface_index);
+  const std::unique_ptr<bpf_object, void (*)(bpf_object*)> object(
+      bpf_object__open_mem(kFenceProgram.data(), kFenceProgram.size(), nullptr), bpf_object__close);
+  if (!object || bpf_object__load(object.get()) != 0) return SystemError("load the fence's BPF program");
+
+  const int map = bpf_object__find_map_fd_by_name(object.get(), "fence_state");
+  void* shared = mmap(nullptr, sizeof *state_, PROT_READ | PROT_WRITE, MAP_SHARED, map, 0);
+  if (shared == MAP_FAILED) return SystemError("map the fence's state");
+  std::memcpy(shared, &unshared_, sizeof unshared_);
+
+  bpf_tc_opts filter = FilterOf(config);
+  filter.prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
+  filter.flags = BPF_TC_F_REPLACE;
+  int error = -bpf_tc_hook_create(&hook);
+  if (error == 0 || error == EEXIST) error = -bpf_tc_attach(&hook, &filter);
+  if (error != 0) {
+    munmap(shared, sizeof *state_);
+    return SystemError("attach the fence to " + config.interface, error);
+  }
+  state_ = static_cast<FenceState*>(shared);
+  return absl::OkStatus();
+}
+
+void Fence::DetachStale(const Config& config, int interface_index) {
+  const bpf_tc_hook hook = EgressOf(interface_index);
+  const bpf_tc_opts filter = FilterOf(config);
+  bpf_tc_detach(&hook, &filter);  // usually there is none
+}
+
+bool Fence::SetDeadline(Instant deadline, Instant now) {
+  const bool reopens = !IsOpen(now) && now < deadline;
+  // The mark changes first, so that no packet of the last generation sees the new deadline.
+  if (reopens) std::atomic_ref(state_->mark) = (mark() & ~kFenceGeneration) | ((mark() + 1) & kFenceGeneration);
+  std::atomic_ref(state_->deadline) = deadline.time_since_epoch().count();
+  return reopens;
+}
+
+void Fence::Claim(Side side, bool claim) { std::atomic_ref(state_->claimed[Index(side)]) = claim; }
+
+bool Fence::IsOpen(Instant now) const { return now < Instant(Duration(std::atomic_ref(state_->deadline).load())); }
+
+bool Fence::IsClaimed(Side side) const { return std::atomic_ref(state_->claimed[Index(side)]) != 0; }
+
+uint32_t Fence::mark() const { return std::atomic_ref(state_->mark); }
+
+}  // namespace hitless::host::kernel

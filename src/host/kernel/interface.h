@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+
+#include "host/kernel/identity.h"
+
+struct mnl_socket;
+struct nlmsghdr;
+
+namespace hitless::host::kernel {
+
+// A network interface, changed over netlink. Calls wait for the kernel's lock, so they are not for the loop's thread.
+class Interface {
+ public:
+  static absl::StatusOr<Interface> Open(const std::string& name);
+
+  absl::Status AddAddress(const IpNetwork& network);     // succeeds if it is there already
+  absl::Status RemoveAddress(const IpAddress& address);  // whatever its prefix; succeeds if it is not there
+
+  // Without this, removing the first IPv4 address of a subnet removes all the others too.
+  absl::Status PromoteSecondaries();
+  // A survivor may have to ask for its peers' MACs while thousands of packets wait.
+  absl::Status HastenResolution(Family family);
+
+  int index() const { return index_; }
+  bool HasCarrier() const;
+  std::optional<Mac> EthernetAddress() const;  // none if it is not an Ethernet
+
+ private:
+  using Socket = std::unique_ptr<mnl_socket, int (*)(mnl_socket*)>;
+  class Message;
+
+  Interface(std::string name, int index, Socket socket);
+  // Returns an errno. `addresses` collects what a dump lists for this interface.
+  int Request(Message& message, std::vector<IpNetwork>* addresses = nullptr);
+
+  std::string name_;
+  int index_;
+  Socket socket_;
+  uint32_t sequence_ = 0;
+};
+
+}  // namespace hitless::host::kernel

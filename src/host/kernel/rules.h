@@ -1,0 +1,13 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "host/kernel/config.h"
+
+namespace hitless::host::kernel {
+
+// Replaces this node's nftables rules, in one step. They outlive the process, and keep the host from answering for
+// a gateway that is dead or frozen. With shadowing they also put the multicast MAC into its ARP.
+absl::Status InstallRules(const Config& config);
+
+}  // namespace hitless::host::kernel

@@ -1,0 +1,65 @@
+#include "host/system/command.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "host/system/errors.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+namespace {
+
+// In a process group of its own, with none of our signal settings and none of our sockets.
+absl::Status Spawn(std::vector<std::string>& command, pid_t& child) {
+  std::vector<char*> arguments;
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+
+  sigset_t none;
+  sigset_t all;
+  sigemptyset(&none);
+  sigfillset(&all);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setsigmask(&attributes, &none);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF | POSIX_SPAWN_SETPGROUP);
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_adddup2(&files, STDERR_FILENO, STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+
+  const int error = posix_spawnp(&child, arguments[0], &files, &attributes, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&files);
+  posix_spawnattr_destroy(&attributes);
+  return error == 0 ? absl::OkStatus() : SystemError("run " + command[0], error);
+}
+
+}  // namespace
+
+absl::Status RunCommand(std::vector<std::string> command, Duration limit) {
+  pid_t child = 0;
+  if (absl::Status status = Spawn(command, child); !status.ok()) return status;
+
+  const FileDescriptor ended(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
+  pollfd watched = {ended.get(), POLLIN};
+  const bool in_time = TEMP_FAILURE_RETRY(poll(&watched, 1, static_cast<int>(limit / 1ms))) == 1;
+  if (!in_time) kill(-child, SIGKILL);
+  int result = -1;
+  TEMP_FAILURE_RETRY(waitpid(child, &result, 0));
+  if (result == 0) return absl::OkStatus();
+
+  const std::string how = !in_time            ? fmt::format("did not end within {} s", limit / 1s)
+                          : WIFEXITED(result) ? fmt::format("exited with {}", WEXITSTATUS(result))
+                                              : fmt::format("died of signal {}", WTERMSIG(result));
+  return absl::UnavailableError(fmt::format("`{}` {}", fmt::join(command, " "), how));
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace hitless::host {
+
+// Runs a program and waits for it; at `limit` it is killed, with its children. What it prints goes to our stderr.
+absl::Status RunCommand(std::vector<std::string> command, Duration limit);
+
+}  // namespace hitless::host

@@ -1,0 +1,122 @@
+// What a node relies on, whichever arbiter it has.
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "host/system/clock.h"
+#include "servers.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+class ArbiterTest : public testing::TestWithParam<Kind> {
+ protected:
+  ArbiterTest() {
+    server_ = GetParam() == Kind::kEtcd ? std::unique_ptr<Server>(new Etcd) : std::make_unique<Embedded>();
+    server_->Start();
+    arbiter_ = Client("pair");
+    empty_ = Must(arbiter_->Read());
+  }
+
+  std::unique_ptr<Arbiter> Client(const std::string& pair) { return Must(Connect(server_->ConfigFor(pair))); }
+  pair::Reading Swap(const pair::Reading& expected, uint32_t epoch) {
+    return Must(TrySwap(*arbiter_, expected, RecordOfEpoch(epoch)));
+  }
+
+  std::unique_ptr<Server> server_;
+  std::unique_ptr<Arbiter> arbiter_;
+  pair::Reading empty_;
+};
+INSTANTIATE_TEST_SUITE_P(, ArbiterTest, testing::Values(Kind::kEmbedded, Kind::kEtcd),
+                         [](const auto& test) { return test.param == Kind::kEtcd ? "Etcd" : "Embedded"; });
+
+TEST_P(ArbiterTest, SwapLandsOnlyOnTheRevisionThatItExpects) {
+  EXPECT_NE(empty_.arbiter, 0);
+  EXPECT_EQ(empty_, pair::Reading{empty_.arbiter});
+
+  const pair::Reading first = Swap(empty_, 1);
+  EXPECT_EQ(first.record, RecordOfEpoch(1));
+  EXPECT_EQ(Swap(empty_, 2), first);
+  const pair::Reading second = Swap(first, 1);
+  EXPECT_GT(second.revision, first.revision) << "the same record again is a new revision";
+  EXPECT_EQ(Swap(first, 2), second);
+  EXPECT_EQ(Must(Client("pair")->Read()), second);
+  EXPECT_FALSE(Must(Client("pair-2")->Read()).record);
+}
+
+TEST_P(ArbiterTest, RacingSwapsHaveOneWinnerEach) {
+  constexpr int kRounds = 25;
+  Swap(empty_, 0);
+  std::atomic<uint32_t> wins = 0;
+  std::vector<std::thread> racers;
+  for (uint64_t racer = 0; racer < 4; ++racer) {
+    racers.emplace_back([&, racer, client = Client("pair")] {
+      for (int round = 0; round < kRounds; ++round) {
+        const pair::Reading seen = Must(client->Read());
+        pair::Record mine = RecordOfEpoch(seen.record->epoch.value + 1);
+        mine.primary.incarnation = {racer};
+        wins += Must(TrySwap(*client, seen, mine)).record == mine;
+      }
+    });
+  }
+  for (std::thread& racer : racers) racer.join();
+  // A winner may hear only of its successor's record, if its swap was sent twice. Two never win one epoch.
+  EXPECT_LE(wins, Must(arbiter_->Read()).record->epoch.value);
+  EXPECT_GE(Must(arbiter_->Read()).record->epoch.value, kRounds);
+}
+
+TEST_P(ArbiterTest, KeepsRecordAndIdentityThroughARestart) {
+  const pair::Reading before = Swap(empty_, 1);
+  server_->Kill();
+  const Instant asked = Now();
+  EXPECT_FALSE(TrySwap(*arbiter_, empty_, RecordOfEpoch(9)).ok());
+  EXPECT_LT(Now() - asked, kGiveUpAfter + 1s);
+  server_->Start();
+  EXPECT_EQ(Must(Client("pair")->Read()), before);
+  EXPECT_EQ(Swap(before, 2).record, RecordOfEpoch(2));
+}
+
+TEST_P(ArbiterTest, WipedItHasANewIdentityAndRefusesTheOldOnesSwaps) {
+  server_->Kill();
+  server_->Wipe();
+  server_->Start();
+  const pair::Reading after = Swap(empty_, 1);
+  EXPECT_NE(after.arbiter, empty_.arbiter);
+  EXPECT_FALSE(after.record);
+}
+
+TEST_P(ArbiterTest, RestoredItHasANewIdentityAndRefusesTheOldOnesSwaps) {
+  const pair::Reading before = Swap(empty_, 1);
+  server_->RestoreFromCopy();
+  const pair::Reading after = Swap(before, 2);
+  EXPECT_NE(after.arbiter, before.arbiter);
+  EXPECT_EQ(after.revision, before.revision) << "only the identity kept that swap out";
+  EXPECT_EQ(after.record, before.record);
+}
+
+TEST_P(ArbiterTest, HistoryHasTheStartOfEachOfTheLatestEpochs) {
+  const auto began = std::chrono::system_clock::now() - 1ms;
+  pair::Reading reading = empty_;
+  for (uint32_t epoch = 1; epoch <= kEpochsKept + 5; ++epoch) reading = Swap(reading, epoch);
+  pair::Record alone = *reading.record;
+  alone.standby.reset();
+  EXPECT_EQ(Must(TrySwap(*arbiter_, reading, alone)).record, alone);
+  Swap(reading, 1000);  // loses
+
+  const std::vector<EpochStart> history = Must(arbiter_->History());
+  ASSERT_EQ(history.size(), kEpochsKept);
+  EXPECT_EQ(history.front().record, RecordOfEpoch(6));
+  EXPECT_EQ(history.back().record, reading.record);
+  EXPECT_GE(history.front().at, began);
+}
+
+TEST_P(ArbiterTest, AnotherPairOfTheSameNameIsToldSo) {
+  Swap(empty_, 1);
+  Config config = server_->ConfigFor("pair");
+  config.machines[1].name = "north";
+  EXPECT_TRUE(absl::IsFailedPrecondition(Must(Connect(config))->Read().status()));
+}
+
+}  // namespace
+}  // namespace hitless::host::arbiter

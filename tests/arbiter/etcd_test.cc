@@ -1,0 +1,107 @@
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "host/arbiter/etcd_store.h"
+#include "host/system/clock.h"
+#include "servers.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+// A frozen member is the hard case: its kernel still accepts connections and requests.
+TEST(Etcd, SwapGetsPastStuckReadsAndAFrozenMember) {
+  Etcd etcd(3, /*tls=*/true);
+  etcd.Start();
+  const auto arbiter = Must(Connect(etcd.ConfigFor("pair")));
+  pair::Reading reading = Must(arbiter->Read());
+  uint32_t epoch = 0;
+  for (size_t member = 0; member < 3; ++member) {
+    etcd.Signal(member, SIGSTOP);
+    for (int count = 0; count < 100; ++count) arbiter->Ask({}, [](auto) {});
+    // If that was the leader, what was sent to it is lost. So this asks as a node does: again, without waiting.
+    const auto landed = std::make_shared<std::atomic<bool>>(false);
+    const pair::Record record = RecordOfEpoch(++epoch);
+    for (const Instant deadline = Now() + 3s; !*landed && Now() < deadline; std::this_thread::sleep_for(100ms)) {
+      arbiter->Ask({0, reading, record},
+                   [=](auto reply) { *landed = *landed || (reply.ok() && reply->record == record); });
+    }
+    ASSERT_TRUE(*landed) << "member " << member;
+    reading = Must(TrySwap(*arbiter, reading, record));
+    etcd.Signal(member, SIGCONT);
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+TEST(Etcd, MemberWithoutAMajorityAnswersNoRead) {
+  Etcd etcd(3);
+  etcd.Start();
+  const auto arbiter = Must(Connect(etcd.ConfigFor("pair")));
+  Must(arbiter->Read());
+  etcd.Signal(1, SIGKILL);
+  etcd.Signal(2, SIGKILL);
+  std::this_thread::sleep_for(50ms);
+  EXPECT_FALSE(arbiter->Read().ok());
+}
+
+TEST(Etcd, EachEndChecksTheOthersCertificate) {
+  Etcd etcd(1, /*tls=*/true);
+  etcd.Start();
+  const Config good = etcd.ConfigFor("pair");
+  EXPECT_TRUE(Must(Connect(good))->Read().ok());
+
+  Config anonymous = good;
+  anonymous.certificate_file = anonymous.private_key_file = "";
+  EXPECT_FALSE(Must(Connect(anonymous))->Read().ok());
+  Config distrustful = good;
+  distrustful.ca_file = std::filesystem::path(good.ca_file).replace_filename("stranger.pem");
+  EXPECT_FALSE(Must(Connect(distrustful))->Read().ok());
+}
+
+TEST(Etcd, OnePairsUserDoesNotChangeAnothersRecord) {
+  Etcd etcd(1, /*tls=*/true);
+  etcd.Start();
+  for (const std::string pair : {"one", "one-more"}) {
+    etcd.Run(
+        fmt::format("{0} user add {1}:secret; {0} role add {1}; {0} user grant-role {1} {1}", etcd.Etcdctl(), pair));
+    for (const std::string& prefix : EtcdPrefixes(pair)) {
+      etcd.Run(fmt::format("{} role grant-permission {} --prefix readwrite {}", etcd.Etcdctl(), pair, prefix));
+    }
+  }
+  etcd.Run(fmt::format("{0} user add root:root; {0} auth enable", etcd.Etcdctl()));
+  const auto login = [&](const std::string& pair, const std::string& user, const std::string& password) {
+    Config config = etcd.ConfigFor(pair);
+    config.user = user;
+    config.password = password;
+    return Must(Connect(config));
+  };
+
+  const auto owner = login("one-more", "one-more", "secret");
+  const pair::Reading reading = Must(TrySwap(*owner, Must(owner->Read()), RecordOfEpoch(1)));
+  EXPECT_TRUE(login("one", "one", "secret")->Read().ok());
+  EXPECT_FALSE(TrySwap(*login("one-more", "one", "secret"), reading, RecordOfEpoch(2)).ok());
+  EXPECT_FALSE(TrySwap(*login("one-more", "one-more", "guess"), reading, RecordOfEpoch(2)).ok());
+  EXPECT_FALSE(TrySwap(*login("one-more", "", ""), reading, RecordOfEpoch(2)).ok());
+
+  etcd.Run(etcd.Etcdctl() + "--user root:root auth disable; " + etcd.Etcdctl() + "auth enable");  // voids all tokens
+  EXPECT_EQ(Must(TrySwap(*owner, reading, RecordOfEpoch(3))).record, RecordOfEpoch(3));
+}
+
+TEST(Etcd, ListsEveryPairEvenIfOneRecordIsGarbage) {
+  Etcd etcd;
+  etcd.Start();
+  const auto arbiter = Must(Connect(etcd.ConfigFor("good")));
+  Must(TrySwap(*arbiter, Must(arbiter->Read()), RecordOfEpoch(4)));
+  etcd.Run(etcd.Etcdctl() + "put /hitless/pairs/bad/record {}");
+
+  const auto pairs = Must(ListPairs(etcd.ConfigFor("")));
+  ASSERT_EQ(pairs.size(), 2);
+  EXPECT_EQ(pairs.at("good")->record, RecordOfEpoch(4));
+  EXPECT_EQ(pairs.at("good")->machines[1].admin, "203.0.113.2:7412");
+  EXPECT_FALSE(pairs.at("bad").ok());
+  EXPECT_FALSE(Must(Connect(etcd.ConfigFor("bad")))->Read().ok());
+}
+
+}  // namespace
+}  // namespace hitless::host::arbiter

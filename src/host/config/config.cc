@@ -38,7 +38,6 @@ void ReadMachine(Section& section, Machine& machine) {
     const bool one_of_each = service.size() == 2 && service[0].address.family() != service[1].address.family();
     if (service.size() != 1 && !one_of_each) section.Reject("service", "must be one address, or one of each family");
   }
-  section.Require("interface", R"("eth1")");
   if (section.Read("interface", machine.interface) && machine.interface.size() >= IFNAMSIZ) {
     section.Reject("interface", "is too long for an interface; `ip link` lists their names");
   }
@@ -148,6 +147,7 @@ void ReadPair(Section& file, Config& config) {
   file.Table("steering", [&](Section& section) {
     section.Read("adoption", pair.adoption);
     section.Read("shadowing", pair.shadowing);
+    section.Read("hook", config.kernel.hook);
     pair.adoption |= pair.shadowing;
   });
   file.Table("journal", [&](Section& section) {
@@ -155,10 +155,7 @@ void ReadPair(Section& file, Config& config) {
     section.Read("slow_ms", pair.slow_journal, 10ms, 1h);
     section.Read("slack", config.node.journal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
   });
-  file.Table("kernel", [&](Section& section) {
-    section.Read("fence", config.kernel.fence);
-    section.Read("silence", config.kernel.silence);
-  });
+  file.Table("kernel", [&](Section& section) { section.Read("fence", config.kernel.fence); });
 }
 
 void ReadApplications(Section& file, Config& config) {

@@ -11,7 +11,7 @@ namespace hitless::host {
 struct Machine {
   std::string name;
   std::vector<IpNetwork> service;  // at most one of each family
-  std::string interface;           // on the peers' network
+  std::string interface;           // on the peers' network; if empty, the host is left as it is
   std::optional<IpAddress> link;   // absent only for a single gateway
   IpAddress management;
 
@@ -52,7 +52,7 @@ struct ArbiterConfig {
 
 struct KernelConfig {
   bool fence = true;
-  bool silence = true;
+  std::vector<std::string> hook;
 
   friend bool operator==(const KernelConfig&, const KernelConfig&) = default;
 };

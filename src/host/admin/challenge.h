@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/time.h"
+#include "host/config/config.h"
+
+namespace hitless::host {
+
+// A command that changes anything proves that its sender has the pair's key. It signs the command together with the
+// gateway's current challenge, which is good for one command and a few seconds, so a recording is of no use.
+inline constexpr char kSignatureHeader[] = "Hitless-Signature";
+
+std::string SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path, std::string_view body);
+
+// The gateway's half. For any thread.
+class Challenger {
+ public:
+  explicit Challenger(const Key& pair_key) : key_(pair_key) {}
+
+  std::string Current(Instant now);
+  bool Admit(Instant now, std::string_view signature, std::string_view path, std::string_view body);
+
+ private:
+  const Key key_;
+  std::mutex mutex_;
+  std::string challenge_;
+  Instant issued_ = kLongAgo;
+};
+
+}  // namespace hitless::host

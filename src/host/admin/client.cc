@@ -1,0 +1,50 @@
+#include "host/admin/client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "host/admin/challenge.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr int kAttempts = 3;  // Another operator's command may use up the challenge first.
+
+httplib::Client Connect(const std::string& host, uint16_t port) {
+  httplib::Client client(host, port);
+  if (port == 0) client.set_address_family(AF_UNIX);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(1s);
+  client.set_read_timeout(10s);
+  return client;
+}
+
+absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::string& host) {
+  if (!result)
+    return absl::UnavailableError(fmt::format("no gateway answers at {}; is it running, and may you reach it?", host));
+  if (result->status == 200) return result->body;
+  const auto reply = nlohmann::json::parse(result->body, nullptr, false);
+  const bool explained = reply.contains("error") && reply["error"].is_string();
+  return absl::FailedPreconditionError(explained ? reply["error"].get<std::string>()
+                                                 : fmt::format("HTTP status {}", result->status));
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> AdminClient::Query(const std::string& path) const {
+  return BodyOf(Connect(host_, port_).Get(path), host_);
+}
+
+absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const std::string& body) const {
+  for (int attempt = 1;; ++attempt) {
+    const absl::StatusOr<std::string> challenge = Query("/challenge");
+    if (!challenge.ok()) return challenge;
+    const httplib::Headers headers = {{kSignatureHeader, SignCommand(key_, *challenge, path, body)}};
+    const httplib::Result result = Connect(host_, port_).Post(path, headers, body, "application/json");
+    if (!result || result->status != 401 || attempt == kAttempts) return BodyOf(result, host_);
+  }
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,128 @@
+#include "host/admin/server.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+#include <semaphore>
+
+#include "host/system/clock.h"
+#include "host/system/socket.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr size_t kThreads = 2;
+constexpr ptrdiff_t kMaxConnections = 16;
+constexpr size_t kMaxBodySize = 64 * kKiB;
+constexpr Duration kPatience = 1s;
+
+// Leaves further connections in the kernel's backlog. The library's own pool would accept until descriptors ran out.
+class BoundedPool : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> task) override {
+    room_.acquire();
+    pool_.enqueue([this, task] {
+      task();
+      room_.release();
+    });
+  }
+  void shutdown() override { pool_.shutdown(); }
+
+ private:
+  std::counting_semaphore<kMaxConnections> room_{kMaxConnections};
+  httplib::ThreadPool pool_{kThreads};
+};
+
+void Answer(const AdminReply& reply, httplib::Response& response) {
+  response.status = reply.status;
+  response.set_content(reply.body, reply.content_type);
+}
+
+}  // namespace
+
+class AdminServer::Listener : public httplib::Server {
+ public:
+  Listener() {
+    new_task_queue = [] { return new BoundedPool; };
+    set_keep_alive_max_count(1);
+    set_keep_alive_timeout(kPatience / 1s);
+    set_read_timeout(kPatience);
+    set_write_timeout(kPatience);
+    set_payload_max_length(kMaxBodySize);
+    set_tcp_nodelay(true);
+    set_socket_options([](int socket) {
+      SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+      SetOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
+    });
+  }
+  ~Listener() override {
+    stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  void Serve() {
+    thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "admin");
+      listen_after_bind();
+    });
+    while (!is_running()) std::this_thread::sleep_for(100us);  // Until then, stop() would be ignored.
+  }
+
+ private:
+  std::thread thread_;
+};
+
+AdminReply AdminReply::Error(int status, std::string_view why) {
+  return {status, nlohmann::json{{"error", why}}.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+AdminServer::AdminServer(const Key& pair_key, EventLog& log)
+    : challenger_(pair_key), log_(log), local_(std::make_unique<Listener>()), remote_(std::make_unique<Listener>()) {
+  AddQuery("/challenge", [this](const AdminRequest&) {
+    return AdminReply{.body = challenger_.Current(Now()), .content_type = "text/plain"};
+  });
+}
+
+AdminServer::~AdminServer() = default;
+
+void AdminServer::AddQuery(const std::string& path, Handler handler) {
+  const auto serve = [handler](const httplib::Request& request, httplib::Response& response) {
+    Answer(handler({request.params, request.body}), response);
+  };
+  local_->Get(path, serve);
+  remote_->Get(path, serve);
+}
+
+void AdminServer::AddCommand(const std::string& path, Handler handler) {
+  const auto serve = [this, path, handler](const httplib::Request& request, httplib::Response& response) {
+    const std::string sender = request.remote_addr.empty() ? "this machine" : request.remote_addr;
+    if (challenger_.Admit(Now(), request.get_header_value(kSignatureHeader), path, request.body)) {
+      log_.Write(Severity::kInfo, "command", fmt::format("{} was asked for by {}.", path, sender));
+      return Answer(handler({.body = request.body}), response);  // Parameters are not signed.
+    }
+    log_.Write(Severity::kWarning, "command_refused",
+               fmt::format("{} from {} was not signed with the pair's key.", path, sender));
+    Answer(AdminReply::Error(401, "the command is not signed with the pair's key; check `key_file`"), response);
+  };
+  local_->Post(path, serve);
+  remote_->Post(path, serve);
+}
+
+absl::Status AdminServer::Start(const Config& config) {
+  const std::string path = config.admin_socket();
+  unlink(path.c_str());
+  local_->set_address_family(AF_UNIX);
+  constexpr int kAnyPortButZero = 1;  // Given zero, the library looks for the port that it was dealt.
+  if (!local_->bind_to_port(path, kAnyPortButZero) || chmod(path.c_str(), 0660) != 0)
+    return SystemError("bind to " + path);
+  const IpAddress& address = config.self().management;
+  if (!remote_->bind_to_port(address.ToString(), config.ports.admin)) {
+    return SystemError("bind to " + SocketAddress(address, config.ports.admin).ToString());
+  }
+  local_->Serve();
+  remote_->Serve();
+  return absl::OkStatus();
+}
+
+}  // namespace hitless::host

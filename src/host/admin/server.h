@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/event_log.h"
+#include "host/admin/challenge.h"
+
+namespace hitless::host {
+
+struct AdminRequest {
+  std::multimap<std::string, std::string> parameters;
+  std::string body;
+};
+
+struct AdminReply {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+
+  static AdminReply Error(int status, std::string_view why);  // {"error": why}
+};
+
+// HTTP for the operator, on the management address and on a Unix socket. Each has its own few threads, so that a flood
+// on the network does not lock out someone who is logged in.
+class AdminServer {
+ public:
+  // Called on the server's threads.
+  using Handler = std::function<AdminReply(const AdminRequest&)>;
+
+  AdminServer(const Key& pair_key, EventLog& log);
+  ~AdminServer();
+
+  void AddQuery(const std::string& path, Handler handler);    // GET, for anyone
+  void AddCommand(const std::string& path, Handler handler);  // POST, signed; see challenge.h
+  // After the routes have been added. The run_dir must be ours.
+  absl::Status Start(const Config& config);
+
+ private:
+  class Listener;
+
+  Challenger challenger_;
+  EventLog& log_;
+  std::unique_ptr<Listener> local_;
+  std::unique_ptr<Listener> remote_;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,75 @@
+#include "host/heartbeat_socket.h"
+
+#include <fmt/format.h>
+#include <netinet/ip.h>
+
+namespace hitless::host {
+namespace {
+
+constexpr size_t kMaxDatagramSize = 2048;
+constexpr int kMaxReadsPerCall = 256;  // what a default socket buffer holds
+constexpr size_t kTagSize = sizeof(Authenticator::Tag);
+
+Key KeyFor(const Config& config, pair::Network network, const Machine& sender) {
+  return config.key.Derive(fmt::format("heartbeat/{}/{}/{}", config.pair, sender.name, static_cast<int>(network)));
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HeartbeatSocket>> HeartbeatSocket::Open(const Config& config, pair::Network network,
+                                                                       EventLoop& loop, EventLog& log,
+                                                                       Handler handler) {
+  const SocketAddress local(config.self().On(network), config.ports.link);
+  absl::StatusOr<FileDescriptor> socket = BindSocket(local, SOCK_DGRAM);
+  if (!socket.ok()) return socket.status();
+  // Network control (RFC 4594, 3.2), so that a heartbeat need not queue behind the log.
+  if (local.family() == AF_INET) {
+    SetOption(socket->get(), IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
+  } else {
+    SetOption(socket->get(), IPPROTO_IPV6, IPV6_TCLASS, IPTOS_CLASS_CS6);
+  }
+  constexpr int kInteractive = 6;  // TC_PRIO_INTERACTIVE
+  SetOption(socket->get(), SOL_SOCKET, SO_PRIORITY, kInteractive);
+  return std::unique_ptr<HeartbeatSocket>(
+      new HeartbeatSocket(config, network, *std::move(socket), loop, log, std::move(handler)));
+}
+
+HeartbeatSocket::HeartbeatSocket(const Config& config, pair::Network network, FileDescriptor socket, EventLoop& loop,
+                                 EventLog& log, Handler handler)
+    : socket_(std::move(socket)),
+      mate_(config.mate().On(network), config.ports.link),
+      outbound_(KeyFor(config, network, config.self())),
+      inbound_(KeyFor(config, network, config.mate())),
+      log_(log),
+      handler_(std::move(handler)),
+      watch_(loop, socket_.get(), Urgency::kControl, [this] { Receive(); }) {}
+
+void HeartbeatSocket::Send(ByteView heartbeat) {
+  HITLESS_ASSERT(heartbeat.size() + kTagSize <= kMaxDatagramSize);
+  Authenticator::Tag tag = outbound_.Sign(heartbeat);
+  iovec parts[] = {{const_cast<uint8_t*>(heartbeat.data()), heartbeat.size()}, {tag.data(), tag.size()}};
+  const msghdr message = {.msg_name = mate_.raw(), .msg_namelen = mate_.size(), .msg_iov = parts, .msg_iovlen = 2};
+  sendmsg(socket_.get(), &message, 0);  // A failure is a lost heartbeat, which is what the mate should see.
+}
+
+void HeartbeatSocket::Receive() {
+  std::array<uint8_t, kMaxDatagramSize> buffer;
+  for (int reads = 0; reads < kMaxReadsPerCall; ++reads) {
+    SocketAddress sender;
+    socklen_t sender_size = sizeof sender;
+    const ssize_t size = recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, sender.raw(), &sender_size);
+    if (size < 0) return;
+    const ByteView datagram(buffer.data(), static_cast<size_t>(size));
+    const ByteView heartbeat = datagram.first(datagram.size() - std::min(datagram.size(), kTagSize));
+    if (inbound_.Verify(heartbeat, datagram.subspan(heartbeat.size()))) {
+      handler_(heartbeat);
+    } else {
+      log_.Write(Severity::kWarning, "heartbeat_refused",
+                 fmt::format("Refused a heartbeat from {}: it is a stranger's or another pair's, or the two machines "
+                             "differ in `pair`, `key_file` or the names of [nodes].",
+                             sender.ToString()));
+    }
+  }
+}
+
+}  // namespace hitless::host

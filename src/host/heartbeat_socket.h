@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/event_log.h"
+#include "host/authenticator.h"
+#include "host/config/config.h"
+#include "host/loop/event_loop.h"
+#include "host/system/socket.h"
+
+namespace hitless::host {
+
+// The pair's heartbeats on one network: UDP datagrams, each followed by a tag. The key is bound to the pair's name,
+// the network and the direction, so that a heartbeat cannot be reflected or carried anywhere else.
+class HeartbeatSocket {
+ public:
+  using Handler = std::function<void(ByteView heartbeat)>;
+
+  static absl::StatusOr<std::unique_ptr<HeartbeatSocket>> Open(const Config& config, pair::Network network,
+                                                               EventLoop& loop, EventLog& log, Handler handler);
+
+  void Send(ByteView heartbeat);
+  // Hands over what has arrived, up to a limit. The loop calls it too.
+  void Receive();
+
+ private:
+  HeartbeatSocket(const Config& config, pair::Network network, FileDescriptor socket, EventLoop& loop, EventLog& log,
+                  Handler handler);
+
+  FileDescriptor socket_;
+  SocketAddress mate_;
+  Authenticator outbound_;
+  Authenticator inbound_;
+  EventLog& log_;
+  Handler handler_;
+  Watch watch_;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,90 @@
+#include "host/journal/journal.h"
+
+#include "host/loop/duty_cycle.h"
+#include "host/system/socket.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr size_t kMaxWaitingBytes = 512 * kMiB;
+
+}  // namespace
+
+Journal::Journal(std::filesystem::path folder, int realtime_priority, EventLog& log, Reports reports)
+    : folder_(std::move(folder)),
+      log_(log),
+      reports_(std::move(reports)),
+      remover_("journal-remove",
+               [this](std::span<std::filesystem::path> paths) {
+                 for (const std::filesystem::path& path : paths) {
+                   if (unlink(path.c_str()) == 0 || errno == ENOENT) continue;
+                   log_.Write(Severity::kWarning, "journal_not_removed",
+                              std::string(SystemError("remove " + path.string()).message()));
+                 }
+               }),
+      writer_("journal", [this](std::span<Operation> operations) {
+        for (const Operation& operation : operations)
+          std::visit([this](const auto& each) { Perform(each); }, operation);
+        Sync();
+      }) {
+  // A lone primary's every message waits for this thread. It stays below the loop, which it must never preempt.
+  SetRealtimePriority(writer_.thread(), std::max(realtime_priority - 1, 0));
+}
+
+absl::Status Journal::Recover(const std::function<void(uint64_t, ByteView)>& take) {
+  absl::StatusOr<std::set<uint64_t>> found = ListSegments(folder_);
+  if (!found.ok()) return found.status();
+  segments_ = *std::move(found);
+  for (const uint64_t segment : segments_) {
+    const absl::Status read = ReadSegment(SegmentPath(folder_, segment), [&](ByteView piece) { take(segment, piece); });
+    if (!read.ok()) log_.Write(Severity::kAlarm, "journal_unreadable", std::string(read.message()));
+  }
+  return absl::OkStatus();
+}
+
+void Journal::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
+  if (waiting_bytes_ + bytes.size() > kMaxWaitingBytes) return writer_.Push(Appending{segment, std::nullopt, ticket});
+  waiting_bytes_ += bytes.size();
+  writer_.Push(Appending{segment, Bytes(bytes.begin(), bytes.end()), ticket});
+}
+
+void Journal::RemoveBefore(uint64_t segment) { writer_.Push(Removing{segment}); }
+
+void Journal::Perform(const Appending& appending) {
+  if (appending.bytes) waiting_bytes_ -= appending.bytes->size();
+  if (current_ != appending.segment) {
+    Sync();
+    current_ = appending.segment;
+    segments_.insert(appending.segment);
+    absl::StatusOr<SegmentFile> created = SegmentFile::Create(SegmentPath(folder_, appending.segment));
+    if (!created.ok()) return Fail(created.status());
+    file_ = *std::move(created);
+  }
+  if (!file_) return;
+  if (!appending.bytes) return Fail(absl::UnavailableError("the disk does not keep up"));
+  if (const absl::Status written = file_->Append(*appending.bytes); !written.ok()) return Fail(written);
+  unsynced_tickets_.push_back(appending.ticket);
+}
+
+// Oldest first, so that what a crash leaves has no hole.
+void Journal::Perform(const Removing& removing) {
+  Sync();
+  for (; !segments_.empty() && *segments_.begin() < removing.before; segments_.erase(segments_.begin())) {
+    if (current_ == *segments_.begin()) file_.reset();
+    remover_.Push(SegmentPath(folder_, *segments_.begin()));
+  }
+}
+
+void Journal::Sync() {
+  if (unsynced_tickets_.empty()) return;
+  if (const absl::Status synced = file_->Sync(); !synced.ok()) return Fail(synced);
+  reports_.synced(std::exchange(unsynced_tickets_, {}));
+}
+
+void Journal::Fail(const absl::Status& why) {
+  file_.reset();
+  unsynced_tickets_.clear();
+  reports_.failed(*current_, std::string(why.message()));
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <functional>
+#include <set>
+
+#include "base/bytes.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+
+std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment);
+absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder);
+
+// Hands over the file in pieces, at least one, even if it fails.
+absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView piece)>& take);
+
+// A segment that is being written. After any failure it must be given up: the kernel may have thrown away what it
+// could not write, and would let the next sync succeed.
+class SegmentFile {
+ public:
+  static absl::StatusOr<SegmentFile> Create(const std::filesystem::path& path);
+
+  absl::Status Append(ByteView bytes);
+  // Makes all appends durable, and the file's name with them.
+  absl::Status Sync();
+
+ private:
+  SegmentFile(FileDescriptor file, std::filesystem::path path) : file_(std::move(file)), path_(std::move(path)) {}
+
+  FileDescriptor file_;
+  std::filesystem::path path_;
+  bool name_is_durable_ = false;
+};
+
+}  // namespace hitless::host

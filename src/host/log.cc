@@ -1,0 +1,72 @@
+#include "host/log.h"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <nlohmann/json.hpp>
+
+#include "host/system/clock.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr Duration kLineCost = 500ms;
+constexpr int kBurstLines = 20;
+constexpr size_t kMaxWaitingLines = 4096;
+
+spdlog::level::level_enum LevelOf(Severity severity) {
+  if (severity == Severity::kInfo) return spdlog::level::info;
+  return severity == Severity::kWarning ? spdlog::level::warn : spdlog::level::err;
+}
+
+// A message may quote a stranger, who must not be able to forge a line or to steer a terminal.
+std::string Printable(std::string_view text) {
+  std::string printable(text);
+  std::replace_if(
+      printable.begin(), printable.end(), [](char c) { return c < ' ' || c > '~'; }, '?');
+  return printable;
+}
+
+}  // namespace
+
+Log::Log(LogFormat format, std::string source)
+    : format_(format),
+      source_(std::move(source)),
+      logger_(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_st>())),
+      printer_("log", [this](std::span<Line> lines) {
+        for (const Line& line : lines) Print(line);
+      }) {
+  logger_->set_pattern(
+      format == LogFormat::kJson ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v})" : "%Y-%m-%dT%T.%fZ %-7l %v",
+      spdlog::pattern_time_type::utc);
+}
+
+void Log::Write(Severity severity, std::string_view event, std::string_view message) {
+  const Instant now = Now();
+  const std::lock_guard lock(mutex_);
+  Allowance& allowance = allowances_[std::string(event)];
+  const Instant spent_until = std::max(allowance.spent_until, now - kBurstLines * kLineCost) + kLineCost;
+  if (spent_until > now || printer_.unfinished() >= kMaxWaitingLines) {
+    ++allowance.suppressed;
+    return;
+  }
+  allowance.spent_until = spent_until;
+  printer_.Push({std::chrono::system_clock::now(), severity, std::string(event), std::string(message),
+                 std::exchange(allowance.suppressed, 0)});
+}
+
+void Log::Print(const Line& line) {
+  const std::string message = Printable(line.message);
+  std::string text;
+  if (format_ == LogFormat::kJson) {
+    text =
+        fmt::format(R"("source":"{}","event":"{}","message":{})", source_, line.event, nlohmann::json(message).dump());
+    if (line.suppressed > 0) text += fmt::format(R"(,"suppressed":{})", line.suppressed);
+  } else {
+    text = fmt::format("{} {}: {}", source_, line.event, message);
+    if (line.suppressed > 0) text += fmt::format(" (and {} more)", line.suppressed);
+  }
+  logger_->log(line.at, {}, LevelOf(line.severity), text);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,73 @@
+#include "host/loop/event_loop.h"
+
+#include <span>
+
+#include "host/system/clock.h"
+
+namespace hitless::host {
+
+EventLoop::EventLoop() : control_set_(epoll_create1(EPOLL_CLOEXEC)), whole_set_(epoll_create1(EPOLL_CLOEXEC)) {
+  HITLESS_ASSERT(control_set_.valid() && whole_set_.valid());
+  tasks_watch_ = std::make_unique<Watch>(*this, tasks_.descriptor(), Urgency::kControl, [this] { RunTasks(); });
+}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::Wait(Instant deadline, Urgency heed) {
+  const Instant now = Now();
+  const Duration left = std::max(deadline, now) - now;
+  const timespec timeout = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
+  const int count = epoll_pwait2((heed == Urgency::kControl ? control_set_ : whole_set_).get(), ready_.data(),
+                                 static_cast<int>(ready_.size()), deadline == kNever ? nullptr : &timeout, nullptr);
+  HITLESS_ASSERT(count >= 0 || errno == EINTR);
+  ready_count_ = static_cast<size_t>(std::max(count, 0));
+}
+
+void EventLoop::Dispatch(Instant until) {
+  for (size_t i = 0; i < ready_count_; ++i) {
+    const auto* watch = static_cast<Watch*>(ready_[i].data.ptr);
+    if (watch && watch->urgency_ == Urgency::kControl) watch->handler_();
+  }
+  // The first source of load is always served, and each takes its turn at being first.
+  ++rotation_;
+  for (size_t i = 0; i < ready_count_; ++i) {
+    const auto* watch = static_cast<Watch*>(ready_[(i + rotation_) % ready_count_].data.ptr);
+    if (!watch || watch->urgency_ != Urgency::kLoad) continue;
+    watch->handler_();
+    if (Now() >= until) break;
+  }
+  ready_count_ = 0;
+}
+
+void EventLoop::Control(int operation, Watch& watch, uint32_t events) {
+  epoll_event event = {.events = events, .data = {.ptr = &watch}};
+  HITLESS_ASSERT(epoll_ctl(whole_set_.get(), operation, watch.descriptor_, &event) == 0);
+  if (watch.urgency_ == Urgency::kControl) {
+    HITLESS_ASSERT(epoll_ctl(control_set_.get(), operation, watch.descriptor_, &event) == 0);
+  }
+}
+
+void EventLoop::Forget(Watch& watch) {
+  Control(EPOLL_CTL_DEL, watch, 0);
+  for (epoll_event& event : std::span(ready_).first(ready_count_)) {
+    if (event.data.ptr == &watch) event.data.ptr = nullptr;
+  }
+}
+
+void EventLoop::RunTasks() {
+  std::vector<std::function<void()>> tasks;
+  tasks_.Take(tasks);
+  for (const auto& task : tasks) task();
+}
+
+Watch::Watch(EventLoop& loop, int descriptor, Urgency urgency, std::function<void()> handler)
+    : loop_(loop), descriptor_(descriptor), urgency_(urgency), handler_(std::move(handler)) {
+  loop_.Control(EPOLL_CTL_ADD, *this, EPOLLIN);
+}
+
+void Watch::WantWritable(bool wanted) {
+  if (std::exchange(wants_writable_, wanted) == wanted) return;
+  loop_.Control(EPOLL_CTL_MOD, *this, wanted ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+}  // namespace hitless::host

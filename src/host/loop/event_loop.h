@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+#include "host/system/channel.h"
+
+namespace hitless::host {
+
+// What keeps the pair alive is always heard. The load may be left waiting in the kernel.
+enum class Urgency { kControl, kLoad };
+
+class Watch;
+
+// Waits for descriptors, and calls their handlers. For one thread, but for Post.
+class EventLoop {
+ public:
+  EventLoop();
+  ~EventLoop();
+
+  // Sleeps until `deadline`, or until something at least as urgent as `heed` is ready.
+  void Wait(Instant deadline, Urgency heed);
+  // Calls the handlers of what Wait found: all control, then the load until `until`. Each must do a bounded amount,
+  // and is called again after the next Wait if it has left something.
+  void Dispatch(Instant until = kNever);
+
+  // Has the loop's thread run `task` soon, as control.
+  void Post(std::function<void()> task) { tasks_.Push(std::move(task)); }
+
+ private:
+  friend class Watch;
+
+  void Control(int operation, Watch& watch, uint32_t events);
+  void Forget(Watch& watch);
+  void RunTasks();
+
+  // Changing what is heeded costs nothing, because control is in both sets.
+  FileDescriptor control_set_;
+  FileDescriptor whole_set_;
+  std::array<epoll_event, 64> ready_;
+  size_t ready_count_ = 0;
+  size_t rotation_ = 0;
+  Channel<std::function<void()>> tasks_;
+  std::unique_ptr<Watch> tasks_watch_;
+};
+
+// While it lives, the loop calls `handler` whenever the descriptor is readable or has failed.
+class Watch {
+ public:
+  // The handler may destroy the watch, if that is the last thing that it does.
+  Watch(EventLoop& loop, int descriptor, Urgency urgency, std::function<void()> handler);
+  Watch(const Watch&) = delete;
+  ~Watch() { loop_.Forget(*this); }
+
+  // Whether to call the handler when the descriptor is writable, too.
+  void WantWritable(bool wanted);
+  bool wants_writable() const { return wants_writable_; }
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  const int descriptor_;
+  const Urgency urgency_;
+  const std::function<void()> handler_;
+  bool wants_writable_ = false;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,56 @@
+#include "host/packets/peer_network.h"
+
+#include <algorithm>
+
+namespace hitless::host {
+namespace {
+
+// Raw sockets need a privilege, so they are opened only if they are wanted.
+bool UsesBareIp(const sctp::Config& config) {
+  const auto bare = [](const auto& service) { return service.transport == sctp::Transport::kIp; };
+  return std::any_of(config.listeners.begin(), config.listeners.end(), bare) ||
+         std::any_of(config.dials.begin(), config.dials.end(), bare);
+}
+
+}  // namespace
+
+absl::Status PeerNetwork::Open(const Config& config) {
+  const sctp::Config& sctp = config.node.sctp;
+  absl::Status status;
+  for (const Side side : {Side::kA, Side::kB}) {
+    if (side != sctp.side && !config.node.pair.adoption) continue;
+    for (const IpAddress& local : sctp.addresses[Index(side)]) {
+      status.Update(Open(local, sctp::Transport::kUdp, config.ports.sctp_udp));
+      if (UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
+    }
+  }
+  return status;
+}
+
+absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
+  if (Find(local, transport)) return absl::OkStatus();
+  absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, log_);
+  if (!socket.ok()) return socket.status();
+  watches_.emplace_back(loop_, socket->descriptor(), Urgency::kLoad,
+                        [this, index = sockets_.size()] { received_ += sockets_[index].Receive(space_, handler_); });
+  sockets_.push_back(*std::move(socket));
+  return absl::OkStatus();
+}
+
+void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
+  if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
+    sender_.Queue(socket->descriptor(), datagram, mark);
+  } else {
+    log_.Write(Severity::kAlarm, "no_socket",
+               "This machine cannot send from " + datagram.route.local.ToString() +
+                   " over an association's transport; do both machines have the same configuration?");
+  }
+}
+
+const PeerSocket* PeerNetwork::Find(const IpAddress& local, sctp::Transport transport) const {
+  const auto found = std::find_if(sockets_.begin(), sockets_.end(),
+                                  [&](const PeerSocket& socket) { return socket.Serves(local, transport); });
+  return found == sockets_.end() ? nullptr : &*found;
+}
+
+}  // namespace hitless::host

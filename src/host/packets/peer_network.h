@@ -1,0 +1,38 @@
+#pragma once
+
+#include "host/config/config.h"
+#include "host/loop/event_loop.h"
+#include "host/packets/packet_sender.h"
+#include "host/packets/peer_socket.h"
+
+namespace hitless::host {
+
+// The peers' side of the gateway: a socket for each service address and transport.
+class PeerNetwork {
+ public:
+  PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler)
+      : loop_(loop), log_(log), handler_(std::move(handler)), sender_(shards - 1, log) {}
+
+  // Opens the sockets that `config` needs and that are not open yet.
+  absl::Status Open(const Config& config);
+
+  void Send(const sctp::Datagram& datagram, uint32_t mark);
+
+  PacketSender& sender() { return sender_; }
+  uint64_t packets_received() const { return received_; }
+
+ private:
+  const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
+  absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
+
+  EventLoop& loop_;
+  EventLog& log_;
+  PacketHandler handler_;
+  ReceiveSpace space_;
+  uint64_t received_ = 0;
+  std::vector<PeerSocket> sockets_;
+  std::deque<Watch> watches_;
+  PacketSender sender_;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "base/event_log.h"
+#include "host/system/socket.h"
+#include "sctp/datagram.h"
+
+namespace hitless::host {
+
+using PacketHandler = std::function<void(const sctp::Datagram&)>;
+
+// Room for the packets of one system call, each of any size that IP can reassemble.
+class ReceiveSpace {
+ public:
+  static constexpr size_t kSlots = 64;
+
+  ReceiveSpace();
+
+  // Returns how many slots were filled.
+  size_t Fill(int socket);
+  ByteView content(size_t slot) const {
+    return {static_cast<uint8_t*>(slots_[slot].iov_base), messages_[slot].msg_len};
+  }
+  const SocketAddress& sender(size_t slot) const { return senders_[slot]; }
+
+ private:
+  std::unique_ptr<uint8_t[]> bytes_;
+  std::array<iovec, kSlots> slots_;
+  std::array<SocketAddress, kSlots> senders_;
+  std::array<mmsghdr, kSlots> messages_;
+};
+
+// SCTP packets on one service address, over one transport. The socket is bound whether or not the host has the
+// address, so that nothing needs to be opened during a takeover.
+class PeerSocket {
+ public:
+  static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
+                                         EventLog& log);
+
+  // Hands over what has arrived, up to a limit, and returns the number of packets.
+  size_t Receive(ReceiveSpace& space, const PacketHandler& handler) const;
+
+  bool Serves(const IpAddress& local, sctp::Transport transport) const {
+    return local == local_ && transport == transport_;
+  }
+  int descriptor() const { return socket_.get(); }
+
+ private:
+  PeerSocket(FileDescriptor socket, const IpAddress& local, sctp::Transport transport)
+      : socket_(std::move(socket)), local_(local), transport_(transport) {}
+
+  FileDescriptor socket_;
+  IpAddress local_;
+  sctp::Transport transport_;
+};
+
+}  // namespace hitless::host

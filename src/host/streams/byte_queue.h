@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <deque>
+
+#include "base/bytes.h"
+
+namespace hitless::host {
+
+// First in, first out, in blocks: however long it grows, no call moves more than it is given.
+class ByteQueue {
+ public:
+  static constexpr size_t kBlockSize = 64 * kKiB;
+
+  void Push(ByteView bytes);
+  void Pop(size_t size);
+  ByteView front() const { return ByteView(blocks_.front()).subspan(popped_); }
+  // Points `parts` at as much of the content as they can hold, and returns how many were needed.
+  size_t Gather(std::span<iovec> parts) const;
+
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+ private:
+  std::deque<Bytes> blocks_;
+  size_t popped_ = 0;  // of the first block
+  size_t size_ = 0;
+};
+
+}  // namespace hitless::host

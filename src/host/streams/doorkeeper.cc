@@ -1,0 +1,196 @@
+#include "host/streams/doorkeeper.h"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <cstring>
+
+#include "host/system/clock.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr ptrdiff_t kMaxHandshakesPerParty = 64;
+constexpr Duration kHandshakeTimeout = 3s;
+// TCP would repeat a lost SYN only after a second. The node dials again sooner.
+constexpr Duration kConnectTimeout = 250ms;
+
+std::string LinkIdentity(const Config& config, const Machine& dialler) {
+  return fmt::format("hitless link, pair {}, node {}", config.pair, dialler.name);
+}
+
+void Tune(int socket, Party party) {
+  SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // The protocols above notice silence first. This only frees the connections that they have no reason to watch.
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  if (party != Party::kMate) return;
+  // One lost segment of the log stalls every association for a retransmission timeout, which is 200 ms unless the
+  // kernel (6.15 and later) can be asked for less.
+  constexpr int kRtoMinUs = 45, kDelayedAckMaxUs = 46;  // TCP_RTO_MIN_US, TCP_DELACK_MAX_US
+  SetOption(socket, IPPROTO_TCP, kRtoMinUs, 20'000);
+  SetOption(socket, IPPROTO_TCP, kDelayedAckMaxUs, 10'000);
+}
+
+absl::StatusOr<FileDescriptor> BindUnixSocket(const std::filesystem::path& path) {
+  sockaddr_un address = {.sun_family = AF_UNIX};
+  path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+  unlink(path.c_str());
+  FileDescriptor bound(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (bind(bound.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 || chmod(path.c_str(), 0660) != 0) {
+    return SystemError("bind to " + path.string());
+  }
+  return bound;
+}
+
+}  // namespace
+
+Doorkeeper::~Doorkeeper() {
+  loop_.Post([this] { stopping_ = true; });
+  if (thread_.joinable()) thread_.join();
+}
+
+absl::Status Doorkeeper::Start(const Config& config) {
+  absl::Status status = SetApplications(config);
+  status.Update(Listen(Party::kApplication, BindUnixSocket(config.application_socket())));
+  status.Update(
+      Listen(Party::kApplication, BindSocket({config.self().management, config.ports.application}, SOCK_STREAM)));
+  if (!config.node.pair.single) {
+    const std::string own = LinkIdentity(config, config.self()), mate = LinkIdentity(config, config.mate());
+    to_mate_ = TlsContext::ForClient(own, config.key.Derive(own));
+    from_mate_ = TlsContext::ForServer({{mate, config.key.Derive(mate)}}).value();
+    for (const pair::Network network : {pair::Network::kLink, pair::Network::kManagement}) {
+      own_addresses_[static_cast<size_t>(network)] = {config.self().On(network), 0};
+      mate_addresses_[static_cast<size_t>(network)] = {config.mate().On(network), config.ports.link};
+      status.Update(Listen(Party::kMate, BindSocket({config.self().On(network), config.ports.link}, SOCK_STREAM)));
+    }
+  }
+  if (status.ok()) thread_ = std::thread([this] { Run(); });
+  return status;
+}
+
+void Doorkeeper::Dial(ConnectionId id, pair::Network network) {
+  loop_.Post([this, id, network] { Connect(id, network); });
+}
+
+absl::Status Doorkeeper::SetApplications(const Config& config) {
+  TlsContext::Identities identities;
+  for (const ApplicationConfig& application : config.applications) identities[application.name] = application.key;
+  const auto context = TlsContext::ForServer(std::move(identities), config.application_tls);
+  if (context.ok()) loop_.Post([this, context] { from_applications_ = *context; });
+  return context.status();
+}
+
+absl::Status Doorkeeper::Listen(Party party, absl::StatusOr<FileDescriptor> socket) {
+  if (!socket.ok()) return socket.status();
+  if (listen(socket->get(), SOMAXCONN) != 0) return SystemError("listen");
+  Listener& listener = listeners_.emplace_back(party, *std::move(socket));
+  listener.watch.emplace(loop_, listener.socket.get(), Urgency::kLoad, [this, &listener] { Accept(listener); });
+  return absl::OkStatus();
+}
+
+void Doorkeeper::Run() {
+  pthread_setname_np(pthread_self(), "doorkeeper");
+  while (!stopping_) {
+    Instant next = kNever;
+    for (auto rest = handshakes_.begin(); rest != handshakes_.end();) {
+      const auto handshake = rest++;
+      if (handshake->deadline > Now()) {
+        next = std::min(next, handshake->deadline);
+      } else {
+        Fail(handshake, "it did not answer in time");
+      }
+    }
+    loop_.Wait(next, Urgency::kLoad);
+    loop_.Dispatch();
+  }
+}
+
+void Doorkeeper::Accept(const Listener& listener) {
+  SocketAddress remote;
+  socklen_t size = sizeof remote;
+  FileDescriptor socket(accept4(listener.socket.get(), remote.raw(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket.valid()) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    log_.Write(Severity::kAlarm, "accept_failed", std::string(SystemError("accept a connection").message()));
+    return std::this_thread::sleep_for(10ms);  // It is still waiting, and would keep this thread spinning.
+  }
+  if (remote.family() == AF_UNIX) {
+    return handler_({.party = listener.party, .stream = std::make_shared<Stream>(std::move(socket), nullptr)});
+  }
+  // The oldest makes room: an honest handshake is over long before it could become that.
+  const auto rival = [&](const Handshake& other) { return other.party == listener.party && !other.dialled; };
+  if (std::count_if(handshakes_.begin(), handshakes_.end(), rival) >= kMaxHandshakesPerParty) {
+    Fail(std::find_if(handshakes_.begin(), handshakes_.end(), rival), "too many others were waiting");
+  }
+  Begin(listener.party, remote, std::move(socket), listener.party == Party::kMate ? from_mate_ : from_applications_);
+}
+
+void Doorkeeper::Connect(ConnectionId id, pair::Network network) {
+  const SocketAddress& mate = mate_addresses_[static_cast<size_t>(network)];
+  absl::StatusOr<FileDescriptor> socket = BindSocket(own_addresses_[static_cast<size_t>(network)], SOCK_STREAM);
+  if (socket.ok() && connect(socket->get(), mate.raw(), mate.size()) != 0 && errno != EINPROGRESS) {
+    socket = SystemError("connect");
+  }
+  if (!socket.ok()) {
+    log_.Write(Severity::kWarning, "link_not_opened",
+               fmt::format("No link to {}: {}.", mate.ToString(), std::string(socket.status().message())));
+    return handler_({.party = Party::kMate, .dialled = id});
+  }
+  Handshake& handshake = Begin(Party::kMate, mate, *std::move(socket), to_mate_);
+  handshake.dialled = id;
+  handshake.deadline = Now() + kConnectTimeout;
+  handshake.watch->WantWritable(true);
+}
+
+Doorkeeper::Handshake& Doorkeeper::Begin(Party party, const SocketAddress& remote, FileDescriptor socket,
+                                         std::shared_ptr<const TlsContext> context) {
+  Tune(socket.get(), party);
+  const auto handshake = handshakes_.emplace(handshakes_.end(), party, std::nullopt, remote, Now() + kHandshakeTimeout,
+                                             std::move(socket), std::move(context));
+  handshake->session = handshake->context->NewSession(handshake->socket.get());
+  handshake->watch.emplace(loop_, handshake->socket.get(), Urgency::kLoad, [this, handshake] { Advance(handshake); });
+  return *handshake;
+}
+
+void Doorkeeper::Advance(Handshakes::iterator handshake) {
+  if (handshake->watch->wants_writable()) {  // TCP has connected, or has failed to.
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(handshake->socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    if (error != 0) return Fail(handshake, std::strerror(error));
+    handshake->watch->WantWritable(false);
+    handshake->deadline = Now() + kHandshakeTimeout;
+  }
+  const TlsSession::Progress progress = handshake->session->Handshake();
+  if (progress == TlsSession::Progress::kWaiting) return;
+  if (progress == TlsSession::Progress::kFailed) return Fail(handshake, handshake->session->failure());
+  const std::string identity = handshake->session->identity();
+  if (!handshake->context->Knows(identity)) {
+    return Fail(handshake, fmt::format("its certificate is for \"{}\", which is no [[application]]", identity));
+  }
+  Arrival arrival = {handshake->party, handshake->dialled,
+                     std::make_shared<Stream>(std::move(handshake->socket), std::move(handshake->session)), identity};
+  handshakes_.erase(handshake);  // The watch goes first: the stream's next owner may close it at once.
+  handler_(std::move(arrival));
+}
+
+void Doorkeeper::Fail(Handshakes::iterator handshake, std::string_view why) {
+  const std::string remote = handshake->remote.ToString();
+  if (handshake->dialled) {
+    log_.Write(Severity::kWarning, "link_not_opened", fmt::format("No link to {}: {}.", remote, why));
+    handler_({.party = Party::kMate, .dialled = handshake->dialled});
+  } else if (handshake->party == Party::kMate) {
+    log_.Write(Severity::kWarning, "link_refused",
+               fmt::format("Refused a link from {}, which is not this pair's other node: {}.", remote, why));
+  } else {
+    log_.Write(Severity::kWarning, "application_refused",
+               fmt::format("Refused an application at {}: {}.", remote, why));
+  }
+  handshakes_.erase(handshake);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,41 @@
+#include "host/streams/stream.h"
+
+#include <sys/socket.h>
+
+namespace hitless::host {
+namespace {
+
+constexpr size_t kBlocksPerWrite = 8;
+
+bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+ByteView Stream::Read(Scratch& scratch, size_t limit) {
+  const ssize_t size = recv(socket_.get(), scratch.received_.data(), std::min(limit, Scratch::kMaxRead), 0);
+  if (size <= 0) {
+    ended_ = size == 0 || !WouldBlock();
+    return {};
+  }
+  const ByteView received(scratch.received_.data(), static_cast<size_t>(size));
+  if (!tls_) return received;
+  const ByteView plain = tls_->Decrypt(received, scratch.plain_);
+  ended_ = tls_->ended();
+  return plain;
+}
+
+void Stream::Flush() {
+  ByteQueue& ready = tls_ ? tls_->encrypted() : outgoing_;
+  while (tls_ && !outgoing_.empty() && ready.size() < kBlocksPerWrite * ByteQueue::kBlockSize) {
+    tls_->Encrypt(outgoing_.front());
+    outgoing_.Pop(outgoing_.front().size());
+  }
+  std::array<iovec, kBlocksPerWrite + 2> parts;
+  const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = ready.Gather(parts)};
+  const ssize_t written = ready.empty() ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (written > 0) ready.Pop(static_cast<size_t>(written));
+  // A failure is left for Read to find, after whatever the other end said last.
+  if ((written < 0 && !WouldBlock()) || (tls_ && tls_->ended())) shutdown(socket_.get(), SHUT_RDWR);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <openssl/types.h>
+
+#include <memory>
+
+#include "host/streams/byte_queue.h"
+
+namespace hitless::host {
+
+// One TLS 1.3 connection. The handshake uses the socket; after it the session only turns bytes into other bytes, so
+// that its owner decides when to make a system call.
+class TlsSession {
+ public:
+  enum class Progress { kWaiting, kDone, kFailed };
+
+  TlsSession(SSL_CTX* context, int socket);
+  TlsSession(const TlsSession&) = delete;
+  ~TlsSession();
+
+  Progress Handshake();
+  // Who the other end has proved to be, once the handshake is done.
+  const std::string& identity() const { return identity_; }
+  const std::string& failure() const { return failure_; }
+
+  void Encrypt(ByteView plain);
+  // Takes all of `received`, and returns the part of `space` that it filled. That may exceed `received` by
+  // kMaxRecordSize. If the stream is corrupt or has ended, so has the session.
+  ByteView Decrypt(ByteView received, std::span<uint8_t> space);
+  bool ended() const { return ended_; }
+  ByteQueue& encrypted() { return encrypted_; }
+
+  static constexpr size_t kMaxRecordSize = 17 * kKiB;  // RFC 8446, 5.2
+
+ private:
+  friend class TlsContext;
+
+  void LeaveSocket();
+
+  SSL* ssl_;
+  std::string identity_;
+  std::string failure_;
+  ByteView received_;
+  ByteQueue encrypted_;
+  bool ended_ = false;
+};
+
+// What OpenSSL last complained of on this thread.
+std::string TlsError();
+
+}  // namespace hitless::host

@@ -1,0 +1,66 @@
+#include "host/system/process.h"
+
+#include <fcntl.h>
+#include <link.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <span>
+#include <thread>
+
+#include "base/assert.h"
+#include "host/system/clock.h"
+#include "host/system/socket.h"
+
+namespace hitless::host {
+namespace {
+
+// A predecessor that was just killed holds its lock until the kernel has freed its memory.
+constexpr Duration kLockPatience = 2s;
+
+}  // namespace
+
+FileDescriptor CatchStopSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor caught(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  HITLESS_ASSERT(caught.valid());
+  return caught;
+}
+
+absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder) {
+  std::error_code error;
+  const bool created = std::filesystem::create_directories(folder, error);
+  if (error) return absl::UnavailableError("cannot create " + folder.string() + ": " + error.message());
+  FileDescriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.valid()) return SystemError("open " + folder.string());
+  // What is later made durable inside the folder is worth nothing unless the folder is.
+  if (created) fsync(lock.get());
+  for (const Instant give_up = Now() + kLockPatience; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (Now() > give_up) {
+      return absl::UnavailableError("another gateway is using " + folder.string() +
+                                    "; stop it, or give this one its own state_dir and run_dir");
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+  return lock;
+}
+
+void PinCode() {
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void*) {
+        for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (segment.p_type != PT_LOAD) continue;
+          mlock(reinterpret_cast<void*>(object->dlpi_addr + segment.p_vaddr), segment.p_filesz);
+        }
+        return 0;
+      },
+      nullptr);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+
+// Makes SIGTERM and SIGINT readable from the result instead of fatal. Call it before any thread is started.
+FileDescriptor CatchStopSignals();
+
+// Creates the folder if need be, and keeps every other gateway out of it while the result lives.
+absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder);
+
+// Keeps the program's code in memory, if that is permitted: a takeover runs code that has lain unused for months, and
+// must not wait for the disk to bring it back.
+void PinCode();
+
+}  // namespace hitless::host

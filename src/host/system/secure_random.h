@@ -1,0 +1,19 @@
+#pragma once
+
+#include <array>
+
+#include "base/random.h"
+
+namespace hitless::host {
+
+// The kernel's generator, read a page at a time. For one thread.
+class SecureRandom : public Random {
+ public:
+  uint64_t Next() override;
+
+ private:
+  std::array<uint64_t, 512> pool_;
+  size_t left_ = 0;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <netinet/in.h>
+
+#include "base/address.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+
+// An IP address and a port, as the kernel wants them.
+class SocketAddress {
+ public:
+  SocketAddress() = default;
+  SocketAddress(const IpAddress& address, uint16_t port);
+
+  IpAddress address() const;
+  uint16_t port() const { return ntohs(v6_.sin6_port); }
+  std::string ToString() const;
+
+  int family() const { return v6_.sin6_family; }
+  sockaddr* raw() { return &any_; }
+  const sockaddr* raw() const { return &any_; }
+  socklen_t size() const { return family() == AF_INET ? sizeof v4_ : sizeof v6_; }
+
+ private:
+  union {
+    sockaddr_in6 v6_{};
+    sockaddr_in v4_;
+    sockaddr any_;
+  };
+};
+
+// "Cannot <action>: <what errno says>".
+absl::Status SystemError(std::string_view action);
+
+bool SetOption(int socket, int level, int option, int value);
+
+// A non-blocking socket on `local`, an address that the host may not have yet, and may lose and regain.
+absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol = 0);
+
+}  // namespace hitless::host

@@ -1,0 +1,151 @@
+#include "host/streams/connections.h"
+
+#include <fcntl.h>
+
+#include "loopback_pair.h"
+
+namespace hitless::host {
+namespace {
+
+struct End : Connections::Observer {
+  End(const Config& config, EventLoop& loop, EventLog& log) : connections(loop, log, *this) {
+    EXPECT_EQ(connections.doorkeeper().Start(config), absl::OkStatus());
+  }
+  void OnOpened(Party, ConnectionId id, std::string who) override {
+    opened = id;
+    identity = who;
+  }
+  void OnBytes(Party, ConnectionId, ByteView bytes) override { Append(received, bytes); }
+  void OnClosed(Party, ConnectionId id) override { closed = id; }
+
+  Connections connections;
+  std::optional<ConnectionId> opened, closed;
+  std::string identity;
+  Bytes received;
+};
+
+class ConnectionsTest : public LoopbackPair {
+ protected:
+  static FileDescriptor Connect(const SocketAddress& to) {
+    FileDescriptor connected(socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(connect(connected.get(), to.raw(), to.size()), 0);
+    return connected;
+  }
+
+  // Returns the application's socket, or none if it was refused.
+  FileDescriptor Attach(const Config& gateway, const std::string& name, const Key& key) {
+    FileDescriptor connected = Connect({gateway.self().management, gateway.ports.application});
+    const auto context = TlsContext::ForClient(name, key);
+    const bool admitted = context->NewSession(connected.get())->Handshake() == TlsSession::Progress::kDone;
+    return admitted ? std::move(connected) : FileDescriptor();
+  }
+
+  void ExpectLinkRefused(const Config& dialler, std::string_view reason) {
+    End a(dialler, loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+    const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
+    ASSERT_TRUE(RunUntil([&] { return a.closed == id && log_.Has(reason); }));
+    EXPECT_FALSE(a.opened || b.opened);
+  }
+};
+
+TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
+  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  const ConnectionId id = a.connections.OpenLink(pair::Network::kManagement);
+  ASSERT_TRUE(RunUntil([&] { return a.opened == id && b.opened; }));
+  Bytes sent;
+  for (size_t size = 1; size < 4 * kMiB; size = size * 3 + 1) {
+    const Bytes piece(size, static_cast<uint8_t>(size));
+    a.connections.Send(id, piece);
+    Append(sent, piece);
+  }
+  EXPECT_EQ(a.connections.Backlog(id), sent.size());
+  ASSERT_TRUE(RunUntil([&] {
+    a.connections.Flush(Party::kMate);
+    return b.received.size() >= sent.size();
+  }));
+  EXPECT_TRUE(b.received == sent);
+  EXPECT_EQ(a.connections.Backlog(id), 0);
+}
+
+TEST_F(ConnectionsTest, CloseWritesTheLastBytesAndTellsOnlyTheOtherEnd) {
+  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
+  ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
+  a.connections.Send(id, AsBytes("bye"));
+  a.connections.Close(id);
+  a.connections.Send(id, AsBytes("too late"));
+  a.connections.Flush(Party::kMate);
+  ASSERT_TRUE(RunUntil([&] { return b.closed == b.opened; }));
+  EXPECT_EQ(b.received, Bytes({'b', 'y', 'e'}));
+  EXPECT_FALSE(a.closed);
+}
+
+TEST_F(ConnectionsTest, DialToNobodyIsReportedClosed) {
+  End a(ConfigOf(Side::kA), loop_, log_);
+  const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
+  EXPECT_TRUE(RunUntil([&] { return a.closed == id; }));
+}
+
+TEST_F(ConnectionsTest, AnotherPairsNodeIsRefusedByName) {
+  Config other = ConfigOf(Side::kA);
+  other.pair = "other";
+  ExpectLinkRefused(other, R"(it calls itself "hitless link, pair other, node a")");
+}
+
+TEST_F(ConnectionsTest, NodeWithTheWrongKeyIsRefused) {
+  Config impostor = ConfigOf(Side::kA);
+  impostor.key.bytes[0] = 1;
+  ExpectLinkRefused(impostor, "it has the wrong key");
+}
+
+TEST_F(ConnectionsTest, SilentStrangersDoNotKeepTheMateOut) {
+  const Config config = ConfigOf(Side::kB);
+  End a(ConfigOf(Side::kA), loop_, log_), b(config, loop_, log_);
+  std::vector<FileDescriptor> strangers;
+  while (strangers.size() < 200) strangers.push_back(Connect({*config.self().link, config.ports.link}));
+  a.connections.OpenLink(pair::Network::kLink);
+  EXPECT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
+  EXPECT_TRUE(log_.Has("too many others were waiting"));
+}
+
+TEST_F(ConnectionsTest, ApplicationIsKnownByItsOwnKeyAndNoOther) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{"echo", Key{{1}}}, {"other", Key{{2}}}, {"keyless"}};
+  End gateway(config, loop_, log_);
+  EXPECT_FALSE(Attach(config, "echo", Key{{2}}).valid());
+  EXPECT_FALSE(Attach(config, "keyless", Key{}).valid());
+  EXPECT_FALSE(Attach(config, "unknown", Key{{1}}).valid());
+  const FileDescriptor application = Attach(config, "echo", Key{{1}});
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  EXPECT_EQ(gateway.identity, "echo");
+}
+
+TEST_F(ConnectionsTest, ForgedBytesEndTheConnectionUnread) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{"echo", Key{}}};
+  End gateway(config, loop_, log_);
+  const FileDescriptor application = Attach(config, "echo", Key{});
+  Bytes record = {23, 3, 3, 0, 32};
+  record.resize(record.size() + 32);
+  ASSERT_GT(write(application.get(), record.data(), record.size()), 0);
+  ASSERT_TRUE(RunUntil([&] { return gateway.closed.has_value(); }));
+  EXPECT_TRUE(gateway.received.empty());
+}
+
+TEST_F(ConnectionsTest, ApplicationThatNeverReadsIsClosed) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{"echo", Key{}}};
+  End gateway(config, loop_, log_);
+  const FileDescriptor application = Attach(config, "echo", Key{});
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  const Bytes megabyte(kMiB);
+  ASSERT_TRUE(RunUntil([&] {
+    gateway.connections.Send(*gateway.opened, megabyte);
+    gateway.connections.Flush(Party::kApplication);
+    return gateway.closed.has_value();
+  }));
+  EXPECT_TRUE(log_.Has("connection_overflowed"));
+}
+
+}  // namespace
+}  // namespace hitless::host

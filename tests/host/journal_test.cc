@@ -1,0 +1,83 @@
+#include "host/journal/journal.h"
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <map>
+
+#include "loopback_pair.h"
+
+namespace hitless::host {
+namespace {
+
+using Contents = std::map<uint64_t, std::string>;
+
+class JournalTest : public testing::Test {
+ protected:
+  // As a process would: recovers, works, and exits. Returns what it recovered.
+  Contents Live(const std::function<void(Journal&)>& work = [](Journal&) {}) {
+    Journal journal(
+        folder_.path(), 0, log_,
+        {.synced =
+             [&](std::vector<uint64_t> tickets) { synced_.insert(synced_.end(), tickets.begin(), tickets.end()); },
+         .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); }});
+    Contents found;
+    EXPECT_TRUE(
+        journal.Recover([&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); })
+            .ok());
+    work(journal);
+    return found;
+  }
+
+  ScratchFolder folder_;
+  RecordingLog log_;
+  std::vector<uint64_t> synced_, failed_;
+};
+
+TEST_F(JournalTest, NextProcessRecoversWhatWasSynced) {
+  folder_.Write("notes.journal", "not ours");
+  Live([](Journal& journal) {
+    journal.Append(9, AsBytes("ab"), 1);
+    journal.Append(9, AsBytes("c"), 2);
+    journal.Append(10, {}, 3);
+  });
+  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2, 3}));
+  EXPECT_EQ(Live(), (Contents{{9, "abc"}, {10, ""}}));
+}
+
+TEST_F(JournalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
+  Live([](Journal& journal) { journal.Append(1, AsBytes("a"), 1); });
+  Live([](Journal& journal) {
+    journal.Append(2, AsBytes("b"), 1);
+    journal.Append(3, AsBytes("c"), 2);
+    journal.RemoveBefore(3);
+    journal.Append(3, AsBytes("d"), 3);
+  });
+  EXPECT_EQ(Live(), (Contents{{3, "cd"}}));
+}
+
+TEST_F(JournalTest, ExistingSegmentIsNeverOverwritten) {
+  Live([](Journal& journal) { journal.Append(1, AsBytes("old"), 1); });
+  Live([](Journal& journal) { journal.Append(1, AsBytes("new"), 2); });
+  EXPECT_EQ(failed_, std::vector<uint64_t>{1});
+  EXPECT_EQ(Live(), (Contents{{1, "old"}}));
+}
+
+TEST_F(JournalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {
+  rlimit usual;
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tiny = {4, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tiny);
+  Live([](Journal& journal) {
+    journal.Append(1, AsBytes("too long"), 1);
+    journal.Append(1, {}, 2);
+    journal.Append(2, AsBytes("fits"), 3);
+  });
+  setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_EQ(failed_, std::vector<uint64_t>{1});
+  EXPECT_EQ(synced_, std::vector<uint64_t>{3});
+}
+
+}  // namespace
+}  // namespace hitless::host

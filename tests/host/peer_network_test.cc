@@ -1,0 +1,55 @@
+#include "host/packets/peer_network.h"
+
+#include "base/codec.h"
+#include "loopback_pair.h"
+
+namespace hitless::host {
+namespace {
+
+class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<unsigned> {
+ protected:
+  PeerNetworkTest() {
+    EXPECT_TRUE(a_.Open(ConfigOf(Side::kA)).ok());
+    EXPECT_TRUE(b_.Open(ConfigOf(Side::kB)).ok());
+  }
+
+  const sctp::Route a_to_b_ = {Address(5), Address(6), Ports().sctp_udp};
+  std::vector<Bytes> received_;
+  sctp::Route last_route_;
+  PeerNetwork a_{GetParam(), loop_, log_, nullptr};
+  PeerNetwork b_{1, loop_, log_, [this](const sctp::Datagram& datagram) {
+                   last_route_ = datagram.route;
+                   received_.emplace_back(datagram.packet.begin(), datagram.packet.end());
+                 }};
+};
+
+TEST_P(PeerNetworkTest, PacketsKeepTheirOrderThroughSmallTurnsAndLargeOnes) {
+  std::vector<Bytes> sent;
+  for (int round = 0; round < 20; ++round) {
+    for (const int turn : {1, 140, 2, 30, 1}) {
+      for (int i = 0; i < turn; ++i) {
+        const size_t number = sent.size();
+        Encoder{sent.emplace_back()}(number);
+        a_.Send({a_to_b_, sent.back()}, 0);
+      }
+      a_.sender().Flush();
+    }
+    ASSERT_TRUE(RunUntil([&] { return !a_.sender().Flush() && received_.size() == sent.size(); }));
+  }
+  EXPECT_TRUE(received_ == sent);
+  EXPECT_EQ(last_route_, (sctp::Route{Address(6), Address(5), Ports().sctp_udp}));
+}
+
+TEST_P(PeerNetworkTest, PacketThatTheKernelRefusesHoldsUpNoOther) {
+  const Bytes too_large(70'000), largest(65'000, 7);
+  a_.Send({a_to_b_, too_large}, 0);
+  a_.Send({a_to_b_, largest}, 0);
+  ASSERT_TRUE(RunUntil([&] { return !a_.sender().Flush() && !received_.empty(); }));
+  EXPECT_TRUE(received_.front() == largest);
+  EXPECT_EQ(a_.sender().packets_lost(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shards, PeerNetworkTest, testing::Values(1, 2, 4));
+
+}  // namespace
+}  // namespace hitless::host

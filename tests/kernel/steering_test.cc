@@ -111,7 +111,7 @@ TEST_P(SteeringTest, WithoutASharedSubnetTheCarrierAnswers) {
 }
 
 TEST_P(SteeringTest, WithShadowingBothHearBothAddresses) {
-  if (!ipv4() && !FenceIsPermitted()) GTEST_SKIP() << "BPF is not permitted here";
+  NEEDS_FENCE();
   const auto a = StartShadowing(Side::kA);
   const auto b = StartShadowing(Side::kB);
   EXPECT_TRUE(ProbeIsAnswered(*a));

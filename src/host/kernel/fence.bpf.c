@@ -19,7 +19,9 @@
 enum { kPass = TC_ACT_UNSPEC, kDrop = TC_ACT_SHOT };
 
 enum {
-  kArpSender = 14,  // RFC 826
+  // RFC 826
+  kArpSenderMac = 8,
+  kArpSender = 14,
   // RFC 4861, 4.3 and 4.4
   kNeighbourSolicitation = 135,
   kNeighbourAdvertisement = 136,
@@ -71,7 +73,16 @@ static __always_inline int JudgeData(State* state, struct __sk_buff* packet, __u
   return IsOpen(state) && packet->mark == state->mark ? kPass : kDrop;
 }
 
-// Linux puts its own MAC in the one option that it sends. (For ARP, which has no checksum, a rule does this.)
+// Requests count too: whoever is asked learns the asker's MAC.
+static __always_inline int JudgeArp(State* state, struct __sk_buff* packet) {
+  const int side = SideAt(state, packet, kArpSender, false);
+  if (side >= 0 && state->shadow_mac[0]) {
+    bpf_skb_store_bytes(packet, ETH_HLEN + kArpSenderMac, (const void*)state->shadow_mac, ETH_ALEN, 0);
+  }
+  return JudgeClaim(state, side);
+}
+
+// Linux puts its own MAC in the one option that it sends.
 static __always_inline void NameShadowMac(State* state, struct __sk_buff* packet) {
   __u8 before[8] __attribute__((aligned(4)));
   if (!state->shadow_mac[0] || !Load(packet, kDiscoveryOption, before, sizeof before)) return;
@@ -107,7 +118,7 @@ int hitless_fence(struct __sk_buff* packet) {
     case bpf_htons(ETH_P_IP):
       return JudgeData(state, packet, offsetof(struct iphdr, saddr), false);
     case bpf_htons(ETH_P_ARP):
-      return JudgeClaim(state, SideAt(state, packet, kArpSender, false));
+      return JudgeArp(state, packet);
     case bpf_htons(ETH_P_IPV6):
       return JudgeIpv6(state, packet);
   }

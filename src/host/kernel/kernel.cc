@@ -95,8 +95,8 @@ class Managed : public Kernel {
         config_.fence ? fence_.Attach(config_, interface_.index()) : absl::CancelledError("it is switched off");
     if (status.ok()) return status;
     const std::string why(status.message());
-    if (config_.shadowing && HasFamily(config_, Family::kIpv6)) {
-      return absl::FailedPreconditionError("shadowing an IPv6 address needs the fence, but " + why);
+    if (config_.shadowing) {
+      return absl::FailedPreconditionError("shadowing needs the kernel's fence (or use adoption alone), but " + why);
     }
     Fence::DetachStale(config_, interface_.index());
     log_.Write(Severity::kWarning, "unfenced",

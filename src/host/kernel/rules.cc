@@ -1,7 +1,6 @@
 #include "host/kernel/rules.h"
 
-#include <absl/strings/ascii.h>
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <nftables/libnftables.h>
 
 #include <memory>
@@ -18,30 +17,28 @@ constexpr char kUnreachable4[] = "ip saddr {} icmp type destination-unreachable 
 // IPv6 calls an unknown protocol a parameter problem (RFC 4443, 3.4).
 constexpr char kUnreachable6[] =
     "ip6 saddr {} icmpv6 type {{ destination-unreachable, parameter-problem }} counter drop\n";
-constexpr char kShadowArp[] = "arp saddr ip {} arp saddr ether set {:02x}\n";
-
-// Adding it first lets the deletion succeed whether or not it was there.
-std::string Table(std::string_view family, const Config& config, const std::string& rules) {
-  const std::string table = fmt::format("table {} {}", family, TableName(config));
-  std::string text = fmt::format("add {0}\ndelete {0}\n", table);
-  if (rules.empty()) return text;
-  return text + fmt::format("{} {{\nchain output {{\ntype filter hook output priority 0;\n{}}}\n}}\n", table, rules);
-}
+// Adding the table first lets the deletion succeed whether or not it was there.
+constexpr char kTable[] = R"(
+  add table inet {0}
+  delete table inet {0}
+  table inet {0} {{
+    chain output {{
+      type filter hook output priority 0;
+      {1}
+    }}
+  }})";
 
 std::string Ruleset(const Config& config) {
-  std::string silence;
-  std::string arp;
+  std::string rules;
   for (const auto& networks : config.service) {
     for (const IpNetwork& network : networks) {
       const std::string address = network.address.ToString();
       const bool ipv4 = network.address.family() == Family::kIpv4;
-      silence +=
-          fmt::format(kUnmarkedSctp, ipv4 ? "ip" : "ip6", address, ~uint32_t{kFenceGeneration}, BaseMark(config));
-      silence += ipv4 ? fmt::format(kUnreachable4, address) : fmt::format(kUnreachable6, address);
-      if (ipv4 && config.shadowing) arp += fmt::format(kShadowArp, address, fmt::join(ShadowMac(config), ":"));
+      rules += fmt::format(kUnmarkedSctp, ipv4 ? "ip" : "ip6", address, ~uint32_t{kFenceGeneration}, BaseMark(config));
+      rules += ipv4 ? fmt::format(kUnreachable4, address) : fmt::format(kUnreachable6, address);
     }
   }
-  return Table("inet", config, silence) + Table("arp", config, arp);
+  return fmt::format(kTable, TableName(config), rules);
 }
 
 }  // namespace

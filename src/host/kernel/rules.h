@@ -7,7 +7,7 @@
 namespace hitless::host::kernel {
 
 // Replaces this node's nftables rules, in one step. They outlive the process, and keep the host from answering for
-// a gateway that is dead or frozen. With shadowing they also put the multicast MAC into its ARP.
+// a gateway that is dead or frozen.
 absl::Status InstallRules(const Config& config);
 
 }  // namespace hitless::host::kernel

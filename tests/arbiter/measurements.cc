@@ -1,0 +1,78 @@
+// The figures in the journal: arbiter_tests --gtest_also_run_disabled_tests --gtest_filter='Measure*'
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "host/system/clock.h"
+#include "servers.h"
+
+namespace hitless::host::arbiter {
+namespace {
+
+Duration TimeSwap(Arbiter& arbiter, pair::Reading& reading) {
+  const Instant start = Now();
+  const pair::Record record = RecordOfEpoch(reading.record ? reading.record->epoch.value + 1 : 1);
+  while (reading.record != record) reading = TrySwap(arbiter, reading, record).value_or(reading);
+  return Now() - start;
+}
+
+void Report(std::string_view what, std::vector<Duration> samples) {
+  std::sort(samples.begin(), samples.end());
+  fmt::print("{}: median {:.2f} ms, worst {:.2f} ms of {}\n", what, Milliseconds(samples[samples.size() / 2]),
+             Milliseconds(samples.back()), samples.size());
+}
+
+void MeasureSwaps(std::string_view what, Server& server) {
+  server.Start();
+  const auto arbiter = Must(Connect(server.ConfigFor("pair")));
+  pair::Reading reading = Must(arbiter->Read());
+  std::vector<Duration> warm, cold, crowd(150);
+  for (int count = 0; count < 200; ++count) warm.push_back(TimeSwap(*arbiter, reading));
+  for (int count = 0; count < 50; ++count) cold.push_back(TimeSwap(*Must(Connect(server.ConfigFor("pair"))), reading));
+
+  std::vector<std::thread> pairs;
+  const Instant together = Now() + 5s;
+  for (size_t index = 0; index < crowd.size(); ++index) {
+    pairs.emplace_back([&, index, client = Must(Connect(server.ConfigFor(fmt::format("pair-{}", index))))] {
+      pair::Reading own = Must(client->Read());
+      std::this_thread::sleep_for(together - Now());
+      crowd[index] = TimeSwap(*client, own);
+    });
+  }
+  for (std::thread& pair : pairs) pair.join();
+  Report(fmt::format("{}, warm", what), warm);
+  Report(fmt::format("{}, cold", what), cold);
+  Report(fmt::format("{}, 150 pairs at once", what), crowd);
+}
+
+TEST(Measure, DISABLED_Swaps) {
+  Embedded embedded;
+  MeasureSwaps("embedded", embedded);
+  Etcd etcd(3, /*tls=*/true);
+  MeasureSwaps("etcd", etcd);
+}
+
+TEST(Measure, DISABLED_SwapsAsEachMemberFreezes) {
+  Etcd etcd(3, /*tls=*/true);
+  etcd.Start();
+  for (size_t member = 0; member < 3; ++member) {
+    Config config = etcd.ConfigFor("pair");
+    std::swap(config.endpoints[member], config.endpoints[Crc32c(AsBytes(config.pair)) % 3]);  // it is asked first
+    const auto arbiter = Must(Connect(config));
+    pair::Reading reading = Must(arbiter->Read());
+    std::this_thread::sleep_for(1s);
+    etcd.Signal(member, SIGSTOP);
+    std::this_thread::sleep_for(30ms);
+    const Duration first = TimeSwap(*arbiter, reading);
+    fmt::print("member {} frozen: {:.1f} ms, then {:.1f} ms\n", member, Milliseconds(first),
+               Milliseconds(TimeSwap(*arbiter, reading)));
+    etcd.Signal(member, SIGCONT);
+    std::this_thread::sleep_for(1s);
+  }
+}
+
+}  // namespace
+}  // namespace hitless::host::arbiter

@@ -76,6 +76,7 @@ void ReadFaults(const Json& faults, Run& run) {
                 .host = Optional<std::string>(json, "host").value_or(""),
                 .begin = ReadTime(json, "begin_ns"),
                 .end = ReadTime(json, "end_ns")};
+    if (fault.action == "switchover" || fault.action == "abort") fault.end = fault.begin;
     if (fault.begin == kNever) {
       run.failures.push_back(fmt::format("A {} never struck: the pair never reached the state for it.", fault.action));
     } else {

@@ -33,7 +33,7 @@ struct Fault {
   std::string target;
   std::string host;
   Time begin;  // kNever if it never struck.
-  Time end;    // kNever if it was never undone.
+  Time end;    // kNever if it was never undone; `begin` if there is nothing to undo.
 
   bool IsLethal() const { return action == "kill" || action == "power-off" || action == "wipe"; }
   bool IsOnMachine() const { return host == kMachineNames[0] || host == kMachineNames[1]; }

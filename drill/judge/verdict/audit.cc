@@ -8,6 +8,13 @@ namespace {
 // Faults with the same time in the workload are injected one after the other, within this.
 constexpr Duration kTogether = 100ms;
 
+// Unlike the application, a reference peer records a send after making it. Killed, it takes the last records with it.
+bool KilledBaseline(const Run& run) {
+  return run.subject == "baseline" && std::any_of(run.faults.begin(), run.faults.end(), [](const Fault& fault) {
+    return fault.action == "kill" && fault.IsOnMachine();
+  });
+}
+
 class Auditor {
  public:
   Auditor(const Run& run, uint32_t association, const Account& peer, const Account& application, Audit& audit)
@@ -41,7 +48,7 @@ class Auditor {
     if (peer_.abrupt_endings > 0 || peer_killed_) lost = lost - sacked.all;
     counts.failed += missing.size() - lost.size();
     counts.lost += Find(Defect::kAcceptedButLost, kOutbound, lost);
-    Find(Defect::kInvented, kOutbound, peer_.received - application_.sent);
+    if (!KilledBaseline(run_)) Find(Defect::kInvented, kOutbound, peer_.received - application_.sent);
     const IdSet never_sent = application_.never_sent - application_.outcome_unknown;
     Find(Defect::kNeverSentButArrived, kOutbound, never_sent & peer_.received);
   }
@@ -94,9 +101,9 @@ void AuditTotals(const Run& run, Direction direction, const Ledger& sender, cons
   const auto shortfall = [](uint64_t wanted, uint64_t had) { return wanted - std::min(wanted, had); };
   const auto name = [&] { return kDirectionNames[direction]; };
   findings.Add(Defect::kCaptureMissed, shortfall(receiver.waits().All().count(), wire.messages[direction]), name);
-  const bool sender_killed = std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
-    return fault.IsLethal() && (direction == kInbound ? fault.target == "peer" : run.subject == "baseline");
-  });
+  const auto kills_peer = [](const Fault& fault) { return fault.IsLethal() && fault.target == "peer"; };
+  const bool sender_killed =
+      direction == kInbound ? std::any_of(run.faults.begin(), run.faults.end(), kills_peer) : KilledBaseline(run);
   if (!sender_killed) findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
 }
 

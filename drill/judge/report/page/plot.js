@@ -42,7 +42,7 @@ function logScale(values) {
 function markEvents(svg, top, bottom) {
   const upright = (s, kind) => add(svg, "line", { class: kind, x1: x(s), x2: x(s), y1: top, y2: bottom });
   for (const fault of report.faults) {
-    const until = fault.until_s ?? (["switchover", "abort"].includes(fault.do) ? fault.at_s : SPAN_S);
+    const until = fault.until_s ?? SPAN_S;
     add(svg, "rect", { class: "fault", x: x(fault.at_s), width: x(until) - x(fault.at_s), y: top, height: bottom - top });
     if (report.faults.length <= MOST_LABELLED_FAULTS) upright(fault.at_s, "strike");
   }

@@ -11,8 +11,8 @@ constexpr Duration kTogether = 100ms;
 // Unlike the application, a reference peer records a send after making it. Killed, it takes the last records with it.
 bool KilledBaseline(const Run& run) {
   return run.subject == "baseline" && std::any_of(run.faults.begin(), run.faults.end(), [](const Fault& fault) {
-    return fault.action == "kill" && fault.IsOnMachine();
-  });
+           return fault.action == "kill" && fault.IsOnMachine();
+         });
 }
 
 class Auditor {

@@ -16,7 +16,8 @@ size_t RecordAt(const Run& run, Time time) {
 }
 
 bool TakesMachineOut(const Fault& fault) {
-  return fault.action == "cut-link" || (fault.IsOnMachine() && fault.action != "cut-arbiter" && fault.action != "switchover");
+  return fault.action == "cut-link" ||
+         (fault.IsOnMachine() && fault.action != "cut-arbiter" && fault.action != "switchover");
 }
 
 // The latest fault to strike the old primary during its term, or else the latest to cut the link under it.

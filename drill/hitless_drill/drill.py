@@ -2,32 +2,40 @@
 
 import asyncio
 import dataclasses
-import itertools
+import json
 import time
 
-from . import configuration, peers, profiles, schedule, tally, timeline
-from .baseline import Baseline
 from .errors import CannotRun, DrillFailed
-from .gateway import SingleGateway
-from .injector import Injector
-from .instruments import Capture
-from .pair import Pair
-from .topology import Topology
+from .faults import timeline
+from .faults.injector import Injector
+from .players import peers, tally
+from .site.instruments import Capture
+from .site.topology import Topology
+from .subjects import configuration
+from .subjects.baseline import Baseline
+from .subjects.gateway import SingleGateway
+from .subjects.pair import Pair
 from .waiting import require, sleep_until, until
+from .workload import profiles, schedule
 
-SUBJECTS = {"pair": Pair, "single": SingleGateway, "baseline": Baseline}
-
-_HEAD_START_NS = 100_000_000  # For every player to hear of the start before it comes.
 _SETUP_PATIENCE_S = 30
 _DRAIN_PATIENCE_S = 4
+_POLL_S = 0.25
+_HASTY_POLL_S = 0.03  # While the drill is waiting for the answers.
 
 
 class Drill:
-    def __init__(self, setting, progress):
+    """Its steps are `set_up`, `play` and `finish`."""
+
+    def __init__(self, setting, arbiter, announce):
         self.setting = setting
-        self._progress = progress
-        self.topology = Topology(setting, setting.workload.peers.count)
-        self.subject = SUBJECTS[setting.subject](setting, self.topology, progress.announce)
+        self.topology = Topology(setting, setting.workload.peers.count, arbiter and arbiter.host)
+        if setting.subject == "pair":
+            self.subject = Pair(setting, self.topology, announce, arbiter)
+        else:
+            self.subject = (SingleGateway if setting.subject == "single" else Baseline)(
+                setting, self.topology, announce
+            )
         if setting.subject != "baseline":
             self.subject.install(configuration.associations_of(setting))
             self.subject.install_application()
@@ -37,27 +45,45 @@ class Drill:
         self._instruments = [self._capture, *self.topology.wires.values()]
         self.injector = Injector(self.subject, self._peers)
         self.origin_ns = self.load_end_ns = None
+        self._hasty = True
 
-    async def run(self, play_faults=None):
-        """Returns the run's part of the manifest. `play_faults(drill)` takes the place of the workload's faults."""
-        scheduled = await self._write_schedules()
-        background = [asyncio.ensure_future(self._poll())]
-        await self._set_up()
-        self._begin()
-        background.append(asyncio.ensure_future(self._show()))
-        cpu_s, _ = await asyncio.gather(self._measure(), (play_faults or Drill._play_faults)(self))
+    async def set_up(self):
+        """Returns when every association is up."""
+        self._scheduled = await self._write_schedules()
+        self._polling = asyncio.ensure_future(self._poll())
+        await self._start_peers_and_instruments()
+        await self.subject.bring_up()
+        for peer in self._peers:
+            peer.order("open", "open")
+        await self._wait_for_associations()
+        self._hasty = False
+
+    async def play(self, origin_ns, play_faults=timeline.play):
+        """Offers the load from the given moment, has `play_faults(drill)` strike, and drains."""
+        self.origin_ns = origin_ns
+        self.load_end_ns = origin_ns + round(self.setting.workload.duration_s * 1e9)
+        for player in self._players:
+            player.begin(origin_ns)
+        self._used_cpu_s, _ = await asyncio.gather(self._measure(), play_faults(self))
         await self._drain()
-        end_ns = time.time_ns()
-        for task in background:
-            task.cancel()
+        self._end_ns = time.time_ns()
+        self._polling.cancel()
+
+    async def finish(self):
+        """Stops everything, and writes the manifest."""
         programs = [*self.topology.programs, *self._instruments]
         crashes = [crash for program in programs for crash in program.crashes]
         await self._tear_down()
+        manifest = self.setting.heading | {"notes": self.setting.notes, "failures": crashes + self.subject.failures}
+        self.setting.path("manifest.json").write_text(json.dumps(manifest | self._describe(), indent=1))
+
+    def _describe(self):
         return {
-            "failures": crashes + self.subject.failures,
+            "seed": self.setting.workload.seed,
+            "subject": self.setting.subject,
             "load_start_ns": self.origin_ns,
             "load_end_ns": self.load_end_ns,
-            "end_ns": end_ns,
+            "end_ns": self._end_ns,
             "associations": self.setting.workload.peers.associations,
             "addresses": self.setting.network.service,
             "peers": self._peer_descriptions,
@@ -65,7 +91,7 @@ class Drill:
                 "placement": self.setting.workload.application.placement,
                 "records": self.subject.application_records,
             },
-            "scheduled": scheduled,
+            "scheduled": self._scheduled,
             "captures": [Capture.FILE],
             "expect": {
                 name: value
@@ -75,12 +101,12 @@ class Drill:
             "faults": [blow.describe() for blow in self.injector.blows],
             "arbiter": self.subject.history,
             "machines": {
-                name: {"cpu_s": cpu_s[name], "peak_rss_mb": server.peak_rss_mb}
+                name: {"cpu_s": self._used_cpu_s[name], "peak_rss_mb": server.peak_rss_mb}
                 for name, server in self.subject.servers.items()
             },
         }
 
-    def _tally(self):
+    def tally(self):
         return tally.take(self._peers, self.subject.owner())
 
     async def _write_schedules(self):
@@ -92,9 +118,9 @@ class Drill:
         )
         return {"inbound": inbound, "outbound": outbound}
 
-    async def _set_up(self):
+    async def _start_peers_and_instruments(self):
         for instrument in self._instruments:
-            instrument.start()
+            self.topology.switch.host.start(instrument)
         for host, peer in zip(self.topology.peers, self._peers):
             host.start(peer)
         ours = [*self._instruments, *self._peers]
@@ -104,29 +130,16 @@ class Drill:
             )
         except DrillFailed as error:
             raise CannotRun(str(error)) from None
-        await self.subject.bring_up()
-        for peer in self._peers:
-            peer.order("open", "open")
-        await self._wait_for_associations()
 
     async def _wait_for_associations(self):
         def up():
-            now = self._tally()
+            now = self.tally()
             return min(now.up, now.up_at_application)
 
         wanted = self.setting.workload.peers.associations
         while (so_far := up()) < wanted:
             complaint = f"With {so_far} of {wanted} associations up, no further one came up"
             await require(lambda: up() > so_far, self.topology.programs, complaint, _SETUP_PATIENCE_S)
-
-    def _begin(self):
-        self.origin_ns = self._progress.origin_ns = time.time_ns() + _HEAD_START_NS
-        self.load_end_ns = self.origin_ns + round(self.setting.workload.duration_s * 1e9)
-        for player in self._players:
-            player.begin(self.origin_ns)
-
-    async def _play_faults(self):
-        await timeline.play(self.setting.workload.fault, self.subject, self.injector, self.origin_ns, self.load_end_ns)
 
     async def _measure(self):
         """Returns the processor time that each machine's gateway used under load."""
@@ -143,11 +156,11 @@ class Drill:
 
     async def _drain(self):
         """Waits until all is delivered, or until nothing has moved for longer than a retransmission can take."""
-        began_ns = time.time_ns()
+        began_ns, self._hasty = time.time_ns(), True
         live = [player for player in self._players if player.running]
         await until(lambda: all(player.status_asked_ns > began_ns for player in live), 1)
-        while not (now := self._tally()).balanced:
-            if not await until(lambda: self._tally() != now, self._drain_patience_s(now)):
+        while not (now := self.tally()).balanced:
+            if not await until(lambda: self.tally() != now, self._drain_patience_s(now)):
                 break
         limit_s = self.setting.workload.expect.redundant_s
         if limit_s and self.setting.subject == "pair":  # A machine that came back late has its full time too.
@@ -169,16 +182,7 @@ class Drill:
                 player.ask_status()
             for server in self.subject.servers.values():
                 server.measure()
-            under_load = self.origin_ns and time.time_ns() < self.load_end_ns
-            await asyncio.sleep(0.25 if under_load else 0.03)
-
-    async def _show(self):
-        workload = self.setting.workload
-        offered = workload.traffic.inbound_per_s + workload.traffic.outbound_per_s
-        step_s = 1 if workload.duration_s <= 300 else 30
-        for second in itertools.count(0, step_s):
-            await sleep_until(self.origin_ns + second * 1e9)
-            self._progress.show(self._tally(), offered, self.subject.roles())
+            await asyncio.sleep(_HASTY_POLL_S if self._hasty else _POLL_S)
 
     async def _tear_down(self):
         """The capture ends first, so that it does not record the farewells."""
@@ -188,5 +192,3 @@ class Drill:
         for host in self.topology.hosts:
             host.freeze(False)
         await asyncio.gather(*(program.stop() for program in (*self._players, *self.topology.wires.values())))
-        for program in self.topology.programs:
-            program.kill()

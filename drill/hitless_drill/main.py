@@ -4,16 +4,16 @@ import asyncio
 import dataclasses
 import itertools
 import json
-import subprocess
 import sys
 from pathlib import Path
 
 from . import options as command_line
-from . import sandbox, soak, workload
-from .addresses import PeersNetwork
 from .errors import CannotRun, DrillFailed
 from .progress import Progress
 from .setting import Setting
+from .site import sandbox
+from .site.addresses import PeersNetwork
+from .workload import workload
 
 
 def main(tools, arguments):
@@ -26,12 +26,29 @@ def main(tools, arguments):
 
 
 def _choose_workload(options):
+    if options.fleet and not options.file:
+        options.file = Path(__file__).parents[1] / "fleet.toml"
     chosen = workload.load(options.file) if options.file else workload.Workload()
     if options.seed is not None:
         chosen = dataclasses.replace(chosen, seed=options.seed)
     if options.soak:
-        chosen = dataclasses.replace(chosen, duration_s=options.soak * 60, fault=())
+        chosen = dataclasses.replace(chosen, duration_s=options.soak * 60)
+    if options.soak or options.upgrade_from:
+        chosen = dataclasses.replace(chosen, fault=(), expect=dataclasses.replace(chosen.expect, takeovers=None))
     return chosen.scaled(options.scale)
+
+
+def _heading(options):
+    if options.soak:
+        name, description = "soak", "Faults drawn at random."
+    elif options.upgrade_from:
+        name, description = "upgrade", "A rolling upgrade from another build, and back."
+    elif options.file:
+        lines = itertools.takewhile(lambda line: line.startswith("#"), Path(options.file).read_text().splitlines())
+        name, description = Path(options.file).stem, " ".join(line.lstrip("# ") for line in lines)
+    else:
+        return {}
+    return {"workload": name, "description": description, "scale": options.scale}
 
 
 def _setting(options, chosen, inside, tools):
@@ -41,6 +58,8 @@ def _setting(options, chosen, inside, tools):
         folder=options.keep or sandbox.SCRATCH / "records",
         tools=tools,
         gateways=(options.bin or tools).resolve(),
+        old_gateways=options.upgrade_from and options.upgrade_from.resolve(),
+        heading=_heading(options),
         subject=options.subject,
         arbiter=options.arbiter,
         network=PeersNetwork(options.ipv6),
@@ -53,7 +72,7 @@ def _run(options, setting):
     try:
         for stale in filter(None, (options.json, options.html)):
             stale.unlink(missing_ok=True)  # An earlier run's verdict must not pass for this one's.
-        return _hold(setting) if options.hold else _drill(options, setting)
+        return asyncio.run(_run_mode(options, setting))
     except (CannotRun, OSError) as error:
         return _complain(error)
     except DrillFailed as error:
@@ -63,50 +82,17 @@ def _run(options, setting):
         return 1
 
 
-def _hold(setting):
-    from .hold import hold
-
-    return asyncio.run(hold(setting, Progress()))
-
-
-def _drill(options, setting):
+async def _run_mode(options, setting):
     # Imported only now: numpy starts threads, and a process with threads cannot enter a user namespace.
-    from .drill import Drill
+    from .modes import fleet, hold, judged, soak, upgrade
+    from .faults import timeline
 
-    name = "soak" if options.soak else Path(options.file).stem
-    progress, peers, traffic = Progress(), setting.workload.peers, setting.workload.traffic
-    progress.say(
-        f"{name} on the {setting.subject}, seed {setting.workload.seed}, scale {options.scale:g}: {peers.count} peers, "
-        f"{peers.associations:,} associations, {traffic.inbound_per_s:,.0f} messages/s in and "
-        f"{traffic.outbound_per_s:,.0f} out for {setting.workload.duration_s:g} s"
-    )
-    run = asyncio.run(Drill(setting, progress).run(soak.play if options.soak else None))
-    manifest = {
-        "workload": name,
-        "seed": setting.workload.seed,
-        "description": _opening_comment(options.file) if options.file else "Faults drawn at random.",
-        "subject": setting.subject,
-        "scale": options.scale,
-        "notes": setting.notes,
-        **run,
-    }
-    setting.path("manifest.json").write_text(json.dumps(manifest, indent=1))
-    return _judge(options, setting)
-
-
-def _opening_comment(file):
-    lines = itertools.takewhile(lambda line: line.startswith("#"), Path(file).read_text().splitlines())
-    return " ".join(line.lstrip("# ") for line in lines)
-
-
-def _judge(options, setting):
-    command = [setting.tool("hitless-judge"), setting.folder]
-    for flag, path in (("--json", options.json), ("--html", options.html)):
-        command += [flag, path] if path else []
-    status = subprocess.run(command).returncode
-    if status != 0 and not options.keep:
-        print("To see the logs and records of a run, give it --keep DIR.")
-    return status if status in (0, 1) else 2
+    if options.hold:
+        return await hold.run(setting, Progress())
+    if options.fleet:
+        return await fleet.run(setting, Progress(), options)
+    play_faults = soak.play if options.soak else upgrade.play if options.upgrade_from else timeline.play
+    return await judged.run(setting, Progress(), options, play_faults)
 
 
 def _complain(error):

@@ -5,8 +5,8 @@ import os
 import tomllib
 from pathlib import Path
 
-from . import schema
-from .sandbox import PRIVATE_MOUNT
+from .site.sandbox import PRIVATE_MOUNT
+from .workload import schema
 
 _EPILOG = """Exits with 0 if the workload's expectations hold, with 1 if they do not, and with 2 for a bad file or a
 machine that cannot offer the load. docs/drill.md says more."""
@@ -19,7 +19,7 @@ def parse(arguments):
         epilog=_EPILOG,
     )
     add = parser.add_argument
-    add("file", nargs="?", metavar="FILE", help="the workload; --soak and --hold can do without")
+    add("file", nargs="?", metavar="FILE", help="the workload")
     add("--seed", type=_checked(int, schema.integer(0, 2**63 - 1)), metavar="N", help="in place of the file's")
     add("--scale", type=_scale, default=1.0, metavar="F", help="multiplies peers, associations and rates; or `auto`")
     add("--json", type=_output, metavar="OUT", help="writes the report for programs")
@@ -39,16 +39,23 @@ def parse(arguments):
     add("--bin", type=Path, metavar="DIR", help="takes `hitless` from another build")
     add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")
 
-    mode = parser.add_argument_group("instead of the workload's faults").add_mutually_exclusive_group().add_argument
+    mode = (
+        parser.add_argument_group("other kinds of run, for which FILE is optional")
+        .add_mutually_exclusive_group()
+        .add_argument
+    )
     mode("--soak", type=_checked(float, schema.positive), metavar="MINUTES", help="draws faults at random")
+    mode("--upgrade-from", type=Path, metavar="DIR", help="rolls from the build in DIR to this one, and back")
+    mode("--fleet", type=_checked(int, schema.integer(2, 2000)), metavar="PAIRS", help="many pairs on one etcd")
     mode("--hold", action="store_true", help="leaves a pair with an echo running, to try by hand")
 
     parser.set_defaults(subject="pair")
     options = parser.parse_args(arguments)
-    if not (options.file or options.soak or options.hold):
+    special = options.soak or options.upgrade_from or options.fleet or options.hold
+    if not (options.file or special):
         parser.error("name a workload, such as workloads/card-failure.toml")
-    if (options.soak or options.hold) and options.subject != "pair":
-        parser.error(f"--soak and --hold need the pair, not --{options.subject}")
+    if special and options.subject != "pair":
+        parser.error(f"this kind of run needs the pair, not --{options.subject}")
     if options.keep and options.keep.exists() and (not options.keep.is_dir() or any(options.keep.iterdir())):
         parser.error(f"--keep: {options.keep} is not an empty folder")
     return options

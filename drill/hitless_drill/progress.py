@@ -1,7 +1,11 @@
 """What the drill shows while it runs: each event as it happens, and a line of figures each second."""
 
+import itertools
 import sys
 import time
+
+from .players.tally import Tally
+from .waiting import sleep_until
 
 _BAR = 20
 
@@ -19,7 +23,21 @@ class Progress:
         line = f"{self._clock(at_ns, 3)}  >> {event}"
         self.say(f"\033[1m{line}\033[0m" if self._colour else line)
 
-    def show(self, tally, offered_per_s, roles):
+    async def follow(self, drills):
+        """Shows the drills' figures, added up, until it is cancelled."""
+        workload = drills[0].setting.workload
+        offered = (workload.traffic.inbound_per_s + workload.traffic.outbound_per_s) * len(drills)
+        for second in itertools.count(0, 1 if workload.duration_s <= 300 else 30):
+            await sleep_until(self.origin_ns + second * 1e9)
+            total = Tally(*map(sum, zip(*(drill.tally() for drill in drills))))
+            if len(drills) == 1:
+                self._show(total, offered, drills[0].subject.roles())
+            else:
+                self._show(
+                    total, offered, f"{sum(drill.subject.is_in('redundant') for drill in drills)} pairs redundant"
+                )
+
+    def _show(self, tally, offered_per_s, roles):
         """The bar is what is being delivered, in both directions, against what the workload offers."""
         now = time.time_ns()
         if self._last:

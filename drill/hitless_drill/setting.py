@@ -3,10 +3,11 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .addresses import PeersNetwork
 from .errors import CannotRun
-from .sandbox import Sandbox
-from .workload import Workload
+from .site import addresses
+from .site.addresses import PeersNetwork
+from .site.sandbox import SCRATCH, Sandbox
+from .workload.workload import Workload
 
 
 @dataclass
@@ -16,10 +17,13 @@ class Setting:
     folder: Path  # The run folder of docs/judge.md.
     tools: Path  # The instruments: the peer, the application, the capture, the judge and the wire.
     gateways: Path  # The build under test.
+    heading: dict = field(default_factory=dict)  # For the report: the name, description and scale of the workload.
     subject: str = "pair"
     arbiter: str = "embedded"
     network: PeersNetwork = PeersNetwork(ipv6=False)
     overrides: tuple = ()  # Pairs of a dotted key of the gateway's configuration and its value.
+    old_gateways: Path | None = None  # The build that an upgrade starts from.
+    member: int | None = None  # Which pair of a fleet this is.
     pcap: Path | None = None
     notes: list = field(default_factory=list)  # For the report: what was left out, and why.
 
@@ -34,9 +38,18 @@ class Setting:
     def tool(self, name):
         return _built(self.tools / name)
 
+    def hitless(self, old=False):
+        return _built((old and self.old_gateways or self.gateways) / "hitless")
+
     @property
-    def hitless(self):
-        return _built(self.gateways / "hitless")
+    def pair(self):
+        return "drill" if self.member is None else f"pair{self.member}"
+
+    def scratch(self, name):
+        return SCRATCH / self.pair / name
+
+    def management(self, host):
+        return addresses.management(self.member or 0, host)
 
     def note(self, sentence):
         if sentence not in self.notes:

@@ -6,13 +6,15 @@ import socket
 import time
 from pathlib import Path
 
-from hitless_drill import addresses, linux, sandbox, workload
-from hitless_drill.injector import Injector
-from hitless_drill.pair import Pair
-from hitless_drill.program import Program
+from hitless_drill.faults.injector import Injector
 from hitless_drill.setting import Setting
-from hitless_drill.topology import Topology
-from hitless_drill.workload import Fault
+from hitless_drill.site import addresses, linux, sandbox
+from hitless_drill.site.disk import LoopDisk
+from hitless_drill.site.program import Program
+from hitless_drill.site.topology import Topology
+from hitless_drill.subjects.pair import Pair
+from hitless_drill.workload import workload
+from hitless_drill.workload.workload import Fault
 
 BIN = Path(os.environ["HITLESS_BIN"])
 
@@ -40,7 +42,7 @@ class Site(Pair):
             host.programs.append(self.servers[host.name])
             host.start(self.servers[host.name])
         for wire in self.topology.wires.values():
-            wire.start()
+            self.topology.switch.host.start(wire)
         self.injector = Injector(self, peers=[])
 
     def strike(self, **fault):
@@ -109,7 +111,7 @@ async def test_power_off_is_silent_until_the_host_is_back(site):
     connection = site.connect(site.b, addresses.LINK["a"], socket.SOCK_STREAM)
     await site.strike(do="power-off")
     assert hear(connection) == "silence"
-    assert site.answer(site.b, addresses.MANAGEMENT["a"]) == "silence"
+    assert site.answer(site.b, site.setting.management("a")) == "silence"
 
 
 @on_site()
@@ -132,7 +134,7 @@ async def test_a_disk_keeps_only_what_was_synced_and_nothing_after_a_wipe(site):
         os.fsync(journal)
         print("not synced", file=journal)
     await site.strike(do="power-off", for_s=0.01)
-    assert path.read_text() == ("synced\n" if site.a.disk.forgets_unsynced else "synced\nnot synced\n")
+    assert path.read_text() == ("synced\n" if isinstance(site.a.disk, LoopDisk) else "synced\nnot synced\n")
     await site.strike(do="wipe", for_s=0.01)
     assert not list(site.a.disk.path.iterdir())
 
@@ -159,7 +161,7 @@ async def test_a_one_way_cut_leaves_the_other_way_and_the_other_networks(site):
         listener.settimeout(0.2)
         site.connect(sender, addresses.LINK[receiver.name]).sendto(b"?", (addresses.LINK[receiver.name], 9))
         assert hear(listener) == heard
-    assert site.answer(site.a, addresses.MANAGEMENT["b"]) == "echo"
+    assert site.answer(site.a, site.setting.management("b")) == "echo"
 
 
 @on_site("[network]\nlink_delay_ms = 30\nlink_mbit_s = 1")

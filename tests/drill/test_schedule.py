@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from hitless_drill import schedule, workload
+from hitless_drill.workload import schedule, workload
 
 
 @pytest.fixture

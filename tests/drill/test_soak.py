@@ -1,4 +1,4 @@
-from hitless_drill.soak import judge_growth
+from hitless_drill.modes.soak import judge_growth
 
 
 def test_steady_growth_fails_the_soak():

@@ -2,8 +2,8 @@ import re
 from pathlib import Path
 
 import pytest
-from hitless_drill import workload
 from hitless_drill.errors import CannotRun
+from hitless_drill.workload import workload
 
 ROOT = Path(__file__).parents[2]
 

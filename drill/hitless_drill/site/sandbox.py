@@ -13,8 +13,8 @@ import traceback
 from dataclasses import dataclass
 from pathlib import Path
 
+from ..errors import CannotRun
 from . import linux
-from .errors import CannotRun
 
 PRIVATE_MOUNT = Path("/run")
 SCRATCH = PRIVATE_MOUNT / "drill"

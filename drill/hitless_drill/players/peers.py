@@ -6,13 +6,14 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import addresses, profiles
+from ..site import addresses
+from ..workload import profiles
 from .player import Player
 
 # How long to try one of the gateway's addresses is the choice of a switch's program, not of its stack.
 _DIALING = ("--init-max-retrans", 2, "--init-rto-max-ms", 3000)
 _CLOCK_SAMPLES = 40
-_GUEST = Path(__file__).parents[2] / "tools/guest.sh"
+_GUEST = Path(__file__).parents[3] / "tools/guest.sh"
 
 
 class Association(NamedTuple):

@@ -1,9 +1,10 @@
 """An unreplicated usrsctp endpoint in the pair's place, with both addresses and prompt SACKs."""
 
-from . import linux, peers
-from .blow import Blow
+from ..faults.blow import Blow
+from ..players import peers
+from ..site import linux
+from ..waiting import require
 from .subject import Subject
-from .waiting import require
 
 _ADDRESS_OF = {"primary": "a", "standby": "b"}
 

@@ -1,10 +1,11 @@
 """Hitless itself as the subject: one gateway with its application. pair.py adds the mate and the arbiter."""
 
-from . import addresses, configuration, peers
-from .player import Player
-from .program import Program
+from ..players import peers
+from ..players.player import Player
+from ..site.program import Program
+from ..waiting import require
+from . import configuration
 from .subject import Subject
-from .waiting import require
 
 
 class SingleGateway(Subject):
@@ -14,9 +15,9 @@ class SingleGateway(Subject):
         """`associations` holds the configuration's [[listener]] and [[dial]] tables."""
         self.configurations = {}
         for name, host in self.topology.machines.items():
-            configuration.run_folder(name).mkdir(parents=True)
+            self.setting.scratch(name).mkdir(parents=True)
             path = configuration.write(self.setting, self.topology, name, self.arbiter, associations)
-            command = [self.setting.hitless, "run", "--config", path]
+            command = [self.setting.hitless(old=True), "run", "--config", path]
             self.configurations[name] = path
             self.servers[name] = Program(f"gateway on {name}", command, self.setting.log(name))
             host.programs.append(self.servers[name])
@@ -27,9 +28,9 @@ class SingleGateway(Subject):
     def endpoints(self, host):
         """Where an application on the host finds the machines."""
         return [
-            configuration.run_folder(name) / "application.sock"
+            self.setting.scratch(name) / "application.sock"
             if name == host.name
-            else f"{addresses.MANAGEMENT[name]}:{configuration.APPLICATION_PORT}"
+            else f"{self.setting.management(name)}:{configuration.APPLICATION_PORT}"
             for name in self.topology.machines
         ]
 

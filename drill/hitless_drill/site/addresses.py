@@ -8,7 +8,16 @@ UDP_PORT = 9899  # RFC 6951
 FIRST_PEER_PORT = 10000
 
 LINK = {"a": "10.2.0.1", "b": "10.2.0.2"}
-MANAGEMENT = {"a": "10.3.0.1", "b": "10.3.0.2", "arbiter": "10.3.0.3", "application": "10.3.0.4"}
+ARBITER = "10.3.0.3"
+
+
+def management_subnet(pair):
+    """Each pair of a fleet has its own few addresses of 10.3.0.0/16, so that the arbiter can tell them apart."""
+    return ipaddress.ip_network((int(ipaddress.ip_address("10.3.0.0")) + 8 * pair, 29))
+
+
+def management(pair, host):
+    return str(management_subnet(pair)[{"a": 1, "b": 2, "application": 4}[host]])
 
 
 def mate_of(machine):

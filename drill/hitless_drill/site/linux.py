@@ -4,7 +4,7 @@ import ctypes
 import os
 import subprocess
 
-from .errors import CannotRun
+from ..errors import CannotRun
 
 CLONE_NEWNS = 0x00020000
 CLONE_NEWUSER = 0x10000000
@@ -44,11 +44,11 @@ def signal_on_parent_death(number):
     _call("prctl", _PR_SET_PDEATHSIG, ctypes.c_ulong(number))
 
 
-def run(*command, lines=(), pass_fds=()):
+def run(*command, lines=()):
     """Runs a tool with `lines` as its input, and returns its output."""
     command = [str(word) for word in command]
     try:
-        done = subprocess.run(command, input="\n".join(lines) + "\n", capture_output=True, text=True, pass_fds=pass_fds)
+        done = subprocess.run(command, input="\n".join(lines) + "\n", capture_output=True, text=True)
     except FileNotFoundError:
         raise CannotRun(f"{command[0]} is not installed: run `make setup`") from None
     if done.returncode != 0:

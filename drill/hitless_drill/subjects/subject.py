@@ -2,8 +2,8 @@
 
 import random
 
-from . import switch
-from .blow import Blow
+from ..faults.blow import Blow
+from ..site import switch
 
 
 class Subject:

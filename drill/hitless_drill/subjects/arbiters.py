@@ -4,11 +4,14 @@ import base64
 import json
 import time
 
-from . import addresses, configuration, linux
-from .program import Program
-from .waiting import require
+from ..site import addresses, linux
+from ..site.disk import make_disk
+from ..site.host import Host
+from ..site.program import Program
+from ..waiting import require
+from . import configuration
 
-_ADDRESS = addresses.MANAGEMENT["arbiter"]
+_ADDRESS = addresses.ARBITER
 
 
 class _Watch(Program):
@@ -25,28 +28,33 @@ class _Watch(Program):
             self._on_object(json.loads(line))
 
 
-class EmbeddedArbiter:
+class _Arbiter:
+    def __init__(self, setting):
+        self.host = Host("arbiter", ports=[], disk=make_disk(setting, "arbiter"))
+        self.watchers = {}  # For each pair's name, a function that takes a record and its time.
+
+    async def bring_up(self):
+        for program in self.host.programs:
+            self.host.start(program)
+
+
+class EmbeddedArbiter(_Arbiter):
     _ENDPOINT = f"{_ADDRESS}:7413"
 
-    def __init__(self, setting, host, on_record):
-        command = [setting.hitless, "arbiter", "--listen", self._ENDPOINT, "--data", host.disk.path]
+    def __init__(self, setting):
+        super().__init__(setting)
+        command = [setting.hitless(), "arbiter", "--listen", self._ENDPOINT, "--data", self.host.disk.path]
         command += ["--key-file", configuration.key_file(setting, "pair")]
-        self.servers = [_Watch("arbiter", command, setting.log("arbiter"), self._on_swap)]
-        self._on_record = on_record
-        self._host = host
-        host.programs += self.servers
+        self.host.programs.append(_Watch("arbiter", command, setting.log("arbiter"), self._on_swap))
 
     def client_settings(self):
         return {"kind": "embedded", "endpoints": [self._ENDPOINT]}
 
-    async def bring_up(self):
-        self._host.start(self.servers[0])
-
     def _on_swap(self, swap):
-        self._on_record(swap["record"], swap["time_ns"])
+        self.watchers[swap["pair"]](swap["record"], swap["time_ns"])
 
 
-class EtcdArbiter:
+class EtcdArbiter(_Arbiter):
     """Three members with TLS and client certificates. They share a host, so a fault on the arbiter hits them all."""
 
     _MEMBERS = {
@@ -54,17 +62,18 @@ class EtcdArbiter:
         for index in range(3)
     }
 
-    def __init__(self, setting, host, on_record):
+    def __init__(self, setting):
+        super().__init__(setting)
         self._authority, self._certificate, self._key = _make_certificates(setting.path("keys/etcd"))
-        self._on_record = on_record
-        self._host = host
         self._seen = set()
-        members = [
-            Program(f"etcd {name}", self._member(name, host), setting.log(f"etcd-{name}")) for name in self._MEMBERS
+        self.members = [
+            Program(f"etcd {name}", self._member(name), setting.log(f"etcd-{name}")) for name in self._MEMBERS
         ]
-        self._watch = _Watch("watch on etcd", self._watcher(), setting.log("etcd-watch"), self._on_changes)
-        self.servers = [*members, self._watch]
-        host.programs += self.servers
+        watch = self._etcdctl("watch", "--rev", "1", "--prefix", "/hitless/pairs/")
+        self.host.programs += [
+            *self.members,
+            _Watch("watch on etcd", watch, setting.log("etcd-watch"), self._on_changes),
+        ]
 
     def client_settings(self):
         return {
@@ -76,18 +85,29 @@ class EtcdArbiter:
         }
 
     async def bring_up(self):
-        for program in self.servers:
-            self._host.start(program)
-        members = self.servers[:-1]
+        await super().bring_up()
         await require(
-            lambda: all("ready to serve client requests" in member.log.read_text() for member in members),
-            self.servers,
+            lambda: all("ready to serve client requests" in member.log.read_text() for member in self.members),
+            self.host.programs,
             "etcd did not elect a leader",
         )
 
-    def _member(self, name, host):
+    @property
+    def writes(self):
+        return len(self._seen)
+
+    def leader(self):
+        with self.host.entered():
+            statuses = [each["Status"] for each in json.loads(linux.run(*self._etcdctl("endpoint", "status")))]
+        return next(
+            member
+            for member, status in zip(self.members, statuses)
+            if status["header"]["member_id"] == status["leader"]
+        )
+
+    def _member(self, name):
         client, peer = self._MEMBERS[name]
-        command = ["etcd", "--name", name, "--data-dir", host.disk.path / name, "--logger", "zap"]
+        command = ["etcd", "--name", name, "--data-dir", self.host.disk.path / name, "--logger", "zap"]
         command += ["--listen-client-urls", client, "--advertise-client-urls", client]
         command += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
         command += ["--initial-cluster", ",".join(f"{each}={urls[1]}" for each, urls in self._MEMBERS.items())]
@@ -96,17 +116,18 @@ class EtcdArbiter:
             command += [f"{side}trusted-ca-file", self._authority, f"{side}client-cert-auth"]
         return command
 
-    def _watcher(self):
+    def _etcdctl(self, *words):
         command = ["etcdctl", "--endpoints", ",".join(self.client_settings()["endpoints"]), "--dial-timeout", "60s"]
         command += ["--cacert", self._authority, "--cert", self._certificate, "--key", self._key, "--write-out", "json"]
-        return [*command, "watch", "--rev", 1, f"/hitless/pairs/{configuration.PAIR}/record"]
+        return [*command, *words]
 
     def _on_changes(self, response):
-        for event in response["Events"] or ():
-            change = event["kv"]["mod_revision"], event["kv"].get("value")
-            if change[1] and change not in self._seen:  # A watch that is started again begins at the beginning.
-                self._seen.add(change)
-                self._on_record(json.loads(base64.b64decode(change[1])), time.time_ns())
+        for entry in (event["kv"] for event in response["Events"] or ()):
+            *_, pair, name = base64.b64decode(entry["key"]).decode().split("/")
+            change = entry["mod_revision"], entry.get("value")
+            if name == "record" and "value" in entry and change not in self._seen:
+                self._seen.add(change)  # A watch that is started again begins at the beginning.
+                self.watchers[pair](json.loads(base64.b64decode(entry["value"])), time.time_ns())
 
 
 def _make_certificates(stem):

@@ -3,21 +3,25 @@
 import asyncio
 import os
 
-from . import addresses, configuration, schema
-from .injector import Injector
-from .pair import Pair
-from .program import Program, lines_from
-from .sandbox import SCRATCH
-from .topology import Topology
-from .workload import MACHINE_ROLES, Fault
+from ..faults.injector import Injector
+from ..site import addresses
+from ..site.program import Program, lines_from
+from ..site.sandbox import SCRATCH
+from ..site.topology import Topology
+from ..subjects import configuration
+from ..subjects.arbiters import ARBITERS
+from ..subjects.pair import Pair
+from ..workload import schema
+from ..workload.workload import MACHINE_ROLES, Fault
 
 _FAULTS = SCRATCH / "faults"
 _BY_HAND = ("switchover", "kill", "power-off", "wipe", "pause", "isolate", "cut-peers", "cut-arbiter", "cut-link")
 
 
-async def hold(setting, progress):
-    topology = Topology(setting, peer_count=0, visitor=True)
-    pair = Pair(setting, topology, progress.announce)
+async def run(setting, progress):
+    arbiter = ARBITERS[setting.arbiter](setting)
+    topology = Topology(setting, peer_count=0, arbiter=arbiter.host, visitor=True)
+    pair = Pair(setting, topology, progress.announce, arbiter)
     listener = {"port": addresses.SCTP_PORT, "application": configuration.APPLICATION}
     pair.install({"listener": [listener | {"transport": transport} for transport in ("udp", "ip")]})
     echoes = {}
@@ -31,7 +35,8 @@ async def hold(setting, progress):
         echoes[host] = echo
         host.programs.append(echo)
     for wire in topology.wires.values():
-        wire.start()
+        topology.switch.host.start(wire)
+    await arbiter.bring_up()
     await pair.start_gateways()
     for host, echo in echoes.items():
         host.start(echo)
@@ -77,7 +82,7 @@ Run a client of your own, on a host with the address {setting.network.visitor}:
   {enter} --net={outside}/fd/{topology.visitor.namespace} COMMAND
 
 Ask machine a (or b) how it is, and read its log:
-  {enter} {setting.hitless} status --config {pair.configurations["a"]}
+  {enter} {setting.hitless()} status --config {pair.configurations["a"]}
   {enter} tail -f {setting.log("a")}
 
 Strike a fault. Without the number of seconds it lasts for ever:

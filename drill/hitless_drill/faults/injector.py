@@ -8,7 +8,7 @@ import asyncio
 import dataclasses
 import time
 
-from .waiting import sleep_until
+from ..waiting import sleep_until
 
 
 class Injector:

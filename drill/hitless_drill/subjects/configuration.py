@@ -3,10 +3,9 @@
 import json
 import secrets
 
-from . import addresses, peers
-from .sandbox import SCRATCH
+from ..players import peers
+from ..site import addresses
 
-PAIR = "drill"
 APPLICATION = "drill"
 APPLICATION_PORT = 7411
 
@@ -19,19 +18,15 @@ def key_file(setting, name):
     return path
 
 
-def run_folder(machine):
-    return SCRATCH / "run" / machine
-
-
 def write(setting, topology, machine, arbiter, associations):
     """`associations` holds the [[listener]] and [[dial]] tables."""
     workload, network = setting.workload, setting.workload.network
     document = {
-        "pair": PAIR,
+        "pair": setting.pair,
         "node": machine,
         "key_file": key_file(setting, "pair"),
         "state_dir": topology.machines[machine].disk.path,
-        "run_dir": run_folder(machine),
+        "run_dir": setting.scratch(machine),
         "nodes": {name: _node(setting, host) for name, host in topology.machines.items()},
         "group": {"default": {"streams": workload.peers.streams, "receive_window": workload.peers.receive_window}},
         "application": [{"name": APPLICATION, "key_file": key_file(setting, "application")}],
@@ -69,7 +64,7 @@ def _node(setting, host):
     node = {
         "service": setting.network.with_prefix(setting.network.service[host.name]),
         "interface": host.port("peers").interface,
-        "management": addresses.MANAGEMENT[host.name],
+        "management": setting.management(host.name),
     }
     return node | {"link": addresses.LINK[host.name]} if setting.subject == "pair" else node
 

@@ -2,18 +2,20 @@
 
 import asyncio
 
-from . import switch
-from .addresses import mate_of
-from .arbiters import ARBITERS
-from .blow import Blow
+from ..faults.blow import Blow
+from ..site import switch
+from ..site.addresses import mate_of
+from ..waiting import require, until
 from .gateway import SingleGateway
-from .waiting import require
+
+_REDUNDANCY_PATIENCE_S = 30
 
 
 class Pair(SingleGateway):
-    def __init__(self, setting, topology, announce):
+    def __init__(self, setting, topology, announce, arbiter):
         super().__init__(setting, topology, announce)
-        self.arbiter = ARBITERS[setting.arbiter](setting, topology.arbiter, self._on_record)
+        self.arbiter = arbiter
+        arbiter.watchers[setting.pair] = self._on_record
         self._life_of = {}  # For each incarnation, which life of its machine's process it was.
 
     @property
@@ -22,7 +24,6 @@ class Pair(SingleGateway):
 
     async def start_gateways(self):
         programs = self.topology.programs
-        await self.arbiter.bring_up()
         for name, host in self.topology.machines.items():
             host.start(self.servers[name])
         await require(lambda: self.history and self.is_in("redundant"), programs, "The pair did not become redundant")
@@ -31,6 +32,14 @@ class Pair(SingleGateway):
         both_run = all(self._runs(name) for name in self.servers)
         protected = both_run and all(self._is_current(self._record[role]) for role in ("primary", "standby"))
         return {"now": True, "redundant": protected, "resyncing": both_run and not self._record["standby"]}[state]
+
+    async def calm(self, duration_s):
+        """Waits until the pair has been redundant for so long. If it will not be, that fails the run."""
+        while await until(lambda: self.is_in("redundant"), _REDUNDANCY_PATIENCE_S):
+            if not await until(lambda: not self.is_in("redundant"), duration_s):
+                return True
+        self.failures.append(f"The pair was not redundant {_REDUNDANCY_PATIENCE_S} s after a fault had ended.")
+        return False
 
     def roles(self):
         return _describe(self._record) if self.history else ""
@@ -48,17 +57,17 @@ class Pair(SingleGateway):
             return Blow(fault, rules=rules.get(fault.one_way) or switch.unplugged(primary))
         if fault.do == "cut-arbiter":
             host, _ = self.locate(fault.target)
-            ours, arbiters = host.port("mgmt"), self.topology.arbiter.port("mgmt")
+            ours, arbiters = host.port("mgmt"), self.topology.arbiter_port
             return Blow(fault, host, switch.blocked(ours, arbiters) + switch.blocked(arbiters, ours))
         return super().aim(fault)
 
     def locate(self, target):
-        return (self.topology.arbiter, self.arbiter.servers) if target == "arbiter" else super().locate(target)
+        return (self.topology.arbiter, self.arbiter.host.programs) if target == "arbiter" else super().locate(target)
 
     async def switch_over(self, host):
         """A refusal is the right answer to a switchover that could not be hitless, and only to that."""
         was_redundant = self.is_in("redundant")
-        command = self.setting.hitless, "switchover", "--config", self.configurations[host.name]
+        command = self.servers[host.name].command[0], "switchover", "--config", self.configurations[host.name]
         status, output = await asyncio.to_thread(host.run, *command)
         if status != 0:
             sentence = f"`hitless switchover` on {host.name} ended with status {status}: {output}"

@@ -5,8 +5,7 @@ import random
 import statistics
 import time
 
-from .waiting import until
-from .workload import Fault
+from ..workload.workload import Fault
 
 _SPARING = [
     Fault(do="switchover"),
@@ -25,7 +24,6 @@ _DEADLY = [
 _FAULT_S = (0.02, 1.0)  # Some too short to be noticed, most long enough for a takeover.
 _CALM_S = (1.4, 2.0)  # The peers find a path that has come back with their next heartbeat, after 1 s and an RTO.
 _LAST_CALM_NS = 4e9
-_REDUNDANCY_PATIENCE_S = 30
 _GROWTH_ALLOWED = 0.1
 _GROWTH_ALLOWED_MB = 8
 _SAMPLES_NEEDED = 20
@@ -37,8 +35,7 @@ async def play(drill):
     half_time_ns = (drill.origin_ns + drill.load_end_ns) / 2
     resident_mb = {name: [] for name in subject.servers}
     while time.time_ns() < drill.load_end_ns - _LAST_CALM_NS:
-        if not await _calm(subject, draws.uniform(*_CALM_S)):
-            subject.failures.append(f"The pair was not redundant {_REDUNDANCY_PATIENCE_S} s after a fault had ended.")
+        if not await subject.calm(draws.uniform(*_CALM_S)):
             break
         sparing = time.time_ns() > half_time_ns
         if sparing:
@@ -51,14 +48,6 @@ async def play(drill):
     for name, samples in resident_mb.items():
         sentence, grew = judge_growth(name, samples)
         (subject.failures.append if grew else drill.setting.note)(sentence)
-
-
-async def _calm(subject, duration_s):
-    """Waits until the pair has been redundant for so long."""
-    while await until(lambda: subject.is_in("redundant"), _REDUNDANCY_PATIENCE_S):
-        if not await until(lambda: not subject.is_in("redundant"), duration_s):
-            return True
-    return False
 
 
 def judge_growth(machine, samples_mb):

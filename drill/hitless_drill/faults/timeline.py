@@ -2,15 +2,19 @@
 
 import asyncio
 import itertools
+import operator
 import time
 
+from ..waiting import sleep_until, until
 from .blow import Blow
-from .waiting import sleep_until, until
+
+_AT = operator.attrgetter("at_s")
 
 
-async def play(faults, subject, injector, origin_ns, end_ns):
+async def play(drill):
     """Returns when every fault has struck and, if it ends, has ended; or has waited in vain until the load's end."""
-    by_time = itertools.groupby(sorted(faults, key=lambda fault: fault.at_s), key=lambda fault: fault.at_s)
+    subject, injector, origin_ns, end_ns = drill.subject, drill.injector, drill.origin_ns, drill.load_end_ns
+    by_time = itertools.groupby(sorted(drill.setting.workload.fault, key=_AT), key=_AT)
     turn = asyncio.Lock()
 
     async def play_group(at_s, group):

@@ -1,5 +1,7 @@
 """The programs that run in the switch: the capture and the wires."""
 
+import math
+
 from .program import Program
 
 
@@ -21,9 +23,18 @@ class Capture(Instrument):
         for machine in machines:
             command += ["--machine", f"{machine.name}={machine.port('peers').switch_side}"]
         command += ["--peers", ",".join(peer.port("peers").switch_side for peer in peers)]
+        command += ["--ring-mib", _ring_mebibytes(setting.workload.traffic)]
         if setting.pcap:
             command += ["--pcap", setting.pcap]
         super().__init__("capture", command, setting.log("capture"))
+
+
+def _ring_mebibytes(traffic):
+    """Room for some seconds of traffic. The ring is locked memory, which counts when there are 300 of them."""
+    mean_size = sum(size * weight for size, weight in traffic.sizes) / sum(weight for _, weight in traffic.sizes)
+    peak = math.prod(max(1, times) for _, _, times in traffic.bursts)
+    per_s = (traffic.inbound_per_s + traffic.outbound_per_s) * peak * (mean_size + 300)
+    return min(512, 32 + round(8 * per_s / 2**20))
 
 
 class Wire(Instrument):

@@ -4,7 +4,7 @@ import collections
 import json
 import time
 
-from .program import Program
+from ..site.program import Program
 
 
 class Player(Program):

@@ -6,11 +6,11 @@ from . import addresses, linux, switch
 from .disk import make_disk
 from .host import Host, Port
 from .instruments import Wire
-from .sandbox import SCRATCH
 
 
 class Topology:
-    def __init__(self, setting, peer_count, visitor=False):
+    def __init__(self, setting, peer_count, arbiter=None, visitor=False):
+        """`arbiter` is a host that other topologies may be connected to as well."""
         self._setting = setting
         self.switch = switch.Switch()
         self.wires = {}
@@ -19,9 +19,10 @@ class Topology:
         }
         self.peers = [self._peer(index) for index in range(peer_count)]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
-        self.arbiter = self._on_management("arbiter") if setting.subject == "pair" else None
+        self.arbiter = arbiter
+        self.arbiter_port = arbiter and self._port_on(arbiter)
         remote = setting.subject != "baseline" and setting.workload.application.placement == "remote"
-        self.application = self._on_management("application") if remote else None
+        self.application = Host("application", [self._management_port("application")]) if remote else None
         self._cable()
         with ThreadPoolExecutor() as pool:
             list(pool.map(self._furnish, self.hosts))
@@ -42,7 +43,7 @@ class Topology:
         ports = [
             Port(name, "peers"),  # The gateway adds its service address itself.
             Port(name, "link", (f"{addresses.LINK[name]}/24",)),
-            Port(name, "mgmt", (f"{addresses.MANAGEMENT[name]}/24",)),
+            self._management_port(name),
         ]
         return Host(name, ports)
 
@@ -56,9 +57,17 @@ class Topology:
     def _on_peers_network(self, name, own):
         return Host(name, [Port(name, "peers", tuple(map(self._setting.network.with_prefix, own)))])
 
-    @staticmethod
-    def _on_management(name):
-        return Host(name, [Port(name, "mgmt", (f"{addresses.MANAGEMENT[name]}/24",))])
+    def _management_port(self, name):
+        return Port(name, "mgmt", (f"{self._setting.management(name)}/16",))
+
+    def _port_on(self, arbiter):
+        pair = self._setting.member or 0
+        port = Port(arbiter.name, "mgmt", (f"{addresses.ARBITER} peer {addresses.management_subnet(pair)}",), pair)
+        arbiter.ports.append(port)
+        return port
+
+    def _ports_of(self, host):
+        return [self.arbiter_port] if host is self.arbiter else host.ports
 
     def _cable(self):
         workload = self._setting.workload
@@ -74,7 +83,7 @@ class Topology:
         for host in self.hosts:
             is_machine = host.name in self.machines
             bridges = {"peers": inside if is_machine else outside, "link": link.get(host.name), "mgmt": "mgmt"}
-            for port in host.ports:
+            for port in self._ports_of(host):
                 self.switch.plug(host, port, bridges[port.network], isolated=port.network == "peers" and not is_machine)
         self.switch.build()
 
@@ -90,15 +99,13 @@ class Topology:
 
     def _furnish(self, host):
         setting = self._setting
-        host.configure()
-        if host is self.arbiter or (host.name in self.machines and setting.subject != "baseline"):
-            host.disk = make_disk(SCRATCH / "disks" / host.name, setting.sandbox.privileged)
-            if not host.disk.forgets_unsynced:
-                setting.note("Without root there are no loop devices, so a power loss keeps what was not synced.")
+        host.configure(self._ports_of(host))
+        if host.name in self.machines and setting.subject != "baseline":
+            host.disk = make_disk(setting, host.name)
         if host.name in self.machines:
             with host.entered():  # The capture must see packets as they would be on a cable.
                 linux.run("ethtool", "-K", host.port("peers").interface, "tx-udp-segmentation", "off")
             if host.port("link") and setting.workload.network.link_mbit_s:
                 self.switch.cap(host.port("link"), setting.workload.network.link_mbit_s)
         elif host in self.peers and setting.workload.peers.stack == "linux":
-            switch.finish_frames(host.port("peers").switch_side)
+            self.switch.finish_frames(host.port("peers").switch_side)

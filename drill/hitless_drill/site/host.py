@@ -13,15 +13,16 @@ from . import linux
 
 @dataclass(frozen=True)
 class Port:
-    """A cable from the host's interface `network`0 to the switch."""
+    """A cable from the host's interface to the switch."""
 
     host: str
     network: str  # peers, link or mgmt
     addresses: tuple = ()  # With prefix lengths. These come back at every boot; what a program adds does not.
+    number: int = 0
 
     @property
     def interface(self):
-        return f"{self.network}0"
+        return f"{self.network}{self.number}"
 
     @property
     def switch_side(self):
@@ -47,10 +48,10 @@ class Host:
     def entered(self):
         return _entered(self.namespace)
 
-    def configure(self):
+    def configure(self, ports):
         """What the host's own start-up does."""
         lines = ["link set lo up"]
-        for port in self.ports:
+        for port in ports:
             lines += [f"address add {address} dev {port.interface}" for address in port.addresses]
             lines.append(f"link set {port.interface} up")
         with self.entered():
@@ -73,28 +74,25 @@ class Host:
         number = signal.SIGSTOP if frozen else signal.SIGCONT
         for program in self.programs:
             program.signal(number)
-        self.signal_strays(number)
+        self._signal_guests(number)
 
     async def power_cycle(self, wipe):
         """Leaves the host as it is after a boot, with nothing running. It must be silenced and killed first."""
         if self.disk:
             await asyncio.to_thread(self.disk.lose_power)
-        await asyncio.to_thread(self.signal_strays, signal.SIGKILL)
         for program in self.programs:
             await program.exited()
         await asyncio.to_thread(self._renew_namespace)
         if self.disk:
             await asyncio.to_thread(self.disk.restore_power, wipe)
 
-    def signal_strays(self, number):
-        """Reaches the processes that left their program's process group, as a guest kernel does."""
+    def _signal_guests(self, number):
+        """A guest's kernel is outside its program's process group. The guest's own processes stop when it does."""
         ours = os.fstat(self.namespace).st_ino
         for folder in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                if int(folder.name) == os.getpid() or (folder / "ns/net").stat().st_ino != ours:
-                    continue
-                if "TracerPid:\t0\n" in (folder / "status").read_text() or number == signal.SIGKILL:
-                    os.kill(int(folder.name), number)  # A guest's processes stop when its kernel does.
+                if (folder / "ns/net").stat().st_ino == ours and "TracerPid:\t0\n" in (folder / "status").read_text():
+                    os.kill(int(folder.name), number)
 
     def _renew_namespace(self):
         """Addresses, sockets, rules and filters stay behind. The switch's ends of the cables never notice."""
@@ -102,7 +100,7 @@ class Host:
         with _entered(old):
             linux.ip(*(f"link set {port.interface} netns {self.namespace_path}" for port in self.ports))
         os.close(old)
-        self.configure()
+        self.configure(self.ports)
 
 
 @contextlib.contextmanager

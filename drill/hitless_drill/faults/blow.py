@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass, field
 
-from .host import Host
-from .workload import Fault
+from ..site.host import Host
+from ..workload.workload import Fault
 
 
 @dataclass(eq=False)

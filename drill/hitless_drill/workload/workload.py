@@ -4,7 +4,7 @@ import tomllib
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from .errors import CannotRun
+from ..errors import CannotRun
 from .schema import BadKey, boolean, integer, key, number, one_of, positive, read, rows, table, tables
 
 PROFILES = ("stock", "carrier", "tuned", "quick", "asconf", "bare")

@@ -18,15 +18,20 @@ _EXT4_IOC_SHUTDOWN = 0x8004587D
 _EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
 
-def make_disk(path, privileged):
+def make_disk(setting, name):
+    path = setting.scratch(f"disk-{name}")
     path.mkdir(parents=True)
-    return LoopDisk(path) if privileged and os.path.exists("/dev/loop-control") else FolderDisk(path)
+    if setting.member is not None:
+        setting.note("In a fleet the machines' disks are folders in memory, and keep what was not synced.")
+    elif not (setting.sandbox.privileged and os.path.exists("/dev/loop-control")):
+        setting.note("Without root there are no loop devices, so a power loss keeps what was not synced.")
+    else:
+        return LoopDisk(path)
+    return FolderDisk(path)
 
 
 class FolderDisk:
-    """What is left without root: a folder, which forgets nothing."""
-
-    forgets_unsynced = False
+    """A folder, which forgets nothing."""
 
     def __init__(self, path):
         self.path = path
@@ -42,8 +47,6 @@ class FolderDisk:
 
 class LoopDisk:
     """ext4 on a loop device. Its file is nameless and on the machine's real disk, so a sync takes a real sync's time."""
-
-    forgets_unsynced = True
 
     def __init__(self, path):
         self.path = path

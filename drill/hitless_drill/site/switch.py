@@ -1,23 +1,26 @@
-"""The switch: the drill's own network namespace, with a bridge for each network and a filter that cuts cables.
+"""The switch: a network namespace with a bridge for each network, and a filter that cuts cables.
 
 A cut is silent. Frames vanish in the switch and no host loses its carrier, which is the harder case to detect.
 """
 
 import ctypes
 
+from ..errors import CannotRun
 from . import linux
-from .errors import CannotRun
+from .host import Host
 
 _WIRE_SIDES = ("near", "far")
 
 
 class Switch:
     def __init__(self):
-        # Each frame is spared a walk through the IP firewall, and the switch itself stays silent.
-        for family in ("iptables", "ip6tables", "arptables"):
-            linux.sysctl(f"net/bridge/bridge-nf-call-{family}", 0)
-        linux.sysctl("net/ipv6/conf/default/disable_ipv6", 1)
-        self._nftables = _Nftables()
+        self.host = Host("switch", ports=[])
+        with self.host.entered():
+            # Each frame is spared a walk through the IP firewall, and the switch itself stays silent.
+            for family in ("iptables", "ip6tables", "arptables"):
+                linux.sysctl(f"net/bridge/bridge-nf-call-{family}", 0)
+            linux.sysctl("net/ipv6/conf/default/disable_ipv6", 1)
+            self._nftables = _Nftables()
         self._nftables.run(
             "add table bridge drill", "add chain bridge drill cuts { type filter hook forward priority 0; }"
         )
@@ -47,15 +50,22 @@ class Switch:
             self._lines.append(f"link set {port.switch_side} type bridge_slave isolated on")
 
     def build(self):
-        linux.ip(*self._lines)
+        with self.host.entered():
+            linux.ip(*self._lines)
         for interface in self._wires:
-            finish_frames(interface)
+            self.finish_frames(interface)
+
+    def finish_frames(self, interface):
+        """Makes the kernel cut and checksum what it sends there, as a card would, for a reader that is no kernel."""
+        with self.host.entered():
+            linux.run("ethtool", "-K", interface, "tx", "off")
 
     def cap(self, port, mbit_s):
         """Limits what the switch sends to the port, behind a queue of 10 ms."""
         burst = max(72_000, int(mbit_s * 125))  # A millisecond's worth, and at least one offloaded TCP segment.
         shape = f"rate {int(mbit_s * 1e6)}bit burst {burst} latency 10ms"
-        linux.run("tc", "qdisc", "add", "dev", port.switch_side, "root", "tbf", *shape.split())
+        with self.host.entered():
+            linux.run("tc", "qdisc", "add", "dev", port.switch_side, "root", "tbf", *shape.split())
 
     def filter(self, rules):
         """Replaces all the cuts, in one atomic step."""
@@ -80,11 +90,6 @@ def deaf(port):
 
 def unplugged(*ports):
     return [rule for port in ports for rule in mute(port) + deaf(port)]
-
-
-def finish_frames(interface):
-    """Makes the kernel cut and checksum what it sends there, as a card would, for a reader that is not a kernel."""
-    linux.run("ethtool", "-K", interface, "tx", "off")
 
 
 class _Nftables:

@@ -1,0 +1,1 @@
+"""Striking faults, at their times, and undoing them."""

@@ -1,0 +1,1 @@
+"""The kinds of run that the command line offers."""

@@ -1,0 +1,125 @@
+"""--fleet: many pairs on one three-member etcd, each with a site, a load and a verdict of its own.
+
+The workload's faults strike every second pair at the same moment. Later etcd's leader is killed, which no pair may feel.
+"""
+
+import asyncio
+import dataclasses
+import json
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from ..drill import Drill
+from ..errors import CannotRun
+from ..faults import timeline
+from ..subjects.arbiters import EtcdArbiter
+from ..waiting import sleep_until
+from ..workload.workload import Expect
+from . import judged
+
+_SPARED = Expect(max_stall_ms=200, takeovers=0)  # As for a pair at rated load with no fault.
+_LEADER_DIES_AT = 0.7  # Of the duration.
+_SET_UP_AT_ONCE = 12
+_FAILURES_SHOWN = 10
+
+
+async def run(setting, progress, options):
+    if any(fault.target == "arbiter" for fault in setting.workload.fault):
+        raise CannotRun(f"{options.file}: a fleet shares its arbiter, so the workload may not strike it")
+    progress.say(judged.introduce(setting, f"each of {options.fleet} pairs"))
+    etcd = EtcdArbiter(setting)
+    drills = [Drill(_setting_of(setting, member), etcd, announce=lambda *_: None) for member in range(options.fleet)]
+    await etcd.bring_up()
+    await _set_up(drills)
+    progress.origin_ns = judged.choose_origin(len(drills))
+    _, load, _ = await asyncio.gather(
+        judged.play(drills, progress, timeline.play),
+        _measure(etcd, setting.workload, progress),
+        _kill_leader(etcd, setting.workload, progress),
+    )
+    await asyncio.gather(*(drill.finish() for drill in drills))
+    return _report(drills, load, progress, options)
+
+
+def _setting_of(setting, member):
+    workload = dataclasses.replace(setting.workload, seed=setting.workload.seed + member)
+    if member % 2:
+        workload = dataclasses.replace(workload, fault=(), expect=_SPARED)
+    folder = setting.folder / f"pair{member}"
+    return dataclasses.replace(setting, workload=workload, member=member, folder=folder, pcap=None, notes=[])
+
+
+async def _set_up(drills):
+    room = asyncio.Semaphore(_SET_UP_AT_ONCE)
+
+    async def set_up(drill):
+        async with room:
+            await drill.set_up()
+
+    await asyncio.gather(*map(set_up, drills))
+
+
+async def _kill_leader(etcd, workload, progress):
+    await sleep_until(progress.origin_ns + _LEADER_DIES_AT * workload.duration_s * 1e9)
+    leader = await asyncio.to_thread(etcd.leader)
+    leader.kill()
+    progress.announce(f"kill the leader, {leader.name}", time.time_ns())
+
+
+async def _measure(etcd, workload, progress):
+    """etcd's load, all members together, in each second: at rest is before the first fault."""
+    samples = []
+    for second in range(int(workload.duration_s) + 1):
+        await sleep_until(progress.origin_ns + second * 1e9)
+        resident_mb = sum(member.measure() or 0 for member in etcd.members)
+        samples.append((sum(member.cpu_s for member in etcd.members), etcd.writes, resident_mb))
+    seconds = [
+        {"cores": round(now[0] - before[0], 2), "writes_per_s": now[1] - before[1], "rss_mb": round(now[2])}
+        for before, now in zip(samples, samples[1:])
+    ]
+    quiet = seconds[: max(1, int(min((fault.at_s for fault in workload.fault), default=len(seconds))))]
+    return {
+        "at_rest": {name: round(sum(each[name] for each in quiet) / len(quiet), 2) for name in seconds[0]},
+        "peak": {name: max(each[name] for each in seconds) for name in seconds[0]},
+    }
+
+
+def _judge(drill):
+    path = drill.setting.path("report.json")
+    status = judged.judge(drill.setting, path, None, quietly=True)
+    if not path.exists():
+        raise CannotRun(f"{drill.setting.pair} could not be judged")
+    return status, json.loads(path.read_text())
+
+
+def _report(drills, etcd_load, progress, options):
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        statuses, reports = zip(*pool.map(_judge, drills))
+    status = 1 if 1 in statuses else max(statuses)
+    struck_ns = [drill.injector.blows[0].begin_ns for drill in drills if drill.injector.blows]
+    takeovers = sorted(ms for report in reports for ms in report["takeover_ms"])
+    summed = ("messages", "lost", "duplicated", "reordered", "corrupted", "restarts", "takeovers")
+    summary = {
+        "pairs": len(drills),
+        **{name: sum(report[name] for report in reports) for name in summed},
+        "faults_spread_ms": round((max(struck_ns) - min(struck_ns)) / 1e6, 1) if all(struck_ns or [None]) else None,
+        "median_takeover_ms": takeovers[len(takeovers) // 2] if takeovers else None,
+        "max_takeover_ms": max(takeovers, default=None),
+        "max_stall_ms": max(report["max_stall_ms"] for report in reports),
+        "spared_max_stall_ms": max(report["max_stall_ms"] for report in reports[1::2]),
+        "etcd": etcd_load,
+    }
+    failures = [f"pair{member}: {each}" for member, report in enumerate(reports) for each in report["failures"]]
+    progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(drills)} pairs passed")
+    for name, value in (*summary.items(), *(("failure", each) for each in failures[:_FAILURES_SHOWN])):
+        progress.say(f"  {name}: {value}")
+    if options.json:
+        details = {"takeover_ms": takeovers, "notes": drills[0].setting.notes}
+        options.json.write_text(
+            json.dumps({"passed": status == 0, "failures": failures, **summary, **details}, indent=2)
+        )
+    if options.html:
+        worst = max(range(len(drills)), key=lambda member: (statuses[member] == 1, reports[member]["max_stall_ms"]))
+        judged.judge(drills[worst].setting, None, options.html, quietly=True)
+    return status

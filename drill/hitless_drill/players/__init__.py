@@ -1,0 +1,1 @@
+"""The programs that send and receive the messages."""

@@ -1,0 +1,1 @@
+"""What is tested: the pair, a single gateway or the baseline."""

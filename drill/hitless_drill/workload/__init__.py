@@ -1,0 +1,1 @@
+"""The workload format, and the schedules that are drawn from it."""

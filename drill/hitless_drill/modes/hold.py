@@ -1,6 +1,5 @@
 """--hold: a pair with an echo application, left running for a client of one's own and faults by hand."""
 
-import asyncio
 import os
 
 from ..faults.injector import Injector

@@ -7,7 +7,7 @@ find_package(Threads REQUIRED)
 
 add_executable(hitless-peer
   address.cc association.cc console.cc endpoint.cc linux_stack.cc main.cc options.cc player.cc recorder.cc schedule.cc
-  usrsctp_stack.cc)
+  turn_taking.cc usrsctp_stack.cc)
 target_compile_features(hitless-peer PRIVATE cxx_std_20)
 target_link_libraries(hitless-peer PRIVATE CLI11::CLI11 Threads::Threads sctp usrsctp ${CMAKE_DL_LIBS})
 # No newer compiler's warning may break the build of a folder that cannot change.

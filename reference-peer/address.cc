@@ -52,12 +52,4 @@ std::vector<char> Pack(std::span<const Address> addresses) {
   return packed;
 }
 
-std::vector<Address> Unpack(const void* packed, int count) {
-  std::vector<Address> addresses;
-  for (const char* next = static_cast<const char*>(packed); count-- > 0; next += addresses.back().length()) {
-    addresses.push_back(Address::From(next));
-  }
-  return addresses;
-}
-
 }  // namespace hitless::peer

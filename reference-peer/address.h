@@ -26,6 +26,5 @@ struct Address {
 
 // The socket API's form of a list: socket addresses of mixed sizes, back to back (RFC 6458, 9.1).
 std::vector<char> Pack(std::span<const Address> addresses);
-std::vector<Address> Unpack(const void* packed, int count);
 
 }  // namespace hitless::peer

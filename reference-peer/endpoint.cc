@@ -38,7 +38,7 @@ Endpoint::Endpoint(const Options& options, const Clock& clock, Recorder& recorde
 }
 
 void Endpoint::OpenSocket(uint16_t port, const std::vector<Association::Line>& lines) {
-  const auto socket = static_cast<SocketNumber>(sockets_.size());
+  const auto socket = static_cast<SocketNumber>(ports_.size());
   bool listening = false;
   for (const Association::Line& line : lines) {
     const auto [place, fresh] = associations_.try_emplace(line.index, shared_, line, socket);
@@ -47,7 +47,7 @@ void Endpoint::OpenSocket(uint16_t port, const std::vector<Association::Line>& l
     listening = true;
     for (const Address& remote : line.remote) listening_for_[{socket, remote}] = &place->second;
   }
-  sockets_.push_back({port, lines.size() == 1 ? &associations_.at(lines[0].index) : nullptr});
+  ports_.push_back(port);
   std::vector<Address> local;
   for (const std::string& host : shared_.options.addresses) local.push_back(Address::Parse(host, port));
   stack_->OpenSocket(local, listening);
@@ -84,15 +84,15 @@ void Endpoint::Apply(const Entry& action, Association& association) {
 }
 
 void Endpoint::SetBound(const std::string& host, bool bound) {
-  for (SocketNumber socket = 0; socket < sockets_.size(); ++socket) {
-    Require(-stack_->SetBound(socket, Address::Parse(host, sockets_[socket].port), bound), "bindx " + host);
+  for (SocketNumber socket = 0; socket < ports_.size(); ++socket) {
+    Require(-stack_->SetBound(socket, Address::Parse(host, ports_[socket]), bound), "bindx " + host);
   }
 }
 
 void Endpoint::AskPrimary(const std::string& host) {
   for (const auto& [index, association] : associations_) {
     if (!association.up()) continue;
-    const Address local = Address::Parse(host, sockets_[association.socket()].port);
+    const Address local = Address::Parse(host, ports_[association.socket()]);
     Require(-stack_->AskPrimary(association.handle(), local), "ask-primary " + host);
   }
 }
@@ -118,7 +118,7 @@ void Endpoint::OnPiece(const Piece& piece) {
 void Endpoint::OnEvent(const Event& event) {
   const auto found = shared_.by_handle.find(event.handle);
   if (found != shared_.by_handle.end()) return found->second->OnEvent(event);
-  if (Association* association = event.entry.kind == Kind::kOtherEvent ? nullptr : Recognize(event.handle)) {
+  if (Association* association = event.entry.kind == Kind::kOtherEvent ? nullptr : Recognize(event)) {
     association->Adopt(event.handle);
     return association->OnEvent(event);
   }
@@ -128,15 +128,10 @@ void Endpoint::OnEvent(const Event& event) {
   if (entry.kind == Kind::kUp) stack_->Abort(event.handle);
 }
 
-Association* Endpoint::Recognize(Handle handle) {
-  const std::vector<Address> addresses = stack_->RemoteAddresses(handle);
-  // One that came and went while its socket was not being read has no addresses any more.
-  if (addresses.empty()) return sockets_[handle.socket].only_association;
-  for (const Address& remote : addresses) {
-    for (const Address& pattern : {remote, Address{remote.host, 0}}) {
-      const auto found = listening_for_.find({handle.socket, pattern});
-      if (found != listening_for_.end()) return found->second;
-    }
+Association* Endpoint::Recognize(const Event& event) const {
+  for (const Address& pattern : {event.remote, Address{event.remote.host, 0}}) {
+    const auto found = listening_for_.find({event.handle.socket, pattern});
+    if (found != listening_for_.end()) return found->second;
   }
   return nullptr;
 }

@@ -31,16 +31,11 @@ class Endpoint final : public Stack::Listener {
 
   void OpenSocket(uint16_t port, const std::vector<Association::Line>& lines);
   void Apply(const Entry& action, Association& association);
-  Association* Recognize(Handle handle);
-
-  struct Socket {
-    uint16_t port;
-    Association* only_association;
-  };
+  Association* Recognize(const Event& event) const;
 
   const std::unique_ptr<Stack> stack_;
   Surroundings shared_;
-  std::vector<Socket> sockets_;
+  std::vector<uint16_t> ports_;  // By socket.
   std::map<uint32_t, Association> associations_;
   std::map<std::pair<SocketNumber, Address>, Association*> listening_for_;
 };

@@ -105,14 +105,6 @@ class LinuxStack final : public Stack {
         setsockopt(sockets_[handle.socket], IPPROTO_SCTP, SCTP_SET_PEER_PRIMARY_ADDR, &request, sizeof request));
   }
 
-  std::vector<Address> RemoteAddresses(Handle handle) override {
-    sockaddr* packed = nullptr;
-    const int count = sctp_getpaddrs(sockets_[handle.socket], static_cast<sctp_assoc_t>(handle.id), &packed);
-    std::vector<Address> addresses = Unpack(packed, count);
-    if (count > 0) sctp_freepaddrs(packed);
-    return addresses;
-  }
-
   StackCounters Counters() override {
     StackCounters counters;
     std::ifstream file("/proc/net/sctp/snmp");
@@ -139,7 +131,8 @@ class LinuxStack final : public Stack {
   bool ReadOne(SocketNumber socket) {
     alignas(cmsghdr) char control[CMSG_SPACE(sizeof(sctp_rcvinfo)) + CMSG_SPACE(sizeof(sctp_nxtinfo))];
     iovec space{buffer_.get(), kReadBufferBytes};
-    msghdr message{nullptr, 0, &space, 1, control, sizeof control, 0};
+    sockaddr_storage from{};
+    msghdr message{&from, sizeof from, &space, 1, control, sizeof control, 0};
     const ssize_t size = recvmsg(sockets_[socket], &message, 0);
     if (size <= 0) return false;
     sctp_rcvinfo info{};
@@ -148,7 +141,7 @@ class LinuxStack final : public Stack {
       if (item->cmsg_type == SCTP_RCVINFO) std::memcpy(&info, CMSG_DATA(item), sizeof info);
       more |= item->cmsg_type == SCTP_NXTINFO;
     }
-    Deliver(listener_, socket, {buffer_.get(), static_cast<size_t>(size)}, message.msg_flags, info);
+    Deliver(listener_, socket, {buffer_.get(), static_cast<size_t>(size)}, message.msg_flags, info, from);
     return more;
   }
 

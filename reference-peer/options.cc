@@ -39,6 +39,7 @@ void AddStackOptions(CLI::App& app, Options& options) {
   app.add_option("--quick-failover", options.quick_failover);
   app.add_option("--asconf", options.asconf);
   app.add_flag("--unlimited-chunk-sends", options.unlimited_chunk_sends);
+  app.add_flag("--parallel", options.parallel);
   app.add_flag("--nagle", options.nagle);
   app.add_option("--sysctl")->take_all()->each([&options](const std::string& setting) {
     const auto [name, value] = SplitSetting(setting);
@@ -62,6 +63,7 @@ void AddPlayerOptions(CLI::App& app, Options& options) {
   app.add_option("--dials-per-s", options.dials_per_s)->check(CLI::PositiveNumber);
   app.add_option("--redial-ms", options.redial_ms);
   app.add_option("--queue-limit", options.queue_limit);
+  app.add_option("--slack-us", options.slack_us)->check(CLI::PositiveNumber);
   app.add_option("--flush-ms", options.flush_ms);
   app.add_option("--status-ms", options.status_ms);
 }

@@ -30,10 +30,10 @@ struct Options {
   std::vector<std::pair<std::string, uint32_t>> sysctls;
   std::vector<std::pair<int, std::string>> sctp_options;
 
-  bool nagle = false, echo = false, dial_together = false;
+  bool nagle = false, echo = false, dial_together = false, parallel = false;
   uint32_t dials_per_s = 1000, redial_ms = 100;
   uint64_t queue_limit = 4'000'000;
-  uint32_t flush_ms = 0, status_ms = 0;
+  uint32_t flush_ms = 0, status_ms = 0, slack_us = 1;
 };
 
 Options ParseOptions(int argc, char** argv);

@@ -1,6 +1,7 @@
 #include "player.h"
 
 #include <poll.h>
+#include <sys/prctl.h>
 
 #include <sstream>
 
@@ -45,6 +46,7 @@ Player::Player(const Options& options)
 }
 
 void Player::Run() {
+  prctl(PR_SET_TIMERSLACK, options_.slack_us * 1000UL);  // Only now, or the stack's timer thread would inherit it.
   Console::Print("ready");
   for (const std::string& command : options_.commands) Obey(command);
   for (;;) {

@@ -115,9 +115,9 @@ sctp_assoc_t Decode(const sctp_notification& notification, Entry& entry, Address
 
 // Hands the listener what one read returned.
 void Deliver(Stack::Listener& listener, SocketNumber socket, std::span<const uint8_t> bytes, int flags,
-             const sctp_rcvinfo& info) {
+             const sctp_rcvinfo& info, const sockaddr_storage& from) {
   if (flags & MSG_NOTIFICATION) {
-    Event event{};
+    Event event{.remote = Address::From(&from)};
     const auto& notification = *reinterpret_cast<const sctp_notification*>(bytes.data());
     event.handle = {socket, static_cast<uint32_t>(Decode(notification, event.entry, event.path))};
     listener.OnEvent(event);

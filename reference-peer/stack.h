@@ -23,8 +23,9 @@ struct Handle {
 
 struct Event {
   Handle handle;
-  Entry entry;   // As it is to be recorded, but for the association; the id of a failed send has only its low half.
-  Address path;  // For kPathChanged.
+  Entry entry;     // As it is to be recorded, but for the association; the id of a failed send has only its low half.
+  Address remote;  // Any one of the far end's addresses.
+  Address path;    // For kPathChanged.
 };
 
 // A message, or a part of one.
@@ -68,7 +69,6 @@ class Stack {
   virtual int SetBound(SocketNumber socket, const Address& local, bool bound) = 0;
   virtual int AskPrimary(Handle handle, const Address& local) = 0;
 
-  virtual std::vector<Address> RemoteAddresses(Handle handle) = 0;
   virtual StackCounters Counters() = 0;
 
   // Call Read, which calls the listener, when the descriptor is readable. Call Sweep some dozen times a second.

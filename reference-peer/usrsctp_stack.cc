@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "socket_api.h"
+#include "turn_taking.h"
 
 namespace hitless::peer {
 namespace {
@@ -58,6 +59,7 @@ class UsrsctpStack final : public Stack {
  public:
   UsrsctpStack(const Options& options, Listener& listener, std::mutex& turn)
       : options_(options), listener_(listener), turn_(turn), bell_(Require(eventfd(0, EFD_NONBLOCK), "eventfd")) {
+    if (!options.parallel) MakeOtherThreadsTake(turn);
     usrsctp_init(options.udp_port, nullptr, nullptr);
     SetSysctls(options);
     EnlargeKernelSockets(options.udp_port != 0 ? IPPROTO_UDP : IPPROTO_SCTP);
@@ -120,14 +122,6 @@ class UsrsctpStack final : public Stack {
                                       sizeof request));
   }
 
-  std::vector<Address> RemoteAddresses(Handle handle) override {
-    sockaddr* packed = nullptr;
-    const int count = usrsctp_getpaddrs(sockets_[handle.socket].raw, handle.id, &packed);
-    std::vector<Address> addresses = Unpack(packed, count);
-    if (count > 0) usrsctp_freepaddrs(packed);
-    return addresses;
-  }
-
   StackCounters Counters() override {
     sctpstat statistics;
     usrsctp_get_stat(&statistics);
@@ -164,12 +158,12 @@ class UsrsctpStack final : public Stack {
     bool deferred = false;
   };
 
-  // Runs on the library's receiving thread after each packet. Reading here saves a wake-up for each message; leaving
-  // it to a main thread that is awake anyway keeps the receiving thread, which is the library's limit, from waiting.
+  // Runs on the library's receiving thread after each packet. Reading here saves a wake-up for each message. With
+  // --parallel, a main thread that is awake anyway reads instead, so the receiving thread never waits.
   static void OnActivity(struct socket*, void* argument, int) {
     Socket& socket = *static_cast<Socket*>(argument);
     if (!socket.readable()) return;
-    if (const std::unique_lock turn(socket.stack->turn_, std::try_to_lock); turn) {
+    if (std::unique_lock turn(socket.stack->turn_, std::defer_lock); LibraryThreadHasTurn() || turn.try_lock()) {
       if (socket.stack->Drain(socket)) eventfd_write(socket.stack->bell_, 1);
       socket.stack->listener_.OnTurnEnded();
     } else {
@@ -193,14 +187,16 @@ class UsrsctpStack final : public Stack {
         break;
       }
       sctp_rcvinfo info{};
-      socklen_t info_length = sizeof info, from_length = 0;
+      sockaddr_storage from{};
+      socklen_t info_length = sizeof info, from_length = sizeof from;
       unsigned info_type = 0;
       int flags = 0;
-      const ssize_t size = usrsctp_recvv(socket.raw, buffer_.get(), kReadBufferBytes, nullptr, &from_length, &info,
-                                         &info_length, &info_type, &flags);
+      const ssize_t size =
+          usrsctp_recvv(socket.raw, buffer_.get(), kReadBufferBytes, reinterpret_cast<sockaddr*>(&from), &from_length,
+                        &info, &info_length, &info_type, &flags);
       if (size <= 0) break;
       events |= (flags & MSG_NOTIFICATION) != 0;
-      Deliver(listener_, socket.number, {buffer_.get(), static_cast<size_t>(size)}, flags, info);
+      Deliver(listener_, socket.number, {buffer_.get(), static_cast<size_t>(size)}, flags, info, from);
     }
     return events;
   }

@@ -67,7 +67,8 @@ class Side:
                    "--associations", self.folder / "table", "--record", self.folder / "record", *options]
         prefixed = [address + ("/64" if ":" in address else "/24") for address in self.addresses]
         if self.stack == "linux":
-            command = [ROOT / "tools/guest.sh", "wire", ",".join(prefixed), *command, "--flush-ms", "20"]
+            guest = ["taskset", "-c", str(max(os.sched_getaffinity(0))), ROOT / "tools/guest.sh"]
+            command = [*guest, "wire", ",".join(prefixed), *command, "--flush-ms", "20"]
         else:
             self.shell(";".join(f"ip address replace {one} dev wire {'nodad' * (':' in one)}" for one in prefixed))
         self.process = subprocess.Popen([*self.enter, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE,

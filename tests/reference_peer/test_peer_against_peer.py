@@ -140,3 +140,29 @@ def test_reconfigures_its_addresses(make_rig):
         rig.switch.tell(f"{command} 192.0.2.11")
         wait_until(lambda: (1, change) in rig.server.records(Kind.PATH_CHANGED)[["stream", "size"]].tolist())
         time.sleep(0.1)
+
+
+def test_half_a_message_cut_off_by_an_abort_is_not_taken_for_a_corrupt_one(make_rig):
+    rig = make_rig()
+    rig.launch(1, both="--udp-port 9899 --receive-window 65536")
+    rig.switch.tell("stop-reading")
+    rig.switch.status()
+    rig.server.play(messages(1, 0, 1, sizes=[2**20]))
+    time.sleep(0.5)
+    rig.server.tell("abort")
+    rig.server.await_status(lost=1)
+    time.sleep(0.1)
+    rig.switch.tell("resume-reading")
+    rig.switch.await_status(lost=1, up=1)
+    assert rig.switch.status()["received"] == 0
+
+
+@pytest.mark.parametrize("make_rig", ["usrsctp"], indirect=True)
+@pytest.mark.parametrize("option, lost", [("", 1), ("--unlimited-chunk-sends", 0)])
+def test_the_limit_on_sends_of_one_chunk_can_be_lifted(make_rig, option, lost):
+    rig = make_rig()
+    rig.launch(1, switch=option)
+    rig.drop_at_server("udp dport 9899 @th,160,8 0 @th,176,16 1016")  # The only DATA chunk of that length.
+    rig.switch.play(messages(400, 0.8, 1, sizes=[1000] + [32] * 399))
+    rig.switch.await_status(playing=0)
+    assert rig.switch.status()["fast_retransmits"] > 25 and rig.switch.status()["lost"] == lost

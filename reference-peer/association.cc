@@ -11,6 +11,13 @@ constexpr size_t kLargestReassembly = 16 * kLargestMessage;
 
 bool MeansNoRoom(int error) { return error == EAGAIN || error == ENOBUFS || error == ENOMEM; }
 
+bool IsCutShort(std::span<const uint8_t> payload) {
+  PayloadHeader header;
+  if (payload.size() < sizeof header) return false;
+  std::memcpy(&header, payload.data(), sizeof header);
+  return header.check == static_cast<uint32_t>(PayloadSeed(header)) && header.size > payload.size();
+}
+
 }  // namespace
 
 void Association::Open() {
@@ -81,6 +88,8 @@ void Association::OnEvent(const Event& event) {
       if (line_.remote[i].host == event.path.host) entry.stream = static_cast<uint16_t>(i);
     }
   }
+  if (entry.kind == Kind::kPartialDeliveryAborted) cut_short_.reset();
+  ReportCutShort();
   Note(entry.kind, entry);
   if (event.handle != handle_) return;
   switch (entry.kind) {
@@ -178,6 +187,7 @@ void Association::DropWaiting() {
 }
 
 void Association::OnPiece(const Piece& piece) {
+  ReportCutShort();
   const std::pair key(piece.stream, piece.unordered);
   if (piece.last && !partial_.contains(key)) return Receive(piece, piece.bytes);
   std::vector<uint8_t>& whole = partial_[key];
@@ -202,10 +212,20 @@ void Association::Receive(const Piece& piece, std::span<const uint8_t> payload) 
     }
   } else {
     message.flags |= kCorrupt;
+    if (IsCutShort(payload)) {
+      cut_short_ = message;
+      return;
+    }
   }
   Note(Kind::kReceived, message);
   message.flags = ordering | kEchoed;
   if (shared_.options.echo) Offer(message, payload);
+}
+
+// usrsctp marks the end of a half-delivered message when its association ends, and says so only in the next event. So a
+// message that is too short counts as corrupt once anything else has followed it.
+void Association::ReportCutShort() {
+  if (cut_short_) Note(Kind::kReceived, *std::exchange(cut_short_, std::nullopt));
 }
 
 void Association::SetAlarm(Time time) {

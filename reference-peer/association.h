@@ -73,6 +73,7 @@ class Association {
   void RetryLater();
   void DropWaiting();
   void Receive(const Piece& piece, std::span<const uint8_t> payload);
+  void ReportCutShort();
   void SetAlarm(Time time);
   void Note(Kind kind, Entry entry = {});
 
@@ -86,6 +87,7 @@ class Association {
   Time alarm_{}, blocked_since_{};
   uint64_t last_sent_id_ = 0;
   std::deque<Waiting> waiting_;
+  std::optional<Entry> cut_short_;
   std::map<std::pair<uint16_t, bool>, std::vector<uint8_t>> partial_;  // By stream and ordering.
 };
 

@@ -118,7 +118,7 @@ void Endpoint::OnPiece(const Piece& piece) {
 void Endpoint::OnEvent(const Event& event) {
   const auto found = shared_.by_handle.find(event.handle);
   if (found != shared_.by_handle.end()) return found->second->OnEvent(event);
-  if (Association* association = event.entry.kind == Kind::kOtherEvent ? nullptr : Recognize(event)) {
+  if (Association* association = event.entry.kind == Kind::kUp ? Recognize(event) : nullptr) {
     association->Adopt(event.handle);
     return association->OnEvent(event);
   }

@@ -105,6 +105,8 @@ sctp_assoc_t Decode(const sctp_notification& notification, Entry& entry, Address
       return notification.sn_shutdown_event.sse_assoc_id;
     case SCTP_PARTIAL_DELIVERY_EVENT:
       entry.kind = Kind::kPartialDeliveryAborted;
+      // usrsctp 0.9.5 writes the stream and the sequence number in 16 bits each, though its header says 32.
+      if (notification.sn_header.sn_length < sizeof(sctp_pdapi_event)) return notification.sn_pdapi_event.pdapi_seq;
       return notification.sn_pdapi_event.pdapi_assoc_id;
     default:
       entry.kind = Kind::kOtherEvent;

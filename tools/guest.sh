@@ -65,9 +65,12 @@ busybox poweroff -f
 END
 chmod +x "$scratch/init"
 
+mkfifo "$scratch/input"
+exec 3<> "$scratch/input" 4>&1 5<&0
+setpriv --pdeathsig KILL /usr/bin/python3 -IS "$(dirname "$0")/guest_input.py" "$scratch/input" <&5 > /dev/null 4>&- &
+
 # The guest's memory is a file in TMPDIR, which must be an executable tmpfs. Its processes get a PID namespace whose
 # first process dies with this script, however that ends: the kernel then leaves none of them behind.
-exec 3<&0 4>&1
 TMPDIR=/dev/shm setpriv --pdeathsig KILL unshare --pid --kill-child setsid sh -c '"$@"; :' guest \
   linux.uml mem="${GUEST_MEMORY:-512M}" loglevel=0 rootfstype=hostfs rootflags=/ ro init="$scratch/init" \
   uml_dir="$scratch" con=null ssl=null con0=fd:3,fd:4 \

@@ -20,7 +20,7 @@ class Baseline(Subject):
         ]
         command += ["--associations", peers.write_gateway_table(setting, setting.path("baseline.table"), verb)]
         command += ["--schedule", peers.outbound_schedule(setting), "--record", setting.path(record)]
-        command += ["--sack-delay-ms", 0]
+        command += ["--sack-delay-ms", 0, "--parallel"]  # Taking turns would cost it a third of its capacity or more.
         self._endpoint = peers.ReferencePeer("baseline", command, setting.log("baseline"))
         self.servers["a"] = self.applications["a"] = self._endpoint
         self.application_records = [record]

@@ -87,7 +87,7 @@ class EtcdArbiter(_Arbiter):
     async def bring_up(self):
         await super().bring_up()
         await require(
-            lambda: all("ready to serve client requests" in member.log.read_text() for member in self.members),
+            lambda: all("serving client traffic" in member.log.read_text() for member in self.members),
             self.host.programs,
             "etcd did not elect a leader",
         )

@@ -1,0 +1,38 @@
+# The kernel's fence
+
+**Problem.** A process can freeze between checking its lease and sending. What it then sends is harmless to the
+peer's state (it is history that the successor holds), but its *host* is not harmless: one ARP reply, or one ordinary
+ARP request from the old address, moves every peer's traffic back to a machine that no longer serves.
+
+**What was built.** A `tc` filter on the interface's egress (`src/host/kernel/fence.bpf.c`) compares the kernel's
+monotonic clock with a deadline in a map that the daemon has mapped into its memory.
+
+| option | verdict |
+| --- | --- |
+| nftables set element with a timeout | Not built. The timeout is relative: a process frozen just before renewing reopens the fence when it wakes. Each renewal is also a netlink transaction, 250 times a second. |
+| BPF map updated by system call | Not built. Absolute, but a call on the loop's thread for each heartbeat. |
+| BPF map in shared memory | Chosen. A renewal costs 45 to 70 ns, the clock read included. |
+| cgroup or socket filter | Not built. It does not see ARP, which is the part that matters. |
+| `tcx` link | Not built. It dies with the process unless pinned, and needs Linux 6.6. A classic filter with a fixed handle stays, and the next process replaces it in one step. |
+
+Cost per packet, sent through a veth and a bridge by an unoptimised test (median of 200 runs of 1,000, on a busy
+machine): 9.3 µs without the fence and 8.9 µs with it over IPv4; 10.5 and 10.4 µs over IPv6. It is below the noise.
+`tests/kernel/measurements.cc` makes these figures.
+
+**A deadline alone was not enough**, in two ways that turned up while writing down the contract:
+
+- A packet can wait, in a sending thread's queue or for ARP, while the fence closes *and reopens*. So the low byte of
+  the packet mark counts the openings, and the filter passes only the current one.
+- A deposed machine rejoins as standby, so its fence reopens, while the netlink call that removes the mate's address
+  may still be waiting for the kernel's lock. So the map also says which side's addresses are claimed, and that store
+  takes effect at once.
+
+**Telling pairs apart.** The first idea was a hash of the pair's name in the mark. Sixteen spare bits collide more
+often than not among 300 pairs. The filter matches the source address instead, and the mark says only "a gateway's".
+
+**Where BPF is not permitted** (a user namespace, for one) the daemon warns and runs unfenced. Safety never rested on
+the fence.
+
+**Limits.** It guards one interface: a route that takes the gateway's packets out of another avoids it. It sits before
+the interface's queue, so a packet that is already queued there still leaves. The rule against a loaded `sctp`
+module's ABORTs is tested with an unmarked raw socket in the module's place, because the test kernel has no module.

@@ -36,9 +36,17 @@ void ReadReferencePeer(const std::vector<std::filesystem::path>& paths, const st
 struct Tenure {
   std::filesystem::path path;
   Record resumed;
-  Time succeeded = kNever;  // When the next one began.
+  Time succeeded = kNever;  // When the next one that counts began.
   uint64_t inherited = 0;   // The last of its commits that later ones built on.
 };
+
+bool HasConfirmedCommit(const Tenure& tenure) {
+  BinaryFile<Record> file(tenure.path);
+  while (const Record* record = file.Next()) {
+    if (record->entry.kind == drill::kCommitConfirmed) return true;
+  }
+  return false;
+}
 
 std::vector<Tenure> FindTenures(const Run& run) {
   std::vector<Tenure> tenures;
@@ -50,9 +58,11 @@ std::vector<Tenure> FindTenures(const Run& run) {
     tenures.push_back({path, *first});
   }
   std::sort(tenures.begin(), tenures.end(), [](auto& a, auto& b) { return a.resumed.time_ns < b.resumed.time_ns; });
+  // An instance that slept through its whole term begins its tenure last of all, and can commit nothing.
+  while (tenures.size() > 1 && !HasConfirmedCommit(tenures.back())) tenures.pop_back();
   // From the last back through the checkpoints. A tenure that is passed over left no commit behind.
   for (size_t heir = tenures.size() - 1, index = heir; !tenures.empty() && index-- > 0;) {
-    tenures[index].succeeded = TimeOf(tenures[index + 1].resumed.time_ns);
+    tenures[index].succeeded = TimeOf(tenures[heir].resumed.time_ns);
     const peer::Entry& resumed = tenures[heir].resumed.entry;
     if (tenures[index].resumed.entry.id != static_cast<uint64_t>(resumed.due_ns)) continue;
     tenures[index].inherited = resumed.size;

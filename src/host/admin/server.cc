@@ -7,6 +7,7 @@
 #include <semaphore>
 
 #include "host/system/clock.h"
+#include "host/system/errors.h"
 #include "host/system/socket.h"
 
 namespace hitless::host {

@@ -115,7 +115,7 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   if (!pair.single) section.Require("endpoints", R"(["203.0.113.9:7413"])");
   if (section.Read("endpoints", arbiter.endpoints)) {
     if (arbiter.endpoints.empty()) section.Reject("endpoints", "must list at least one");
-    if (arbiter.kind == ArbiterConfig::Kind::kEmbedded && arbiter.endpoints.size() > 1) {
+    if (arbiter.kind == arbiter::Kind::kEmbedded && arbiter.endpoints.size() > 1) {
       section.Reject("endpoints", R"(must list just one embedded arbiter; for a cluster, set `kind = "etcd"`)");
     }
   }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "host/arbiter/config.h"
 #include "host/key.h"
 #include "node/config.h"
 
@@ -39,9 +40,7 @@ struct Certificates {
 };
 
 struct ArbiterConfig {
-  enum class Kind { kEmbedded, kEtcd };
-
-  Kind kind = Kind::kEmbedded;
+  arbiter::Kind kind = arbiter::Kind::kEmbedded;
   std::vector<std::string> endpoints;
   Certificates certificates;
   std::string user;

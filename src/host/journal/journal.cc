@@ -1,7 +1,7 @@
 #include "host/journal/journal.h"
 
 #include "host/loop/duty_cycle.h"
-#include "host/system/socket.h"
+#include "host/system/errors.h"
 
 namespace hitless::host {
 namespace {

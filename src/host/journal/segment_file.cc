@@ -4,7 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "host/system/socket.h"
+#include "host/system/errors.h"
 
 namespace hitless::host {
 namespace {

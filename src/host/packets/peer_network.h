@@ -19,6 +19,7 @@ class PeerNetwork {
   void Send(const sctp::Datagram& datagram, uint32_t mark);
 
   PacketSender& sender() { return sender_; }
+  const PacketSender& sender() const { return sender_; }
   uint64_t packets_received() const { return received_; }
 
  private:

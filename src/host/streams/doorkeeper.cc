@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "host/system/clock.h"
+#include "host/system/errors.h"
 
 namespace hitless::host {
 namespace {

@@ -12,7 +12,7 @@
 
 #include "base/assert.h"
 #include "host/system/clock.h"
-#include "host/system/socket.h"
+#include "host/system/errors.h"
 
 namespace hitless::host {
 namespace {

@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "host/system/errors.h"
+
 namespace hitless::host {
 
 SocketAddress::SocketAddress(const IpAddress& address, uint16_t port) {
@@ -25,10 +27,6 @@ IpAddress SocketAddress::address() const {
 std::string SocketAddress::ToString() const {
   const std::string host = address().ToString();
   return family() == AF_INET ? fmt::format("{}:{}", host, port()) : fmt::format("[{}]:{}", host, port());
-}
-
-absl::Status SystemError(std::string_view action) {
-  return absl::UnavailableError(fmt::format("cannot {}: {}", action, std::strerror(errno)));
 }
 
 bool SetOption(int socket, int level, int option, int value) {

@@ -31,9 +31,6 @@ class SocketAddress {
   };
 };
 
-// "Cannot <action>: <what errno says>".
-absl::Status SystemError(std::string_view action);
-
 bool SetOption(int socket, int level, int option, int value);
 
 // A non-blocking socket on `local`, an address that the host may not have yet, and may lose and regain.

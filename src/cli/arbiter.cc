@@ -1,0 +1,49 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "host/arbiter/embedded_server.h"
+#include "host/config/parts.h"
+#include "host/log.h"
+#include "host/system/process.h"
+
+namespace hitless::cli {
+namespace {
+
+absl::Status ReadKey(const std::filesystem::path& file, Bytes& into) {
+  const absl::StatusOr<host::Key> key = host::Key::Read(file);
+  if (key.ok()) into = host::ArbiterKey(*key);
+  return key.status();
+}
+
+absl::Status ReadKeys(const ArbiterOptions& options, host::arbiter::ServerConfig& config) {
+  absl::Status status;
+  if (!options.key_file.empty()) status = ReadKey(options.key_file, config.shared_key);
+  if (options.key_dir.empty()) return status;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(options.key_dir, error)) {
+    const std::filesystem::path& file = entry.path();
+    if (file.extension() == ".key") status.Update(ReadKey(file, config.keys[file.stem()]));
+  }
+  return error ? absl::InvalidArgumentError(fmt::format("cannot list {}: {}", options.key_dir, error.message()))
+               : status;
+}
+
+void PrintSwap(const std::string& line) {
+  std::puts(line.c_str());
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+Exit Arbiter(const ArbiterOptions& options) {
+  const host::FileDescriptor stop_signals = host::CatchStopSignals();
+  host::arbiter::ServerConfig config = {
+      .listen = options.listen, .data = options.data, .new_identity = options.new_identity, .on_swap = PrintSwap};
+  if (const absl::Status status = ReadKeys(options, config); !status.ok()) return Fail(status, Exit::kBadUsage);
+  host::Log log(host::LogFormat::kText, "arbiter");
+  const auto server = host::arbiter::EmbeddedServer::Open(std::move(config), log);
+  const absl::Status status = server.ok() ? (*server)->Run(stop_signals.get()) : server.status();
+  return status.ok() ? Exit::kDone : Fail(status);
+}
+
+}  // namespace hitless::cli

@@ -1,0 +1,43 @@
+#include "host/config/parts.h"
+
+#include <fstream>
+
+#include "host/system/socket.h"
+
+namespace hitless::host {
+
+arbiter::Config ArbiterPart(const Config& config) {
+  const ArbiterConfig& arbiter = config.arbiter;
+  arbiter::Config part = {.kind = arbiter.kind,
+                          .pair = config.pair,
+                          .endpoints = arbiter.endpoints,
+                          .key = ArbiterKey(config.key),
+                          .ca_file = arbiter.certificates.ca_file,
+                          .certificate_file = arbiter.certificates.certificate_file,
+                          .private_key_file = arbiter.certificates.private_key_file,
+                          .user = arbiter.user};
+  for (size_t side = 0; side < config.machines.size(); ++side) {
+    const Machine& machine = config.machines[side];
+    part.machines[side] = {machine.name, SocketAddress(machine.management, config.ports.admin).ToString()};
+  }
+  std::getline(std::ifstream(arbiter.password_file), part.password);
+  return part;
+}
+
+kernel::Config KernelPart(const Config& config) {
+  kernel::Config part = {.pair = config.pair,
+                         .side = config.node.pair.side,
+                         .interface = config.self().interface,
+                         .fence = config.kernel.fence,
+                         .shadowing = config.node.pair.shadowing,
+                         .hook = config.kernel.hook};
+  for (size_t side = 0; side < config.machines.size(); ++side) part.service[side] = config.machines[side].service;
+  return part;
+}
+
+Bytes ArbiterKey(const Key& pair_key) {
+  const Key key = pair_key.Derive("arbiter");
+  return {key.bytes.begin(), key.bytes.end()};
+}
+
+}  // namespace hitless::host

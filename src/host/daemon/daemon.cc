@@ -1,0 +1,68 @@
+#include "host/daemon/daemon.h"
+
+#include <fmt/format.h>
+#include <sys/signalfd.h>
+
+#include "host/daemon/routes.h"
+#include "host/system/clock.h"
+#include "host/system/process.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr Duration kInputPerTurn = 1ms;
+constexpr Duration kSwitchoverPatience = 3s;
+// The successor needs us while it takes up its role: we relay for it, and it gates on us.
+constexpr Duration kLingerAfterSwitchover = 200ms;
+
+}  // namespace
+
+Daemon::Daemon(Config config, EventLog& log)
+    : config_(std::move(config)), log_(log), gateway_(config_, loop_, log), admin_(config_.key, log) {
+  AddRoutes(admin_, *this);
+}
+
+absl::Status Daemon::Run(int stop_signals) {
+  if (absl::Status status = gateway_.Start(); !status.ok()) return status;
+  if (absl::Status status = admin_.Start(config_); !status.ok()) return status;
+  PinCode();
+  const Watch signals(loop_, stop_signals, Urgency::kControl, [&] { OnStopSignal(stop_signals); });
+  duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after / 3, log_);
+  log_.Write(Severity::kInfo, "started",
+             fmt::format("Running as process {}, with {} shards.", getpid(), config_.shards));
+
+  for (Instant deadline = gateway_.Turn(), now = Now(); !MayStop(now);) {
+    const Instant due = std::min(deadline, stop_at_);
+    loop_.Wait(due, gateway_.heed());
+    const Instant woke = Now();
+    loop_.Dispatch(woke + kInputPerTurn);
+    deadline = gateway_.Turn();
+    now = Now();
+    duty_cycle_->OnTurn(due, woke, now);
+  }
+  SetRealtimePriority(pthread_self(), 0);
+  log_.Write(Severity::kInfo, "stopped", "Stopping, as asked.");
+  return absl::OkStatus();
+}
+
+void Daemon::OnStopSignal(int stop_signals) {
+  signalfd_siginfo signal;
+  if (read(stop_signals, &signal, sizeof signal) <= 0) return;
+  const Instant now = Now();
+  const bool first_signal = std::exchange(stop_at_, now) == kNever;
+  if (!first_signal || config_.node.pair.single || gateway_.node().role() != node::Role::kPrimary) return;
+  if (const std::optional<std::string> refusal = gateway_.node().Switchover(now)) {
+    log_.Write(Severity::kAlarm, "stopping_as_primary", "Stopping without a switchover: " + *refusal + ".");
+  } else {
+    stop_at_ = now + kSwitchoverPatience;
+  }
+}
+
+bool Daemon::MayStop(Instant now) {
+  if (stop_at_ != kNever && gateway_.node().role() != node::Role::kPrimary) {
+    stop_at_ = std::min(stop_at_, now + kLingerAfterSwitchover);
+  }
+  return now >= stop_at_;
+}
+
+}  // namespace hitless::host

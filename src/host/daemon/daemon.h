@@ -1,0 +1,51 @@
+#pragma once
+
+#include <future>
+
+#include "host/admin/server.h"
+#include "host/daemon/gateway.h"
+#include "host/loop/duty_cycle.h"
+
+namespace hitless::host {
+
+// `hitless run`: the gateway, the loop that drives it, and the operator's way in.
+class Daemon {
+ public:
+  // The configuration's folders must be ours.
+  Daemon(Config config, EventLog& log);
+
+  // Serves until the descriptor from CatchStopSignals has a signal. A primary switches over first, if it can.
+  absl::Status Run(int stop_signals);
+
+  // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
+  // does not get to it soon, in which case it still may.
+  template <typename Task>
+  std::optional<std::invoke_result_t<Task>> OnLoop(Task task) {
+    const auto packaged = std::make_shared<std::packaged_task<std::invoke_result_t<Task>()>>(std::move(task));
+    auto result = packaged->get_future();
+    loop_.Post([packaged] { (*packaged)(); });
+    if (result.wait_for(kLoopPatience) != std::future_status::ready) return std::nullopt;
+    return result.get();
+  }
+
+  // These are for the loop's thread.
+  const Config& config() const { return config_; }
+  Gateway& gateway() { return gateway_; }
+  const DutyCycle& duty_cycle() const { return *duty_cycle_; }
+
+ private:
+  static constexpr Duration kLoopPatience = 2s;
+
+  void OnStopSignal(int stop_signals);
+  bool MayStop(Instant now);
+
+  Config config_;
+  EventLog& log_;
+  EventLoop loop_;
+  Gateway gateway_;
+  std::optional<DutyCycle> duty_cycle_;
+  Instant stop_at_ = kNever;
+  AdminServer admin_;
+};
+
+}  // namespace hitless::host

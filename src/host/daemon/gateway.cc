@@ -1,0 +1,120 @@
+#include "host/daemon/gateway.h"
+
+#include "host/config/parts.h"
+#include "host/system/clock.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr Duration kHeartbeatSlack = 1ms;
+constexpr int kMaxHeartbeatRounds = 3;
+constexpr Duration kCongestionPoll = 200us;
+
+}  // namespace
+
+Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
+    : config_(config),
+      loop_(loop),
+      log_(log),
+      disposal_("disposal", [](std::span<std::shared_ptr<void>>) {}),
+      journal_(config.state_dir, config.realtime_priority, log,
+               {.synced =
+                    [this](std::vector<uint64_t> tickets) {
+                      loop_.Post([this, tickets = std::move(tickets)] {
+                        for (const uint64_t ticket : tickets) node_.OnJournalSynced(Now(), ticket);
+                      });
+                    },
+                .failed =
+                    [this](uint64_t segment, std::string why) {
+                      loop_.Post([this, segment, why] { node_.OnJournalFailed(Now(), segment, why); });
+                    }}),
+      peers_(config.shards, loop, log, [this](const sctp::Datagram& datagram) { node_.OnPacket(Now(), datagram); }),
+      connections_(loop, log, *this),
+      node_(config.node, *this, Now()) {}
+
+absl::Status Gateway::Start() {
+  // First, because a second process for the same addresses fails here, before it can disturb the first one's fence.
+  if (absl::Status status = peers_.Open(config_); !status.ok()) return status;
+  auto kernel = kernel::Kernel::Start(KernelPart(config_), log_,
+                                      [this] { loop_.Post([this] { node_.OnSegmentAnswered(Now()); }); });
+  if (!kernel.ok()) return kernel.status();
+  kernel_ = *std::move(kernel);
+  absl::Status status = journal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); });
+  if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
+  return status.ok() ? connections_.doorkeeper().Start(config_) : status;
+}
+
+absl::Status Gateway::MeetMateAndArbiter() {
+  for (const pair::Network network : {pair::Network::kLink, pair::Network::kManagement}) {
+    auto socket = HeartbeatSocket::Open(config_, network, loop_, log_, [this, network](ByteView heartbeat) {
+      node_.OnHeartbeat(Now(), network, heartbeat);
+    });
+    if (!socket.ok()) return socket.status();
+    heartbeats_.push_back(*std::move(socket));
+  }
+  auto arbiter = arbiter::Connect(ArbiterPart(config_));
+  if (arbiter.ok()) arbiter_ = *std::move(arbiter);
+  return arbiter.status();
+}
+
+Instant Gateway::Turn() {
+  const Instant now = HearMateUntilNow();
+  const Instant deadline = node_.Turn(now);
+  // The link first: its round trip overlaps the rest.
+  connections_.Flush(Party::kMate);
+  connections_.Flush(Party::kApplication);
+  if (peers_.sender().Flush()) return now;
+  return peers_.sender().congested() ? std::min(deadline, now + kCongestionPoll) : deadline;
+}
+
+Urgency Gateway::heed() const {
+  return node_.WantsInput() && !peers_.sender().congested() ? Urgency::kLoad : Urgency::kControl;
+}
+
+// Returns a moment by which every heartbeat, but for the last millisecond's, has been handed over. The process may be
+// held up at any instruction, and the node must not take what waits in a socket for its mate's silence.
+Instant Gateway::HearMateUntilNow() {
+  Instant now = Now();
+  for (int round = 0; round < kMaxHeartbeatRounds && now - heard_until_ > kHeartbeatSlack; ++round) {
+    heard_until_ = now;
+    for (const auto& socket : heartbeats_) socket->Receive();
+    now = Now();
+  }
+  return now;
+}
+
+void Gateway::Write(Severity severity, std::string_view event, std::string_view message) {
+  log_.Write(severity, event, message);
+}
+
+void Gateway::SendHeartbeat(pair::Network network, ByteView heartbeat) {
+  heartbeats_.at(static_cast<size_t>(network))->Send(heartbeat);
+}
+
+void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
+  HITLESS_ASSERT(arbiter_);
+  arbiter_->Ask(request, [this, id = request.id](absl::StatusOr<pair::Reading> reading) {
+    const pair::ArbiterReply reply = {id, reading.ok() ? std::optional(*reading) : std::nullopt};
+    loop_.Post([this, reply] { node_.OnArbiterReply(Now(), reply); });
+    if (!reading.ok())
+      log_.Write(Severity::kWarning, "arbiter_request_failed", std::string(reading.status().message()));
+  });
+}
+
+void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
+  journal_.Append(segment, bytes, ticket);
+}
+
+void Gateway::OnOpened(Party party, ConnectionId id, std::string identity) {
+  party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(Now(), id, std::move(identity));
+}
+
+void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
+  party == Party::kMate ? node_.OnLinkBytes(Now(), id, bytes) : node_.OnApplicationBytes(Now(), id, bytes);
+}
+
+void Gateway::OnClosed(Party party, ConnectionId id) {
+  party == Party::kMate ? node_.OnLinkClosed(Now(), id) : node_.OnApplicationClosed(Now(), id);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "host/arbiter/arbiter.h"
+#include "host/heartbeat_socket.h"
+#include "host/journal/journal.h"
+#include "host/kernel/kernel.h"
+#include "host/packets/peer_network.h"
+#include "host/streams/connections.h"
+#include "host/system/secure_random.h"
+#include "node/node.h"
+
+namespace hitless::host {
+
+// A node on Linux: feeds it what the loop finds, and carries out what it asks. For the loop's thread.
+class Gateway final : private node::Environment, private Connections::Observer {
+ public:
+  // `config` must outlive it, and its folders must be ours. `log` is used from several threads.
+  Gateway(const Config& config, EventLoop& loop, EventLog& log);
+
+  // Takes charge of the kernel, reads the journal and opens the sockets.
+  absl::Status Start();
+
+  // Ends a round of input: runs the node, and writes its output. Returns when to call it again.
+  Instant Turn();
+  // What the next Wait should heed.
+  Urgency heed() const;
+
+  node::Node& node() { return node_; }
+  PeerNetwork& peers() { return peers_; }
+  const kernel::Kernel& kernel() const { return *kernel_; }
+
+ private:
+  absl::Status MeetMateAndArbiter();
+  Instant HearMateUntilNow();
+
+  void Write(Severity severity, std::string_view event, std::string_view message) override;
+  uint64_t Next() override { return random_.Next(); }
+  void SendPacket(const sctp::Datagram& datagram) override { peers_.Send(datagram, kernel_->mark()); }
+  void SetFence(Instant deadline) override { kernel_->SetFence(deadline); }
+  void HoldAddresses(Side side, bool hold) override { kernel_->HoldAddresses(side, hold); }
+  void ProbeSegment() override { kernel_->ProbeSegment(); }
+  void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
+  ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
+  void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
+  size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }
+  void Close(ConnectionId connection) override { connections_.Close(connection); }
+  void AskArbiter(const pair::ArbiterRequest& request) override;
+  void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void RemoveJournalBefore(uint64_t segment) override { journal_.RemoveBefore(segment); }
+  void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }
+
+  void OnOpened(Party party, ConnectionId id, std::string identity) override;
+  void OnBytes(Party party, ConnectionId id, ByteView bytes) override;
+  void OnClosed(Party party, ConnectionId id) override;
+
+  const Config& config_;
+  EventLoop& loop_;
+  EventLog& log_;
+  SecureRandom random_;
+  Worker<std::shared_ptr<void>> disposal_;
+  Journal journal_;
+  PeerNetwork peers_;
+  Connections connections_;
+  std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
+  Instant heard_until_ = kLongAgo;
+  std::unique_ptr<arbiter::Arbiter> arbiter_;
+  std::unique_ptr<kernel::Kernel> kernel_;
+  node::Node node_;
+};
+
+}  // namespace hitless::host

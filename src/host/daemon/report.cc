@@ -1,0 +1,110 @@
+#include "host/daemon/report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "host/arbiter/record_json.h"
+
+namespace hitless::host {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::array kRoles = {"joining", "catching-up", "standby", "primary", "retired"};
+constexpr std::array kJournalStates = {"off", "filling", "complete", "failed"};
+constexpr std::array kNetworks = {"link", "management"};
+
+const char* Name(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
+
+void AddRecord(const Report& report, Json& json) {
+  const std::optional<pair::Record>& record = report.status.reading.record;
+  const auto name = [&](const pair::Member& member) { return report.machines.at(Index(member.side)).name; };
+  json["epoch"] = record ? record->epoch.value : 0;
+  json["reason"] = record ? Json(arbiter::NameOf(record->reason)) : Json();
+  json["primary"] = record ? Json(name(record->primary)) : Json();
+  json["standby"] = record && record->standby ? Json(name(*record->standby)) : Json();
+}
+
+Json AddressesHeld(const Report& report) {
+  Json held = Json::array();
+  for (size_t side = 0; side < report.machines.size(); ++side) {
+    if (!report.status.holds_addresses[side]) continue;
+    for (const IpNetwork& service : report.machines[side].service) held.push_back(service.address.ToString());
+  }
+  return held;
+}
+
+Json Applications(const node::Status& status) {
+  Json applications = Json::array();
+  for (const mailbox::ApplicationStatus& each : status.applications) {
+    applications.push_back({{"name", each.name},
+                            {"attached", each.attached},
+                            {"connections", each.connections},
+                            {"candidates", each.candidates},
+                            {"uncommitted", each.uncommitted},
+                            {"not_yet_offered", each.not_yet_offered},
+                            {"checkpoint_size", each.checkpoint_size}});
+  }
+  return applications;
+}
+
+Json CountersOf(const auto& counters) {
+  Json json = Json::object();
+  std::decay_t<decltype(counters)>::Each(counters,
+                                         [&](const auto& name, const auto&, uint64_t value) { json[name] = value; });
+  return json;
+}
+
+}  // namespace
+
+Report Report::Of(Daemon& daemon) {
+  Gateway& gateway = daemon.gateway();
+  return {.pair = daemon.config().pair,
+          .machines = daemon.config().machines,
+          .side = daemon.config().node.pair.side,
+          .status = gateway.node().status(),
+          .counters = gateway.node().counters(),
+          .loop = daemon.duty_cycle().counters(),
+          .realtime = daemon.duty_cycle().realtime(),
+          .fenced = gateway.kernel().fenced(),
+          .packets_received = gateway.peers().packets_received(),
+          .packets_sent = gateway.peers().sender().packets_queued(),
+          .packets_not_sent = gateway.peers().sender().packets_lost()};
+}
+
+std::string Report::ToJson() const {
+  Json json = {{"pair", pair},
+               {"node", machines.at(Index(side)).name},
+               {"single", machines.size() == 1},
+               {"role", Name(kRoles, status.role)}};
+  AddRecord(*this, json);
+  json.update({
+      {"protected", status.is_protected},
+      {"why_unprotected", status.why_unprotected},
+      {"mate_heard", {{kNetworks[0], status.mate_heard[0]}, {kNetworks[1], status.mate_heard[1]}}},
+      {"log_network", status.log_network ? Json(Name(kNetworks, *status.log_network)) : Json()},
+      {"arbiter_reachable", status.arbiter_reachable},
+      {"promised", status.promised},
+      {"addresses", AddressesHeld(*this)},
+      {"fence", fenced},
+      {"journal", Name(kJournalStates, status.journal)},
+      {"associations", status.associations},
+      {"inbound_bytes", status.inbound_bytes},
+      {"outbound_bytes", status.outbound_bytes},
+      {"replication_lag_bytes", status.replication_lag_bytes},
+      {"applications", Applications(status)},
+      {"loop",
+       {{"realtime", realtime},
+        {"turns", loop.turns},
+        {"busy_ms", Milliseconds(loop.busy)},
+        {"stalls", loop.stalls},
+        {"longest_stall_ms", Milliseconds(loop.longest_stall)}}},
+      {"packets", {{"received", packets_received}, {"sent", packets_sent}, {"not_sent", packets_not_sent}}},
+      {"counters",
+       {{"pair", CountersOf(counters)},
+        {"sctp", CountersOf(counters.sctp)},
+        {"mailbox", CountersOf(counters.mailbox)}}},
+  });
+  return json.dump(2, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace hitless::host

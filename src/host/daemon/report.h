@@ -1,0 +1,25 @@
+#pragma once
+
+#include "host/daemon/daemon.h"
+
+namespace hitless::host {
+
+// A daemon's state at one moment. It is copied on the loop's thread, and put into words on another.
+struct Report {
+  std::string pair;
+  std::vector<Machine> machines;
+  Side side = Side::kA;
+  node::Status status;
+  node::Counters counters;
+  DutyCycle::Counters loop;
+  bool realtime = false;
+  bool fenced = false;
+  uint64_t packets_received = 0;
+  uint64_t packets_sent = 0;
+  uint64_t packets_not_sent = 0;
+
+  static Report Of(Daemon& daemon);
+  std::string ToJson() const;
+};
+
+}  // namespace hitless::host

@@ -46,3 +46,6 @@ that are not empty, which in ordinary running is none.
   and the kill took the records. That check is now skipped for a killed reference peer, and never for the application.
 - I read a switchover's missing end time as "never undone", which would have silently stopped the timing of every later
   rejoin. Found by reading, before any pair had run.
+- With churn and 2% loss, a plain endpoint was blamed for a restart. The peer had closed gracefully, and its ABORT in answer
+  to a late packet reached the far end in place of the SHUTDOWN COMPLETE. A failure that only the application sees now counts only
+  beyond the endings that the peer was told to make.

@@ -158,6 +158,14 @@ def test_an_association_fails(run):
     assert run.assert_finds(restarted=1)["restarts"] == 1
 
 
+def test_only_the_application_sees_a_failure_which_is_normal_if_the_peer_had_closed(run):
+    closed = run.application.last(kind=Kind.CLOSED)
+    run.application[closed]["kind"] = Kind.LOST
+    run.assert_passes()
+    run.application.copy(closed, association=run.steady_association())
+    run.assert_finds(restarted=1)
+
+
 def test_an_association_may_fail_only_if_the_application_is_told(run):
     run.expect["restarts"] = "reported"
     fail_association(run, run.steady_association(), told=False)

@@ -57,9 +57,11 @@ class Auditor {
   void AuditLife() {
     if (peer_.openings.empty()) Find(Defect::kNeverUp, 1);
     if (peer_killed_) return;
-    const uint32_t told_to_abort = peer_.abrupt_endings - peer_.failures;
+    // To the far end, even a graceful close can look abrupt: if the SHUTDOWN COMPLETE is lost, the next thing that it
+    // hears may be an ABORT in answer to a late packet (RFC 9260, 8.4).
+    const uint32_t told_to_end = peer_.endings - peer_.failures;
     const uint32_t restarts =
-        std::max(peer_.failures, application_.failures - std::min(application_.failures, told_to_abort));
+        std::max(peer_.failures, application_.failures - std::min(application_.failures, told_to_end));
     audit_.restarts[profile_] += restarts;
     if (!run_.expect.restarts_allowed) {
       audit_.findings.Add(Defect::kRestarted, restarts, [&] {

@@ -5,10 +5,12 @@
 
 #include "sctp/user.h"
 
-// What a mailbox holds for its application.
+// What a mailbox holds for its application. Each kind has a number, which is added to the type of the record that
+// carries it.
 namespace hitless::mailbox {
 
 struct Up {
+  static constexpr uint8_t kKind = 0;
   sctp::AssociationInfo info;
 
   friend bool operator==(const Up&, const Up&) = default;
@@ -16,6 +18,7 @@ struct Up {
 };
 
 struct Received {
+  static constexpr uint8_t kKind = 1;
   AssociationId association;
   sctp::Message message;
 
@@ -24,6 +27,7 @@ struct Received {
 };
 
 struct SendFailed {
+  static constexpr uint8_t kKind = 2;
   AssociationId association;
   sctp::SendOutcome outcome = sctp::SendOutcome::kUnknown;
   sctp::Send send;
@@ -33,6 +37,7 @@ struct SendFailed {
 };
 
 struct Down {
+  static constexpr uint8_t kKind = 3;
   sctp::AssociationInfo info;  // for a successor, to which the association is up until it has consumed this
   sctp::CloseReason reason = sctp::CloseReason::kShutdown;
   bool inbound_may_be_missing = false;

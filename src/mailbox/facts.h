@@ -79,21 +79,17 @@ struct PositionRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.position); }
 };
 
-template <uint8_t kRecordType, typename Content>
+template <typename Content>
 struct Restated {
-  static constexpr uint8_t kType = kRecordType;
+  static constexpr uint8_t kType = 71 + Content::kKind;
   std::string application;
   DeliveryNumber number;
   Content content;
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
 };
-using UpRestated = Restated<71, Up>;
-using ReceivedRestated = Restated<72, Received>;
-using SendFailedRestated = Restated<73, SendFailed>;
-using DownRestated = Restated<74, Down>;
 
-using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, Salvaged, PositionRestated, UpRestated,
-                          ReceivedRestated, SendFailedRestated, DownRestated>;
+using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, Salvaged, PositionRestated, Restated<Up>,
+                          Restated<Received>, Restated<SendFailed>, Restated<Down>>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -24,7 +24,8 @@ class Mailbox {
 
   void Append(Delivery delivery);
   void Claim(InstanceId owner);
-  void Salvage();
+  void SkipMissing();
+  void Distrust();  // it may be behind what its application has seen
   [[nodiscard]] bool Offer(DeliveryNumber through);
   [[nodiscard]] bool CountRequests(RequestNumber through);
   [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);

@@ -171,24 +171,15 @@ struct Confirmed {
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.through); }
 };
 
-template <uint8_t kRecordType, typename Content>
+template <typename Content>
 struct Delivered {
-  static constexpr uint8_t kType = kRecordType;
+  static constexpr uint8_t kType = 39 + Content::kKind;
   DeliveryNumber number;
   Content content;
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.content); }
 };
 
-inline auto Deliver(DeliveryNumber number, const Received& content) { return Delivered<39, Received>{number, content}; }
-inline auto Deliver(DeliveryNumber number, const Up& content) { return Delivered<40, Up>{number, content}; }
-inline auto Deliver(DeliveryNumber number, const SendFailed& content) {
-  return Delivered<41, SendFailed>{number, content};
-}
-inline auto Deliver(DeliveryNumber number, const Down& content) { return Delivered<42, Down>{number, content}; }
-template <typename Content>
-using DeliveryOf = decltype(Deliver({}, std::declval<Content>()));
-
-using FromGateway = std::variant<DeliveryOf<Received>, Confirmed, Accepted, Role, DeliveryOf<Up>,
-                                 DeliveryOf<SendFailed>, DeliveryOf<Down>, Inherited, Attached, Deposed, Refusal>;
+using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>,
+                                 Delivered<SendFailed>, Delivered<Down>, Inherited, Attached, Deposed, Refusal>;
 
 }  // namespace hitless::mailbox::frame

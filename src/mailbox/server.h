@@ -10,11 +10,11 @@
 #include "mailbox/protocol.h"
 #include "mailbox/service.h"
 #include "mailbox/status.h"
+#include "mailbox/succession.h"
 #include "sctp/config.h"
 
 namespace hitless::mailbox {
 
-class Attachment;
 struct Connection;
 
 // The gateway's end of the applications' connections. It lives as long as the process: a connection outlives changes
@@ -42,17 +42,15 @@ class Server {
   std::vector<ApplicationStatus> Describe() const;
 
  private:
-  void Handle(Instant now, Connection& connection, const RawRecord& record);
-  void Greet(Connection& connection, const frame::Hello& hello);
-  void OnAttach(Connection& connection, const frame::Attach& attach);
+  std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);
+  std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
+  std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   Instant ConsiderCandidate(Instant now, Connection& candidate);
-  void Admit(Connection& connection, const frame::Attach& attach);
-  void Announce(Connection& connection);
+  void Admit(Connection& connection, frame::Attach attach);
+  void Depose(Connection& connection);
+  void Announce(const Connection& connection);
   void ChangeTerm(Instant now);
-  void Dismiss(Connection& connection, frame::Fault fault, std::string reason);
-  void Forget(const Connection& connection);
   Connection* FindAttached(std::string_view application) const;
-  std::vector<std::string> KnownApplications() const;
 
   const sctp::Config& config_;
   Outbox& outbox_;
@@ -61,9 +59,9 @@ class Server {
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::optional<Service> service_;
   uint32_t term_ = 1;
-  Instant term_began_ = kLongAgo;
   Instant next_announcement_ = kLongAgo;
-  std::vector<InstanceId> departed_;  // the last few whose connections have closed
+  Succession succession_;
+  Bytes output_;
   bool saw_later_state_ = false;
 };
 

@@ -50,8 +50,8 @@ class Store : public sctp::User {
   bool Change(const Returned& fact);
   bool Change(const Salvaged& fact);
   bool Change(const PositionRestated& fact);
-  template <uint8_t kType, typename Content>
-  bool Change(const Restated<kType, Content>& fact);
+  template <typename Content>
+  bool Change(const Restated<Content>& fact);
 
   sctp::Store* associations_ = nullptr;
   Mailboxes mailboxes_;

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/record_stream.h"
+#include "mailbox/attachment.h"
+
+namespace hitless::mailbox {
+
+// What the server knows of one connection from a client library.
+struct Connection {
+  ConnectionId id;
+  std::string application;  // until it is greeted, the name that the host authenticated
+  bool greeted = false;
+  RecordStream frames{frame::kMaxHelloSize};
+
+  InstanceId instance;
+  Instant last_heard = kLongAgo;
+  Instant heard_before = kLongAgo;  // the time before that
+
+  // At most one of these.
+  std::optional<frame::Attach> candidacy;
+  std::optional<Attachment> attachment;
+};
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,139 @@
+#include "mailbox/requests.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+#include "sctp/engine.h"
+#include "sctp/store.h"
+
+namespace hitless::mailbox {
+namespace {
+
+using frame::Fault;
+using frame::Refusal;
+
+// The library keeps to the limits by itself, overshooting by one request at most. It must never meet ours.
+constexpr size_t kSendBufferSlack = 2;
+constexpr size_t kSendMemorySlack = 64 * kMiB;
+
+using Sending = std::optional<sctp::Store::Sending>;
+
+bool Takes(const Sending& sending, std::string_view application, const sctp::Message& message) {
+  return sending && sending->open && sending->application == application && message.stream < sending->streams;
+}
+
+}  // namespace
+
+Requests::Requests(const Service& service, const sctp::Config& config, const Mailbox& mailbox, std::string application,
+                   Counters& counters)
+    : service_(service),
+      config_(config),
+      mailbox_(mailbox),
+      application_(std::move(application)),
+      counters_(counters),
+      last_(mailbox.position().last_request) {}
+
+Requests::Outcome Requests::Execute(const frame::Send& send) {
+  if (IsSpent(send.number)) return {};
+  if (Outcome refusal = CheckNext(send.number)) return refusal;
+  if (Outcome refusal = Check(send.outgoing)) return refusal;
+  Queue(send.outgoing);
+  return {};
+}
+
+Requests::Outcome Requests::Execute(const frame::Commit& commit) {
+  if (IsSpent(commit.first + commit.sends.size())) return {};
+  if (Outcome refusal = CheckNext(commit.first)) return refusal;
+  if (Outcome refusal = CheckConsumed(commit.through)) return refusal;
+  if (commit.sends.size() > frame::kMaxSendsInCommit) return Refusal{Fault::kMalformed, "a commit has too many sends"};
+  if (commit.checkpoint && commit.checkpoint->size() > kMaxCheckpointSize) {
+    return Refusal{Fault::kMalformed, "a checkpoint is too large"};
+  }
+  for (const frame::Outgoing& outgoing : commit.sends) {
+    if (Outcome refusal = Check(outgoing)) return refusal;
+  }
+
+  for (const frame::Outgoing& outgoing : commit.sends) Queue(outgoing);
+  Consume(commit.through, commit.checkpoint);
+  last_ = last_.next();
+  return {};
+}
+
+Requests::Outcome Requests::Execute(const frame::Consumed& consumed) {
+  if (Outcome refusal = CheckConsumed(consumed.through)) return refusal;
+  if (consumed.through > mailbox_.position().committed) Consume(consumed.through, std::nullopt);
+  return {};
+}
+
+Requests::Outcome Requests::Execute(const frame::Close& close) {
+  if (IsSpent(close.number)) return {};
+  if (Outcome refusal = CheckNext(close.number)) return refusal;
+  last_ = close.number;
+  const Sending sending = service_.associations.SendingOf(close.association);
+  if (!service_.engine || !sending || sending->application != application_) return {};
+  close.abort ? service_.engine->Abort(close.association) : service_.engine->Shutdown(close.association);
+  return {};
+}
+
+void Requests::Settle() {
+  if (last_ > mailbox_.position().last_request) service_.recorder.Record(Requested{application_, last_});
+}
+
+bool Requests::IsSpent(RequestNumber number) {
+  // A salvaged store may have forgotten that it sent a message, so it can neither send it nor call it never sent.
+  // The library accounts for those requests itself.
+  if (service_.store.salvaged()) return true;
+  if (number <= last_) ++counters_.repeated_requests;
+  return number <= last_;
+}
+
+Requests::Outcome Requests::CheckNext(RequestNumber number) const {
+  if (number == last_.next()) return {};
+  return Refusal{Fault::kMalformed, fmt::format("request {} does not follow request {}", number.value, last_.value)};
+}
+
+Requests::Outcome Requests::CheckConsumed(DeliveryNumber through) const {
+  if (through <= mailbox_.position().offered) return {};
+  return Refusal{Fault::kMalformed, fmt::format("delivery {} has not been made", through.value)};
+}
+
+Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
+  const size_t size = outgoing.message.payload.size();
+  if (size == 0 || size > sctp::kMaxMessageSize) {
+    return Refusal{Fault::kMalformed, fmt::format("a message of {} bytes cannot be sent", size)};
+  }
+  const Sending sending = service_.associations.SendingOf(outgoing.association);
+  const bool taken = Takes(sending, application_, outgoing.message);
+  if (taken && sending->queued >= kSendBufferSlack * sending->buffer) {
+    return Refusal{Fault::kOverrun, "an association's send queue is full"};
+  }
+  const size_t held = taken ? service_.associations.outbound_bytes() : service_.store.failed_send_bytes();
+  if (held >= config_.send_memory + kSendMemorySlack) return Refusal{Fault::kOverrun, "the send memory is full"};
+  return {};
+}
+
+void Requests::Queue(const frame::Outgoing& outgoing) {
+  last_ = last_.next();
+  ++counters_.sends;
+  sctp::Send send{last_, outgoing.context, outgoing.message};
+  if (service_.engine && Takes(service_.associations.SendingOf(outgoing.association), application_, send.message)) {
+    service_.engine->Send(outgoing.association, std::move(send));
+  } else {
+    ++counters_.sends_returned;
+    service_.recorder.Record(Returned{application_, outgoing.association, std::move(send)});
+  }
+}
+
+void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint) {
+  ++counters_.commits;
+  reopened_.clear();
+  for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
+    mailbox_.at(number).Visit(
+        Overloaded{[&](const Received& received) { reopened_.push_back(received.association); }, [](const auto&) {}});
+  }
+  service_.recorder.Record(Committed{application_, through, checkpoint});
+  if (!service_.engine) return;
+  for (const AssociationId id : reopened_) service_.engine->OnWindowOpened(id);
+}
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "mailbox/counters.h"
+#include "mailbox/protocol.h"
+#include "mailbox/service.h"
+#include "sctp/config.h"
+
+namespace hitless::mailbox {
+
+// Carries out the requests of a mailbox's owner, each once and in order. A request that is refused changes nothing.
+class Requests {
+ public:
+  using Outcome = std::optional<frame::Refusal>;
+
+  Requests(const Service& service, const sctp::Config& config, const Mailbox& mailbox, std::string application,
+           Counters& counters);
+
+  Outcome Execute(const frame::Send& send);
+  Outcome Execute(const frame::Commit& commit);
+  Outcome Execute(const frame::Consumed& consumed);
+  Outcome Execute(const frame::Close& close);
+  // Records how far the requests have got. It must come in the turn that executed them.
+  void Settle();
+
+ private:
+  bool IsSpent(RequestNumber number);
+  Outcome CheckNext(RequestNumber number) const;
+  Outcome Check(const frame::Outgoing& outgoing) const;
+  Outcome CheckConsumed(DeliveryNumber through) const;
+  void Queue(const frame::Outgoing& outgoing);
+  void Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
+
+  Service service_;
+  const sctp::Config& config_;
+  const Mailbox& mailbox_;
+  std::string application_;
+  Counters& counters_;
+  RequestNumber last_;
+  std::vector<AssociationId> reopened_;
+};
+
+}  // namespace hitless::mailbox

@@ -1,0 +1,273 @@
+#include "mailbox/server.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/overloaded.h"
+#include "mailbox/connection.h"
+
+namespace hitless::mailbox {
+namespace {
+
+using frame::Fault;
+using frame::Refusal;
+
+Bytes Encode(const auto& frame) {
+  Bytes bytes;
+  AppendRecord(bytes, frame);
+  return bytes;
+}
+
+std::set<std::string> ApplicationsOf(const sctp::Config& config) {
+  std::set<std::string> names;
+  for (const sctp::Listener& listener : config.listeners) names.insert(listener.application);
+  for (const sctp::Dial& dial : config.dials) names.insert(dial.application);
+  return names;
+}
+
+void Detach(Connection& connection) {
+  if (connection.attachment) connection.attachment->requests().Settle();
+  connection.attachment.reset();
+  connection.candidacy.reset();
+}
+
+}  // namespace
+
+Server::Server(const sctp::Config& config, Outbox& outbox, EventLog& log, Counters& counters)
+    : config_(config), outbox_(outbox), log_(log), counters_(counters) {}
+
+Server::~Server() = default;
+
+void Server::OnOpened(Instant, ConnectionId id, std::string application) {
+  auto& connection = connections_[id] = std::make_unique<Connection>();
+  connection->id = id;
+  connection->application = std::move(application);
+}
+
+void Server::OnClosed(Instant, ConnectionId id) {
+  if (const auto closed = connections_.extract(id)) succession_.OnDeparted(closed.mapped()->instance);
+}
+
+void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  Connection& connection = *found->second;
+  if (now > connection.last_heard) connection.heard_before = std::exchange(connection.last_heard, now);
+
+  std::optional<Refusal> refusal;
+  connection.frames.Feed(bytes);
+  while (const std::optional<RawRecord> record = connection.frames.Next()) {
+    if ((refusal = Handle(connection, *record))) break;
+  }
+  if (connection.attachment) connection.attachment->requests().Settle();
+  if (connection.frames.broken()) refusal = Refusal{Fault::kMalformed, "a frame is empty or too large"};
+  if (!refusal) return;
+
+  ++counters_.refusals;
+  log_.Write(Severity::kWarning, "application_refused",
+             fmt::format("Refused a connection of application '{}': {}.", connection.application, refusal->reason));
+  outbox_.SendNow(id, Encode(*refusal));
+  outbox_.Close(id);
+  OnClosed(now, id);
+}
+
+std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& record) {
+  const auto decoded = DecodeRecord<frame::FromLibrary>(record);
+  if (!decoded) return Refusal{Fault::kMalformed, fmt::format("a frame of type {} is unknown or short", record.type)};
+  if (connection.greeted == std::holds_alternative<frame::Hello>(*decoded)) {
+    return Refusal{Fault::kMalformed, "Hello must be the first frame, and only the first"};
+  }
+  // The library does not wait for the answer to Attach, so what follows one that failed is dropped, not refused.
+  using Outcome = std::optional<Refusal>;
+  std::optional<Attachment>& attachment = connection.attachment;
+  return std::visit(
+      Overloaded{[&](const frame::Hello& hello) { return Greet(connection, hello); },
+                 [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
+                 [&](const frame::Ping& ping) {
+                   if (!attachment && !connection.candidacy) connection.instance = ping.instance;
+                   return Outcome();
+                 },
+                 [&](const frame::Credit& credit) {
+                   if (attachment) attachment->OnCredit(credit.bytes);
+                   return Outcome();
+                 },
+                 [&](const auto& request) { return attachment ? attachment->requests().Execute(request) : Outcome(); }},
+      *decoded);
+}
+
+std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello& hello) {
+  if (hello.magic != frame::kMagic) return Refusal{Fault::kMalformed, "this is not the application protocol"};
+  if (hello.version != frame::kVersion) {
+    return Refusal{Fault::kVersion, fmt::format("this gateway speaks version {}, not {}", frame::kVersion, hello.version)};
+  }
+  const bool authenticated = !connection.application.empty();
+  if (authenticated && hello.application != connection.application) {
+    return Refusal{Fault::kApplication, "the credential is that of another application"};
+  }
+  const bool has_mailbox = service_ && service_->store.Find(hello.application);
+  if (!authenticated && !has_mailbox && !ApplicationsOf(config_).contains(hello.application)) {
+    return Refusal{Fault::kApplication, "no listener or dial names this application"};
+  }
+  connection.application = hello.application;
+  connection.greeted = true;
+  connection.frames.set_max_record_size(frame::kMaxSize);
+  Announce(connection);
+  return std::nullopt;
+}
+
+std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Attach& attach) {
+  if (attach.instance == InstanceId{}) return Refusal{Fault::kMalformed, "zero names no instance"};
+  Detach(connection);
+  connection.instance = attach.instance;
+  if (!service_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
+
+  const Position& position = service_->store.PositionOf(connection.application);
+  const bool ahead = attach.received > position.offered || attach.accepted > position.last_request;
+  if (ahead && !service_->store.salvaged()) {
+    saw_later_state_ = true;
+    log_.Write(Severity::kAlarm, "stale_state",
+               fmt::format("Application '{}' has seen later state than this node holds.", connection.application));
+  } else if (position.owner == attach.instance || (attach.resuming && position.owner == InstanceId{})) {
+    // The second is the owner of an earlier lineage, which goes on in this one ahead of any twin.
+    Admit(connection, attach);
+  } else if (attach.resuming) {
+    Depose(connection);
+  } else {
+    connection.candidacy = attach;
+  }
+  return std::nullopt;
+}
+
+Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
+  OwnerSigns signs{.owner = service_->store.PositionOf(candidate.application).owner};
+  for (const auto& [id, other] : connections_) {
+    if (other->application != candidate.application || other->instance != signs.owner) continue;
+    if (signs.owner == InstanceId{}) break;
+    signs.connected = true;
+    signs.attached = signs.attached || other->attachment;
+    signs.last_heard = std::max(signs.last_heard, other->last_heard);
+  }
+  if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
+  // The silence may be our own, if we were paused or not reading. It counts once the candidate has been heard twice.
+  if (candidate.heard_before <= signs.last_heard + frame::kPingInterval && signs.connected) return kNever;
+  Admit(candidate, *candidate.candidacy);
+  return now;
+}
+
+void Server::Admit(Connection& connection, frame::Attach attach) {
+  const std::string& application = connection.application;
+  if (Connection* previous = FindAttached(application); previous && previous->instance != attach.instance) {
+    Depose(*previous);
+  } else if (previous) {
+    // The same instance, on a connection that it has given up.
+    outbox_.Close(previous->id);
+    connections_.erase(ConnectionId(previous->id));
+  }
+  if (service_->store.PositionOf(application).owner != attach.instance) {
+    ++counters_.owner_changes;
+    service_->recorder.Record(Claimed{application, attach.instance});
+    log_.Write(Severity::kInfo, "application_owner_changed",
+               fmt::format("Instance {:016x} now owns the mailbox of '{}'.", attach.instance.value, application));
+  }
+  ++counters_.attachments;
+  const size_t share = config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1);
+  connection.candidacy.reset();
+  connection.attachment.emplace(*service_, config_, application, attach, share, counters_);
+}
+
+void Server::Depose(Connection& connection) {
+  Detach(connection);
+  outbox_.Send(connection.id, Encode(frame::Deposed{term_}));
+}
+
+void Server::Serve(Instant now, Service service) {
+  if (service_) service_->store.Watch(nullptr);
+  service_.emplace(service);
+  service.store.Watch([this](const std::string& application, AssociationId id, RequestNumber through) {
+    if (Connection* owner = FindAttached(application)) owner->attachment->OnConfirmed(id, through);
+  });
+  ChangeTerm(now);
+}
+
+void Server::Withdraw(Instant now) {
+  if (!service_) return;
+  service_->store.Watch(nullptr);
+  service_.reset();
+  ChangeTerm(now);
+}
+
+void Server::ChangeTerm(Instant now) {
+  ++term_;
+  saw_later_state_ = false;
+  succession_.OnTermBegan(now);
+  for (const auto& [id, connection] : connections_) {
+    connection->attachment.reset();
+    connection->candidacy.reset();
+    Announce(*connection);
+  }
+}
+
+void Server::Announce(const Connection& connection) {
+  if (!connection.greeted) return;
+  frame::Role role{.term = term_};
+  if (service_) {
+    role.standing = service_->engine ? frame::Standing::kServing : frame::Standing::kRetired;
+    role.lineage = service_->lineage;
+    role.epoch = service_->epoch;
+    if (service_->store.salvaged()) role.last_genuine = service_->store.PositionOf(connection.application).last_genuine;
+  }
+  outbox_.SendNow(connection.id, Encode(role));
+}
+
+Instant Server::Flush(Instant now) {
+  if (connections_.empty()) return kNever;
+  if (now >= next_announcement_) {
+    next_announcement_ = now + frame::kRoleInterval;
+    for (const auto& [id, connection] : connections_) Announce(*connection);
+  }
+  Instant deadline = next_announcement_;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->candidacy) deadline = std::min(deadline, ConsiderCandidate(now, *connection));
+    if (!connection->attachment) continue;
+    output_.clear();
+    deadline = std::min(deadline, connection->attachment->Flush(now, output_));
+    if (!output_.empty()) outbox_.Send(id, output_);
+  }
+  return deadline;
+}
+
+Connection* Server::FindAttached(std::string_view application) const {
+  for (const auto& [id, connection] : connections_) {
+    if (connection->attachment && connection->application == application) return connection.get();
+  }
+  return nullptr;
+}
+
+std::vector<ApplicationStatus> Server::Describe() const {
+  std::map<std::string, ApplicationStatus> by_name;
+  for (const std::string& name : ApplicationsOf(config_)) by_name[name] = {};
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->greeted) continue;
+    ApplicationStatus& status = by_name[connection->application];
+    ++status.connections;
+    status.attached = status.attached || connection->attachment;
+    status.candidates += connection->candidacy ? 1 : 0;
+  }
+  if (service_) {
+    for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+      ApplicationStatus& status = by_name[name];
+      status.uncommitted = mailbox.size();
+      status.not_yet_offered = mailbox.position().last - mailbox.position().offered;
+      status.checkpoint_size = mailbox.position().checkpoint.size();
+    }
+  }
+  std::vector<ApplicationStatus> statuses;
+  for (auto& [name, status] : by_name) {
+    status.name = name;
+    statuses.push_back(std::move(status));
+  }
+  return statuses;
+}
+
+}  // namespace hitless::mailbox

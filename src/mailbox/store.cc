@@ -1,0 +1,117 @@
+#include "mailbox/store.h"
+
+#include "sctp/store.h"
+
+namespace hitless::mailbox {
+namespace {
+
+bool IsSane(const Position& position) {
+  constexpr DeliveryNumber kUnreachable{uint64_t{1} << 62};
+  return position.committed <= position.offered && position.maybe_seen <= position.offered &&
+         position.offered <= position.last && position.last_genuine <= position.last && position.last < kUnreachable &&
+         position.checkpoint.size() <= kMaxCheckpointSize;
+}
+
+}  // namespace
+
+bool Store::Apply(const Fact& fact) {
+  return std::visit([&](const auto& alternative) { return Change(alternative); }, fact);
+}
+
+bool Store::Change(const Claimed& fact) {
+  if (fact.owner == InstanceId{}) return false;
+  Open(fact.application).Claim(fact.owner);
+  return true;
+}
+
+bool Store::Change(const Offered& fact) {
+  return Find(fact.application) && Open(fact.application).Offer(fact.through);
+}
+
+bool Store::Change(const Requested& fact) {
+  return Find(fact.application) && Open(fact.application).CountRequests(fact.through);
+}
+
+bool Store::Change(const Committed& fact) {
+  return Find(fact.application) && Open(fact.application).Commit(fact.through, fact.checkpoint);
+}
+
+bool Store::Change(const Returned& fact) {
+  if (!Find(fact.application)) return false;
+  OnSendFailed(fact.application, fact.association, fact.send, sctp::SendOutcome::kNeverSent);
+  return true;
+}
+
+bool Store::Change(const Salvaged&) {
+  for (auto& [application, mailbox] : mailboxes_) {
+    mailbox.SkipMissing();
+    if (!salvaged_) mailbox.Distrust();
+  }
+  salvaged_ = true;
+  return true;
+}
+
+bool Store::Change(const PositionRestated& fact) {
+  if (!IsSane(fact.position)) return false;
+  mailboxes_.try_emplace(fact.application, *associations_, fact.position);
+  return true;
+}
+
+template <typename Content>
+bool Store::Change(const Restated<Content>& fact) {
+  return Find(fact.application) && Open(fact.application).Restate(fact.number, Delivery(fact.content));
+}
+
+void Store::OnUp(const std::string& application, const sctp::AssociationInfo& info) {
+  Open(application).Append(Delivery(Up{info}));
+}
+
+void Store::OnMessage(const std::string& application, AssociationId id, sctp::Message message) {
+  Open(application).Append(Delivery(Received{id, std::move(message)}));
+}
+
+void Store::OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) {
+  if (watcher_) watcher_(application, id, number);
+}
+
+void Store::OnSendFailed(const std::string& application, AssociationId id, sctp::Send send, sctp::SendOutcome outcome) {
+  Open(application).Append(Delivery(SendFailed{id, outcome, std::move(send)}));
+}
+
+void Store::OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
+                   bool inbound_may_be_missing) {
+  const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;
+  Open(application).Append(Delivery(Down{associations_->InfoOf(id), reason, inbound_may_be_missing, last_queued}));
+}
+
+Mailbox& Store::Open(const std::string& application) {
+  if (const auto found = mailboxes_.find(application); found != mailboxes_.end()) return found->second;
+  return mailboxes_.try_emplace(application, *associations_, Position{}).first->second;
+}
+
+const Mailbox* Store::Find(std::string_view application) const {
+  const auto found = mailboxes_.find(application);
+  return found == mailboxes_.end() ? nullptr : &found->second;
+}
+
+const Position& Store::PositionOf(std::string_view application) const {
+  static const Position kStart;
+  const Mailbox* mailbox = Find(application);
+  return mailbox ? mailbox->position() : kStart;
+}
+
+size_t Store::deliveries() const {
+  size_t total = 0;
+  for (const auto& [application, mailbox] : mailboxes_) total += mailbox.size();
+  return total;
+}
+
+size_t Store::failed_send_bytes() const {
+  size_t total = 0;
+  for (const auto& [application, mailbox] : mailboxes_) total += mailbox.failed_send_bytes();
+  return total;
+}
+
+void DeclareSalvaged(Store&, Recorder& recorder) { recorder.Record(Salvaged{}); }
+
+}  // namespace hitless::mailbox

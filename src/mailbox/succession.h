@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "base/time.h"
+#include "mailbox/names.h"
+
+namespace hitless::mailbox {
+
+// What a node hears of a mailbox's owner.
+struct OwnerSigns {
+  InstanceId owner;
+  bool connected = false;
+  bool attached = false;
+  Instant last_heard = kLongAgo;
+};
+
+// Decides when a candidate may take a mailbox from its owner. To decide too early costs the owner its uncommitted work,
+// but never a right answer, since all that it asks afterwards is refused.
+class Succession {
+ public:
+  void OnTermBegan(Instant now) { term_began_ = now; }
+  void OnDeparted(InstanceId instance);  // its connection has closed
+
+  // When the owner counts as gone, unless it is heard again.
+  Instant GoneAt(const OwnerSigns& signs) const;
+
+ private:
+  Instant term_began_ = kLongAgo;
+  std::deque<InstanceId> departed_;
+};
+
+}  // namespace hitless::mailbox

@@ -4,9 +4,7 @@
 #include <optional>
 
 #include "base/random.h"
-#include "base/time.h"
-#include "core/transport.h"
-#include "hitless/types.h"
+#include "core/session.h"
 
 namespace hitless::client {
 
@@ -16,7 +14,7 @@ class Core {
  public:
   // Of the options, the endpoints are only counted and quoted, and the files are not used.
   Core(Options options, Transport& transport, Random& random);
-  ~Core();
+  Core(const Core&) = delete;
 
   void OnConnected(Instant now, size_t endpoint);
   void OnBytes(Instant now, size_t endpoint, ByteView bytes);
@@ -30,7 +28,30 @@ class Core {
   Result Send(const Outgoing& message);
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
   Result Close(Association association, bool abort);
-  Status Acceptance(Ticket ticket) const;  // kOk, kNotOwner, or kTimedOut while it is open
+  Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
+
+ private:
+  void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
+  void Refuse(size_t endpoint, const std::string& reason);
+  void FollowLineages(Instant now);
+  bool Supersedes(Instant now, const Lineage& lineage) const;
+  bool IsPast(const Lineage& lineage) const;
+  bool IsOffered(Instant now, const Lineage& lineage, frame::Standing standing) const;
+  void MoveOn(Instant now, const Lineage& lineage);
+  void StepDown(Instant now);
+  Result Issue() { return {Status::kOk, ++last_ticket_}; }
+
+  Options options_;
+  Random& random_;
+  mailbox::InstanceId instance_;
+  Inbox inbox_;
+  std::vector<Link> links_;
+  std::unique_ptr<Session> current_;
+  std::deque<std::unique_ptr<Session>> abandoned_;
+  std::deque<Lineage> past_;
+  Instant only_retired_since_ = kNever;
+  Ticket last_ticket_ = 0;
+  Ticket last_ticket_before_deposition_ = 0;
 };
 
 }  // namespace hitless::client

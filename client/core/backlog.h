@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "base/codec.h"
+#include "base/names.h"
+#include "core/inbox.h"
+
+namespace hitless::client {
+
+// The requests that no gateway has accepted yet, as frames, ready to be written again after a takeover.
+class Backlog {
+ public:
+  struct Terms {
+    RequestNumber last;  // of the numbers that it takes
+    Ticket ticket = 0;
+    Place commits;  // zero unless it is a commit
+  };
+
+  void Add(const auto& frame, Terms terms) {
+    const size_t before = bytes_.size();
+    AppendRecord(bytes_, frame);
+    requests_.push_back({terms, bytes_.size() - before});
+  }
+
+  // Tells `inbox` of the requests up to `through`, and forgets them.
+  void Accept(RequestNumber through, Inbox& inbox) {
+    for (; !requests_.empty() && requests_.front().terms.last <= through; requests_.pop_front()) {
+      inbox.NoteAccepted(requests_.front().terms.ticket);
+      inbox.Commit(requests_.front().terms.commits);
+      start_ += requests_.front().size;
+    }
+    written_ = std::max(written_, start_);
+    if (start_ < size()) return;
+    bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<ptrdiff_t>(start_));
+    written_ -= std::exchange(start_, 0);
+  }
+
+  void Rewind() { written_ = start_; }
+  ByteView TakeUnwritten() { return ByteView(bytes_).subspan(std::exchange(written_, bytes_.size())); }
+  size_t size() const { return bytes_.size() - start_; }
+
+ private:
+  struct Request {
+    Terms terms;
+    size_t size;
+  };
+
+  std::deque<Request> requests_;
+  Bytes bytes_;
+  size_t start_ = 0;
+  size_t written_ = 0;
+};
+
+}  // namespace hitless::client

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "hitless/types.h"
+#include "mailbox/protocol.h"
+
+// Between the protocol's types and the application's, which depend on nothing but the standard library.
+namespace hitless::client {
+
+namespace frame = mailbox::frame;
+
+static_assert(kMaxCheckpointSize == mailbox::kMaxCheckpointSize && kMaxSendsInCommit == frame::kMaxSendsInCommit &&
+              kMaxUncommittedEvents == frame::kMaxUncommitted);
+
+inline frame::Outgoing ToFrame(const Outgoing& outgoing) {
+  return {AssociationId{outgoing.association},
+          outgoing.context,
+          {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
+}
+
+inline Message ToMessage(AssociationId id, const sctp::Message& message) {
+  const ByteView payload = message.payload.view();
+  return {id.value, {payload.begin(), payload.end()}, message.stream, message.payload_protocol, message.unordered};
+}
+
+inline Up ToUp(const sctp::AssociationInfo& info) {
+  Up up{info.id.value,         {}, info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,
+        info.restart_of.value};
+  for (const IpAddress& address : info.peer_addresses) up.peer_addresses.push_back(address.ToString());
+  return up;
+}
+
+// A reason from a later version is still a failure.
+inline CloseReason ToReason(sctp::CloseReason reason) {
+  static_assert(static_cast<int>(sctp::CloseReason::kGatewayFailed) == static_cast<int>(CloseReason::kGatewayFailed));
+  return std::min(static_cast<CloseReason>(reason), CloseReason::kGatewayFailed);
+}
+
+inline SendOutcome ToOutcome(sctp::SendOutcome outcome) {
+  return outcome == sctp::SendOutcome::kNeverSent ? SendOutcome::kNeverSent : SendOutcome::kUnknown;
+}
+
+}  // namespace hitless::client

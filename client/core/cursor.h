@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "core/inbox.h"
+#include "mailbox/names.h"
+
+namespace hitless::client {
+
+using mailbox::DeliveryNumber;
+
+// How far one lineage's deliveries have got: received by the library, taken by the application, and committed.
+class Cursor {
+ public:
+  // The next delivery has come. It counts as taken, and as committed, once the event at `place` does.
+  void Advance(Place place, size_t frame_size) {
+    received_ = received_.next();
+    waiting_.push_back({place, received_, frame_size});
+    waiting_bytes_ += frame_size;
+  }
+
+  void Follow(const Inbox& inbox) {
+    for (; !waiting_.empty() && waiting_.front().place <= inbox.taken(); waiting_.pop_front()) {
+      waiting_bytes_ -= waiting_.front().frame_size;
+      taken_ = waiting_.front().number;
+      uncommitted_.push_back(waiting_.front());
+    }
+    for (; !uncommitted_.empty() && uncommitted_.front().place <= inbox.committed(); uncommitted_.pop_front()) {
+      committed_ = uncommitted_.front().number;
+    }
+  }
+
+  // Forwards past what another instance has committed, or back to where a salvaged store ends.
+  void MoveTo(DeliveryNumber number) {
+    if (std::exchange(received_, number) <= number) return;
+    for (Mark& mark : waiting_) mark.number = std::min(mark.number, number);
+    for (Mark& mark : uncommitted_) mark.number = std::min(mark.number, number);
+    taken_ = std::min(taken_, number);
+    committed_ = std::min(committed_, number);
+  }
+
+  DeliveryNumber received() const { return received_; }
+  DeliveryNumber taken() const { return taken_; }
+  DeliveryNumber committed() const { return committed_; }
+  size_t waiting_bytes() const { return waiting_bytes_; }
+
+ private:
+  struct Mark {
+    Place place;
+    DeliveryNumber number;
+    size_t frame_size;
+  };
+
+  DeliveryNumber received_;
+  DeliveryNumber taken_;
+  DeliveryNumber committed_;
+  std::deque<Mark> waiting_;
+  std::deque<Mark> uncommitted_;  // the gateway lets no more than frame::kMaxUncommitted build up
+  size_t waiting_bytes_ = 0;
+};
+
+}  // namespace hitless::client

@@ -1,0 +1,53 @@
+#include "core/inbox.h"
+
+namespace hitless::client {
+namespace {
+
+constexpr size_t kMaxRefusals = 16;
+
+}  // namespace
+
+void Inbox::Push(Event event) {
+  pushed_ = pushed_.next();
+  entries_.push_back({std::move(event), pushed_});
+}
+
+void Inbox::PushOwn(Event event) {
+  Push(std::move(event));
+  entries_.back().own = true;
+}
+
+void Inbox::NoteRefused(Refused refused) {
+  if (refused_.size() == kMaxRefusals) refused_.pop_front();
+  refused_.push_back(std::move(refused));
+}
+
+void Inbox::Take(std::vector<Event>& events, size_t limit) {
+  const size_t start = events.size();
+  const auto has_room = [&] { return events.size() - start < limit; };
+  if (report_acceptance_ && accepted_ > accepted_reported_ && has_room()) {
+    accepted_reported_ = accepted_;
+    events.push_back({Accepted{accepted_}});
+  }
+  for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
+  for (; !writable_.empty() && has_room(); writable_.pop_front()) events.push_back({Writable{writable_.front()}});
+  for (; !entries_.empty() && has_room(); entries_.pop_front()) {
+    Entry& entry = entries_.front();
+    owner_ = owner_ || entry.event.As<Resumed>();
+    taken_ = entry.place;
+    events.push_back(std::move(entry.event));
+  }
+}
+
+void Inbox::Depose() {
+  std::erase_if(entries_, [](const Entry& entry) { return !entry.own; });
+  writable_.clear();
+  if (std::exchange(owner_, false)) PushOwn({Deposed{}});
+}
+
+bool Inbox::readable() const {
+  return !entries_.empty() || !writable_.empty() || !refused_.empty() ||
+         (report_acceptance_ && accepted_ > accepted_reported_);
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "core/convert.h"
+#include "core/inbox.h"
+
+namespace hitless::client {
+
+// The library's own record of one lineage's associations, and of every send that a peer has not confirmed. It gives
+// the back-pressure, and the failure notices if the gateway loses its state.
+class Ledger {
+ public:
+  explicit Ledger(Inbox& inbox) : inbox_(inbox) {}
+
+  // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
+  Status Admit(const Outgoing& outgoing);
+  bool IsUp(AssociationId id) const;
+  size_t queued() const { return queued_; }
+
+  void OnInherited(const frame::Inherited& inherited);
+  void OnUp(const sctp::AssociationInfo& info);
+  void OnSend(RequestNumber number, const frame::Outgoing& outgoing);
+  void OnClosing(AssociationId id);
+  void OnConfirmed(AssociationId id, RequestNumber through);
+
+  // These two say whether the notice is news to the application. One that is not `genuine` was made up when a store
+  // was salvaged, and may repeat what the lost history said.
+  bool OnSendFailed(const mailbox::SendFailed& failed, bool genuine);
+  bool OnDown(const mailbox::Down& down, bool genuine);
+
+  // Issues the notices for everything on record.
+  void ReportAllFailed();
+
+ private:
+  enum class State : uint8_t {
+    kEnded,     // or never known; kept only until its sends have come back
+    kUpToCome,  // inherited before its Up
+    kUp,
+    kClosing,
+    kReported,  // by the library
+  };
+  struct Entry {
+    State state = State::kEnded;
+    bool refused = false;
+    uint16_t streams = 0;
+    size_t buffer = 0;
+    size_t queued = 0;  // in units of sctp::Charge, with the inherited
+    std::deque<sctp::Send> unconfirmed;
+    // An earlier instance's sends, of which only the extent is known.
+    size_t inherited = 0;
+    RequestNumber last_inherited;
+    RequestNumber last_failed;
+  };
+
+  void Release(AssociationId id, Entry& entry, size_t charge);
+
+  Inbox& inbox_;
+  absl::flat_hash_map<AssociationId, Entry> entries_;
+  size_t queued_ = 0;
+};
+
+}  // namespace hitless::client

@@ -1,0 +1,66 @@
+#include "core/link.h"
+
+namespace hitless::client {
+
+Link::Link(const Options& options, size_t endpoint, Transport& transport)
+    : options_(options), endpoint_(endpoint), transport_(transport), local_(IsLocal(options.endpoints[endpoint])) {}
+
+void Link::OnConnected(Instant now) {
+  state_ = State::kOpen;
+  last_heard_ = now;
+  announced_ = {};
+  frames_ = RecordStream(frame::kMaxSize);
+  AppendRecord(output_, frame::Hello{.application = options_.application});
+}
+
+void Link::OnClosed(Instant now, Duration redial_after) {
+  state_ = State::kClosed;
+  dial_at_ = now + redial_after;
+  ++generation_;
+  role_ = {};
+  output_.clear();
+}
+
+void Link::HangUp(Instant now, Duration redial_after) {
+  if (state_ == State::kClosed) return;
+  transport_.HangUp(endpoint_);
+  OnClosed(now, redial_after);
+}
+
+void Link::Feed(Instant now, ByteView bytes) {
+  last_heard_ = now;
+  frames_.Feed(bytes);
+}
+
+void Link::OnRole(const frame::Role& role) {
+  if (role.term == role_.term) return;
+  ++generation_;
+  role_ = role;
+  refusal_.clear();
+}
+
+Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
+  // If we were not running ourselves, the silence proves nothing.
+  if (now > std::exchange(last_flush_, now) + options_.patience / 2) last_heard_ = now;
+  if (state_ != State::kClosed && !local_ && now >= last_heard_ + options_.patience) HangUp(now, 0s);
+  if (state_ == State::kClosed) {
+    if (now < dial_at_) return dial_at_;
+    state_ = State::kDialling;
+    last_heard_ = now;
+    transport_.Dial(endpoint_);
+  }
+  if (state_ == State::kDialling) return now + options_.patience / 4;
+
+  if (announced_ != instance || (output_.empty() && now >= last_written_ + frame::kPingInterval)) {
+    announced_ = instance;
+    AppendRecord(output_, frame::Ping{instance});
+  }
+  if (!output_.empty()) {
+    transport_.Write(endpoint_, output_);
+    output_.clear();
+    last_written_ = now;
+  }
+  return last_written_ + frame::kPingInterval;
+}
+
+}  // namespace hitless::client

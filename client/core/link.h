@@ -1,0 +1,60 @@
+#pragma once
+
+#include "base/record_stream.h"
+#include "core/convert.h"
+#include "core/transport.h"
+
+namespace hitless::client {
+
+// The connection to one endpoint. It is kept open whatever the node's role, so that a takeover needs no handshake.
+class Link {
+ public:
+  Link(const Options& options, size_t endpoint, Transport& transport);
+
+  void OnConnected(Instant now);
+  void OnClosed(Instant now, Duration redial_after);
+  void HangUp(Instant now, Duration redial_after);
+
+  void Feed(Instant now, ByteView bytes);
+  std::optional<RawRecord> NextFrame() { return state_ == State::kOpen ? frames_.Next() : std::nullopt; }
+  bool broken() const { return frames_.broken(); }
+
+  // An attachment holds for one term of one connection; this changes whenever either does.
+  uint64_t generation() const { return generation_; }
+  const frame::Role& role() const { return role_; }
+  void OnRole(const frame::Role& role);
+  bool Offers(const Lineage& lineage) const { return role_.standing != frame::Standing::kNone && role_.lineage == lineage; }
+  bool IsAlive(Instant now) const { return state_ == State::kOpen && now < last_heard_ + 4 * frame::kRoleInterval; }
+  // Whether this differs from the last reason for which the endpoint refused us.
+  bool IsNewRefusal(const std::string& reason) { return std::exchange(refusal_, reason) != reason; }
+
+  Bytes& output() { return output_; }
+  // Dials, writes, pings, and gives up on silence. Returns the next deadline.
+  Instant Flush(Instant now, mailbox::InstanceId instance);
+
+ private:
+  enum class State { kClosed, kDialling, kOpen };
+
+  const Options& options_;
+  size_t endpoint_;
+  Transport& transport_;
+  bool local_;  // over a Unix socket, whose far end cannot vanish without a word
+  State state_ = State::kClosed;
+  Instant dial_at_ = kLongAgo;
+  Instant last_heard_ = kLongAgo;
+  Instant last_written_ = kLongAgo;
+  Instant last_flush_ = kLongAgo;
+  mailbox::InstanceId announced_;
+  uint64_t generation_ = 0;
+  frame::Role role_;
+  std::string refusal_;
+  RecordStream frames_{frame::kMaxSize};
+  Bytes output_;
+};
+
+inline constexpr Duration kRedialSoon = 25ms;
+inline constexpr Duration kRedialAfterRefusal = 1s;
+
+inline bool IsLocal(std::string_view endpoint) { return endpoint.find('/') != std::string_view::npos; }
+
+}  // namespace hitless::client

@@ -1,0 +1,248 @@
+#include "core/session.h"
+
+#include "base/overloaded.h"
+
+namespace hitless::client {
+namespace {
+
+constexpr size_t kMaxBacklog = 32 * kMiB;
+constexpr size_t kMinReceiveBuffer = 4 * kKiB;
+// A node with an earlier epoch is usually a stale primary, which cannot answer. But it may have restarted from an old
+// journal, and only our Attach can tell it so.
+constexpr Duration kWaitForLatestEpoch = 2s;
+
+}  // namespace
+
+Session::Session(Lineage lineage, Origin origin, const Options& options, Inbox& inbox)
+    : lineage_(lineage),
+      origin_(origin),
+      options_(options),
+      inbox_(inbox),
+      introduced_(origin == Origin::kIncumbent),
+      abandoned_(origin == Origin::kLatecomer),
+      ledger_(inbox) {}
+
+void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId instance) {
+  cursor_.Follow(inbox_);
+  for (const bool for_sends : {false, true}) {
+    if (!IsFull(for_sends) && std::exchange(refused_[for_sends], false)) inbox_.NoteWritable(0);
+  }
+  Link* link = Choose(now, links);
+  if (!link) return;
+  if (!IsOn(*link)) {
+    Leave(now);
+    Attach(*link, instance);
+  }
+  // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
+  if (!attached_ && (!introduced_ || abandoned_)) return;
+  Append(link->output(), backlog_.TakeUnwritten());
+  if (cursor_.committed() > committed_there_) {
+    committed_there_ = cursor_.committed();
+    AppendRecord(link->output(), frame::Consumed{committed_there_});
+  }
+  if (const int64_t spare = SpareCredit(); spare > credit_ / 4 && spare > 0) {
+    credit_ += spare;
+    AppendRecord(link->output(), frame::Credit{static_cast<uint32_t>(spare)});
+  }
+}
+
+Link* Session::Choose(Instant now, std::span<Link> links) {
+  const auto rank = [&](const Link& link) { return std::pair(link.role().epoch, IsOn(link)); };
+  Link* best = nullptr;
+  for (Link& link : links) {
+    if (link.Offers(lineage_) && (!best || rank(link) > rank(*best))) best = &link;
+  }
+  if (best && best->role().epoch < epoch_ && !abandoned_) {
+    behind_since_ = std::min(behind_since_, now);
+    return now - behind_since_ >= kWaitForLatestEpoch ? best : nullptr;
+  }
+  behind_since_ = kNever;
+  if (best) epoch_ = best->role().epoch;
+  return best;
+}
+
+void Session::Attach(Link& link, mailbox::InstanceId instance) {
+  link_ = &link;
+  generation_ = link.generation();
+  attached_ = false;
+  inherited_.clear();
+  committed_there_ = {};
+  backlog_.Rewind();
+  if (link.role().last_genuine) Abandon();
+  cursor_.MoveTo(std::min(last_genuine_received_, link.role().last_genuine.value_or(last_genuine_received_)));
+  credit_ = 0;
+  credit_ = std::max<int64_t>(SpareCredit(), 0);
+  AppendRecord(link.output(), frame::Attach{.term = link.role().term,
+                                            .instance = instance,
+                                            .resuming = introduced_ && !abandoned_,
+                                            .received = cursor_.received(),
+                                            .accepted = accepted_,
+                                            .credit = static_cast<uint32_t>(credit_)});
+}
+
+// Hanging up is the one sure way to end an attachment, or a candidacy, whose answers may be on their way.
+void Session::Leave(Instant now) {
+  if (link_ && IsOn(*link_)) link_->HangUp(now, 0s);
+}
+
+void Session::Abandon() {
+  if (std::exchange(abandoned_, true) || !introduced_) return;
+  inbox_.PushOwn({Lost{}});
+  ledger_.ReportAllFailed();
+  backlog_.Accept(last_request_, inbox_);
+}
+
+int64_t Session::SpareCredit() const {
+  const size_t buffer = std::clamp(options_.receive_buffer, kMinReceiveBuffer, frame::kMaxCredit);
+  return static_cast<int64_t>(buffer) - static_cast<int64_t>(cursor_.waiting_bytes()) - credit_;
+}
+
+// Until Attached names the present term, frames may still be from an earlier one: a Role overtakes the gate.
+Session::Verdict Session::OnFrame(const frame::FromGateway& frame, size_t frame_size) {
+  const uint32_t term = link_->role().term;
+  Verdict verdict = Verdict::kFine;
+  std::visit(Overloaded{[&](const frame::Inherited& inherited) {
+                          if (inherited.term == term && !introduced_) inherited_.push_back(inherited);
+                        },
+                        [&](const frame::Attached& attached) {
+                          if (attached.term == term && !attached_) OnAttached(attached);
+                        },
+                        [&](const frame::Deposed& deposed) {
+                          if (deposed.term == term) verdict = Verdict::kDeposed;
+                        },
+                        [&](const frame::Accepted& accepted) {
+                          if (attached_) Accept(accepted.through);
+                        },
+                        [&](const frame::Confirmed& confirmed) {
+                          if (attached_) ledger_.OnConfirmed(confirmed.association, confirmed.through);
+                        },
+                        [&]<typename Content>(const frame::Delivered<Content>& delivery) {
+                          if (attached_) verdict = OnDelivery(delivery, frame_size);
+                        },
+                        [](const auto&) {}},
+             frame);
+  return verdict;
+}
+
+void Session::OnAttached(const frame::Attached& attached) {
+  attached_ = true;
+  maybe_seen_ = attached.maybe_seen;
+  send_memory_ = attached.send_memory;
+  if (attached.committed > cursor_.received() && (!introduced_ || abandoned_)) {
+    cursor_.MoveTo(attached.committed);
+    const DeliveryNumber genuine = std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));
+    last_genuine_received_ = std::max(last_genuine_received_, genuine);
+  }
+  if (!std::exchange(introduced_, true)) Introduce(attached);
+  Accept(attached.last_request);
+}
+
+void Session::Introduce(const frame::Attached& attached) {
+  last_request_ = attached.last_request;
+  first_request_ = last_request_.next();
+  checkpoint_ = attached.checkpoint;
+  std::vector<Up> associations;
+  for (const frame::Inherited& inherited : std::exchange(inherited_, {})) {
+    ledger_.OnInherited(inherited);
+    if (!inherited.up_to_come) associations.push_back(ToUp(inherited.info));
+  }
+  if (origin_ == Origin::kLatecomer) {
+    inbox_.Push({.what = Recovered{checkpoint_, std::move(associations)}, .late = true});
+  } else {
+    const bool fresh = attached.last_request == RequestNumber{} && attached.committed == DeliveryNumber{};
+    inbox_.Push({Resumed{checkpoint_, std::move(associations), fresh}});
+  }
+  if (origin_ == Origin::kSuccessor || link_->role().last_genuine) inbox_.Push({Lost{}});
+}
+
+void Session::Accept(RequestNumber through) {
+  if (abandoned_) return;
+  accepted_ = std::max(accepted_, through);
+  backlog_.Accept(through, inbox_);
+}
+
+template <typename Content>
+Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size) {
+  if (delivery.number != cursor_.received().next()) return Verdict::kNonsense;
+  const bool genuine = delivery.number <= link_->role().last_genuine.value_or(delivery.number);
+  if (genuine) last_genuine_received_ = delivery.number;
+  if (std::optional<Event> event = ToEvent(delivery.content, genuine)) {
+    event->maybe_seen = delivery.number <= maybe_seen_;
+    event->late = abandoned_;
+    inbox_.Push(std::move(*event));
+  }
+  cursor_.Advance(inbox_.pushed(), frame_size);
+  credit_ -= static_cast<int64_t>(frame_size);
+  return Verdict::kFine;
+}
+
+std::optional<Event> Session::ToEvent(const mailbox::Received& received, bool) {
+  return Event{ToMessage(received.association, received.message)};
+}
+
+std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool) {
+  ledger_.OnUp(up.info);
+  return Event{ToUp(up.info)};
+}
+
+std::optional<Event> Session::ToEvent(const mailbox::SendFailed& failed, bool genuine) {
+  const bool reported = abandoned_ && first_request_ <= failed.send.number && failed.send.number <= last_request_;
+  if (reported || !ledger_.OnSendFailed(failed, genuine)) return std::nullopt;
+  return Event{
+      SendFailed{ToMessage(failed.association, failed.send.message), failed.send.context, ToOutcome(failed.outcome)}};
+}
+
+std::optional<Event> Session::ToEvent(const mailbox::Down& down, bool genuine) {
+  if (!ledger_.OnDown(down, genuine)) return std::nullopt;
+  const bool salvaged = link_->role().last_genuine.has_value();
+  return Event{Down{down.info.id.value, ToReason(down.reason), down.inbound_may_be_missing || salvaged, salvaged}};
+}
+
+bool Session::IsFull(bool for_sends) const {
+  return backlog_.size() >= kMaxBacklog || (for_sends && ledger_.queued() >= send_memory_);
+}
+
+Status Session::HasRoom(bool for_sends) {
+  if (!IsFull(for_sends)) return Status::kOk;
+  refused_[for_sends] = true;
+  return Status::kQueueFull;
+}
+
+void Session::Send(Ticket ticket, const Outgoing& outgoing) {
+  last_request_ = last_request_.next();
+  const frame::Send send{last_request_, ToFrame(outgoing)};
+  ledger_.OnSend(send.number, send.outgoing);
+  backlog_.Add(send, {last_request_, ticket});
+}
+
+void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint) {
+  cursor_.Follow(inbox_);
+  frame::Commit commit{.first = last_request_.next(), .through = cursor_.taken()};
+  if (checkpoint) commit.checkpoint = checkpoint_ = Bytes(checkpoint->begin(), checkpoint->end());
+  if (abandoned_) {
+    // There is nowhere to record it. The checkpoint waits for the next lineage.
+    for (const Outgoing& outgoing : sends) {
+      const frame::Outgoing send = ToFrame(outgoing);
+      inbox_.PushOwn({SendFailed{ToMessage(send.association, send.message), send.context, SendOutcome::kNeverSent}});
+    }
+    inbox_.Commit(through);
+    inbox_.NoteAccepted(ticket);
+    return;
+  }
+  commit.sends.reserve(sends.size());
+  for (const Outgoing& outgoing : sends) {
+    last_request_ = last_request_.next();
+    ledger_.OnSend(last_request_, commit.sends.emplace_back(ToFrame(outgoing)));
+  }
+  last_request_ = last_request_.next();
+  backlog_.Add(commit, {last_request_, ticket, through});
+  committed_there_ = std::max(committed_there_, commit.through);
+}
+
+void Session::Close(Ticket ticket, AssociationId id, bool abort) {
+  last_request_ = last_request_.next();
+  ledger_.OnClosing(id);
+  backlog_.Add(frame::Close{last_request_, id, abort}, {last_request_, ticket});
+}
+
+}  // namespace hitless::client

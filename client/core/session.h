@@ -1,0 +1,91 @@
+#pragma once
+
+#include "core/backlog.h"
+#include "core/cursor.h"
+#include "core/ledger.h"
+#include "core/link.h"
+
+namespace hitless::client {
+
+// This instance's dealings with one lineage's mailbox, on whichever node has it.
+//
+// Once the lineage is lost the session is *abandoned*: it has reported all that it knew of as failed, and makes no more
+// requests. If a node comes back with that lineage, it takes what is left there and passes on only what is news.
+class Session {
+ public:
+  enum class Origin {
+    kCandidate,  // the application gets Resumed once the mailbox is ours
+    kSuccessor,  // a candidate that must also say that an earlier lineage was lost
+    kIncumbent,  // the application goes on from an earlier lineage, and is told nothing
+    kLatecomer,  // of a lineage that was over before we owned it; the application gets Recovered
+  };
+  enum class Verdict { kFine, kDeposed, kNonsense };
+
+  Session(Lineage lineage, Origin origin, const Options& options, Inbox& inbox);
+
+  // Attaches to the node with the latest epoch of this lineage, and writes what is due.
+  void Flush(Instant now, std::span<Link> links, mailbox::InstanceId instance);
+  bool IsOn(const Link& link) const { return &link == link_ && link.generation() == generation_; }
+  Verdict OnFrame(const frame::FromGateway& frame, size_t frame_size);
+  void Abandon();
+  void Leave(Instant now);
+
+  // Each of the last three follows a kOk from the first two. After kQueueFull the inbox hears when there is room.
+  Status HasRoom(bool for_sends);
+  Status Admit(const Outgoing& outgoing) { return ledger_.Admit(outgoing); }
+  void Send(Ticket ticket, const Outgoing& outgoing);
+  void Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
+  void Close(Ticket ticket, AssociationId id, bool abort);
+
+  const Lineage& lineage() const { return lineage_; }
+  bool introduced() const { return introduced_; }  // the mailbox has been ours
+  bool abandoned() const { return abandoned_; }
+  bool IsUp(AssociationId id) const { return ledger_.IsUp(id); }
+  const Bytes& checkpoint() const { return checkpoint_; }
+
+ private:
+  Link* Choose(Instant now, std::span<Link> links);
+  void Attach(Link& link, mailbox::InstanceId instance);
+  void OnAttached(const frame::Attached& attached);
+  void Introduce(const frame::Attached& attached);
+  void Accept(RequestNumber through);
+  bool IsFull(bool for_sends) const;
+  int64_t SpareCredit() const;
+  template <typename Content>
+  Verdict OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size);
+  std::optional<Event> ToEvent(const mailbox::Received& received, bool genuine);
+  std::optional<Event> ToEvent(const mailbox::Up& up, bool genuine);
+  std::optional<Event> ToEvent(const mailbox::SendFailed& failed, bool genuine);
+  std::optional<Event> ToEvent(const mailbox::Down& down, bool genuine);
+
+  Lineage lineage_;
+  Origin origin_;
+  const Options& options_;
+  Inbox& inbox_;
+  Epoch epoch_;                    // the latest that any node has announced
+  Instant behind_since_ = kNever;  // since when only earlier ones have been on offer
+  bool introduced_;
+  bool abandoned_;
+
+  Cursor cursor_;
+  DeliveryNumber last_genuine_received_;
+  Ledger ledger_;
+  Backlog backlog_;
+  RequestNumber first_request_{1};
+  RequestNumber last_request_;
+  RequestNumber accepted_;
+  Bytes checkpoint_;
+  size_t send_memory_ = SIZE_MAX;
+  bool refused_[2] = {};  // by for_sends
+
+  // The present attachment.
+  Link* link_ = nullptr;
+  uint64_t generation_ = 0;
+  bool attached_ = false;
+  std::vector<frame::Inherited> inherited_;
+  DeliveryNumber maybe_seen_;
+  DeliveryNumber committed_there_;
+  int64_t credit_ = 0;
+};
+
+}  // namespace hitless::client

@@ -1,0 +1,85 @@
+#include "c/events.h"
+
+#include "base/overloaded.h"
+
+namespace hitless::client {
+namespace {
+
+template <hitless_event_type kType, typename T>
+constexpr bool kIs = std::is_same_v<std::variant_alternative_t<kType, decltype(Event::what)>, T>;
+
+static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLESS_DOWN, Down> &&
+              kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
+              kIs<HITLESS_LOST, Lost> && kIs<HITLESS_RECOVERED, Recovered> && kIs<HITLESS_ACCEPTED, Accepted> &&
+              kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused>);
+static_assert(static_cast<int>(CloseReason::kGatewayFailed) == HITLESS_GATEWAY_FAILED);
+
+void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
+
+void Carry(hitless_event& flat, const Message& message, uint64_t context) {
+  flat.association = message.association;
+  flat.message = {message.association,      context,        message.payload.data(), message.payload.size(),
+                  message.payload_protocol, message.stream, message.unordered};
+}
+
+}  // namespace
+
+void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
+  std::vector<hitless_association>& list = lists_.emplace_back();
+  for (const Up& up : associations) {
+    std::string& addresses = addresses_.emplace_back();
+    for (const std::string& address : up.peer_addresses) addresses += (addresses.empty() ? "" : " ") + address;
+    list.push_back({up.association, up.restart_of, addresses.c_str(), up.peer_port, up.local_port, up.inbound_streams,
+                    up.outbound_streams});
+  }
+  flat.associations = list.data();
+  flat.association_count = list.size();
+}
+
+void FlatEvents::Inherit(hitless_event& flat, const auto& state) {
+  List(flat, state.associations);
+  flat.checkpoint = state.checkpoint.data();
+  flat.checkpoint_size = state.checkpoint.size();
+}
+
+void FlatEvents::Assign(const std::vector<Event>& events) {
+  events_.clear();
+  lists_.clear();
+  addresses_.clear();
+  for (const Event& event : events) {
+    hitless_event& flat = events_.emplace_back();
+    flat.type = static_cast<hitless_event_type>(event.what.index());
+    Flag(flat, event.maybe_seen, HITLESS_MAYBE_SEEN);
+    Flag(flat, event.late, HITLESS_LATE);
+    std::visit(Overloaded{[&](const Message& message) { Carry(flat, message, 0); },
+                          [&](const Up& up) {
+                            flat.association = up.association;
+                            List(flat, {&up, 1});
+                          },
+                          [&](const Down& down) {
+                            flat.association = down.association;
+                            flat.reason = static_cast<hitless_close_reason>(down.reason);
+                            Flag(flat, down.inbound_may_be_missing, HITLESS_INBOUND_MAY_BE_MISSING);
+                            Flag(flat, down.sends_may_be_missing, HITLESS_SENDS_MAY_BE_MISSING);
+                          },
+                          [&](const SendFailed& failed) {
+                            Carry(flat, failed.message, failed.context);
+                            Flag(flat, failed.outcome == SendOutcome::kNeverSent, HITLESS_NEVER_SENT);
+                          },
+                          [&](const Resumed& resumed) {
+                            Inherit(flat, resumed);
+                            Flag(flat, resumed.fresh, HITLESS_FRESH);
+                          },
+                          [&](const Recovered& recovered) { Inherit(flat, recovered); },
+                          [&](const Accepted& accepted) { flat.ticket = accepted.ticket; },
+                          [&](const Writable& writable) { flat.association = writable.association; },
+                          [&](const Refused& refused) {
+                            flat.endpoint = refused.endpoint.c_str();
+                            flat.refusal = refused.reason.c_str();
+                          },
+                          [](const Deposed&) {}, [](const Lost&) {}},
+               event.what);
+  }
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,100 @@
+#include <cstdio>
+
+#include "c/events.h"
+#include "hitless/client.h"
+
+using namespace hitless::client;
+
+struct hitless_client {
+  std::unique_ptr<Client> client;
+  std::vector<Event> events;
+  FlatEvents flat;
+};
+
+namespace {
+
+static_assert(static_cast<int>(Status::kTimedOut) == HITLESS_TIMED_OUT);
+
+std::chrono::nanoseconds ToTimeout(int milliseconds) {
+  return milliseconds < 0 ? kForever : std::chrono::milliseconds(milliseconds);
+}
+
+std::span<const uint8_t> ToBytes(const void* data, size_t size) { return {static_cast<const uint8_t*>(data), size}; }
+
+Outgoing ToOutgoing(const hitless_message& message) {
+  return {message.association,      ToBytes(message.payload, message.size), message.stream,
+          message.payload_protocol, message.unordered != 0,                 message.context};
+}
+
+Options ToOptions(const hitless_options& given) {
+  const auto text = [](const char* string) { return std::string(string ? string : ""); };
+  Options options{.application = text(given.application),
+                  .key_file = text(given.key_file),
+                  .certificate_file = text(given.certificate_file),
+                  .private_key_file = text(given.private_key_file),
+                  .authority_file = text(given.authority_file),
+                  .auto_commit = (given.flags & HITLESS_MANUAL_COMMIT) == 0,
+                  .report_acceptance = (given.flags & HITLESS_REPORT_ACCEPTANCE) != 0};
+  for (size_t i = 0; i < given.endpoint_count; ++i) options.endpoints.push_back(text(given.endpoints[i]));
+  if (given.receive_buffer != 0) options.receive_buffer = given.receive_buffer;
+  if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
+  return options;
+}
+
+hitless_status Report(Result result, uint64_t* ticket) {
+  if (ticket) *ticket = result.ticket;
+  return static_cast<hitless_status>(result.status);
+}
+
+}  // namespace
+
+hitless_client* hitless_open(const hitless_options* options, char* error, size_t error_size) {
+  std::string reason = "hitless_options.size is not one that this library knows";
+  if (options->size == sizeof *options) {
+    if (auto client = Client::Open(ToOptions(*options), reason)) return new hitless_client{std::move(client)};
+  }
+  std::snprintf(error, error_size, "%s", reason.c_str());
+  return nullptr;
+}
+
+void hitless_close(hitless_client* client) { delete client; }
+
+size_t hitless_receive(hitless_client* client, size_t limit, int timeout_ms) {
+  client->client->Receive(client->events, ToTimeout(timeout_ms), limit);
+  client->flat.Assign(client->events);
+  return client->events.size();
+}
+
+const hitless_event* hitless_event_at(const hitless_client* client, size_t index) { return client->flat.at(index); }
+
+int hitless_descriptor(const hitless_client* client) { return client->client->descriptor(); }
+
+hitless_status hitless_send(hitless_client* client, const hitless_message* message, int timeout_ms, uint64_t* ticket) {
+  return Report(client->client->Send(ToOutgoing(*message), ToTimeout(timeout_ms)), ticket);
+}
+
+hitless_status hitless_commit(hitless_client* client, const hitless_message* sends, size_t send_count,
+                              const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket) {
+  std::vector<Outgoing> outgoing;
+  for (const hitless_message& message : std::span(sends, send_count)) outgoing.push_back(ToOutgoing(message));
+  const auto state = checkpoint ? std::optional(ToBytes(checkpoint, checkpoint_size)) : std::nullopt;
+  return Report(client->client->Commit(outgoing, state, ToTimeout(timeout_ms)), ticket);
+}
+
+hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket) {
+  return Report(client->client->Shutdown(association), ticket);
+}
+
+hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket) {
+  return Report(client->client->Abort(association), ticket);
+}
+
+hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms) {
+  return static_cast<hitless_status>(client->client->AwaitAcceptance(ticket, ToTimeout(timeout_ms)));
+}
+
+hitless_status hitless_finish(hitless_client* client, int timeout_ms) {
+  return static_cast<hitless_status>(client->client->Finish(ToTimeout(timeout_ms)));
+}
+
+const char* hitless_describe(hitless_status status) { return Describe(static_cast<Status>(status)); }

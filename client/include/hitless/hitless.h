@@ -1,0 +1,142 @@
+/* The C interface of the Hitless client library. hitless/types.h and hitless/client.h say what each name means, and
+ * docs/writing-an-application.md is the guide.
+ *
+ * It is stable: no function or constant changes, hitless_options and hitless_event grow only at their ends, and the
+ * other structures do not grow at all. Timeouts are in milliseconds, and a negative one is for ever. */
+#ifndef HITLESS_HITLESS_H
+#define HITLESS_HITLESS_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct hitless_client hitless_client;
+
+typedef enum {
+  HITLESS_OK = 0,
+  HITLESS_QUEUE_FULL = 1,
+  HITLESS_NO_ASSOCIATION = 2,
+  HITLESS_INVALID = 3,
+  HITLESS_NOT_OWNER = 4,
+  HITLESS_TIMED_OUT = 5,
+} hitless_status;
+
+typedef enum {
+  HITLESS_MESSAGE = 0,
+  HITLESS_UP = 1,
+  HITLESS_DOWN = 2,
+  HITLESS_SEND_FAILED = 3,
+  HITLESS_RESUMED = 4,
+  HITLESS_DEPOSED = 5,
+  HITLESS_LOST = 6,
+  HITLESS_RECOVERED = 7,
+  HITLESS_ACCEPTED = 8,
+  HITLESS_WRITABLE = 9,
+  HITLESS_REFUSED = 10,
+} hitless_event_type;
+
+typedef enum {
+  HITLESS_SHUTDOWN = 0,
+  HITLESS_PEER_ABORTED = 1,
+  HITLESS_PEER_RESTARTED = 2,
+  HITLESS_PEER_UNREACHABLE = 3,
+  HITLESS_PROTOCOL_VIOLATION = 4,
+  HITLESS_APPLICATION_ABORTED = 5,
+  HITLESS_GATEWAY_FAILED = 6,
+} hitless_close_reason;
+
+/* hitless_options.flags */
+enum {
+       HITLESS_MANUAL_COMMIT = 1,
+       HITLESS_REPORT_ACCEPTANCE = 2,
+};
+
+/* hitless_event.flags */
+enum {
+       HITLESS_MAYBE_SEEN = 1,
+       HITLESS_LATE = 2,
+       HITLESS_NEVER_SENT = 4,             /* SEND_FAILED; without it the outcome is unknown */
+       HITLESS_INBOUND_MAY_BE_MISSING = 8, /* DOWN */
+       HITLESS_SENDS_MAY_BE_MISSING = 16,  /* DOWN */
+       HITLESS_FRESH = 32,                 /* RESUMED */
+};
+
+/* Zero and NULL stand for the defaults. */
+typedef struct {
+  size_t size; /* sizeof(hitless_options) */
+  const char* application;
+  const char* const* endpoints;
+  size_t endpoint_count;
+  const char* key_file;
+  const char* certificate_file;
+  const char* private_key_file;
+  const char* authority_file;
+  size_t receive_buffer;
+  uint32_t patience_ms;
+  uint32_t flags;
+} hitless_options;
+
+typedef struct {
+  uint64_t association;
+  uint64_t context;
+  const void* payload;
+  size_t size;
+  uint32_t payload_protocol;
+  uint16_t stream;
+  uint16_t unordered;
+} hitless_message;
+
+typedef struct {
+  uint64_t association;
+  uint64_t restart_of;
+  const char* peer_addresses; /* separated by spaces */
+  uint16_t peer_port;
+  uint16_t local_port;
+  uint16_t inbound_streams;
+  uint16_t outbound_streams;
+} hitless_association;
+
+/* Fields that do not concern the type are zero. */
+typedef struct {
+  hitless_event_type type;
+  uint32_t flags;
+  uint64_t association;                    /* MESSAGE, UP, DOWN, SEND_FAILED, WRITABLE */
+  hitless_message message;                 /* MESSAGE, SEND_FAILED */
+  const hitless_association* associations; /* RESUMED, RECOVERED; one for UP */
+  size_t association_count;
+  const void* checkpoint; /* RESUMED, RECOVERED */
+  size_t checkpoint_size;
+  uint64_t ticket;             /* ACCEPTED */
+  const char* endpoint;        /* REFUSED */
+  const char* refusal;         /* REFUSED */
+  hitless_close_reason reason; /* DOWN */
+} hitless_event;
+
+/* Returns NULL, and writes the reason to `error`, if the options are wrong. */
+hitless_client* hitless_open(const hitless_options* options, char* error, size_t error_size);
+void hitless_close(hitless_client* client);
+
+/* Receives at most `limit` events, and returns how many. They, and all that they point to, last until the next call. */
+size_t hitless_receive(hitless_client* client, size_t limit, int timeout_ms);
+const hitless_event* hitless_event_at(const hitless_client* client, size_t index);
+int hitless_descriptor(const hitless_client* client);
+
+/* `ticket` may be NULL. A NULL `checkpoint` keeps the last one. */
+hitless_status hitless_send(hitless_client* client, const hitless_message* message, int timeout_ms, uint64_t* ticket);
+hitless_status hitless_commit(hitless_client* client, const hitless_message* sends, size_t send_count,
+                              const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
+hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket);
+hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket);
+hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms);
+hitless_status hitless_finish(hitless_client* client, int timeout_ms);
+
+const char* hitless_describe(hitless_status status);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

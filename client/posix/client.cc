@@ -1,0 +1,197 @@
+#include "hitless/client.h"
+
+#include <signal.h>
+#include <sys/eventfd.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "posix/sockets.h"
+
+namespace hitless::client {
+namespace {
+
+using SteadyClock = std::chrono::steady_clock;
+
+// A request is written by its caller's thread, which saves a wake-up. Those that follow it within this time are left
+// for the library's thread, which writes many at once.
+constexpr Duration kBurst = 50us;
+
+Instant Now() { return Instant(SteadyClock::now().time_since_epoch()); }
+
+SteadyClock::time_point After(Duration timeout) { return SteadyClock::now() + std::min<Duration>(timeout, 876'000h); }
+
+class SystemRandom : public Random {
+ public:
+  uint64_t Next() override { return std::uniform_int_distribution<uint64_t>()(device_); }
+
+ private:
+  std::random_device device_;
+};
+
+// The core under a lock, with a thread to read for it and to keep its timers.
+class ThreadedClient : public Client {
+ public:
+  ThreadedClient(const Options& options, std::unique_ptr<Sockets> sockets, Descriptor bell)
+      : sockets_(std::move(sockets)), core_(options, *sockets_, random_), bell_(std::move(bell)) {
+    // Signals are the application's business.
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    thread_ = std::thread([this] { Run(); });
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
+
+  ~ThreadedClient() override {
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+      sockets_->Wake();
+    }
+    thread_.join();
+  }
+
+  bool Receive(std::vector<Event>& events, Duration timeout, size_t limit) override {
+    events.clear();
+    const auto deadline = After(timeout);
+    std::unique_lock lock(mutex_);
+    do {
+      core_.Receive(events, std::max<size_t>(limit, 1));
+      Flush();
+    } while (events.empty() && timeout > 0s && readable_.wait_until(lock, deadline, [&] { return core_.readable(); }));
+    return !events.empty();
+  }
+
+  int descriptor() const override {
+    const std::lock_guard lock(mutex_);
+    bell_wanted_ = true;
+    sockets_->Wake();
+    return bell_.get();
+  }
+
+  Result Send(const Outgoing& message, Duration timeout) override {
+    return Request(timeout, [&] { return core_.Send(message); });
+  }
+  Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, Duration timeout) override {
+    return Request(timeout, [&] { return core_.Commit(sends, checkpoint); });
+  }
+  Result Shutdown(Association association) override {
+    return Request(0s, [&] { return core_.Close(association, /*abort=*/false); });
+  }
+  Result Abort(Association association) override {
+    return Request(0s, [&] { return core_.Close(association, /*abort=*/true); });
+  }
+
+  Status AwaitAcceptance(Ticket ticket, Duration timeout) override {
+    std::unique_lock lock(mutex_);
+    if (timeout > 0s) {
+      Flush();
+      progress_.wait_until(lock, After(timeout), [&] { return core_.Acceptance(ticket) != Status::kTimedOut; });
+    }
+    return core_.Acceptance(ticket);
+  }
+
+  Status Finish(Duration timeout) override {
+    const auto deadline = After(timeout);
+    const Result commit = Commit({}, std::nullopt, timeout);
+    return commit ? AwaitAcceptance(commit.ticket, deadline - SteadyClock::now()) : commit.status;
+  }
+
+ private:
+  Result Request(Duration timeout, auto&& attempt) {
+    std::unique_lock lock(mutex_);
+    Result result = attempt();
+    if (result.status == Status::kQueueFull && timeout > 0s) {
+      progress_.wait_until(lock, After(timeout), [&] { return (result = attempt()).status != Status::kQueueFull; });
+    }
+    if (!result) return result;
+    if (const Instant now = Now(); now - std::exchange(last_request_, now) < kBurst) {
+      sockets_->Wake();
+    } else {
+      Flush();
+      last_request_ = Now();
+    }
+    return result;
+  }
+
+  void Flush() {
+    const Instant deadline = core_.Flush(Now());
+    if (deadline < wakes_at_) sockets_->Wake();
+    deadline_ = deadline;
+    if (!bell_wanted_ || bell_rings_ == core_.readable()) return;
+    bell_rings_ = !bell_rings_;
+    eventfd_t count = 0;
+    bell_rings_ ? eventfd_write(bell_.get(), 1) : eventfd_read(bell_.get(), &count);
+  }
+
+  void Run() {
+    pthread_setname_np(pthread_self(), "hitless-client");
+    for (std::unique_lock lock(mutex_); !stopping_; lock.lock()) {
+      wakes_at_ = kLongAgo;
+      sockets_->Serve(Now(), core_);
+      Flush();
+      const Instant deadline = wakes_at_ = deadline_;
+      const bool readable = core_.readable();
+      lock.unlock();
+      if (readable) readable_.notify_one();
+      progress_.notify_all();
+      sockets_->Wait(deadline - Now());
+    }
+  }
+
+  mutable std::mutex mutex_;
+  std::condition_variable readable_;
+  std::condition_variable progress_;
+  SystemRandom random_;
+  std::unique_ptr<Sockets> sockets_;
+  Core core_;
+  Instant deadline_ = kLongAgo;  // the core's
+  Instant wakes_at_ = kLongAgo;  // the thread's
+  Instant last_request_ = kLongAgo;
+  Descriptor bell_;  // costs two calls a batch, so it rings only once someone has asked for it
+  mutable bool bell_wanted_ = false;
+  bool bell_rings_ = false;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> Client::Open(const Options& options, std::string& error) {
+  const auto fail = [&](const char* reason) {
+    error = reason;
+    return nullptr;
+  };
+  if (options.application.empty() || options.application.size() > mailbox::kMaxApplicationName) {
+    return fail("the application needs a name of 1 to 255 bytes");
+  }
+  if (options.endpoints.empty()) return fail("at least one endpoint is needed");
+  if (options.patience < 2 * frame::kRoleInterval) return fail("the patience must be at least 100 ms");
+  std::unique_ptr<Sockets> sockets = Sockets::Open(options, error);
+  if (!sockets) return nullptr;
+  Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!bell) return fail("there are too many open files");
+  return std::make_unique<ThreadedClient>(options, std::move(sockets), std::move(bell));
+}
+
+const char* Describe(Status status) {
+  switch (status) {
+    case Status::kOk:
+      return "done";
+    case Status::kQueueFull:
+      return "the send queue is full";
+    case Status::kNoAssociation:
+      return "the association has ended or is shutting down";
+    case Status::kInvalid:
+      return "the request is invalid";
+    case Status::kNotOwner:
+      return "this instance does not own the mailbox";
+    case Status::kTimedOut:
+      return "timed out";
+  }
+  return "unknown status";
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,94 @@
+#include "posix/stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/epoll.h>
+
+#include <cstring>
+
+namespace hitless::client {
+
+Stream::Stream(const Endpoint& endpoint, const Credential* credential, int epoll, uint64_t tag)
+    : socket_(socket(endpoint.address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      epoll_(epoll),
+      tag_(tag) {
+  if (socket_ && !endpoint.local()) {
+    const int on = 1;
+    setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    tls_.emplace(*credential, endpoint.host);
+  }
+  const auto* address = reinterpret_cast<const sockaddr*>(&endpoint.address);
+  if (!socket_ || (connect(socket_.get(), address, endpoint.address_size) != 0 && errno != EINPROGRESS)) {
+    Fail(errno);
+    return;
+  }
+  Watch(EPOLL_CTL_ADD, /*writable=*/true);
+}
+
+bool Stream::FinishConnecting() {
+  if (connected_ || ended_) return false;
+  pollfd state{.fd = socket_.get(), .events = POLLOUT};
+  if (poll(&state, 1, 0) <= 0) return false;
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) Fail(error);
+  return connected_ = error == 0;
+}
+
+ByteView Stream::Read(std::span<uint8_t> buffer, Bytes& plain) {
+  if (!connected_ || ended_) return {};
+  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size <= 0) {
+    ended_ = size == 0 || (errno != EAGAIN && errno != EINTR);
+    return {};
+  }
+  if (!tls_) return buffer.first(size);
+  plain.clear();
+  ended_ = !tls_->Decrypt(buffer.first(size), plain, unsent_);
+  refusal_ = tls_->error();
+  return plain;
+}
+
+void Stream::Write(ByteView bytes) {
+  if (ended_) return;
+  if (tls_) {
+    ended_ = !tls_->Encrypt(bytes, unsent_);
+    refusal_ = tls_->error();
+  } else {
+    Append(unsent_, bytes);
+  }
+  if (!watching_writable_) Push();
+}
+
+void Stream::Push() {
+  if (!connected_ || ended_) return;
+  if (sent_ < unsent_.size()) {
+    const ssize_t size = send(socket_.get(), unsent_.data() + sent_, unsent_.size() - sent_, MSG_NOSIGNAL);
+    if (size < 0 && errno != EAGAIN && errno != EINTR) {
+      // It is left for Read to end the connection, because the gateway may have said why it closed.
+      shutdown(socket_.get(), SHUT_RDWR);
+      sent_ = unsent_.size();
+    }
+    sent_ += std::max<ssize_t>(size, 0);
+  }
+  if (2 * sent_ >= unsent_.size()) {
+    unsent_.erase(unsent_.begin(), unsent_.begin() + static_cast<ptrdiff_t>(std::exchange(sent_, 0)));
+  }
+  if (watching_writable_ == unsent_.empty()) Watch(EPOLL_CTL_MOD, !unsent_.empty());
+}
+
+void Stream::Fail(int error) {
+  ended_ = true;
+  // A gateway that is down is nothing to report: that is what the other one is for.
+  if (error == EACCES || error == EPERM || error == EMFILE) refusal_ = std::strerror(error);
+}
+
+void Stream::Watch(int operation, bool writable) {
+  watching_writable_ = writable;
+  epoll_event event{.events = EPOLLIN | (writable ? EPOLLOUT : 0u), .data = {.u64 = tag_}};
+  if (epoll_ctl(epoll_, operation, socket_.get(), &event) != 0) Fail(errno);
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,171 @@
+"""An application's attachment to a pair. hitless/client.h describes each call."""
+
+import ctypes
+import math
+import os
+import time
+from collections.abc import Iterable, Iterator
+
+from . import events, native
+
+# Python handles a signal only between calls, so a long wait is made of short ones.
+_LONGEST_WAIT_S = 0.1
+
+
+class Error(Exception):
+    """A request that has had no effect, or a wait that has failed."""
+
+
+class QueueFull(Error):
+    """Try again after a Writable event."""
+
+
+class NoAssociation(Error):
+    """It has ended, or is shutting down."""
+
+
+class InvalidRequest(Error):
+    """No such stream, an empty message, or too much of something."""
+
+
+class NotOwner(Error):
+    """This instance has not received Resumed, or has been deposed since."""
+
+
+class TimedOut(Error):
+    """The request may still be accepted."""
+
+
+_ERRORS = {
+    native.QUEUE_FULL: QueueFull,
+    native.NO_ASSOCIATION: NoAssociation,
+    native.INVALID: InvalidRequest,
+    native.NOT_OWNER: NotOwner,
+    native.TIMED_OUT: TimedOut,
+}
+
+
+def _waits_ms(timeout: float | None) -> Iterator[int]:
+    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+    while (left := deadline - time.monotonic()) > _LONGEST_WAIT_S:
+        yield round(_LONGEST_WAIT_S * 1000)
+    yield max(math.ceil(left * 1000), 0)
+
+
+def _persist(attempt, timeout: float | None) -> None:
+    for wait_ms in _waits_ms(timeout):
+        status = attempt(wait_ms)
+        if status not in (native.QUEUE_FULL, native.TIMED_OUT):
+            break
+    if status != native.OK:
+        raise _ERRORS[status](native.describe(status).decode())
+
+
+def _flatten(message: events.Message) -> native.Message:
+    # ctypes would wrap these round, and the message would leave on another stream.
+    if not (0 <= message.stream < 2**16 and 0 <= message.payload_protocol < 2**32):
+        raise InvalidRequest("the stream or payload protocol is out of range")
+    payload = bytes(message.payload)
+    flat = native.Message(
+        message.association,
+        message.context,
+        ctypes.cast(payload, ctypes.c_void_p),
+        len(payload),
+        message.payload_protocol,
+        message.stream,
+        message.unordered,
+    )
+    flat.keeps_alive = payload
+    return flat
+
+
+class Client:
+    """Timeouts are in seconds, and None is for ever. A request returns its ticket or raises an Error."""
+
+    def __init__(
+        self,
+        application: str,
+        endpoints: Iterable[str | os.PathLike],
+        *,
+        key_file=None,
+        certificate_file=None,
+        private_key_file=None,
+        authority_file=None,
+        auto_commit: bool = True,
+        report_acceptance: bool = False,
+        receive_buffer: int = 0,
+        patience: float = 0,
+    ):
+        names = [os.fsencode(endpoint) for endpoint in endpoints]
+        files = (key_file, certificate_file, private_key_file, authority_file)
+        options = native.Options(
+            ctypes.sizeof(native.Options),
+            application.encode(),
+            (ctypes.c_char_p * len(names))(*names),
+            len(names),
+            *(os.fsencode(file or "") for file in files),
+            receive_buffer,
+            round(patience * 1000),
+            (0 if auto_commit else native.MANUAL_COMMIT) | (native.REPORT_ACCEPTANCE if report_acceptance else 0),
+        )
+        error = ctypes.create_string_buffer(1024)
+        self._open_handle = native.open_client(options, error, len(error))
+        if not self._open_handle:
+            raise ValueError(error.value.decode(errors="replace"))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def close(self) -> None:
+        """Like a crash, commits nothing. Call finish() first."""
+        handle, self._open_handle = self._open_handle, None
+        native.close(handle)
+
+    def fileno(self) -> int:
+        """For select or asyncio: readable while receive(0) has something to do."""
+        return native.descriptor(self._handle)
+
+    def receive(self, timeout: float | None = None, limit: int = 1024) -> list[events.Event]:
+        for wait_ms in _waits_ms(timeout):
+            if count := native.receive(self._handle, limit, wait_ms):
+                return [events.from_native(native.event_at(self._handle, index).contents) for index in range(count)]
+        return []
+
+    def send(self, message: events.Message, timeout: float | None = 0) -> int:
+        flat, ticket = _flatten(message), ctypes.c_uint64()
+        _persist(lambda wait_ms: native.send(self._handle, flat, wait_ms, ticket), timeout)
+        return ticket.value
+
+    def commit(
+        self, sends: Iterable[events.Message] = (), checkpoint: bytes | None = None, timeout: float | None = 0
+    ) -> int:
+        flat, ticket = [_flatten(message) for message in sends], ctypes.c_uint64()
+        arguments = ((native.Message * len(flat))(*flat), len(flat), checkpoint, len(checkpoint or b""))
+        _persist(lambda wait_ms: native.commit(self._handle, *arguments, wait_ms, ticket), timeout)
+        return ticket.value
+
+    def shutdown(self, association: int) -> int:
+        return self._end(native.shutdown, association)
+
+    def abort(self, association: int) -> int:
+        return self._end(native.abort, association)
+
+    def await_acceptance(self, ticket: int, timeout: float | None = None) -> None:
+        _persist(lambda wait_ms: native.await_acceptance(self._handle, ticket, wait_ms), timeout)
+
+    def finish(self, timeout: float | None = None) -> None:
+        self.await_acceptance(self.commit(timeout=timeout), timeout)
+
+    def _end(self, function, association: int) -> int:
+        ticket = ctypes.c_uint64()
+        _persist(lambda _: function(self._handle, association, ticket), 0)
+        return ticket.value
+
+    @property
+    def _handle(self):
+        if not self._open_handle:
+            raise ValueError("the client is closed")
+        return self._open_handle

@@ -1,0 +1,155 @@
+"""What the library tells an application. hitless/types.h describes each event."""
+
+import ctypes
+import enum
+from dataclasses import dataclass, field
+
+from . import native
+
+
+class CloseReason(enum.Enum):
+    SHUTDOWN = 0
+    PEER_ABORTED = 1
+    PEER_RESTARTED = 2
+    PEER_UNREACHABLE = 3
+    PROTOCOL_VIOLATION = 4
+    APPLICATION_ABORTED = 5
+    GATEWAY_FAILED = 6
+
+
+@dataclass
+class Event:
+    maybe_seen: bool = field(default=False, kw_only=True)
+    late: bool = field(default=False, kw_only=True)
+
+
+@dataclass
+class Message(Event):
+    """A message that has been received, or one to send."""
+
+    association: int
+    payload: bytes
+    stream: int = 0
+    payload_protocol: int = 0
+    unordered: bool = False
+    context: int = 0
+
+
+@dataclass
+class Up(Event):
+    association: int
+    peer_addresses: list[str]
+    peer_port: int
+    local_port: int
+    inbound_streams: int
+    outbound_streams: int
+    restart_of: int
+
+
+@dataclass
+class Down(Event):
+    association: int
+    reason: CloseReason
+    inbound_may_be_missing: bool
+    sends_may_be_missing: bool
+
+
+@dataclass
+class SendFailed(Event):
+    message: Message
+    never_sent: bool  # otherwise its outcome is unknown
+
+
+@dataclass
+class Resumed(Event):
+    checkpoint: bytes
+    associations: list[Up]
+    fresh: bool
+
+
+@dataclass
+class Deposed(Event):
+    pass
+
+
+@dataclass
+class Lost(Event):
+    pass
+
+
+@dataclass
+class Recovered(Event):
+    checkpoint: bytes
+    associations: list[Up]
+
+
+@dataclass
+class Accepted(Event):
+    ticket: int
+
+
+@dataclass
+class Writable(Event):
+    association: int
+
+
+@dataclass
+class Refused(Event):
+    endpoint: str
+    reason: str
+
+
+def _message(event: native.Event) -> Message:
+    flat = event.message
+    payload = ctypes.string_at(flat.payload, flat.size)
+    return Message(flat.association, payload, flat.stream, flat.payload_protocol, bool(flat.unordered), flat.context)
+
+
+def _associations(event: native.Event) -> list[Up]:
+    return [
+        Up(
+            flat.association,
+            flat.peer_addresses.decode().split(),
+            flat.peer_port,
+            flat.local_port,
+            flat.inbound_streams,
+            flat.outbound_streams,
+            flat.restart_of,
+        )
+        for flat in event.associations[: event.association_count]
+    ]
+
+
+def _checkpoint(event: native.Event) -> bytes:
+    return ctypes.string_at(event.checkpoint, event.checkpoint_size)
+
+
+def _has(event: native.Event, flag: int) -> bool:
+    return bool(event.flags & flag)
+
+
+_CONVERTERS = {
+    native.MESSAGE: _message,
+    native.UP: lambda flat: _associations(flat)[0],
+    native.DOWN: lambda flat: Down(
+        flat.association,
+        CloseReason(flat.reason),
+        _has(flat, native.INBOUND_MAY_BE_MISSING),
+        _has(flat, native.SENDS_MAY_BE_MISSING),
+    ),
+    native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT)),
+    native.RESUMED: lambda flat: Resumed(_checkpoint(flat), _associations(flat), _has(flat, native.FRESH)),
+    native.DEPOSED: lambda flat: Deposed(),
+    native.LOST: lambda flat: Lost(),
+    native.RECOVERED: lambda flat: Recovered(_checkpoint(flat), _associations(flat)),
+    native.ACCEPTED: lambda flat: Accepted(flat.ticket),
+    native.WRITABLE: lambda flat: Writable(flat.association),
+    native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
+}
+
+
+def from_native(flat: native.Event) -> Event:
+    event = _CONVERTERS[flat.type](flat)
+    event.maybe_seen = _has(flat, native.MAYBE_SEEN)
+    event.late = _has(flat, native.LATE)
+    return event

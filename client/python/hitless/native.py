@@ -1,0 +1,90 @@
+"""hitless/hitless.h, restated for ctypes."""
+
+import ctypes
+from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
+from pathlib import Path
+
+MANUAL_COMMIT, REPORT_ACCEPTANCE = 1, 2
+MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
+MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, RECOVERED, ACCEPTED, WRITABLE, REFUSED = range(11)
+OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT = range(6)
+
+
+class Options(ctypes.Structure):
+    _fields_ = [
+        ("size", c_size_t),
+        ("application", c_char_p),
+        ("endpoints", POINTER(c_char_p)),
+        ("endpoint_count", c_size_t),
+        ("key_file", c_char_p),
+        ("certificate_file", c_char_p),
+        ("private_key_file", c_char_p),
+        ("authority_file", c_char_p),
+        ("receive_buffer", c_size_t),
+        ("patience_ms", c_uint32),
+        ("flags", c_uint32),
+    ]
+
+
+class Message(ctypes.Structure):
+    _fields_ = [
+        ("association", c_uint64),
+        ("context", c_uint64),
+        ("payload", c_void_p),
+        ("size", c_size_t),
+        ("payload_protocol", c_uint32),
+        ("stream", c_uint16),
+        ("unordered", c_uint16),
+    ]
+
+
+class Association(ctypes.Structure):
+    _fields_ = [
+        ("association", c_uint64),
+        ("restart_of", c_uint64),
+        ("peer_addresses", c_char_p),
+        ("peer_port", c_uint16),
+        ("local_port", c_uint16),
+        ("inbound_streams", c_uint16),
+        ("outbound_streams", c_uint16),
+    ]
+
+
+class Event(ctypes.Structure):
+    _fields_ = [
+        ("type", c_int),
+        ("flags", c_uint32),
+        ("association", c_uint64),
+        ("message", Message),
+        ("associations", POINTER(Association)),
+        ("association_count", c_size_t),
+        ("checkpoint", c_void_p),
+        ("checkpoint_size", c_size_t),
+        ("ticket", c_uint64),
+        ("endpoint", c_char_p),
+        ("refusal", c_char_p),
+        ("reason", c_int),
+    ]
+
+
+_NAME = "libhitless.so.1"
+_IN_BUILD_TREE = Path(__file__).parent.parent / _NAME
+_library = ctypes.CDLL(str(_IN_BUILD_TREE) if _IN_BUILD_TREE.exists() else _NAME)
+
+
+def _function(name, result, *arguments):
+    return ctypes.CFUNCTYPE(result, *arguments)((f"hitless_{name}", _library))
+
+
+_TICKET = POINTER(c_uint64)
+open_client = _function("open", c_void_p, POINTER(Options), c_char_p, c_size_t)
+close = _function("close", None, c_void_p)
+receive = _function("receive", c_size_t, c_void_p, c_size_t, c_int)
+event_at = _function("event_at", POINTER(Event), c_void_p, c_size_t)
+descriptor = _function("descriptor", c_int, c_void_p)
+send = _function("send", c_int, c_void_p, POINTER(Message), c_int, _TICKET)
+commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char_p, c_size_t, c_int, _TICKET)
+shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
+abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
+await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_int)
+describe = _function("describe", c_char_p, c_int)

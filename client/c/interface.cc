@@ -22,8 +22,9 @@ std::chrono::nanoseconds ToTimeout(int milliseconds) {
 std::span<const uint8_t> ToBytes(const void* data, size_t size) { return {static_cast<const uint8_t*>(data), size}; }
 
 Outgoing ToOutgoing(const hitless_message& message) {
-  return {message.association,      ToBytes(message.payload, message.size), message.stream,
-          message.payload_protocol, message.unordered != 0,                 message.context};
+  return {message.association,    ToBytes(message.payload, message.size),
+          message.stream,         message.payload_protocol,
+          message.unordered != 0, message.context};
 }
 
 Options ToOptions(const hitless_options& given) {

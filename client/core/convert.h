@@ -23,7 +23,7 @@ inline Message ToMessage(AssociationId id, const sctp::Message& message) {
 }
 
 inline Up ToUp(const sctp::AssociationInfo& info) {
-  Up up{info.id.value,         {}, info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,
+  Up up{info.id.value,        {}, info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,
         info.restart_of.value};
   for (const IpAddress& address : info.peer_addresses) up.peer_addresses.push_back(address.ToString());
   return up;

@@ -169,7 +169,9 @@ void Core::Receive(std::vector<Event>& events, size_t limit) {
   inbox_.Take(events, limit);
 }
 
-bool Core::readable() const { return inbox_.readable() || (options_.auto_commit && inbox_.committed() < inbox_.taken()); }
+bool Core::readable() const {
+  return inbox_.readable() || (options_.auto_commit && inbox_.committed() < inbox_.taken());
+}
 
 Result Core::Send(const Outgoing& message) {
   if (!inbox_.owner()) return {Status::kNotOwner};

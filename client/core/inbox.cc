@@ -31,8 +31,10 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   }
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
   for (; !writable_.empty() && has_room(); writable_.pop_front()) events.push_back({Writable{writable_.front()}});
-  for (; !entries_.empty() && has_room(); entries_.pop_front()) {
+  for (size_t bytes = 0; !entries_.empty() && has_room(); entries_.pop_front()) {
     Entry& entry = entries_.front();
+    if (const Message* message = entry.event.As<Message>()) bytes += message->payload.size();
+    if (bytes > kMaxBytesInCommit) break;
     owner_ = owner_ || entry.event.As<Resumed>();
     taken_ = entry.place;
     events.push_back(std::move(entry.event));

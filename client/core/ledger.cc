@@ -41,7 +41,8 @@ void Ledger::OnUp(const sctp::AssociationInfo& info) {
 
 void Ledger::OnSend(RequestNumber number, const frame::Outgoing& outgoing) {
   Entry& entry = entries_[outgoing.association];
-  const size_t charge = ChargeOf(entry.unconfirmed.emplace_back(sctp::Send{number, outgoing.context, outgoing.message}));
+  const size_t charge =
+      ChargeOf(entry.unconfirmed.emplace_back(sctp::Send{number, outgoing.context, outgoing.message}));
   entry.queued += charge;
   queued_ += charge;
 }

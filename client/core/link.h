@@ -23,7 +23,9 @@ class Link {
   uint64_t generation() const { return generation_; }
   const frame::Role& role() const { return role_; }
   void OnRole(const frame::Role& role);
-  bool Offers(const Lineage& lineage) const { return role_.standing != frame::Standing::kNone && role_.lineage == lineage; }
+  bool Offers(const Lineage& lineage) const {
+    return role_.standing != frame::Standing::kNone && role_.lineage == lineage;
+  }
   bool IsAlive(Instant now) const { return state_ == State::kOpen && now < last_heard_ + 4 * frame::kRoleInterval; }
   // Whether this differs from the last reason for which the endpoint refused us.
   bool IsNewRefusal(const std::string& reason) { return std::exchange(refusal_, reason) != reason; }

@@ -130,7 +130,8 @@ void Session::OnAttached(const frame::Attached& attached) {
   send_memory_ = attached.send_memory;
   if (attached.committed > cursor_.received() && (!introduced_ || abandoned_)) {
     cursor_.MoveTo(attached.committed);
-    const DeliveryNumber genuine = std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));
+    const DeliveryNumber genuine =
+        std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));
     last_genuine_received_ = std::max(last_genuine_received_, genuine);
   }
   if (!std::exchange(introduced_, true)) Introduce(attached);
@@ -215,7 +216,8 @@ void Session::Send(Ticket ticket, const Outgoing& outgoing) {
   backlog_.Add(send, {last_request_, ticket});
 }
 
-void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint) {
+void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends,
+                     std::optional<ByteView> checkpoint) {
   cursor_.Follow(inbox_);
   frame::Commit commit{.first = last_request_.next(), .through = cursor_.taken()};
   if (checkpoint) commit.checkpoint = checkpoint_ = Bytes(checkpoint->begin(), checkpoint->end());

@@ -179,7 +179,7 @@ struct Delivered {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.content); }
 };
 
-using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>,
-                                 Delivered<SendFailed>, Delivered<Down>, Inherited, Attached, Deposed, Refusal>;
+using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
+                                 Delivered<Down>, Inherited, Attached, Deposed, Refusal>;
 
 }  // namespace hitless::mailbox::frame

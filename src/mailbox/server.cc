@@ -99,7 +99,8 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
 std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello& hello) {
   if (hello.magic != frame::kMagic) return Refusal{Fault::kMalformed, "this is not the application protocol"};
   if (hello.version != frame::kVersion) {
-    return Refusal{Fault::kVersion, fmt::format("this gateway speaks version {}, not {}", frame::kVersion, hello.version)};
+    return Refusal{Fault::kVersion,
+                   fmt::format("this gateway speaks version {}, not {}", frame::kVersion, hello.version)};
   }
   const bool authenticated = !connection.application.empty();
   if (authenticated && hello.application != connection.application) {

@@ -24,9 +24,7 @@ bool Store::Change(const Claimed& fact) {
   return true;
 }
 
-bool Store::Change(const Offered& fact) {
-  return Find(fact.application) && Open(fact.application).Offer(fact.through);
-}
+bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
 
 bool Store::Change(const Requested& fact) {
   return Find(fact.application) && Open(fact.application).CountRequests(fact.through);

@@ -19,7 +19,8 @@ class Client {
   // Like a crash, it commits nothing and waits for nothing. Call Finish first.
   virtual ~Client() = default;
 
-  // Replaces `events` by the next ones, at most `limit`. Waits up to `timeout` for the first; false if none came.
+  // Replaces `events` by the next ones, at most `limit` and with at most kMaxBytesInCommit of messages. Waits up to
+  // `timeout` for the first; false if none came.
   virtual bool Receive(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                        size_t limit = 1024) = 0;
   // For the caller's own event loop: readable while Receive, with no timeout, has something to do. Do not read it.

@@ -50,18 +50,18 @@ typedef enum {
 
 /* hitless_options.flags */
 enum {
-       HITLESS_MANUAL_COMMIT = 1,
-       HITLESS_REPORT_ACCEPTANCE = 2,
+  HITLESS_MANUAL_COMMIT = 1,
+  HITLESS_REPORT_ACCEPTANCE = 2,
 };
 
 /* hitless_event.flags */
 enum {
-       HITLESS_MAYBE_SEEN = 1,
-       HITLESS_LATE = 2,
-       HITLESS_NEVER_SENT = 4,             /* SEND_FAILED; without it the outcome is unknown */
-       HITLESS_INBOUND_MAY_BE_MISSING = 8, /* DOWN */
-       HITLESS_SENDS_MAY_BE_MISSING = 16,  /* DOWN */
-       HITLESS_FRESH = 32,                 /* RESUMED */
+  HITLESS_MAYBE_SEEN = 1,
+  HITLESS_LATE = 2,
+  HITLESS_NEVER_SENT = 4,             /* SEND_FAILED; without it the outcome is unknown */
+  HITLESS_INBOUND_MAY_BE_MISSING = 8, /* DOWN */
+  HITLESS_SENDS_MAY_BE_MISSING = 16,  /* DOWN */
+  HITLESS_FRESH = 32,                 /* RESUMED */
 };
 
 /* Zero and NULL stand for the defaults. */

@@ -1,0 +1,5 @@
+add_executable(hitless-echo echo.cc)
+target_link_libraries(hitless-echo PRIVATE hitless_client)
+
+add_executable(hitless-echo-c echo.c)
+target_link_libraries(hitless-echo-c PRIVATE hitless_client)

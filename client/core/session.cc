@@ -165,8 +165,12 @@ void Session::Accept(RequestNumber through) {
 template <typename Content>
 Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size) {
   if (delivery.number != cursor_.received().next()) return Verdict::kNonsense;
-  const bool genuine = delivery.number <= link_->role().last_genuine.value_or(delivery.number);
+  const frame::Role& role = link_->role();
+  // If we have got into a later epoch's deliveries, whatever a salvaged store has beyond our cursor is a tail that it
+  // never replicated. No peer saw that acknowledged, and the successor may have delivered it under other numbers.
+  const bool genuine = !role.last_genuine || (delivery.number <= *role.last_genuine && role.epoch >= latest_received_);
   if (genuine) last_genuine_received_ = delivery.number;
+  if (genuine && delivery.number > role.last_inherited) latest_received_ = role.epoch;
   if (std::optional<Event> event = ToEvent(delivery.content, genuine)) {
     event->maybe_seen = delivery.number <= maybe_seen_;
     event->late = abandoned_;
@@ -177,11 +181,13 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
   return Verdict::kFine;
 }
 
-std::optional<Event> Session::ToEvent(const mailbox::Received& received, bool) {
+std::optional<Event> Session::ToEvent(const mailbox::Received& received, bool genuine) {
+  if (!genuine) return std::nullopt;
   return Event{ToMessage(received.association, received.message)};
 }
 
-std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool) {
+std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool genuine) {
+  if (!genuine) return std::nullopt;
   ledger_.OnUp(up.info);
   return Event{ToUp(up.info)};
 }

@@ -69,6 +69,7 @@ class Session {
 
   Cursor cursor_;
   DeliveryNumber last_genuine_received_;
+  Epoch latest_received_;  // the latest epoch known to have made a delivery that we have received
   Ledger ledger_;
   Backlog backlog_;
   RequestNumber first_request_{1};

@@ -185,6 +185,8 @@ void Server::Depose(Connection& connection) {
 void Server::Serve(Instant now, Service service) {
   if (service_) service_->store.Watch(nullptr);
   service_.emplace(service);
+  last_inherited_.clear();
+  for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
   service.store.Watch([this](const std::string& application, AssociationId id, RequestNumber through) {
     if (Connection* owner = FindAttached(application)) owner->attachment->OnConfirmed(id, through);
   });
@@ -216,6 +218,7 @@ void Server::Announce(const Connection& connection) {
     role.standing = service_->engine ? frame::Standing::kServing : frame::Standing::kRetired;
     role.lineage = service_->lineage;
     role.epoch = service_->epoch;
+    role.last_inherited = last_inherited_[connection.application];
     if (service_->store.salvaged()) role.last_genuine = service_->store.PositionOf(connection.application).last_genuine;
   }
   outbox_.SendNow(connection.id, Encode(role));

@@ -59,6 +59,7 @@ class Server {
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
   std::optional<Service> service_;
   uint32_t term_ = 1;
+  std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant next_announcement_ = kLongAgo;
   Succession succession_;
   Bytes output_;

@@ -1,0 +1,1 @@
+hitless_unit_tests(mailbox hitless_client_core)

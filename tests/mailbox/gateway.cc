@@ -1,0 +1,56 @@
+#include "gateway.h"
+
+namespace hitless::mailbox::testing {
+
+Gateway::Gateway() {
+  config.addresses[0] = {*IpAddress::Parse("192.0.2.1")};
+  config.listeners = {{.port = 2905, .application = "app"}, {.port = 2906, .application = "other"}};
+}
+
+void Gateway::Load(Instant now, Lineage lineage, ByteView log) {
+  auto loaded = std::make_unique<Replica>();
+  loaded->Replay(log);
+  const AssociationId first{(uint64_t{lineage.realm} * 100 + lineage.first_epoch.value) * 10'000 + 1};
+  if (log.empty()) loaded->Record(sctp::Founded{.next_id = first});
+  Withdraw(now);
+  replica = std::move(loaded);
+  replicated_ = replica->log.size();
+}
+
+void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
+  Load(now, lineage, log);
+  sctp::PacketSink& sink = *this;
+  EventLog& events = *this;
+  engine_.emplace(config, epoch, replica->associations, *replica, sink, random_, events, sctp_counters_, now);
+  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, &*engine_});
+}
+
+void Gateway::Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool salvaged) {
+  Load(now, lineage, log);
+  if (salvaged) DeclareSalvaged(replica->mailboxes, *replica);
+  sctp::CloseSome(replica->associations, *replica, SIZE_MAX, salvaged);
+  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, nullptr});
+}
+
+void Gateway::Withdraw(Instant now) {
+  server.Withdraw(now);
+  engine_.reset();
+  gate_shut = false;
+  for (auto& [id, pipe] : pipes) pipe.gated.clear();
+}
+
+ConnectionId Gateway::Accept(Instant now, std::string authenticated) {
+  last_connection_ = last_connection_.next();
+  pipes[last_connection_] = {};
+  server.OnOpened(now, last_connection_, std::move(authenticated));
+  return last_connection_;
+}
+
+void Gateway::Turn(Instant now) {
+  server.Flush(now);
+  if (gate_shut || !replica) return;
+  replicated_ = replica->log.size();
+  for (auto& [id, pipe] : pipes) Append(pipe.to_client, std::exchange(pipe.gated, {}));
+}
+
+}  // namespace hitless::mailbox::testing

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <random>
+
+#include "mailbox/server.h"
+#include "replica.h"
+#include "sctp/engine.h"
+
+namespace hitless::mailbox::testing {
+
+class SeededRandom : public Random {
+ public:
+  explicit SeededRandom(uint64_t seed) : engine_(seed) {}
+  uint64_t Next() override { return engine_(); }
+
+ private:
+  std::mt19937_64 engine_;
+};
+
+// A server with as little of a node around it as will do.
+class Gateway : Outbox, EventLog, sctp::PacketSink {
+ public:
+  struct Pipe {
+    Bytes to_client;
+    Bytes gated;
+    bool closed = false;
+  };
+
+  Gateway();
+
+  // Each takes its state from `log`, and starts afresh if that is empty.
+  void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
+  void Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool salvaged);
+  void Withdraw(Instant now);
+
+  ConnectionId Accept(Instant now, std::string authenticated = "");
+  // Ends a turn. Unless `gate_shut`, the follower has its facts at once and its output leaves.
+  void Turn(Instant now);
+
+  sctp::Config config;
+  Counters counters;
+  Server server{config, *this, *this, counters};
+  std::unique_ptr<Replica> replica;
+  std::map<ConnectionId, Pipe> pipes;
+  bool gate_shut = false;
+  ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
+
+ private:
+  void Load(Instant now, Lineage lineage, ByteView log);
+
+  void Send(ConnectionId id, ByteView frames) override { Append(pipes[id].gated, frames); }
+  void SendNow(ConnectionId id, ByteView frames) override { Append(pipes[id].to_client, frames); }
+  void Close(ConnectionId id) override { pipes[id].closed = true; }
+  void Write(Severity, std::string_view, std::string_view) override {}
+  void Send(const sctp::Datagram&) override {}
+  void SendAfterBarrier(const sctp::Datagram&) override {}
+
+  SeededRandom random_{1};
+  sctp::Counters sctp_counters_;
+  std::optional<sctp::Engine> engine_;
+  size_t replicated_ = 0;
+  ConnectionId last_connection_;
+};
+
+}  // namespace hitless::mailbox::testing

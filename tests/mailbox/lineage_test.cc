@@ -1,0 +1,241 @@
+#include "mailbox/snapshot.h"
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using client::Status;
+
+// An association with one message committed and one send unconfirmed.
+class Lineages : public Site {
+ protected:
+  void Begin(client::Options options = {}) {
+    id = a().replica->Open();
+    a().replica->Arrive(id, "early");
+    application = &StartOwner(options);
+    application->Receive();
+    application->Commit({{id, "accepted"}}, "state");
+    Run();
+  }
+
+  void ComeBack(Bytes journal, bool salvaged) {
+    Reboot(0);
+    a().Retire(now, kFirst, {1}, journal, salvaged);
+    Run(100ms);
+  }
+
+  void ExpectDrained() {
+    application->Commit({}, "done");
+    Run();
+    EXPECT_THAT(application->Receive(), IsEmpty());
+    EXPECT_TRUE(a().replica->mailboxes.drained());
+  }
+
+  AssociationId id;
+  Application* application = nullptr;
+};
+
+TEST_F(Lineages, LibraryIssuesTheNoticesWhenBothMachinesForget) {
+  Begin();
+  application->Send(id, "unaccepted");
+  StartAfresh();
+  b().replica->Open();
+  Run();
+  EXPECT_THAT(application->Receive(),
+              ElementsAre("lost", "unknown accepted", "unknown unaccepted", "down 1 inbound?", "up 1"));
+  EXPECT_EQ(application->core.Acceptance(2), Status::kOk);
+}
+
+TEST_F(Lineages, ConfirmedSendsAreNotInTheNotices) {
+  Begin();
+  a().replica->Confirm(id);
+  Run();
+  StartAfresh();
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound?"));
+}
+
+TEST_F(Lineages, OwnerGoesOnAheadOfItsTwinAndCarriesTheCheckpointOver) {
+  Begin();
+  Application& twin = Start();
+  Run();
+  StartAfresh();
+  Run(1s);
+  EXPECT_THAT(twin.Receive(), IsEmpty());
+  Kill(*application);
+  Run();
+  EXPECT_THAT(twin.Receive(), ElementsAre("resumed 'state'", "lost"));
+}
+
+TEST_F(Lineages, SuccessorSaysThatItCannotListItsPredecessorsSends) {
+  Begin();
+  Kill(*application);
+  application = &StartOwner();
+  StartAfresh();
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound? sends?"));
+}
+
+TEST_F(Lineages, NoticesOutlastADeposition) {
+  Begin();
+  Application& twin = Start();
+  application->silent = true;
+  StartAfresh();
+  Run(400ms);
+  application->silent = false;
+  Run();
+  EXPECT_THAT(twin.Receive(), ElementsAre("resumed ''"));
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "deposed"));
+}
+
+TEST_F(Lineages, ReturningNodeHandsOverWhatIsLeftAndNoNoticeTwice) {
+  Begin();
+  machines[0].silent = true;
+  a().replica->Arrive(id, "stranded");
+  a().replica->Open();
+  StartAfresh();
+  Run();
+  application->Receive();
+  ComeBack(a().replica->log, /*salvaged=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("stranded (late)", "up 2 (late)", "down 2 (late)"));
+  ExpectDrained();
+}
+
+TEST_F(Lineages, NodeThatWakesUnawareIsDrainedAlongside) {
+  Begin();
+  StartAfresh();
+  const AssociationId fresh = b().replica->Open();
+  Run(1s);
+  application->Receive();
+  machines[0].silent = false;
+  a().replica->Arrive(id, "old");
+  Run(100ms);
+  b().replica->Arrive(fresh, "new");
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("old (late)", "new"));
+  ExpectDrained();
+}
+
+TEST_F(Lineages, LateMessagesAreConsumedOnlyOnceTheCommitIsAccepted) {
+  Begin({.auto_commit = false});
+  machines[0].silent = true;
+  a().replica->Arrive(id, "stranded");
+  StartAfresh();
+  ComeBack(a().replica->log, /*salvaged=*/false);
+  application->Receive();
+  b().gate_shut = true;
+  application->Commit({}, "with the stranded one");
+  Run();
+  EXPECT_FALSE(a().replica->mailboxes.drained());
+  b().gate_shut = false;
+  Run();
+  EXPECT_TRUE(a().replica->mailboxes.drained());
+}
+
+TEST_F(Lineages, RetiredNodeWithItsWholeJournalGivesExactOutcomes) {
+  Begin();
+  application->Send(id, "unaccepted");
+  ComeBack(a().replica->log, /*salvaged=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("never sent accepted", "down 1", "never sent unaccepted"));
+  ExpectDrained();
+}
+
+TEST_F(Lineages, OldJournalRepeatsNothingAndCallsNothingNeverSent) {
+  Begin();
+  a().replica->Arrive(id, "in the journal");
+  const AssociationId ended = a().replica->Open();
+  const Bytes old_journal = a().replica->log;
+  a().replica->Arrive(id, "not in the journal");
+  a().replica->Close(ended);
+  application->Send(id, "forgotten");
+  Run();
+  a().replica->Transmit(id);
+  application->Receive();
+  ComeBack(old_journal, /*salvaged=*/true);
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "unknown forgotten", "down 1 inbound?"));
+  EXPECT_EQ(application->Commit({{id, "hopeless"}}, ""), Status::kOk);
+  EXPECT_THAT(application->Receive(), ElementsAre("never sent hopeless"));
+  ExpectDrained();
+}
+
+TEST_F(Lineages, NodeThatResumesFromAnOldJournalIsFoundOut) {
+  Begin();
+  const Bytes old_journal = a().replica->log;
+  TakeOver();
+  b().replica->Arrive(id, "later");
+  Run();
+  application->Receive();
+  machines[1].silent = true;
+  Reboot(0);
+  a().Serve(now, kFirst, {1}, old_journal);
+  a().replica->Arrive(id, "under the same number");
+  Run(3s);
+  EXPECT_TRUE(a().server.saw_later_state());
+  EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
+TEST_F(Lineages, DeposedPrimarysUnreplicatedTailIsNotDeliveredAgain) {
+  Begin();
+  a().gate_shut = true;
+  a().replica->Arrive(id, "one");
+  a().replica->Arrive(id, "two");
+  const Bytes memory = a().replica->log;
+  TakeOver();
+  b().replica->Arrive(id, "two");
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("two"));
+  StartAfresh();
+  Run();
+  application->Receive();
+  ComeBack(memory, /*salvaged=*/true);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  ExpectDrained();
+}
+
+TEST_F(Lineages, HoleInAnIncompleteJournalIsNeverSilent) {
+  Begin();
+  Kill(*application);
+  a().replica->Arrive(id, "in the hole");
+  Replica journal;
+  journal.Record(sctp::Founded{.next_id = id});
+  journal.Record(sctp::ImageRestated{a().replica->associations.table().Find(id)->ToImage()});
+  const Snapshot positions_only(a().replica->mailboxes, journal);
+  journal.Arrive(id, "after it");
+  ComeBack(journal.log, /*salvaged=*/true);
+  application = &Start();
+  Run(600ms);
+  EXPECT_THAT(application->Receive(),
+              ElementsAre("resumed 'state' 1", "lost", "after it (late) (seen?)", "down 1 inbound? sends? (late)"));
+  ExpectDrained();
+}
+
+TEST_F(Lineages, InstanceThatNeverOwnedTheLostStateRecoversIt) {
+  Begin();
+  Kill(*application);
+  a().replica->Arrive(id, "stranded");
+  StartAfresh();
+  application = &StartOwner();
+  ComeBack(a().replica->log, /*salvaged=*/false);
+  Run(300ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("recovered 'state' 1 (late)", "stranded (late)",
+                                                  "never sent accepted (late)", "down 1 (late)"));
+  ExpectDrained();
+}
+
+TEST_F(Lineages, AnotherRealmTakesOverOnlyOnceOursIsSilent) {
+  Begin();
+  b().Serve(now, {.realm = 2, .first_epoch = {1}}, {1});
+  Run(1s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  machines[0].silent = true;
+  Run(300ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?"));
+
+  machines[0].silent = false;
+  machines[1].silent = true;
+  Run(1s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

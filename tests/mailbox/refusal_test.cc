@@ -1,0 +1,87 @@
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+// A client that does not use the library.
+class Refusals : public Site {
+ protected:
+  void Write(const auto&... frames) {
+    Bytes bytes;
+    (AppendRecord(bytes, frames), ...);
+    a().server.OnBytes(now, connection, bytes);
+    a().Turn(now);
+  }
+
+  void Attach() {
+    Write(frame::Hello{.application = "app"}, frame::Attach{.term = 2, .instance = {7}, .resuming = true, .credit = 999});
+    ASSERT_EQ(a().counters.attachments, 1);
+  }
+
+  void ExpectRefusedAndHarmless(std::string_view reason, const auto&... frames) {
+    const Bytes log = a().replica->log;
+    Write(frames...);
+    EXPECT_EQ(a().replica->log, log);
+    EXPECT_TRUE(a().pipes[connection].closed);
+    EXPECT_THAT(Text(a().pipes[connection].to_client), ::testing::HasSubstr(reason));
+  }
+
+  frame::Outgoing Outgoing(size_t size) const { return {id, 0, {Payload(Bytes(size, 'x'))}}; }
+
+  AssociationId id = a().replica->Open("app", 100);
+  ConnectionId connection = a().Accept(now);
+};
+
+TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 1", frame::Hello{.version = 2}); }
+
+TEST_F(Refusals, AnythingBeforeHello) { ExpectRefusedAndHarmless("Hello must be", frame::Ping{}); }
+
+TEST_F(Refusals, LargeFrameBeforeHello) {
+  ExpectRefusedAndHarmless("too large", frame::Hello{.application = std::string(2000, 'x')});
+}
+
+TEST_F(Refusals, AnotherApplicationsCredential) {
+  connection = a().Accept(now, "other");
+  ExpectRefusedAndHarmless("credential", frame::Hello{.application = "app"});
+}
+
+TEST_F(Refusals, UnknownFrame) {
+  Attach();
+  ExpectRefusedAndHarmless("type 37", frame::Accepted{});
+}
+
+TEST_F(Refusals, GapInTheRequests) {
+  Attach();
+  ExpectRefusedAndHarmless("does not follow", frame::Send{{2}, Outgoing(1)});
+}
+
+TEST_F(Refusals, CommitOfWhatWasNeverDelivered) {
+  Attach();
+  ExpectRefusedAndHarmless("has not been made", frame::Commit{{1}, {2}, Bytes(1), {Outgoing(1)}});
+}
+
+TEST_F(Refusals, CommitWhoseLastSendIsBad) {
+  Attach();
+  ExpectRefusedAndHarmless("0 bytes", frame::Commit{{1}, {1}, Bytes(1), {Outgoing(1), Outgoing(0)}});
+}
+
+TEST_F(Refusals, SendThatIgnoresBackPressure) {
+  Attach();
+  Write(frame::Send{{1}, Outgoing(200)});
+  ExpectRefusedAndHarmless("queue is full", frame::Send{{2}, Outgoing(1)});
+}
+
+TEST_F(Refusals, RequestsBeforeTheBadOneStillCount) {
+  Attach();
+  Write(frame::Send{{1}, Outgoing(1)}, frame::Send{{3}, Outgoing(1)});
+  EXPECT_EQ(a().replica->mailboxes.PositionOf("app").last_request, RequestNumber{1});
+}
+
+TEST_F(Refusals, LibraryReportsTheReasonOncePerEndpoint) {
+  Application& application = Start({.application = "misspelt"});
+  Run(5s);
+  EXPECT_EQ(application.Receive(), Lines(2, "refused: no listener or dial names this application"));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

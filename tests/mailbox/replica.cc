@@ -1,0 +1,60 @@
+#include "replica.h"
+
+#include "base/assert.h"
+
+namespace hitless::mailbox::testing {
+
+void Replica::Record(const Fact& fact) {
+  AppendRecord(log, fact);
+  HITLESS_ASSERT(mailboxes.Apply(fact));
+}
+
+void Replica::Record(const sctp::Fact& fact) {
+  AppendRecord(log, fact);
+  HITLESS_ASSERT(associations.Apply(fact));
+}
+
+void Replica::Replay(ByteView facts) {
+  while (const std::optional<RawRecord> record = TakeRecord(facts)) {
+    const std::optional<Fact> ours = DecodeRecord<Fact>(*record);
+    ours ? Record(*ours) : Record(DecodeRecord<sctp::Fact>(*record).value());
+  }
+}
+
+AssociationId Replica::Open(const std::string& application, uint32_t send_buffer) {
+  const AssociationId id = associations.next_id();
+  const sctp::Tsn first = sctp::FirstLap({1});
+  const std::vector<sctp::Ssn> streams(kStreams);
+  const auto port = static_cast<uint16_t>(id.value);
+  const sctp::Control control{
+      .id = id,
+      .state = sctp::State::kEstablished,
+      .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {2}},
+      .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
+      .application = application,
+      .group = {.send_buffer = send_buffer}};
+  Record(sctp::Opened{{control, {sctp::ReceivedTsns(first), streams}, {Previous(first), first, first, streams}}});
+  return id;
+}
+
+void Replica::Arrive(AssociationId id, std::string_view text) {
+  const sctp::Tsn tsn = associations.table().Find(id)->inbound.received.cumulative().next();
+  Record(sctp::MessageReceived{id, tsn, {Payload(AsBytes(text))}});
+}
+
+void Replica::Transmit(AssociationId id) {
+  const sctp::OutboundPosition& position = associations.table().Find(id)->outbound.position();
+  if (position.horizon < position.next) Record(sctp::HorizonMoved{id, position.next});
+}
+
+std::vector<std::string> Replica::Confirm(AssociationId id) {
+  const sctp::SendQueue& queue = associations.table().Find(id)->outbound;
+  std::vector<std::string> texts;
+  for (size_t i = 0; i < queue.sends().size(); ++i) texts.push_back(Text(queue.sends()[i].send.message.payload.view()));
+  if (texts.empty()) return texts;
+  Transmit(id);
+  Record(sctp::SendsAcknowledged{id, Previous(queue.position().next), queue.position().last_queued});
+  return texts;
+}
+
+}  // namespace hitless::mailbox::testing

@@ -1,0 +1,149 @@
+#include "site.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+uint64_t Short(client::Association association) { return association % 10'000; }
+
+std::string Inheritance(const auto& state) {
+  std::string line = "'" + Text(state.checkpoint) + "'";
+  for (const client::Up& up : state.associations) line += fmt::format(" {}", Short(up.association));
+  return line;
+}
+
+std::string Line(const client::Event& event) {
+  const Overloaded describe{
+      [](const client::Message& message) { return Text(message.payload); },
+      [](const client::Up& up) { return fmt::format("up {}", Short(up.association)); },
+      [](const client::Down& down) {
+        return fmt::format("down {}{}{}", Short(down.association), down.inbound_may_be_missing ? " inbound?" : "",
+                           down.sends_may_be_missing ? " sends?" : "");
+      },
+      [](const client::SendFailed& failed) {
+        const bool never = failed.outcome == client::SendOutcome::kNeverSent;
+        return (never ? "never sent " : "unknown ") + Text(failed.message.payload);
+      },
+      [](const client::Resumed& resumed) { return "resumed " + Inheritance(resumed); },
+      [](const client::Recovered& recovered) { return "recovered " + Inheritance(recovered); },
+      [](const client::Deposed&) { return std::string("deposed"); },
+      [](const client::Lost&) { return std::string("lost"); },
+      [](const client::Accepted& accepted) { return fmt::format("accepted {}", accepted.ticket); },
+      [](const client::Writable& writable) { return fmt::format("writable {}", Short(writable.association)); },
+      [](const client::Refused& refused) { return "refused: " + refused.reason; }};
+  return std::visit(describe, event.what) + (event.late ? " (late)" : "") + (event.maybe_seen ? " (seen?)" : "");
+}
+
+}  // namespace
+
+void Application::Step(Instant now, std::span<Machine> machines) {
+  if (silent) return;
+  core.Flush(now);
+  for (size_t endpoint = 0; endpoint < machines.size(); ++endpoint) Carry(now, endpoint, machines[endpoint]);
+}
+
+void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
+  if (machine.silent) return;
+  Wire& wire = wires_[endpoint];
+  Gateway& gateway = *machine.gateway;
+  for (const ConnectionId id : std::exchange(wire.hung_up, {})) {
+    if (wire.boot == machine.boot) gateway.server.OnClosed(now, id);
+  }
+  if (std::exchange(wire.dialling, false)) {
+    wire.connection = gateway.Accept(now);
+    wire.boot = machine.boot;
+    core.OnConnected(now, endpoint);
+  }
+  if (!wire.connection) return;
+  const ConnectionId id = *wire.connection;
+  if (wire.boot == machine.boot) {
+    if (!wire.unsent.empty()) gateway.server.OnBytes(now, id, std::exchange(wire.unsent, {}));
+    const Bytes arrived = std::exchange(gateway.pipes[id].to_client, {});
+    if (!arrived.empty()) core.OnBytes(now, endpoint, arrived);
+    if (!wire.connection || !gateway.pipes[id].closed) return;
+  }
+  wire = {};
+  core.OnClosed(now, endpoint);
+}
+
+void Application::HangUp(size_t endpoint) {
+  Wire& wire = wires_[endpoint];
+  if (wire.connection) wire.hung_up.push_back(*wire.connection);
+  wire.connection.reset();
+  wire.dialling = false;
+  wire.unsent.clear();
+}
+
+void Application::Disconnect(Instant now, std::span<Machine> machines) {
+  for (size_t endpoint = 0; endpoint < machines.size(); ++endpoint) {
+    HangUp(endpoint);
+    Carry(now, endpoint, machines[endpoint]);
+  }
+}
+
+Lines Application::Receive(size_t limit) {
+  std::vector<client::Event> events;
+  core.Receive(events, limit);
+  Lines lines;
+  for (const client::Event& event : events) lines.push_back(Line(event));
+  return lines;
+}
+
+client::Status Application::Send(AssociationId id, std::string_view text) {
+  return core.Send({id.value, AsBytes(text)}).status;
+}
+
+client::Status Application::Commit(std::vector<std::pair<AssociationId, std::string>> sends,
+                                   std::string_view checkpoint) {
+  std::vector<client::Outgoing> outgoing;
+  for (const auto& [id, text] : sends) outgoing.push_back({id.value, AsBytes(text)});
+  return core.Commit(outgoing, AsBytes(checkpoint)).status;
+}
+
+Application& Site::Start(client::Options options) {
+  if (options.application.empty()) options.application = "app";
+  options.endpoints = {"a", "b"};
+  return applications.emplace_back(std::move(options), ++started_);
+}
+
+Application& Site::StartOwner(client::Options options) {
+  Application& application = Start(std::move(options));
+  Run(300ms);
+  EXPECT_THAT(application.Receive(1), ElementsAre(::testing::StartsWith("resumed")));
+  return application;
+}
+
+void Site::Kill(Application& application) {
+  application.Disconnect(now, machines);
+  applications.remove_if([&](const Application& other) { return &other == &application; });
+}
+
+void Site::Run(Duration duration) {
+  for (const Instant end = now + duration; now < end; now += 1ms) {
+    for (Application& application : applications) application.Step(now, machines);
+    for (Machine& machine : machines) {
+      if (!machine.silent) machine.gateway->Turn(now);
+    }
+  }
+}
+
+void Site::Reboot(size_t machine) {
+  machines[machine].gateway.emplace();
+  machines[machine].silent = false;
+  ++machines[machine].boot;
+}
+
+void Site::TakeOver() {
+  machines[0].silent = true;
+  b().Serve(now, kFirst, {2}, a().replicated());
+}
+
+void Site::StartAfresh() {
+  machines[0].silent = true;
+  b().Serve(now, kSecond, kSecond.first_epoch);
+}
+
+}  // namespace hitless::mailbox::testing

@@ -1,0 +1,80 @@
+#include "mailbox/snapshot.h"
+
+#include "sctp/snapshot.h"
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+void DoSomething(Replica& primary, Random& random) {
+  const std::string application = random.Next() % 2 == 0 ? "app" : "other";
+  const Position position = primary.mailboxes.PositionOf(application);
+  const auto id = primary.associations.NextAfter({primary.associations.next_id().value - 1 - random.Next() % 5});
+  const uint64_t choice = random.Next() % 20;
+  if (!id || choice == 0 || position.last == DeliveryNumber{}) {
+    primary.Open(application);
+  } else if (choice == 1) {
+    primary.Close(*id);
+  } else if (choice == 2) {
+    primary.Record(Claimed{application, {random.Next() | 1}});
+  } else if (choice == 3) {
+    primary.Record(Returned{application, *id, {{1}, 2, {Payload(AsBytes("back"))}}});
+  } else if (choice < 6) {
+    primary.Record(Offered{application, std::min(position.last, position.offered + random.Next() % 8)});
+  } else if (choice < 8) {
+    primary.Record(Committed{application, std::min(position.offered, position.committed + random.Next() % 8), Bytes(3)});
+  } else {
+    primary.Arrive(*id, std::string(1 + random.Next() % 20'000, 'x'));
+  }
+}
+
+TEST(Snapshot, FollowerEndsUpEqualWhateverHappensMeanwhile) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    SeededRandom random(seed);
+    Replica primary;
+    primary.Record(sctp::Founded{.next_id = {100}});
+    for (int i = 0; i < 300; ++i) DoSomething(primary, random);
+
+    Replica follower;
+    Snapshot snapshot(primary.mailboxes, follower);
+    for (sctp::Snapshot associations(primary.associations, follower); associations.StepControl();) {
+    }
+    while (snapshot.StepPayloads()) {
+      primary.log.clear();
+      for (int i = 0; i < 10; ++i) DoSomething(primary, random);
+      follower.Replay(primary.log);
+    }
+    ASSERT_TRUE(follower.mailboxes == primary.mailboxes) << "seed " << seed;
+    ASSERT_TRUE(follower.associations == primary.associations) << "seed " << seed;
+  }
+}
+
+TEST(Snapshot, ChangesNothingInAStoreThatHasItAll) {
+  SeededRandom random(1);
+  Replica primary;
+  primary.Record(sctp::Founded{.next_id = {100}});
+  for (int i = 0; i < 300; ++i) DoSomething(primary, random);
+  DeclareSalvaged(primary.mailboxes, primary);
+  for (int i = 0; i < 30; ++i) DoSomething(primary, random);
+
+  Replica recovered;
+  recovered.Replay(primary.log);
+  for (Snapshot snapshot(primary.mailboxes, recovered); snapshot.StepPayloads();) {
+  }
+  EXPECT_TRUE(recovered.mailboxes == primary.mailboxes);
+}
+
+TEST(Snapshot, FactThatDoesNotFitIsRejected) {
+  Replica replica;
+  replica.Record(PositionRestated{"app", {.last = {5}}});
+  EXPECT_FALSE(replica.mailboxes.Apply(Restated<Received>{"app", {4}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(Restated<Received>{"app", {6}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(Offered{"app", {6}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(Committed{"app", {1}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(Requested{"nobody", {1}}));
+  EXPECT_FALSE(replica.mailboxes.Apply(PositionRestated{"other", {.committed = {1}}}));
+  EXPECT_TRUE(replica.mailboxes.drained());
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

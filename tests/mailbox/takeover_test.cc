@@ -108,6 +108,7 @@ TEST_F(Twins, SuccessorIsToldOfEveryAssociationHoweverMany) {
   Kill(first);
   Application& second = Start();
   for (uint64_t i = 0; i < 10; ++i, Run(1ms)) a().replica->Close(a().replica->associations.NextAfter({1'010'000 + 300 * i}).value());
+  Run();
   std::vector<client::Event> events;
   second.core.Receive(events, SIZE_MAX);
   ASSERT_EQ(events.size(), 11);

@@ -1,6 +1,10 @@
 # Each layer may include only those above it.
 hitless_layer(base absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector fmt::fmt PkgConfig::isal)
 
+if(TARGET hitless_sctp)  # Until sctp is a layer.
+  hitless_layer(mailbox hitless_sctp)
+endif()
+
 hitless_layer(host hitless_base absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
               PkgConfig::toml spdlog::spdlog Threads::Threads)
 target_include_directories(hitless_host PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})  # Until node is a layer.

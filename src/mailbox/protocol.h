@@ -109,7 +109,7 @@ struct Role {
   Standing standing = Standing::kNone;
   Lineage lineage;
   Epoch epoch;
-  DeliveryNumber last_inherited;  // later deliveries were made in this epoch
+  DeliveryNumber last_inherited;               // later deliveries were made in this epoch
   std::optional<DeliveryNumber> last_genuine;  // only from a salvaged store: see Position
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.standing, self.lineage, self.epoch, self.last_inherited, self.last_genuine);

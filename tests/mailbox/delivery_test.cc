@@ -128,8 +128,8 @@ TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   application.Send(id, "too late");
   a().replica->Close(id);
   Run();
-  EXPECT_THAT(application.Receive(),
-              ::testing::UnorderedElementsAre("unknown in flight", "never sent queued", "down 1", "never sent too late"));
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("unknown in flight", "never sent queued", "down 1",
+                                                                     "never sent too late"));
   EXPECT_EQ(application.Send(id, "after"), Status::kNoAssociation);
 }
 

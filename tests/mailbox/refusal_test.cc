@@ -14,7 +14,8 @@ class Refusals : public Site {
   }
 
   void Attach() {
-    Write(frame::Hello{.application = "app"}, frame::Attach{.term = 2, .instance = {7}, .resuming = true, .credit = 999});
+    Write(frame::Hello{.application = "app"},
+          frame::Attach{.term = 2, .instance = {7}, .resuming = true, .credit = 999});
     ASSERT_EQ(a().counters.attachments, 1);
   }
 

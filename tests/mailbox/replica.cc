@@ -26,13 +26,12 @@ AssociationId Replica::Open(const std::string& application, uint32_t send_buffer
   const sctp::Tsn first = sctp::FirstLap({1});
   const std::vector<sctp::Ssn> streams(kStreams);
   const auto port = static_cast<uint16_t>(id.value);
-  const sctp::Control control{
-      .id = id,
-      .state = sctp::State::kEstablished,
-      .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {2}},
-      .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
-      .application = application,
-      .group = {.send_buffer = send_buffer}};
+  const sctp::Control control{.id = id,
+                              .state = sctp::State::kEstablished,
+                              .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {2}},
+                              .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
+                              .application = application,
+                              .group = {.send_buffer = send_buffer}};
   Record(sctp::Opened{{control, {sctp::ReceivedTsns(first), streams}, {Previous(first), first, first, streams}}});
   return id;
 }

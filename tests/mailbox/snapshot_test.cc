@@ -22,7 +22,8 @@ void DoSomething(Replica& primary, Random& random) {
   } else if (choice < 6) {
     primary.Record(Offered{application, std::min(position.last, position.offered + random.Next() % 8)});
   } else if (choice < 8) {
-    primary.Record(Committed{application, std::min(position.offered, position.committed + random.Next() % 8), Bytes(3)});
+    primary.Record(
+        Committed{application, std::min(position.offered, position.committed + random.Next() % 8), Bytes(3)});
   } else {
     primary.Arrive(*id, std::string(1 + random.Next() % 20'000, 'x'));
   }

@@ -107,7 +107,8 @@ TEST_F(Twins, SuccessorIsToldOfEveryAssociationHoweverMany) {
   Run();
   Kill(first);
   Application& second = Start();
-  for (uint64_t i = 0; i < 10; ++i, Run(1ms)) a().replica->Close(a().replica->associations.NextAfter({1'010'000 + 300 * i}).value());
+  for (uint64_t i = 0; i < 10; ++i, Run(1ms))
+    a().replica->Close(a().replica->associations.NextAfter({1'010'000 + 300 * i}).value());
   Run();
   std::vector<client::Event> events;
   second.core.Receive(events, SIZE_MAX);

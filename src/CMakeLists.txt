@@ -1,5 +1,7 @@
 # Each layer may include only those above it.
 hitless_layer(base absl::flat_hash_map absl::flat_hash_set absl::btree absl::inlined_vector fmt::fmt PkgConfig::isal)
+hitless_layer(wire hitless_base)
+hitless_layer(sctp hitless_wire OpenSSL::Crypto)
 
 if(TARGET hitless_sctp)  # Until sctp is a layer.
   hitless_layer(mailbox hitless_sctp)

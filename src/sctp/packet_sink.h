@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sctp/datagram.h"
+
+namespace hitless::sctp {
+
+// How a packet reached the engine.
+enum class Arrival {
+  kDirect,
+  kRelayed,
+  kAnsweredByStandby,  // a HEARTBEAT: it only shows that the peer has probed that address
+  kReplayed,           // kept by the standby; the old primary may have seen it already
+};
+
+// The bytes of a datagram are valid only during the call.
+class PacketSink {
+ public:
+  virtual ~PacketSink() = default;
+  virtual void Send(const Datagram& datagram) = 0;
+  // For a packet that reveals only that we know of no such association, which a stale primary cannot be sure of.
+  virtual void SendAfterBarrier(const Datagram& datagram) = 0;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "sctp/control.h"
+
+// What the operator may ask about an association.
+namespace hitless::sctp {
+
+// RFC 9260, 5.4 and 8.2; RFC 7829, 3.
+enum class PathState : uint8_t { kActive, kPotentiallyFailed, kInactive, kUnconfirmed };
+
+constexpr std::string_view ToString(PathState state) {
+  constexpr std::string_view kNames[] = {"active", "potentially-failed", "inactive", "unconfirmed"};
+  return kNames[static_cast<size_t>(state)];
+}
+
+struct PathStatus {
+  IpAddress address;
+  uint16_t udp_port = 0;
+  PathState state = PathState::kActive;
+  bool primary = false;
+  Duration round_trip{};  // smoothed; zero until this primary has measured it
+  Duration rto{};
+  size_t congestion_window = 0;
+};
+
+struct AssociationStatus {
+  AssociationId id;
+  State state = State::kEstablished;
+  std::string application;
+  std::string group;
+  Transport transport = Transport::kUdp;
+  uint16_t local_port = 0;
+  uint16_t peer_port = 0;
+  std::vector<PathStatus> paths;
+  size_t unread_bytes = 0;  // these three in Charge() units
+  size_t held_bytes = 0;
+  size_t queued_bytes = 0;
+  bool offers_set_primary = false;
+  std::optional<Side> peer_primary;  // whose address the peer prefers, if known
+  std::array<bool, 2> reached{};     // by Side: the peer has probed or used that address
+  Duration peer_failover{};          // from the peer group
+};
+
+}  // namespace hitless::sctp

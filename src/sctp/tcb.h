@@ -1,0 +1,46 @@
+#pragma once
+
+#include "sctp/control.h"
+#include "sctp/reassembly_queue.h"
+#include "sctp/received_tsns.h"
+#include "sctp/send_queue.h"
+
+namespace hitless::sctp {
+
+struct InboundPosition {
+  ReceivedTsns received;
+  std::vector<Ssn> next_ssn;  // by stream: the next to deliver
+
+  friend bool operator==(const InboundPosition&, const InboundPosition&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.received, self.next_ssn); }
+};
+
+// An association without its payloads. Its size does not depend on how much is held.
+struct Image {
+  Control control;
+  InboundPosition inbound;
+  OutboundPosition outbound;
+
+  bool IsValid() const {
+    return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.size() <= UINT16_MAX &&
+           outbound.IsValid();
+  }
+  static void Fields(auto& self, auto&& visit) { visit(self.control, self.inbound, self.outbound); }
+};
+
+// The transmission control block (RFC 9260, 14.2), less all that a successor can measure again: timers, round-trip
+// times, congestion windows and error counts.
+struct Tcb : Control {
+  explicit Tcb(const Image& image)
+      : Control(image.control), inbound(image.inbound), outbound(image.outbound, max_fragment_size()) {}
+
+  Image ToImage() const { return {*this, inbound, outbound.position()}; }
+  friend bool operator==(const Tcb&, const Tcb&) = default;
+
+  InboundPosition inbound;
+  ReassemblyQueue held;
+  SendQueue outbound;
+  size_t unread = 0;  // delivered and not yet consumed, in Charge() units
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,50 @@
+#include "wire/packet.h"
+
+#include <bit>
+#include <cstring>
+
+namespace hitless::wire {
+namespace {
+
+constexpr size_t kChecksumOffset = 8;
+
+// The CRC is reflected, so it goes on the wire with its low byte first (RFC 9260, appendix A).
+static_assert(std::endian::native == std::endian::little);
+
+}  // namespace
+
+std::optional<Packet> Packet::Parse(ByteView bytes) {
+  if (bytes.size() <= CommonHeader::kSize) return std::nullopt;
+  const auto chunks = Chunks::Parse(bytes.subspan(CommonHeader::kSize));
+  if (!chunks) return std::nullopt;
+  return Packet{{Load16(bytes, 0), Load16(bytes, 2), {Load32(bytes, 4)}}, *chunks};
+}
+
+bool HasValidChecksum(ByteView packet) {
+  if (packet.size() < CommonHeader::kSize) return false;
+  uint8_t blanked_header[CommonHeader::kSize] = {};
+  std::memcpy(blanked_header, packet.data(), kChecksumOffset);
+  const uint32_t checksum = Crc32c(packet.subspan(CommonHeader::kSize), Crc32c(blanked_header));
+  return std::memcmp(&checksum, &packet[kChecksumOffset], sizeof checksum) == 0;
+}
+
+Writer BeginPacket(Bytes& out, const CommonHeader& header) {
+  out.clear();
+  Writer writer(out);
+  writer.Put16(header.source_port);
+  writer.Put16(header.destination_port);
+  writer.Put32(header.tag.value);
+  writer.Put32(0);
+  return writer;
+}
+
+ByteView SealPacket(Bytes& packet) {
+  HITLESS_ASSERT(packet.size() >= CommonHeader::kSize);
+  Writer(packet).Pad();
+  std::memset(&packet[kChecksumOffset], 0, sizeof(uint32_t));
+  const uint32_t checksum = Crc32c(packet);
+  std::memcpy(&packet[kChecksumOffset], &checksum, sizeof checksum);
+  return packet;
+}
+
+}  // namespace hitless::wire

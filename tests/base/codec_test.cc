@@ -1,0 +1,87 @@
+#include "base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "base/address.h"
+#include "base/record_stream.h"
+#include "base/strong.h"
+
+namespace hitless {
+namespace {
+
+struct Old {
+  static constexpr uint8_t kType = 1;
+  std::vector<std::string> names;
+  std::optional<uint16_t> port;
+  static void Fields(auto& self, auto&& visit) { visit(self.names, self.port); }
+};
+
+struct New : Old {
+  uint64_t added = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.names, self.port, self.added); }
+};
+
+TEST(Codec, ReaderSkipsFieldsThatALaterVersionAppended) {
+  Bytes bytes;
+  AppendRecord(bytes, New{{{"a", "bc"}, 2905}, 7});
+  ByteView view = bytes;
+  const Old old = std::get<0>(DecodeRecord<std::variant<Old>>(TakeRecord(view).value()).value());
+  EXPECT_EQ(old.names, (std::vector<std::string>{"a", "bc"}));
+  EXPECT_EQ(old.port, 2905);
+  EXPECT_TRUE(view.empty());
+}
+
+TEST(Codec, EveryTruncationIsRefused) {
+  Bytes fields;
+  Encoder{fields}(Old{{"a", "bc"}, 2905});
+  for (size_t size = 0; size < fields.size(); ++size) {
+    EXPECT_FALSE(DecodeRecord<std::variant<Old>>({Old::kType, ByteView(fields).first(size)})) << size;
+  }
+}
+
+TEST(RecordStream, FindsTheSameRecordsInPiecesOfAnySize) {
+  Bytes bytes;
+  for (uint16_t port = 0; port < 20; ++port) AppendRecord(bytes, Old{{std::string(port, 'x')}, port});
+  for (size_t piece = 1; piece < 70; ++piece) {
+    RecordStream stream(100);
+    uint16_t next = 0;
+    for (size_t at = 0; at < bytes.size(); at += piece) {
+      stream.Feed(ByteView(bytes).subspan(at, std::min(piece, bytes.size() - at)));
+      while (const auto raw = stream.Next()) EXPECT_EQ(std::get<0>(*DecodeRecord<std::variant<Old>>(*raw)).port, next++);
+    }
+    EXPECT_EQ(next, 20);
+    EXPECT_TRUE(stream.between_records());
+  }
+}
+
+TEST(RecordStream, OversizedRecordBreaksTheStreamBeforeItIsBuffered) {
+  Bytes bytes;
+  Encoder{bytes}(uint32_t{101});
+  RecordStream stream(100);
+  stream.Feed(bytes);
+  EXPECT_FALSE(stream.Next());
+  EXPECT_TRUE(stream.broken());
+}
+
+TEST(Serial, OrderSurvivesWrapAround) {
+  using Number = Serial<struct NumberTag, uint16_t>;
+  EXPECT_LT(Number{65535}, Number{0});
+  EXPECT_EQ(Number{2} - Number{65534}, 4);
+  EXPECT_EQ(Number{65535}.next(), Number{0});
+}
+
+TEST(Crc32c, MatchesTheCheckValueWholeOrInParts) {
+  EXPECT_EQ(Crc32c(AsBytes("123456789")), 0xe3069283);
+  EXPECT_EQ(Crc32c(AsBytes("56789"), Crc32c(AsBytes("1234"))), 0xe3069283);
+}
+
+TEST(IpNetwork, ContainsOnlyItsOwnFamilyAndPrefix) {
+  const IpNetwork network = IpNetwork::Parse("192.0.2.128/25").value();
+  EXPECT_TRUE(network.Contains(*IpAddress::Parse("192.0.2.255")));
+  EXPECT_FALSE(network.Contains(*IpAddress::Parse("192.0.2.127")));
+  EXPECT_FALSE(IpNetwork::Parse("::/0")->Contains(*IpAddress::Parse("192.0.2.1")));
+  EXPECT_FALSE(IpNetwork::Parse("192.0.2.0/33"));
+}
+
+}  // namespace
+}  // namespace hitless

@@ -1,0 +1,222 @@
+// The pair's rules one case at a time, with no data behind them. tests/sim tries them all together.
+
+#include "pair/membership.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+
+namespace hitless::pair {
+namespace {
+
+class World : public Random, public EventLog {
+ public:
+  uint64_t Next() override { return ++drawn_; }
+  void Write(Severity, std::string_view, std::string_view) override {}
+
+  void Apply(const ArbiterRequest& request) {
+    if (request.replacement && request.expected.arbiter == store.arbiter && request.expected.revision == store.revision) {
+      store = {store.arbiter, store.revision + 1, request.replacement};
+    }
+  }
+
+  Instant now{1000s};
+  Reading store{.arbiter = 1};
+
+ private:
+  uint64_t drawn_ = 0;
+};
+
+struct Machine {
+  Machine(World& world, Side side)
+      : config{.side = side},
+        watch(world.now, config.heartbeat_interval),
+        mate(config, watch, world.Next()),
+        membership(config, watch, mate, arbiter, world, world) {}
+
+  Config config;
+  Watch watch;
+  Mate mate;
+  Arbiter arbiter{config, watch};
+  Membership membership;
+
+  bool running = true;
+  bool heard = true;
+  bool reaches_arbiter = true;
+  std::vector<ArbiterRequest> delayed;  // those that did not reach it
+};
+
+class Pair : public testing::Test {
+ protected:
+  Pair() { Run(200ms); }
+
+  void Run(Duration duration) {
+    for (const Instant end = world_.now + duration; world_.now < end; world_.now += 1ms) {
+      Turn(*a_, *b_);
+      Turn(*b_, *a_);
+    }
+  }
+
+  void Turn(Machine& self, Machine& other) {
+    if (!self.running) return;
+    self.watch.Advance(world_.now);
+    // The log is ideal: a follower that can be heard has everything.
+    Progress progress;
+    if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
+      progress.follower = {other.membership.self().incarnation, true, true, true};
+    }
+    while (self.membership.Step(progress)) continue;
+    while (const auto request = self.arbiter.PollRequest()) {
+      if (!self.reaches_arbiter) {
+        self.delayed.push_back(*request);
+        continue;
+      }
+      world_.Apply(*request);
+      self.arbiter.OnReply({request->id, world_.store});
+    }
+    const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
+    if (!heartbeat || !self.heard || !other.running) return;
+    other.watch.Advance(world_.now);
+    for (const Network network : {Network::kLink, Network::kManagement}) other.mate.OnHeartbeat(network, *heartbeat);
+  }
+
+  static Role RoleOf(const std::unique_ptr<Machine>& machine) { return machine->membership.role(); }
+  bool AWaitsForB() const { return a_->membership.primary()->gating_mate().has_value(); }
+
+  World world_;
+  std::unique_ptr<Machine> a_ = std::make_unique<Machine>(world_, Side::kA);
+  std::unique_ptr<Machine> b_ = std::make_unique<Machine>(world_, Side::kB);
+};
+
+TEST_F(Pair, FirstStartMakesAPrimaryAndBStandby) {
+  EXPECT_EQ(RoleOf(a_), Role::kPrimary);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+  EXPECT_EQ(a_->membership.primary()->WhyUnprotected(), std::nullopt);
+  EXPECT_EQ(a_->membership.primary()->journal(), std::nullopt);
+}
+
+TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
+  a_->running = false;
+  const Instant failed_at = world_.now;
+  while (RoleOf(b_) != Role::kPrimary && world_.now < failed_at + 1s) Run(1ms);
+  EXPECT_LT(a_->membership.fence(), world_.now);
+  EXPECT_LE(world_.now - failed_at, a_->config.suspect_after + 3ms);
+  EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
+}
+
+TEST_F(Pair, PauseOfBothMachinesIsNoFailure) {
+  const Reading before = world_.store;
+  world_.now += 5s;
+  Run(100ms);
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, DeposedPrimaryComesBackUnderAnotherIncarnation) {
+  const Member before = a_->membership.self();
+  a_->running = false;
+  Run(100ms);
+  a_->running = true;
+  Run(100ms);
+  EXPECT_EQ(RoleOf(a_), Role::kStandby);
+  EXPECT_NE(a_->membership.self(), before);
+}
+
+TEST_F(Pair, PrimaryWaitsForItsStandbyUntilItSeesTheDropLand) {
+  a_->reaches_arbiter = b_->running = false;
+  Run(2s);
+  EXPECT_TRUE(AWaitsForB());
+  a_->reaches_arbiter = true;
+  Run(500ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, PromiseLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(2s);
+  b_->running = false;
+  Run(50ms);
+  EXPECT_FALSE(AWaitsForB());
+
+  a_->running = false;
+  b_->running = b_->reaches_arbiter = true;
+  Run(5s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+  EXPECT_EQ(world_.store.record->primary.side, Side::kA);
+}
+
+TEST_F(Pair, StandbyWhoseSwapMayYetLandGivesNoPromise) {
+  a_->reaches_arbiter = b_->reaches_arbiter = a_->heard = false;
+  Run(100ms);
+  a_->heard = true;
+  Run(3s);
+  EXPECT_EQ(b_->membership.stance().promise, 0);
+
+  for (const ArbiterRequest& request : b_->delayed) world_.Apply(request);
+  a_->reaches_arbiter = b_->reaches_arbiter = true;
+  Run(1s);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  EXPECT_EQ(RoleOf(a_), Role::kStandby);
+}
+
+TEST_F(Pair, PromiseEndsWhenTheArbiterIsBack) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(2s);
+  a_->reaches_arbiter = b_->reaches_arbiter = true;
+  Run(1s);
+  a_->running = false;
+  Run(50ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(Pair, NobodyPromotesOnAnEmptiedArbiterBeforeBothHaveAgreed) {
+  world_.store = {.arbiter = 2};
+  a_->running = false;
+  Run(5s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+  EXPECT_FALSE(world_.store.record);
+
+  a_->running = true;
+  Run(3s);
+  EXPECT_EQ(world_.store.record->epoch, Epoch{1});
+  a_->running = false;
+  Run(50ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneRetires) {
+  b_->running = false;
+  Run(100ms);
+  a_->running = false;
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(b_->config.afresh_after - 1s);
+  EXPECT_EQ(RoleOf(b_), Role::kJoining);
+  Run(2s);
+  EXPECT_EQ(world_.store.record->reason, Reason::kAfresh);
+
+  a_->running = true;
+  Run(100ms);
+  EXPECT_EQ(RoleOf(a_), Role::kRetired);
+  EXPECT_FALSE(a_->membership.salvaging());
+}
+
+TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheJournalThatTheRecordNames) {
+  b_->running = false;
+  Run(100ms);
+  world_.store.record->journal.position = 10;
+  const Reading alone = world_.store;
+  const Record& record = *alone.record;
+  const auto restart_with = [&](JournalMark mark, bool sound) {
+    world_.store = alone;
+    a_ = std::make_unique<Machine>(world_, Side::kA);
+    a_->membership.Inherit({record.lineage, record.epoch, mark, sound});
+    Run(50ms);
+    return RoleOf(a_);
+  };
+  EXPECT_EQ(restart_with({record.journal.id, 12}, true), Role::kPrimary);
+  EXPECT_EQ(restart_with({record.journal.id, 9}, true), Role::kRetired);
+  EXPECT_EQ(restart_with({record.journal.id, 12}, false), Role::kRetired);
+  EXPECT_EQ(restart_with({record.journal.id + 1, 12}, true), Role::kRetired);
+}
+
+}  // namespace
+}  // namespace hitless::pair

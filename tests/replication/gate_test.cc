@@ -1,0 +1,96 @@
+#include <gtest/gtest.h>
+
+#include "base/overloaded.h"
+#include "replication/barrier.h"
+#include "replication/feed.h"
+
+namespace hitless::replication {
+namespace {
+
+constexpr Instant kStart{100s};
+
+sctp::Datagram Packet(std::string_view text) { return {{}, AsBytes(text)}; }
+
+std::string Released(OutputGate& gate, uint64_t committed) {
+  std::string all;
+  gate.Release(LogIndex{committed}, kStart,
+               Overloaded{[&](const ToPeer& out) { all.append(out.datagram.packet.begin(), out.datagram.packet.end()); },
+                          [&](const ToApplication& out) { all.append(out.frames.begin(), out.frames.end()); }});
+  return all;
+}
+
+TEST(OutputGate, ReleasesEachTurnInOrderOnlyOnceItIsCommitted) {
+  OutputGate gate;
+  gate.Hold(ToPeer{Packet("a")});
+  gate.Hold(ToApplication{{}, AsBytes("b")});
+  gate.EndTurn(LogIndex{2}, kStart);
+  gate.Hold(ToPeer{Packet("c")});
+  gate.EndTurn(LogIndex{3}, kStart);
+  gate.Hold(ToPeer{Packet("of a turn that has not ended")});
+
+  EXPECT_EQ(Released(gate, 1), "");
+  EXPECT_EQ(Released(gate, 2), "ab");
+  EXPECT_EQ(Released(gate, 9), "c");
+  EXPECT_EQ(gate.bytes(), 0);
+}
+
+TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
+  OutputGate gate;
+  Barrier barrier;
+  barrier.Hold(Packet("abort"), kStart);
+  barrier.Pass(kStart, gate);
+  gate.EndTurn(LogIndex{1}, kStart);
+  EXPECT_EQ(Released(gate, 1), "");
+
+  barrier.Pass(kStart + 1us, gate);
+  gate.EndTurn(LogIndex{2}, kStart);
+  EXPECT_EQ(Released(gate, 1), "");
+  EXPECT_EQ(Released(gate, 2), "abort");
+}
+
+TEST(Feed, FollowerHoldsWhatPrecedesItsOldestUnacknowledgedBatch) {
+  Feed feed;
+  for (const uint64_t index : {4, 5}) {
+    Append(feed.open(), AsBytes("fact"));
+    feed.Seal(LogIndex{index}, 0, kStart);
+  }
+  EXPECT_EQ(feed.Holds(LogIndex{5}), LogIndex{3});
+  EXPECT_FALSE(feed.OnAcknowledged(Position{3}, kStart));
+  EXPECT_TRUE(feed.OnAcknowledged(Position{1}, kStart));
+  EXPECT_EQ(feed.Holds(LogIndex{5}), LogIndex{4});
+  EXPECT_TRUE(feed.OnAcknowledged(Position{2}, kStart));
+  EXPECT_EQ(feed.Holds(LogIndex{5}), LogIndex{5});
+  EXPECT_EQ(feed.backlog(), 0);
+}
+
+// Sends a snapshot for ten seconds through a first-in, first-out bottleneck.
+class PacerOnALink : public testing::TestWithParam<std::pair<double, Duration>> {};
+
+TEST_P(PacerOnALink, FillsTheLinkWithoutBuildingAQueue) {
+  const auto [bytes_per_second, round_trip] = GetParam();
+  Feed feed;
+  std::deque<Instant> acknowledgements;
+  Instant link_free = kStart;
+  Duration late_queue{};
+  size_t sent = 0;
+  for (Instant now = kStart; now < kStart + 10s; now += 500us) {
+    for (; !acknowledgements.empty() && acknowledgements.front() <= now; acknowledgements.pop_front()) {
+      ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
+    }
+    const size_t size = feed.snapshot_allowance();
+    feed.open().resize(1);  // Live traffic, too little to count.
+    feed.Seal(LogIndex{1}, size, now);
+    sent += size;
+    link_free = std::max(link_free, now) + Duration(static_cast<int64_t>(1e9 * size / bytes_per_second));
+    acknowledgements.push_back(link_free + round_trip);
+    if (now > kStart + 5s) late_queue = std::max(late_queue, link_free - now);
+  }
+  EXPECT_GT(sent, 0.8 * 10 * bytes_per_second);
+  EXPECT_LT(late_queue, 12ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(ThinAndFatShortAndLong, PacerOnALink,
+                         testing::Values(std::pair(12.5e6, 200us), std::pair(125e6, 200us), std::pair(125e6, 20ms)));
+
+}  // namespace
+}  // namespace hitless::replication

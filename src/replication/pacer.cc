@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kLeastWindow = 32 * kKiB;
 constexpr size_t kGreatestWindow = 16 * kMiB;
-constexpr size_t kPerTurn = 512 * kKiB;  // under a millisecond of copying
+constexpr size_t kPerTurn = 128 * kKiB;  // a millisecond of a 1 Gbit/s link, so that one batch is not itself a queue
 constexpr Duration kTolerableQueue = 4ms;
 
 }  // namespace

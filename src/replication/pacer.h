@@ -19,7 +19,7 @@ class Pacer {
   void OnAcknowledged(size_t bytes, Duration delay);
 
  private:
-  size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one batch
+  size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
   Duration least_delay_ = Duration::max();
 };

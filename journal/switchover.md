@@ -3,8 +3,8 @@
 **The problem.** A planned switchover must stall nothing for more than 50 ms, and must not make the arbiter a single
 point of failure.
 
-**First design (sketched, not built).** The primary stops input, drains its gate, and swaps the roles. Writing the SPIN
-model showed the flaw before any code did: if that swap times out it may still land, so the primary can neither go on
+**First design (sketched, not built).** The primary stops input, drains its gate, and swaps the roles. Review found
+the flaw before there was code: if that swap times out it may still land, so the primary can neither go on
 nor give up until the arbiter is back. One failure at the wrong moment stalls everything, for as long as it lasts. It
 also puts the swap's latency inside the stall.
 

@@ -47,7 +47,8 @@ TEST(RecordStream, FindsTheSameRecordsInPiecesOfAnySize) {
     uint16_t next = 0;
     for (size_t at = 0; at < bytes.size(); at += piece) {
       stream.Feed(ByteView(bytes).subspan(at, std::min(piece, bytes.size() - at)));
-      while (const auto raw = stream.Next()) EXPECT_EQ(std::get<0>(*DecodeRecord<std::variant<Old>>(*raw)).port, next++);
+      while (const auto raw = stream.Next())
+        EXPECT_EQ(std::get<0>(*DecodeRecord<std::variant<Old>>(*raw)).port, next++);
     }
     EXPECT_EQ(next, 20);
     EXPECT_TRUE(stream.between_records());

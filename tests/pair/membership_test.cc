@@ -15,7 +15,8 @@ class World : public Random, public EventLog {
   void Write(Severity, std::string_view, std::string_view) override {}
 
   void Apply(const ArbiterRequest& request) {
-    if (request.replacement && request.expected.arbiter == store.arbiter && request.expected.revision == store.revision) {
+    if (request.replacement && request.expected.arbiter == store.arbiter &&
+        request.expected.revision == store.revision) {
       store = {store.arbiter, store.revision + 1, request.replacement};
     }
   }

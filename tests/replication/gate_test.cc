@@ -13,9 +13,10 @@ sctp::Datagram Packet(std::string_view text) { return {{}, AsBytes(text)}; }
 
 std::string Released(OutputGate& gate, uint64_t committed) {
   std::string all;
-  gate.Release(LogIndex{committed}, kStart,
-               Overloaded{[&](const ToPeer& out) { all.append(out.datagram.packet.begin(), out.datagram.packet.end()); },
-                          [&](const ToApplication& out) { all.append(out.frames.begin(), out.frames.end()); }});
+  gate.Release(
+      LogIndex{committed}, kStart,
+      Overloaded{[&](const ToPeer& out) { all.append(out.datagram.packet.begin(), out.datagram.packet.end()); },
+                 [&](const ToApplication& out) { all.append(out.frames.begin(), out.frames.end()); }});
   return all;
 }
 

@@ -12,6 +12,7 @@ Status Node::status() const {
   const uint64_t promise = primary_ ? context_.mate.stance().promise : context_.membership.stance().promise;
   return {
       .role = role_,
+      .incarnation = context_.membership.self().incarnation,
       .reading = context_.arbiter.reading(),
       .is_protected = !why_unprotected,
       .why_unprotected = why_unprotected.value_or(""),

@@ -15,6 +15,7 @@ enum class JournalState { kOff, kFilling, kComplete, kFailed };
 
 struct Status {
   Role role = Role::kJoining;
+  pair::Incarnation incarnation;
   pair::Reading reading;
   bool is_protected = false;  // the pair would survive the failure of either machine
   std::string why_unprotected;

@@ -78,9 +78,8 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
       confirmed_at_ = std::max(confirmed_at_, request.asked_at);
     }
   } else if (request.known_sequence == sequence()) {
-    // The store that had our swaps is gone. Nothing that it still says may be heard, so they are void.
+    // Nothing that the former store still says may be heard. Our swaps stay unsettled: the mate may have seen one land.
     if (!stray_) {
-      unsettled_.clear();
       swap_.reset();
       read_.reset();
       proposal_.reset();

@@ -25,6 +25,7 @@ struct Stance {
   std::array<uint8_t, 2> hears;  // by Network: whether the mate's heartbeats arrive there
   Duration lease{};              // granted from the echoed stamp; zero for none
   bool arbiter_lost = false;     // from a primary, this asks for the promise
+  bool arbiter_strayed = false;  // it has found a store that does not continue `reading`
   uint64_t promise = 0;          // the sender will never promote on the record with this sequence number
   bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
 
@@ -37,9 +38,9 @@ struct Stance {
 
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.promise, self.stuck,
-          self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address, self.hears_segment,
-          self.probe_answers);
+    visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
+          self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
+          self.hears_segment, self.probe_answers);
   }
 };
 

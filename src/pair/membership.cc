@@ -53,27 +53,39 @@ bool Membership::Step(const Progress& progress) {
   return before != std::pair(role_, incarnation_);
 }
 
-// An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record. But
-// if the mate has meanwhile founded a lineage on the new store, it is ours that has ended.
+// An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record.
 void Membership::WeighArbiter() {
   const Stance& mate = mate_.stance();
-  arbiter_.Learn(mate.reading);
-  const std::optional<Reading>& stray = arbiter_.stray();
+  if (record() || mate.role == Role::kPrimary || !mate.arbiter_strayed) arbiter_.Learn(mate.reading);
+  const std::optional<Reading> stray = arbiter_.stray();
   if (stray && !stray_reported_) {
     log_.Write(Severity::kAlarm, "arbiter_strayed",
                "The arbiter is empty, another one, or older than it was. No node will promote until both agree.");
   }
   stray_reported_ = stray.has_value();
-  if (stray && stray->record && mate_.IsAliveAs(stray->record->primary.incarnation) && mate.role == Role::kPrimary &&
-      mate.reading == *stray) {
-    arbiter_.Accept(Reading(*stray));
+  if (!stray) return;
+
+  if (mate_.alive() && mate.role == Role::kPrimary && mate.reading.record &&
+      mate.reading.record->primary == mate.member && mate.reading.record->lineage.realm != record()->lineage.realm) {
+    // The mate has founded a lineage on another store. If that one is gone too, one of us must still give way.
+    const bool gives_way = role_ != Role::kPrimary || config_.side == Side::kB;
+    if (mate.reading == *stray || (mate.arbiter_strayed && gives_way)) arbiter_.Accept(mate.reading);
+  } else if (NobodyCanRestore()) {
+    arbiter_.Accept({.arbiter = stray->arbiter, .revision = stray->revision});
   }
 }
 
-// With the promise, a primary that has lost the arbiter can still go on without us.
+// Only its primary can say that a record was the last. Without it, the lineage ends and another begins.
+bool Membership::NobodyCanRestore() const {
+  if (is_named_primary()) return primary_ && primary_->cannot_restore();
+  return record()->primary.side == config_.side || mate_.HasOutlived(record()->primary.incarnation) ||
+         std::min(mate_.silence(), in_role_for()) >= config_.afresh_after;
+}
+
+// With the promise, a primary that has lost the arbiter can still go on without us. Only the standby itself can give
+// it: a later incarnation does not know whether the standby took over before it died.
 void Membership::ConsiderPromise() {
-  if (role_ == Role::kPrimary || !record() || !arbiter_.lost() || arbiter_.unsettled()) return;
-  if (remains_ && remains_->lineage == record()->lineage && remains_->epoch > record()->epoch) return;
+  if (!is_named_standby() || !arbiter_.lost() || arbiter_.unsettled()) return;
   const Stance& mate = mate_.stance();
   const bool asked = mate_.IsAliveAs(record()->primary.incarnation) && mate.role == Role::kPrimary &&
                      mate.arbiter_lost && mate.reading == arbiter_.reading();
@@ -106,7 +118,7 @@ void Membership::StepJoining() {
 void Membership::StepCatchingUp() {
   if (corrupt_) return Rejoin();
   if (is_named_standby()) return Become(Role::kStandby);
-  if (dismissed_ || record()->primary != term_.primary || record()->epoch != term_.epoch) return Rejoin();
+  if (dismissed_ || !record() || record()->primary != term_.primary || record()->epoch != term_.epoch) return Rejoin();
   if (mate_.IsAliveAs(term_.primary.incarnation)) return;
   // The primary may have swapped us in with its last breath, so we keep what we have until that is beyond doubt.
   if (mate_.silence() < config_.arbiter_poll) arbiter_.ReadSoon();
@@ -123,7 +135,7 @@ void Membership::StepStandby() {
     if (handed_over_ || (!expecting && watch_.now() >= mate_.lease_granted_until())) Become(Role::kPrimary);
     return;
   }
-  if (record()->lineage != term_.lineage) return Retire(/*salvaging=*/true);
+  if (!record() || record()->lineage != term_.lineage) return Retire(/*salvaging=*/true);
   if (!is_named_standby()) return Rejoin();
   if (!SuspectsPrimary()) return;
   if (!has_promised()) return arbiter_.Swap(Successor(Reason::kTakeover));
@@ -145,6 +157,7 @@ void Membership::StepPrimary(const Progress& progress) {
 
   quiet_until_ = watch_.now() + config_.suspect_after;
   if (is_named_standby()) return Become(Role::kStandby);
+  if (!record()) return Retire(/*salvaging=*/true);
   if (record()->lineage == term_.lineage) return Rejoin();
   const bool last_of_lineage = record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
   Retire(/*salvaging=*/!last_of_lineage);
@@ -221,6 +234,7 @@ Stance Membership::stance() const {
           .hears = {mate_.Hears(Network::kLink), mate_.Hears(Network::kManagement)},
           .lease = GrantsLease() ? config_.suspect_after : 0s,
           .arbiter_lost = arbiter_.lost(),
+          .arbiter_strayed = arbiter_.stray().has_value(),
           .promise = promise_,
           .stuck = primary_ && primary_->stuck(),
           .speaks = fence() > watch_.now()};

@@ -51,6 +51,7 @@ class Membership {
 
  private:
   void WeighArbiter();
+  bool NobodyCanRestore() const;
   void ConsiderPromise();
   void StepJoining();
   void StepCatchingUp();

@@ -71,8 +71,7 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
   }
 
   const bool swapped_out = admitted_ && !record().standby;
-  const bool cannot_promote = !arbiter_.MayNameStandby() && (!record().standby || promised());
-  if (!swapped_out && (trouble == Trouble::kNone || !cannot_promote)) {
+  if (!swapped_out && (trouble == Trouble::kNone || !MateCannotPromote())) {
     trouble_ = trouble;
     return;
   }
@@ -169,7 +168,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
 void PrimaryRules::WriteRecord(const Progress& progress) {
   Record desired = Desired(progress);
   if (arbiter_.stray()) {
-    if (promised() && mate_.alive()) arbiter_.Restore(desired);
+    if (MateStraysWithUs() && !cannot_restore()) arbiter_.Restore(desired);
     return;
   }
   // Any later record releases the standby from its promise. A lone primary's also tells the mate that it lives, and
@@ -190,6 +189,17 @@ std::optional<std::string> PrimaryRules::RequestSwitchover(Reason reason) {
   switchover_ = reason;
   switchover_asked_at_ = watch_.awake();
   return std::nullopt;
+}
+
+bool PrimaryRules::MateCannotPromote() const { return !arbiter_.MayNameStandby() && (!record().standby || promised()); }
+
+bool PrimaryRules::MateStraysWithUs() const {
+  return mate_.alive() && mate_.stance().arbiter_strayed && mate_.stance().reading == arbiter_.reading();
+}
+
+// The lost store alone knew whether the standby took over, unless the standby is still there to ask.
+bool PrimaryRules::cannot_restore() const {
+  return MateStraysWithUs() && !MateCannotPromote() && gating_ != mate_.stance().member.incarnation;
 }
 
 bool PrimaryRules::stuck() const { return watch_.AwakeSince(unhindered_at_) >= config_.arbiter_timeout; }

@@ -32,6 +32,8 @@ class PrimaryRules {
   bool accepts_follower() const { return !gating_ && watch_.awake() >= closed_until_; }
 
   bool stuck() const;
+  // The arbiter has strayed, and this node can never show that it is still the primary.
+  bool cannot_restore() const;
   // Why a failure of this machine would be noticed; nothing if it would not.
   std::optional<std::string> WhyUnprotected() const;
 
@@ -45,6 +47,8 @@ class PrimaryRules {
   void Dismiss(Incarnation follower);
   void LengthenProbation();
   void WatchJournal(const std::optional<JournalProgress>& journal);
+  bool MateCannotPromote() const;
+  bool MateStraysWithUs() const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
 

@@ -19,7 +19,6 @@ typedef Node {
   unsigned incarnation : 4;
   unsigned seen : 4;     /* the latest revision that it trusts */
   unsigned foreign : 4;  /* a later one, in a store that it does not trust; or zero */
-  unsigned floor : 4;    /* after a restart, its first read returns no revision before this */
   unsigned lineage : 4;  /* of the state in its memory */
   unsigned epoch : 4;
   unsigned gated_on : 4; /* the mate's incarnation that output waits for, or NOBODY */
@@ -38,7 +37,10 @@ typedef Disk {
 
 Node node[2];
 Disk disk[2];
-byte promise_sent[2]; /* a promise may arrive after its sender has died */
+/* A heartbeat may arrive at any later time, even after its sender has died. */
+byte promise_sent[2];
+byte stray_sent[2]; /* the revision that the sender still held when it found another store */
+byte stray_sender[2];
 byte crashes;
 
 #define self node[me]
@@ -80,10 +82,13 @@ inline Level() {
 #endif
 #define MayGoAlone (self.role == PRIMARY && self.gated_on != NOBODY && MateCannotPromote)
 
-#ifdef DEFECT_PROMISE_WHILE_UNSETTLED
-#define MayPromise (self.role == FOLLOWER && NamesMeStandby)
+/* Only the standby's own word counts: a later incarnation does not know whether an earlier one took over. */
+#if defined(DEFECT_PROMISE_WHILE_UNSETTLED)
+#define MayPromise NamesMeStandby
+#elif defined(DEFECT_PROMISE_FOR_PREDECESSOR)
+#define MayPromise (self.role != PRIMARY && Exists(known) && !self.unsettled)
 #else
-#define MayPromise (self.role == FOLLOWER && NamesMeStandby && !self.unsettled)
+#define MayPromise (NamesMeStandby && !self.unsettled)
 #endif
 
 /* A journal that is still filling can never be resumed from, so here it counts as none. */
@@ -101,7 +106,8 @@ inline StartJournal() {
 #define MayStopJournal (self.journaling && disk[me].journal != known.journal)
 #endif
 
-#define MayLearn(revision) (revision > expected && revision >= self.floor && revision <= latest)
+#define MayLearn(revision) (revision > expected && revision <= latest)
+#define MayLearnFromMate (self.foreign && mate.seen > self.seen)
 
 proctype Machine(bit me) {
 end:
@@ -124,6 +130,7 @@ end:
   :: d_step { MayLearn(latest - 1) -> Learn(latest - 1) }
   :: d_step { MayLearn(latest - 2) -> Learn(latest - 2) }
   :: d_step { MayLearn(latest - 3) -> Learn(latest - 3) }
+  :: d_step { MayLearnFromMate -> Learn(mate.seen) }
   :: d_step { crashes < CRASHES -> crashes++; Restart() }
   od
 }

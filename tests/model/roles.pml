@@ -25,7 +25,6 @@ inline Rejoin() {
 
 inline Restart() {
   Rejoin();
-  self.floor = (self.floor -> self.floor : expected);
   self.seen = 0;
   self.foreign = 0
 }
@@ -46,19 +45,17 @@ inline Promote() {
   self.gated_on = known.standby_incarnation
 }
 
-/* The mate has started afresh. Only the last primary of the old lineage has the last word on it. Anyone else may
-   still hand over what it has, but flagged as possibly seen and incomplete, which claims nothing. */
+/* The mate has started afresh. Only the last primary of the old lineage has the last word on it. Anyone else, and any
+   journal, may still hand over what it has, but flagged as possibly seen and incomplete, which claims nothing. */
 #ifdef DEFECT_ANYONE_HAS_LAST_WORD
-#define MemoryHasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
+#define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
 #else
-#define MemoryHasLastWord (self.role == PRIMARY && known.replaced_epoch == self.epoch)
+#define HasLastWord (self.role == PRIMARY && known.replaced_epoch == self.epoch)
 #endif
-#define DiskHasLastWord (self.role == JOINING && disk[me].journal != 0 && known.replaced_journal == disk[me].journal)
 
 inline Retire() {
   if
-  :: MemoryHasLastWord -> assert(self.whole)
-  :: DiskHasLastWord -> assert(disk[me].whole)
+  :: HasLastWord -> assert(self.whole)
   :: else
   fi;
   if
@@ -84,13 +81,22 @@ inline Trust(revision) {
   fi
 }
 
+inline Stray(revision) {
+#ifdef DEFECT_FORGET_SWAPS_ON_STRAYING
+  self.unsettled = false;
+  self.admitting = false;
+#endif
+  self.foreign = revision;
+  stray_sent[me] = self.seen;
+  stray_sender[me] = self.incarnation
+}
+
 inline Learn(revision) {
-  self.floor = 0;
   if
 #ifdef DEFECT_TRUST_RESTORED_RECORD
-  :: history[revision].foreign && (self.role != JOINING || !Exists(history[revision])) -> self.foreign = revision
+  :: history[revision].foreign && (self.role != JOINING || !Exists(history[revision])) -> Stray(revision)
 #else
-  :: history[revision].foreign -> self.foreign = revision
+  :: history[revision].foreign -> Stray(revision)
 #endif
   :: else -> Trust(revision)
   fi

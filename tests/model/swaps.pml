@@ -21,10 +21,11 @@ inline DraftNewEpoch() {
   atomic { d_step { guard -> action(); self.unsettled = true; draft_expects = expected }; Arbitrate() }
 
 /* A store that is not trusted has forgotten whether the mate took over, so only the mate can say that it did not. */
-#ifdef DEFECT_REWRITE_WITHOUT_AGREEMENT
-#define MayRewrite (self.role == PRIMARY && MaySwap)
+#define MateAgrees (stray_sent[1 - me] == self.seen && (MateCannotPromote || stray_sender[1 - me] == self.gated_on))
+#ifdef DEFECT_RESTORE_ON_OLD_PROMISE
+#define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || HoldsPromise))
 #else
-#define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || MateCannotPromote))
+#define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || MateAgrees))
 #endif
 
 /* This also ends a promise, and voids the journal. */
@@ -84,10 +85,9 @@ inline Resume() {
 }
 
 /* Also the first start. It inherits nothing, so it is safe whoever else is alive. */
-#define MayStartAfresh (self.role != PRIMARY && MaySwap && expected >= self.floor && (latest > 0 || me == 0))
+#define MayStartAfresh (self.role == JOINING && MaySwap && (latest > 0 || me == 0))
 inline StartAfresh() {
   DraftNewEpoch();
   draft.lineage = next;
-  draft.replaced_epoch = (self.foreign -> 0 : known.epoch);
-  draft.replaced_journal = (self.foreign -> 0 : known.journal)
+  draft.replaced_epoch = (self.foreign -> 0 : known.epoch)
 }

@@ -121,7 +121,7 @@ struct Control {
   PeerAsconf peer_asconf;
   uint32_t peer_window = 0;  // as the handshake gave it
   AssociationId restart_of;
-  CookieStamp cookie_stamp;  // of our cookie that opened it
+  CookieStamp cookie_stamp;  // no cookie that could open it is younger
   Bytes peer_cookie;         // only in COOKIE-ECHOED
 
   // Whether the application has been told of it.

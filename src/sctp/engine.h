@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/event_log.h"
 #include "sctp/counters.h"
 #include "sctp/packet_sink.h"
@@ -8,21 +10,43 @@
 
 namespace hitless::sctp {
 
+// SCTP, without a socket, a clock or a thread. It is made when a node becomes primary, and carries on with whatever
+// the store holds: a first start, a switchover and a takeover are all the same to it.
+//
+// It works in turns: any number of calls, and then Flush. Every packet of a turn must be held until the followers have
+// every fact of that turn. None of these may be called from inside a call to the store's User.
 class Engine {
  public:
+  // `epoch` must be higher than that of any earlier engine on this store.
   Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
          EventLog& log, Counters& counters, Instant now);
   ~Engine();
 
   void OnPacket(Instant now, const Datagram& datagram, Arrival arrival);
+
+  // The caller has checked with Store::SendingOf that the association is open and has that stream, and that the
+  // message is of 1 byte to kMaxMessageSize.
   void Send(AssociationId id, sctp::Send send);
+
+  // These three do nothing for an association that has closed.
   void Shutdown(AssociationId id);
   void Abort(AssociationId id);
   void OnWindowOpened(AssociationId id);
+
+  // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
   Instant Flush(Instant now);
+
+  // The listeners and dials in the Config have changed. Associations that are open stay as they are.
   void Reconfigure(Instant now);
+
+  // Sends heartbeats to a few different peers from that side's address, to learn whether the answers get through.
   void ProbePeers(Instant now, Side from);
+
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace hitless::sctp

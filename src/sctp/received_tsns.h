@@ -11,8 +11,8 @@ class ReceivedTsns {
  public:
   // So few that one SACK can list them all; to leave some out would look like reneging.
   static constexpr size_t kMaxRanges = 256;
-  // The largest offset that a gap block can express.
-  static constexpr uint64_t kMaxAhead = UINT16_MAX;
+  // Bounds the work of delivering all that waited behind one hole.
+  static constexpr uint64_t kMaxAhead = 8192;
 
   struct Range {
     Tsn first;

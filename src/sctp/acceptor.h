@@ -1,0 +1,47 @@
+#pragma once
+
+#include "sctp/cookie.h"
+#include "sctp/roster.h"
+
+namespace hitless::sctp {
+
+// The passive side of the handshake, with its collisions and restarts (RFC 9260, 5.1 and 5.2).
+// It keeps and allocates nothing for an INIT.
+class Acceptor {
+ public:
+  Acceptor(Context& context, Roster& roster) : context_(context), roster_(roster) {}
+
+  void OnInit(const Incoming& incoming);
+  // Returns the association that the rest of the packet is for, if there is one.
+  const Tcb* OnCookieEcho(const Incoming& incoming);
+
+ private:
+  // Who gets an association, and on what terms.
+  struct Owner {
+    const std::string& application;
+    const PeerGroup& group;
+  };
+
+  const Tcb* FindExisting(const Identity& identity, const Offer& offer) const;
+  std::optional<Owner> FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing) const;
+  bool HasRoom() const;
+
+  // acceptor_init.cc
+  void Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const PeerGroup& group);
+  void Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
+              std::optional<Objection> objection = std::nullopt);
+  bool RefuseIfAddressesAreNew(const Incoming& incoming, const Offer& offer, const Tcb& existing);
+
+  // acceptor_cookie.cc
+  const Tcb* Redeem(const Incoming& incoming, const Cookie& cookie);
+  bool IsFresh(const Incoming& incoming, const Cookie& cookie, const PeerGroup& group);
+  bool MayReplace(const Incoming& incoming, const Cookie& cookie, const Tcb& existing);
+  void Acknowledge(const Incoming& incoming, const Tcb& tcb);
+  std::nullptr_t RefuseCookie(const Incoming& incoming, std::string_view what);
+
+  Context& context_;
+  Roster& roster_;
+  Bytes scratch_;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,62 @@
+#include "sctp/association.h"
+
+namespace hitless::sctp {
+namespace {
+
+// The first repeat makes up for a lost packet well within any peer's RTO. The last comes after whatever the old
+// primary still had on its way, since a peer believes the window in a late SACK.
+Duration RepeatAfter(uint8_t repeats_left) { return repeats_left > 1 ? 80ms : 1s; }
+
+}  // namespace
+
+Association::Association(Context& context, const Tcb& tcb)
+    : context_(context),
+      tcb_(tcb),
+      paths_(context, tcb),
+      receiver_(context, tcb, paths_),
+      sender_(context, tcb, paths_),
+      heartbeats_(context, tcb, paths_),
+      steerer_(context, tcb, paths_),
+      closer_(context, tcb, paths_) {}
+
+void Association::Resume(uint8_t repeats) {
+  ++context_.counters.associations_resumed;
+  repeats_left_ = repeats + 1;
+  repeat_at_ = kLongAgo;
+}
+
+void Association::RepeatResumption() {
+  if (takes_data()) receiver_.RequestSack();
+  sender_.RepeatProbe();
+  steerer_.Repeat();
+  repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);
+}
+
+Outcome Association::Flush() {
+  if (repeat_at_ <= context_.now) RepeatResumption();
+  sender_.ExpireTimers();
+  closer_.ExpireTimer();
+  if (takes_data()) {
+    if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
+  }
+  if (!paths_.peer_unreachable()) {
+    // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
+    Bundler bundler(context_, tcb_);
+    steerer_.Flush(bundler);
+    if (takes_data()) receiver_.Flush(bundler);
+    closer_.Flush(bundler);
+    more_to_send_ = sender_.Flush(bundler);
+    bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.
+    heartbeats_.Flush(bundler);
+  }
+  if (!paths_.peer_unreachable()) return std::nullopt;
+  return Ending{CloseReason::kPeerUnreachable, "the peer does not answer",
+                Objection{wire::CauseCode::kUserInitiatedAbort, AsBytes("too many retransmissions")}};
+}
+
+Instant Association::deadline() const {
+  if (more_to_send_) return context_.now;
+  return std::min({sender_.deadline(), heartbeats_.deadline(), steerer_.deadline(), closer_.deadline(), repeat_at_});
+}
+
+}  // namespace hitless::sctp

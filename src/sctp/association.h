@@ -1,0 +1,79 @@
+#pragma once
+
+#include "sctp/closer.h"
+#include "sctp/heartbeats.h"
+#include "sctp/receiver.h"
+#include "sctp/sender.h"
+#include "sctp/steerer.h"
+
+namespace hitless::sctp {
+
+// The living half of an association that is up: everything that only the primary has, built around the TCB.
+class Association {
+ public:
+  Association(Context& context, const Tcb& tcb);
+  Association(const Association&) = delete;
+  Association& operator=(const Association&) = delete;
+
+  // For one inherited from a predecessor: say where we stand without being asked, now and `repeats` times later.
+  void Resume(uint8_t repeats);
+
+  // The packet's verification tag is right.
+  Outcome OnPacket(const Incoming& incoming);
+  void Shutdown() { closer_.Begin(); }
+  void RepeatShutdownAck() { closer_.Remind(); }
+  void Probe(Side from) { heartbeats_.Probe(from); }
+  bool window_update_due() const { return receiver_.window_update_due(); }
+
+  // Acts on the timers, and sends all that is due.
+  Outcome Flush();
+  // When to flush again if nothing else happens.
+  Instant deadline() const;
+
+  const Tcb& tcb() const { return tcb_; }
+  const Paths& paths() const { return paths_; }
+
+ private:
+  // The progress through one packet.
+  struct Reading {
+    const Incoming& incoming;
+    Bundler replies;
+    wire::Chunks rest;  // from the current chunk on
+    bool from_known_address = false;
+    bool authenticated = false;
+    bool had_data = false;
+    bool reported_unrecognized = false;  // One report is enough, and is never much larger than its cause.
+    bool stopped = false;
+  };
+
+  // association_input.cc
+  Outcome OnChunk(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnData(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnSack(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnShutdown(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnAsconf(const wire::Chunk& chunk, Reading& reading);
+  void OnHeartbeat(const wire::Chunk& chunk, Reading& reading);
+  void OnAuth(const wire::Chunk& chunk, Reading& reading);
+  void OnError(const wire::Chunk& chunk, Reading& reading);
+  void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
+  Outcome DropMalformed(Reading& reading);
+  Route ReplyRoute(const Reading& reading) const;
+
+  // association.cc
+  void RepeatResumption();
+  bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
+
+  Context& context_;
+  const Tcb& tcb_;
+  Paths paths_;
+  Receiver receiver_;
+  Sender sender_;
+  Heartbeats heartbeats_;
+  Steerer steerer_;
+  Closer closer_;
+  Instant repeat_at_ = kNever;
+  uint8_t repeats_left_ = 0;
+  bool more_to_send_ = false;
+};
+
+}  // namespace hitless::sctp

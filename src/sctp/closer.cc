@@ -1,0 +1,63 @@
+#include "sctp/closer.h"
+
+#include "wire/sack.h"
+
+namespace hitless::sctp {
+
+void Closer::Enter(State state) {
+  context_.recorder.Record(StateChanged{tcb_.id, state});
+  retransmit_at_ = kNever;
+}
+
+void Closer::Begin() {
+  if (tcb_.state == State::kEstablished) Enter(State::kShutdownPending);
+}
+
+void Closer::OnShutdown() {
+  if (tcb_.state < State::kShutdownReceived) Enter(State::kShutdownReceived);
+  Remind();
+}
+
+Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
+  const bool crossed = tcb_.state == State::kShutdownReceived && tcb_.outbound.all_acknowledged();
+  if (tcb_.state != State::kShutdownSent && tcb_.state != State::kShutdownAckSent && !crossed) return std::nullopt;
+  bundler.EndPacket();  // RFC 9260, 6.10: it travels alone.
+  bundler.AddChunk(reply_route, wire::ChunkType::kShutdownComplete);
+  return Ending{CloseReason::kShutdown};
+}
+
+Outcome Closer::OnShutdownComplete() const {
+  if (tcb_.state != State::kShutdownAckSent) return std::nullopt;
+  return Ending{CloseReason::kShutdown};
+}
+
+// There is no T5-shutdown-guard. A peer that is still sending, perhaps into a closed window, must lose nothing.
+void Closer::Remind() {
+  if (tcb_.state == State::kShutdownSent) paths_.OnPeerHeard();
+  retransmit_at_ = kNever;
+}
+
+void Closer::ExpireTimer() {
+  if (retransmit_at_ > context_.now) return;
+  retransmit_at_ = kNever;
+  paths_.OnTimeout(paths_.Best());
+  paths_.OnPeerSilent();
+}
+
+void Closer::Flush(Bundler& bundler) {
+  if (tcb_.state == State::kEstablished || !tcb_.outbound.all_acknowledged()) return;
+  if (tcb_.state == State::kShutdownPending) Enter(State::kShutdownSent);
+  if (tcb_.state == State::kShutdownReceived) Enter(State::kShutdownAckSent);
+  if (retransmit_at_ != kNever) return;
+
+  const size_t path = paths_.Best();
+  if (tcb_.state == State::kShutdownSent) {
+    const wire::Shutdown shutdown{Wrap(tcb_.inbound.received.cumulative())};
+    shutdown.Write(bundler.Add(paths_.RouteTo(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
+  } else {
+    bundler.AddChunk(paths_.RouteTo(path), wire::ChunkType::kShutdownAck);
+  }
+  retransmit_at_ = context_.now + paths_[path].rto.value();
+}
+
+}  // namespace hitless::sctp

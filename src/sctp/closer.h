@@ -1,0 +1,36 @@
+#pragma once
+
+#include "sctp/bundler.h"
+#include "sctp/ending.h"
+#include "sctp/paths.h"
+
+namespace hitless::sctp {
+
+// The graceful shutdown (RFC 9260, 9.2). The state is a fact and says which chunk is owed, so a successor simply
+// sends that chunk again.
+class Closer {
+ public:
+  Closer(Context& context, const Tcb& tcb, Paths& paths) : context_(context), tcb_(tcb), paths_(paths) {}
+
+  void Begin();
+  // After the sender has seen the SHUTDOWN's acknowledgement.
+  void OnShutdown();
+  Outcome OnShutdownAck(const Route& reply_route, Bundler& bundler);
+  Outcome OnShutdownComplete() const;
+  // The peer has sent DATA, or is trying to restart: tell it again where we stand.
+  void Remind();
+
+  void ExpireTimer();
+  void Flush(Bundler& bundler);
+  Instant deadline() const { return retransmit_at_; }
+
+ private:
+  void Enter(State state);
+
+  Context& context_;
+  const Tcb& tcb_;
+  Paths& paths_;
+  Instant retransmit_at_ = kNever;  // T2-shutdown; kNever also when a chunk is owed now
+};
+
+}  // namespace hitless::sctp

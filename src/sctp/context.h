@@ -1,0 +1,66 @@
+#pragma once
+
+#include "base/event_log.h"
+#include "sctp/counters.h"
+#include "sctp/packet_sink.h"
+#include "sctp/store.h"
+#include "wire/packet.h"
+
+namespace hitless::sctp {
+
+// A packet whose checksum and lengths are right.
+struct Incoming {
+  Route route;
+  wire::CommonHeader header;
+  wire::Chunks chunks;  // those not yet dealt with
+  Arrival arrival = Arrival::kDirect;
+
+  bool replayed() const { return arrival == Arrival::kReplayed; }
+  PeerEndpoint endpoint() const { return {route.remote, header.source_port, header.destination_port, route.transport}; }
+  Identity identity() const { return {route.transport, header.destination_port, header.source_port, header.tag}; }
+};
+
+// What all parts of the engine share. They read the store, and change it only by recording facts.
+struct Context {
+  const Config& config;
+  const Store& store;
+  Recorder& recorder;
+  PacketSink& sink;
+  Random& random;
+  EventLog& log;
+  Counters& counters;
+  Epoch epoch;
+  Instant started;
+  Instant now;
+  Bytes packet;  // the one being built
+  absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
+
+  CookieStamp stamp() const { return {epoch, now - started}; }
+
+  void Send(const Route& route, ByteView sealed_packet) {
+    ++counters.packets_sent;
+    sink.Send({route, sealed_packet});
+  }
+
+  // Answers from the address that was written to. `write_chunks` is handed a wire::Writer.
+  void Reply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
+    Send(incoming.route, BuildReply(incoming, tag, write_chunks));
+  }
+  void ReplyAfterBarrier(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
+    ++counters.packets_sent;
+    sink.SendAfterBarrier({incoming.route, BuildReply(incoming, tag, write_chunks)});
+  }
+  ByteView BuildReply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
+    wire::Writer writer = wire::BeginPacket(packet, incoming.header.Reply(tag));
+    write_chunks(writer);
+    return wire::SealPacket(packet);
+  }
+
+  // Logs bad input, but for each `event` only now and then, so that a flood does not even cost the formatting.
+  void Complain(std::string_view event, std::string_view what, const Route& route);
+};
+
+// Such as "association 7 (192.0.2.1:2905)".
+std::string NameOf(const Tcb& tcb);
+
+}  // namespace hitless::sctp

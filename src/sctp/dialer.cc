@@ -1,0 +1,68 @@
+#include "sctp/dialer.h"
+
+#include "base/codec.h"
+
+namespace hitless::sctp {
+namespace {
+
+// The answers to a burst of INITs must fit a socket's buffer, ours and the peer's.
+constexpr size_t kVisitsPerRound = 32;
+constexpr Duration kRound = 1ms;
+
+}  // namespace
+
+uint16_t LocalPortOf(const Dial& dial) {
+  constexpr uint32_t kFirstDynamicPort = 49152;
+  if (dial.local_port != 0) return dial.local_port;
+  Bytes description;
+  Encoder{description}(dial.addresses, dial.port, dial.application);
+  return static_cast<uint16_t>(kFirstDynamicPort + Crc32c(description) % (65536 - kFirstDynamicPort));
+}
+
+void Dialer::OnReconfigured() {
+  first_unvisited_ = 0;
+  open_.clear();
+  redials_.clear();
+}
+
+void Dialer::OnClosed(AssociationId id) {
+  const auto [begin, end] = open_.equal_range(id);
+  for (auto entry = begin; entry != end; ++entry) {
+    redials_.emplace(context_.now + context_.config.dials[entry->second].redial_after, entry->second);
+  }
+  open_.erase(begin, end);
+}
+
+Instant Dialer::Flush() {
+  const auto next_visit = [&] {
+    if (first_unvisited_ < context_.config.dials.size()) return context_.now;
+    return redials_.empty() ? kNever : redials_.begin()->first;
+  };
+  if (next_round_ <= context_.now && next_visit() <= context_.now) {
+    next_round_ = context_.now + kRound;
+    for (size_t visits = 0; visits < kVisitsPerRound && next_visit() <= context_.now; ++visits) {
+      const bool first_time = first_unvisited_ < context_.config.dials.size();
+      Visit(first_time ? first_unvisited_++ : redials_.extract(redials_.begin()).value().second);
+    }
+  }
+  return std::max(next_round_, next_visit());
+}
+
+void Dialer::Visit(size_t index) {
+  const Dial& dial = context_.config.dials[index];
+  const uint16_t local_port = LocalPortOf(dial);
+  const TcbTable& table = context_.store.table();
+  for (const IpAddress& address : dial.addresses) {
+    if (const Tcb* const tcb = table.FindByEndpoint({address, dial.port, local_port, dial.transport})) {
+      open_.emplace(tcb->id, index);
+      return;
+    }
+  }
+  if (table.size() < context_.config.max_associations) {
+    open_.emplace(initiator_.Open(dial, local_port), index);
+  } else {
+    redials_.emplace(context_.now + dial.redial_after + kRound, index);
+  }
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,84 @@
+#include "sctp/dispatcher.h"
+
+#include "sctp/addresses.h"
+#include "sctp/out_of_the_blue.h"
+
+namespace hitless::sctp {
+
+using wire::ChunkType;
+
+void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
+  ++context_.counters.packets_received;
+  if (!wire::HasValidChecksum(datagram.packet)) {
+    ++context_.counters.bad_checksums;
+    return context_.Complain("bad_checksum", "a packet with a wrong checksum", datagram.route);
+  }
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  if (!packet || packet->header.source_port == 0 || packet->header.destination_port == 0 ||
+      datagram.route.transport > Transport::kIp || !IsUnicast(datagram.route.remote)) {
+    ++context_.counters.malformed_packets;
+    return context_.Complain("malformed_packet", "a malformed packet", datagram.route);
+  }
+  Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
+  Dispatch(incoming);
+}
+
+void Dispatcher::Dispatch(Incoming& incoming) {
+  const ChunkType first = incoming.chunks.front().type();
+  if (first == ChunkType::kInit) return acceptor_.OnInit(incoming);
+  if (first == ChunkType::kCookieEcho) {
+    const Tcb* const tcb = acceptor_.OnCookieEcho(incoming);
+    incoming.chunks = incoming.chunks.without_front();
+    if (tcb) Deliver(*tcb, incoming);
+    return;
+  }
+
+  const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
+  if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
+  if (tcb->is_up()) return Deliver(*tcb, incoming);
+  if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
+  if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
+  if (incoming.arrival != Arrival::kAnsweredByStandby && initiator_.OnPacket(*tcb, incoming)) Deliver(*tcb, incoming);
+}
+
+void Dispatcher::OnUnknownTag(const Incoming& incoming) {
+  const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
+  const wire::Chunk chunk = incoming.chunks.front();
+  if (!tcb || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) return AnswerOutOfTheBlue(context_, incoming);
+
+  // RFC 9260, 8.5.1 B and C: a peer that has forgotten the association can only hand our packet's tag back.
+  const bool reflected = (chunk.flags() & wire::kTagReflected) != 0 && tcb->state != State::kCookieWait &&
+                         incoming.header.tag == tcb->identity.peer_tag;
+  if (reflected && chunk.type() == ChunkType::kAbort) {
+    roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer does not know it"});
+  } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
+    if (tcb->state == State::kShutdownAckSent) roster_.Close(*tcb, {CloseReason::kShutdown});
+  } else if (!incoming.replayed()) {
+    ++context_.counters.wrong_tags;
+    context_.Complain("wrong_tag", "a packet with a wrong verification tag", incoming.route);
+  }
+}
+
+void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
+  LearnFrom(tcb, incoming);
+  if (incoming.arrival == Arrival::kAnsweredByStandby) return;
+  if (const Outcome outcome = roster_.Attend(tcb).OnPacket(incoming)) roster_.Close(tcb, *outcome);
+}
+
+void Dispatcher::LearnFrom(const Tcb& tcb, const Incoming& incoming) {
+  const auto source = tcb.addresses.IndexOf(incoming.route.remote);
+  if (!source) return;
+  // RFC 6951, 5.4: only now that the tag has been checked. A replayed packet may be from before the port changed.
+  if (tcb.addresses.list[*source].udp_port != incoming.route.remote_udp_port && !incoming.replayed()) {
+    PeerAddresses addresses = tcb.addresses;
+    addresses.list[*source].udp_port = incoming.route.remote_udp_port;
+    context_.recorder.Record(AddressesChanged{tcb.id, addresses});
+  }
+  if (const auto side = SideOf(context_.config, incoming.route.local); side && !tcb.steering.HasReached(*side)) {
+    Steering steering = tcb.steering;
+    steering.sides_reached |= 1 << Index(*side);
+    context_.recorder.Record(SteeringChanged{tcb.id, steering});
+  }
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "sctp/acceptor.h"
+#include "sctp/initiator.h"
+
+namespace hitless::sctp {
+
+// Checks each packet, and finds whom it is for (RFC 9260, 6.8 and 8.5).
+class Dispatcher {
+ public:
+  Dispatcher(Context& context, Roster& roster, Initiator& initiator)
+      : context_(context), roster_(roster), initiator_(initiator), acceptor_(context, roster) {}
+
+  void OnPacket(const Datagram& datagram, Arrival arrival);
+
+ private:
+  void Dispatch(Incoming& incoming);
+  void OnUnknownTag(const Incoming& incoming);
+  void Deliver(const Tcb& tcb, const Incoming& incoming);
+  void LearnFrom(const Tcb& tcb, const Incoming& incoming);
+
+  Context& context_;
+  Roster& roster_;
+  Initiator& initiator_;
+  Acceptor acceptor_;
+};
+
+}  // namespace hitless::sctp

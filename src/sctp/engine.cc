@@ -1,0 +1,124 @@
+#include "sctp/engine.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sctp/addresses.h"
+#include "sctp/dialer.h"
+#include "sctp/dispatcher.h"
+#include "sctp/takeover_sweep.h"
+
+namespace hitless::sctp {
+
+struct Engine::Parts {
+  const Tcb* FindIfUp(AssociationId id) const {
+    const Tcb* const tcb = context.store.table().Find(id);
+    return tcb && tcb->is_up() ? tcb : nullptr;
+  }
+
+  Context context;
+  Roster roster{context, [this](AssociationId id) { dialer.OnClosed(id); }};
+  Initiator initiator{context, roster};
+  Dialer dialer{context, initiator};
+  Dispatcher dispatcher{context, roster, initiator};
+  TakeoverSweep sweep{context, roster, initiator};
+  AssociationId last_probed;
+};
+
+Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
+               EventLog& log, Counters& counters, Instant now)
+    : parts_(new Parts{{config, store, recorder, sink, random, log, counters, epoch, now, now}}) {}
+
+Engine::~Engine() = default;
+
+void Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
+  parts_->context.now = now;
+  parts_->dispatcher.OnPacket(datagram, arrival);
+}
+
+void Engine::Send(AssociationId id, sctp::Send send) {
+  const Tcb* const tcb = parts_->FindIfUp(id);
+  HITLESS_ASSERT(tcb != nullptr);
+  ++parts_->context.counters.messages_sent;
+  parts_->context.recorder.Record(SendQueued{id, std::move(send)});
+  parts_->roster.Attend(*tcb);
+}
+
+void Engine::Shutdown(AssociationId id) {
+  if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->roster.Attend(*tcb).Shutdown();
+}
+
+void Engine::Abort(AssociationId id) {
+  if (const Tcb* const tcb = parts_->FindIfUp(id)) {
+    parts_->roster.Close(*tcb, {CloseReason::kApplicationAborted, "the application aborted it",
+                                Objection{wire::CauseCode::kUserInitiatedAbort}});
+  }
+}
+
+void Engine::OnWindowOpened(AssociationId id) {
+  // One that has not been resumed yet will tell its window when it is.
+  const Association* const association = parts_->roster.Find(id);
+  if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());
+}
+
+Instant Engine::Flush(Instant now) {
+  parts_->context.now = now;
+  // In this order: the sweep wakes associations, and those that end are dialled again.
+  const Instant sweep = parts_->sweep.Step();
+  const Instant associations = parts_->roster.Flush();
+  parts_->initiator.Flush();
+  const Instant dials = parts_->dialer.Flush();
+  return std::max(now, std::min({sweep, associations, dials, parts_->initiator.deadline()}));
+}
+
+void Engine::Reconfigure(Instant now) {
+  parts_->context.now = now;
+  parts_->dialer.OnReconfigured();
+}
+
+void Engine::ProbePeers(Instant now, Side from) {
+  constexpr size_t kPeers = 3;
+  constexpr size_t kLongestSearch = 256;
+  Context& context = parts_->context;
+  context.now = now;
+  const TcbTable& table = context.store.table();
+  absl::InlinedVector<IpAddress, kPeers> probed;
+  for (size_t left = std::min(table.size(), kLongestSearch); left > 0 && probed.size() < kPeers; --left) {
+    const Tcb* tcb = table.After(parts_->last_probed);
+    if (!tcb) tcb = table.After({});
+    parts_->last_probed = tcb->id;
+    const IpAddress& peer = tcb->addresses.list.front().ip;
+    // A peer that is closing may have forgotten us, and would answer with an ABORT.
+    if (tcb->state != State::kEstablished || absl::c_linear_search(probed, peer)) continue;
+    if (!ServiceAddress(context.config, from, peer.family())) continue;
+    probed.push_back(peer);
+    parts_->roster.Attend(*tcb).Probe(from);
+  }
+}
+
+std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limit) const {
+  const TcbTable& table = parts_->context.store.table();
+  std::vector<AssociationStatus> described;
+  for (const Tcb* tcb = table.After(after); tcb && described.size() < limit; tcb = table.After(tcb->id)) {
+    const Association* const association = parts_->roster.Find(tcb->id);
+    const Steering& steering = tcb->steering;
+    described.push_back(
+        {.id = tcb->id,
+         .state = tcb->state,
+         .application = tcb->application,
+         .group = tcb->group.name,
+         .transport = tcb->identity.transport,
+         .local_port = tcb->identity.local_port,
+         .peer_port = tcb->identity.peer_port,
+         .paths = association ? association->paths().Describe() : Paths(parts_->context, *tcb).Describe(),
+         .unread_bytes = tcb->unread,
+         .held_bytes = tcb->held.bytes(),
+         .queued_bytes = tcb->outbound.bytes(),
+         .offers_set_primary = steering.offered,
+         .peer_primary = steering.peer_primary,
+         .reached = {steering.HasReached(Side::kA), steering.HasReached(Side::kB)},
+         .peer_failover = tcb->group.peer_failover});
+  }
+  return described;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,132 @@
+#include "sctp/initiator.h"
+
+#include "sctp/addresses.h"
+
+namespace hitless::sctp {
+namespace {
+
+using wire::CauseCode;
+using wire::ChunkType;
+
+constexpr size_t kAttemptsPerTurn = 128;
+
+bool ReportsStaleCookie(const wire::Chunk& error) {
+  const auto causes = wire::Causes::Parse(error.value());
+  return causes && causes->Find(CauseCode::kStaleCookie);
+}
+
+// Each retransmission tries the next address that may be written to.
+const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t transmissions) {
+  absl::InlinedVector<const PeerAddress*, kMaxPeerAddresses> candidates;
+  for (const PeerAddress& address : tcb.addresses.list) {
+    if (address.confirmed && ServiceAddress(config, config.side, address.ip.family())) candidates.push_back(&address);
+  }
+  return candidates.empty() ? tcb.addresses.list.front() : *candidates[transmissions % candidates.size()];
+}
+
+}  // namespace
+
+AssociationId Initiator::Open(const Dial& dial, uint16_t local_port) {
+  const PeerEndpoint endpoint{dial.addresses.front(), dial.port, local_port, dial.transport};
+  Image image = Propose(Proposal::Draw(context_, endpoint, dial.group), dial.application, dial.group);
+  const AssociationId id = image.control.id = context_.store.next_id();
+  PeerAddresses& addresses = image.control.addresses;
+  for (const IpAddress& ip : dial.addresses) {
+    if (addresses.IndexOf(ip) || addresses.list.size() == kMaxPeerAddresses) continue;
+    addresses.list.push_back({ip, dial.transport == Transport::kUdp ? dial.udp_port : uint16_t{0}, true});
+  }
+  ++context_.counters.dials;
+  context_.recorder.Record(Opened{std::move(image)});
+  Begin(*context_.store.table().Find(id));
+  return id;
+}
+
+void Initiator::Resume(const Tcb& tcb) {
+  if (!attempts_.contains(tcb.id)) Begin(tcb);
+}
+
+void Initiator::Begin(const Tcb& tcb, std::span<const ByteView> unrecognized) {
+  if (const auto earlier = attempts_.extract(tcb.id)) schedule_.erase({earlier.mapped().retransmit_at, tcb.id});
+  Transmit(tcb, attempts_.emplace(tcb.id, Attempt{RetransmissionTimeout(tcb.group)}).first->second, unrecognized);
+}
+
+void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized) {
+  const Config& config = context_.config;
+  const Route route =
+      RouteBetween(config, config.side, tcb.identity, Destination(config, tcb, attempt.transmissions++));
+  attempt.retransmit_at = context_.now + attempt.timeout.value();
+  schedule_.emplace(attempt.retransmit_at, tcb.id);
+
+  Bundler bundler(context_, tcb);
+  if (tcb.state == State::kCookieWait) {
+    wire::Writer& writer = bundler.Add(route, ChunkType::kInit, 0);
+    writer.NestChunk(ChunkType::kInit, 0,
+                     [&] { WriteProposal(writer, context_, Proposal::Of(tcb), tcb.group, nullptr); });
+    return;
+  }
+  bundler.AddChunk(route, ChunkType::kCookieEcho, tcb.peer_cookie);
+  for (const ByteView parameter : unrecognized) {  // RFC 9260, 3.2.2: only in the same packet
+    if (!bundler.HasRoomFor(ChunkType::kError, 2 * wire::kTlvHeaderSize + parameter.size())) break;
+    bundler.AddCause(route, ChunkType::kError, CauseCode::kUnrecognizedParameters, parameter);
+  }
+}
+
+bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
+  const wire::Chunk chunk = incoming.chunks.front();
+  const bool echoed = tcb.state == State::kCookieEchoed;
+  if (chunk.type() == ChunkType::kInitAck && !echoed) {
+    OnInitAck(tcb, incoming);
+  } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
+    roster_.Establish(tcb.ToImage());
+    return true;
+  } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {
+    // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.
+    Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
+  } else if (chunk.type() == ChunkType::kAbort && (chunk.flags() & wire::kTagReflected) == 0) {
+    roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer refused"});
+  } else if (chunk.type() == ChunkType::kError && echoed && ReportsStaleCookie(chunk)) {
+    roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
+  }
+  return false;
+}
+
+void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
+  const auto init = wire::Init::Parse(incoming.chunks.front());
+  if (!init || !incoming.chunks.without_front().empty()) {
+    ++context_.counters.malformed_packets;
+    return context_.Complain("malformed_packet", "a malformed INIT ACK", incoming.route);
+  }
+  // The peer has no state yet, so there is nothing to abort (RFC 9260, 3.3.3).
+  const auto read = Offer::Read(*init, incoming.route.remote, context_.config);
+  const auto* const offer = std::get_if<Offer>(&read);
+  if (!offer || offer->state_cookie.empty() || offer->state_cookie.size() > kMaxKeptValue) {
+    return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the INIT ACK is invalid"});
+  }
+  Image image = tcb.ToImage();
+  Accept(image, context_, *offer, incoming.route.remote_udp_port, incoming.route.local);
+  if (!context_.store.table().IsFree(tcb.id, tcb.identity, image.control.addresses)) {
+    return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the peer names another association's address"});
+  }
+  image.control.state = State::kCookieEchoed;
+  image.control.peer_cookie.assign(offer->state_cookie.begin(), offer->state_cookie.end());
+  context_.recorder.Record(Opened{std::move(image)});
+  Begin(tcb, offer->unrecognized);
+}
+
+void Initiator::Flush() {
+  for (size_t done = 0; done < kAttemptsPerTurn && deadline() <= context_.now; ++done) {
+    const AssociationId id = schedule_.extract(schedule_.begin()).value().second;
+    const Tcb* const tcb = context_.store.table().Find(id);
+    Attempt& attempt = attempts_.at(id);
+    const bool unfinished = tcb && !tcb->is_up();
+    if (unfinished && attempt.transmissions <= tcb->group.init_max_retransmissions) {
+      attempt.timeout.BackOff();
+      Transmit(*tcb, attempt);
+      continue;
+    }
+    attempts_.erase(id);
+    if (unfinished) roster_.Close(*tcb, {CloseReason::kPeerUnreachable, "the peer does not answer"});
+  }
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,65 @@
+#include "sctp/receive_window.h"
+
+namespace hitless::sctp {
+namespace {
+
+// Fragments worth this much are not counted against the window, so the largest message passes the smallest window.
+constexpr size_t kReassemblyAllowance = kMaxMessageSize + kMaxMessageSize / 4;
+// Each association may hold this much even when others have used up the node's memory.
+constexpr size_t kGuaranteedRoom = 4 * kKiB;
+constexpr size_t kMaxHeldChunks = 2 * ReceivedTsns::kMaxAhead;
+constexpr size_t kTypicalPacket = 1500;
+
+size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
+
+}  // namespace
+
+size_t ReceiveWindow::Room() const {
+  const size_t used = tcb_.unread + tcb_.held.bytes() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance);
+  const size_t node_room = Remainder(context_.config.receive_memory, context_.store.inbound_bytes());
+  return std::min(Remainder(tcb_.group.receive_window, used), std::max(node_room, Remainder(kGuaranteedRoom, used)));
+}
+
+// Between the window and the ceiling lies the reserve, for chunks that fill holes and for window probes.
+size_t ReceiveWindow::Ceiling() const { return 2 * (tcb_.group.receive_window + kReassemblyAllowance); }
+
+bool ReceiveWindow::IsAtCeiling() const {
+  const size_t holding = tcb_.unread + tcb_.held.bytes();
+  if (holding < kGuaranteedRoom) return false;
+  const size_t budget = context_.config.receive_memory;
+  const size_t over_budget = Remainder(context_.store.inbound_bytes(), budget);
+  return holding >= Ceiling() || over_budget >= std::max(budget / 4, 2 * kReassemblyAllowance);
+}
+
+bool ReceiveWindow::IsClogged() const {
+  return tcb_.held.bytes() >= Ceiling() || tcb_.held.chunks().size() >= kMaxHeldChunks;
+}
+
+uint32_t ReceiveWindow::Advertise() {
+  advertised_ = IsAtCeiling() ? 0 : static_cast<uint32_t>(Room());
+  credit_ = std::max(credit_, advertised_);
+  return advertised_;
+}
+
+// Each update at least doubles the window, which avoids a silly window and a stream of updates alike.
+bool ReceiveWindow::DeservesUpdate() const {
+  const size_t half = tcb_.group.receive_window / 2;
+  return advertised_ < half && !IsAtCeiling() &&
+         Room() >= std::min(half, std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket));
+}
+
+bool ReceiveWindow::Admit(Tsn tsn, size_t size) {
+  if (IsAtCeiling()) return false;
+  const ReceivedTsns& received = tcb_.inbound.received;
+  if (credit_ == 0 && tsn > received.highest() && Room() == 0) {
+    // Of each refused packet, one chunk is the next in line. Now and then, that whole packet is let in.
+    if (tsn != received.highest().next() || ++refusals_ < kRefusalsPerProbe) return false;
+    ++context_.counters.window_probes_accepted;
+    refusals_ = 0;
+    credit_ = static_cast<uint32_t>(tcb_.max_fragment_size());
+  }
+  credit_ = static_cast<uint32_t>(Remainder(credit_, size));
+  return true;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "sctp/bundler.h"
+#include "sctp/ending.h"
+#include "sctp/paths.h"
+#include "sctp/receive_window.h"
+#include "wire/sack.h"
+
+namespace hitless::sctp {
+
+// Takes DATA and answers with SACKs (RFC 9260, 6.2). A SACK is never delayed beyond the end of the turn, because delay
+// inflates the peer's RTO, and that is what a failure of our machine costs it.
+class Receiver {
+ public:
+  Receiver(Context& context, const Tcb& tcb, const Paths& paths)
+      : context_(context), tcb_(tcb), paths_(paths), window_(context, tcb) {}
+
+  Outcome OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler);
+  // After each packet that held DATA. Sends a SACK if the peer needs more of them than one a turn.
+  void OnPacketEnd(Bundler& bundler);
+
+  void RequestSack() { sack_due_ = true; }
+  bool window_update_due() const { return window_.DeservesUpdate(); }
+  // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
+  Outcome TakeKeptProbe();
+  void Flush(Bundler& bundler);
+
+ private:
+  struct KeptProbe {
+    wire::Data data;
+    Payload bytes;
+  };
+
+  Outcome Take(Tsn tsn, const wire::Data& data);
+  void WriteSack(Bundler& bundler);
+
+  Context& context_;
+  const Tcb& tcb_;
+  const Paths& paths_;
+  ReceiveWindow window_;
+  IpAddress last_source_;
+  std::vector<wire::Tsn> duplicates_;
+  std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
+  size_t bytes_since_sack_ = 0;
+  uint8_t gap_sacks_this_turn_ = 0;
+  bool sack_due_ = false;
+};
+
+}  // namespace hitless::sctp

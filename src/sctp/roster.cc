@@ -1,0 +1,121 @@
+#include "sctp/roster.h"
+
+#include <fmt/core.h>
+
+namespace hitless::sctp {
+namespace {
+
+// These keep a turn to about two milliseconds, the host's sending included.
+constexpr size_t kPacketsPerTurn = 512;
+constexpr size_t kAssociationsPerTurn = 2048;
+constexpr size_t kSendsReturnedPerTurn = 8192;
+
+}  // namespace
+
+Roster::Entry& Roster::Add(const Tcb& tcb) { return *(entries_[tcb.id] = std::make_unique<Entry>(context_, tcb)); }
+
+const Tcb& Roster::Establish(Image image) {
+  const AssociationId id = image.control.id;
+  image.control.state = State::kEstablished;
+  image.control.cookie_stamp = context_.stamp();
+  image.control.peer_cookie = {};
+  context_.recorder.Record(Opened{std::move(image)});
+  const Tcb& tcb = *context_.store.table().Find(id);
+  Enqueue(Add(tcb));
+  ++context_.counters.associations_opened;
+  context_.log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
+  return tcb;
+}
+
+Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
+  const auto found = entries_.find(tcb.id);
+  const bool inherited = found == entries_.end();
+  Entry& entry = inherited ? Add(tcb) : *found->second;
+  if (inherited) entry.association.Resume(repeats_if_resumed);
+  Enqueue(entry);
+  return entry.association;
+}
+
+const Association* Roster::Find(AssociationId id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? nullptr : &found->second->association;
+}
+
+void Roster::Enqueue(Entry& entry) {
+  if (!std::exchange(entry.queued, true)) queue_.PushBack(entry.association.tcb().id);
+}
+
+void Roster::Close(const Tcb& tcb, const Ending& ending) {
+  const AssociationId id = tcb.id;
+  if (ending.objection && tcb.state != State::kCookieWait) {
+    const Association* const association = Find(id);
+    const Route route = association ? association->paths().RouteTo(association->paths().Best())
+                                    : RouteBetween(context_.config, context_.config.side, tcb.identity,
+                                                   tcb.addresses.list[tcb.addresses.primary]);
+    Bundler(context_, tcb)
+        .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
+  }
+  Report(tcb, ending);
+  entries_.erase(id);
+  context_.recorder.Record(Closed{.id = id, .reason = ending.reason, .inbound_may_be_missing = !tcb.held.empty()});
+  on_closed_(id);
+}
+
+void Roster::Report(const Tcb& tcb, const Ending& ending) {
+  Counters& counters = context_.counters;
+  if (!tcb.is_up()) {
+    context_.log.Write(Severity::kWarning, "dial_failed",
+                       fmt::format("Could not open {}: {}.", NameOf(tcb), ending.why));
+  } else if (ending.reason == CloseReason::kShutdown) {
+    ++counters.associations_shut_down;
+    context_.log.Write(Severity::kInfo, "association_down", fmt::format("Shut down {}.", NameOf(tcb)));
+  } else {
+    ++counters.associations_failed;
+    if (ending.reason == CloseReason::kPeerRestarted) ++counters.peer_restarts;
+    if (ending.reason == CloseReason::kProtocolViolation) ++counters.protocol_violations;
+    context_.log.Write(Severity::kWarning, "association_failed", fmt::format("Lost {}: {}.", NameOf(tcb), ending.why));
+  }
+}
+
+Instant Roster::Flush() {
+  for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
+    const auto owner = wheel_.PopDue(context_.now);
+    if (!owner) break;
+    Enqueue(*entries_.at({*owner}));
+  }
+
+  const Counters& counters = context_.counters;
+  const uint64_t packet_limit = counters.packets_sent + kPacketsPerTurn;
+  const uint64_t messages_before = counters.messages_received;
+  size_t sends_returned = 0;
+  bool closed = false;
+  for (size_t left = std::min(queue_.size(), kAssociationsPerTurn);
+       left > 0 && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn; --left) {
+    const auto found = entries_.find(queue_.PopFront());
+    if (found == entries_.end()) continue;
+    Entry& entry = *found->second;
+    entry.queued = false;
+    if (const Outcome outcome = entry.association.Flush()) {
+      closed = true;
+      sends_returned += entry.association.tcb().outbound.sends().size();
+      Close(entry.association.tcb(), *outcome);
+    } else {
+      Schedule(entry);
+    }
+  }
+  // The user was flushed before us, so whatever we have just told it needs another turn.
+  const bool told_user = closed || counters.messages_received != messages_before;
+  return told_user || !queue_.empty() ? context_.now : wheel_.NextVisit();
+}
+
+// Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.
+void Roster::Schedule(Entry& entry) {
+  const Instant deadline = entry.association.deadline();
+  if (deadline <= context_.now) {
+    Enqueue(entry);
+  } else if (deadline < entry.timer.deadline()) {
+    wheel_.Set(entry.timer, deadline);
+  }
+}
+
+}  // namespace hitless::sctp

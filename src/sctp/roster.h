@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "base/timer_wheel.h"
+#include "sctp/association.h"
+
+namespace hitless::sctp {
+
+// The living associations, and whose turn it is. An inherited TCB has no Association until something needs one, which
+// is why a takeover costs the same however much is held.
+class Roster {
+ public:
+  Roster(Context& context, std::function<void(AssociationId)> on_closed)
+      : context_(context), on_closed_(std::move(on_closed)), wheel_(context.now) {}
+
+  // Records that the association is established, and brings it to life.
+  const Tcb& Establish(Image image);
+  // Returns the association, resuming it if need be, and flushes it at the end of this turn.
+  Association& Attend(const Tcb& tcb, uint8_t repeats_if_resumed = 2);
+  const Association* Find(AssociationId id) const;
+  // Ends an association, up or not. The TCB is gone afterwards.
+  void Close(const Tcb& tcb, const Ending& ending);
+
+  // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
+  Instant Flush();
+
+ private:
+  struct Entry {
+    Entry(Context& context, const Tcb& tcb) : association(context, tcb), timer(tcb.id.value) {}
+
+    Association association;
+    TimerWheel::Timer timer;
+    bool queued = false;
+  };
+
+  Entry& Add(const Tcb& tcb);
+  void Enqueue(Entry& entry);
+  void Schedule(Entry& entry);
+  void Report(const Tcb& tcb, const Ending& ending);
+
+  Context& context_;
+  std::function<void(AssociationId)> on_closed_;
+  TimerWheel wheel_;
+  absl::flat_hash_map<AssociationId, std::unique_ptr<Entry>> entries_;
+  Ring<AssociationId> queue_;
+};
+
+}  // namespace hitless::sctp

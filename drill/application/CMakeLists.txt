@@ -1,6 +1,3 @@
-if(NOT TARGET hitless_client)
-  return()
-endif()
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(hitless-drill-application ${sources})
 target_include_directories(hitless-drill-application PRIVATE ${PROJECT_SOURCE_DIR}/drill ${PROJECT_SOURCE_DIR}/reference-peer)

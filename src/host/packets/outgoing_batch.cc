@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/assert.h"
+#include "host/packets/uring.h"
 
 namespace hitless::host {
 namespace {
@@ -73,6 +74,11 @@ void OutgoingBatch::SendFrom(int socket, std::span<const Packet* const> packets,
                            .msg_iov = &contents[i],
                            .msg_iovlen = 1};
     if (packet.mark != 0) marks[i].Attach(packet.mark, messages[i].msg_hdr);
+  }
+  if (kUseRings) {
+    const size_t failures = SendThroughRing(socket, std::span(messages).first(packets.size()));
+    if (failures > 0) losses = {losses.packets + failures, errno};
+    return;
   }
   for (size_t done = 0; done < packets.size();) {
     const int sent = sendmmsg(socket, &messages[done], static_cast<unsigned>(packets.size() - done), 0);

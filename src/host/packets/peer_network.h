@@ -1,9 +1,11 @@
 #pragma once
 
+#include <list>
+
 #include "host/config/config.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/packet_sender.h"
-#include "host/packets/peer_socket.h"
+#include "host/packets/uring.h"
 
 namespace hitless::host {
 
@@ -32,6 +34,7 @@ class PeerNetwork {
   ReceiveSpace space_;
   uint64_t received_ = 0;
   std::vector<PeerSocket> sockets_;
+  std::list<RingReceiver> rings_;
   std::deque<Watch> watches_;
   PacketSender sender_;
 };

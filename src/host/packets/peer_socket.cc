@@ -71,19 +71,19 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
 }
 
 size_t PeerSocket::Receive(ReceiveSpace& space, const PacketHandler& handler) const {
-  const bool over_udp = transport_ == sctp::Transport::kUdp;
-  const bool has_ip_header = !over_udp && local_.family() == Family::kIpv4;
   size_t received = 0;
   for (size_t filled = ReceiveSpace::kSlots; filled == ReceiveSpace::kSlots && received < kMaxPacketsPerTurn;) {
     filled = space.Fill(socket_.get());
     received += filled;
-    for (size_t slot = 0; slot < filled; ++slot) {
-      const SocketAddress& sender = space.sender(slot);
-      handler({.route = {local_, sender.address(), over_udp ? sender.port() : uint16_t{0}, transport_},
-               .packet = has_ip_header ? AfterIpv4Header(space.content(slot)) : space.content(slot)});
-    }
+    for (size_t slot = 0; slot < filled; ++slot) handler(Unwrap(space.sender(slot), space.content(slot)));
   }
   return received;
+}
+
+sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, ByteView content) const {
+  if (transport_ == sctp::Transport::kUdp) return {{local_, sender.address(), sender.port(), transport_}, content};
+  return {{local_, sender.address(), 0, transport_},
+          local_.family() == Family::kIpv4 ? AfterIpv4Header(content) : content};
 }
 
 }  // namespace hitless::host

@@ -40,6 +40,7 @@ class PeerSocket {
 
   // Hands over what has arrived, up to a limit, and returns the number of packets.
   size_t Receive(ReceiveSpace& space, const PacketHandler& handler) const;
+  sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
 
   bool Serves(const IpAddress& local, sctp::Transport transport) const {
     return local == local_ && transport == transport_;

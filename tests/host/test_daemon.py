@@ -1,0 +1,148 @@
+"""The `hitless` command, as an operator uses it, on a pair that lives on loopback addresses."""
+
+import json
+import os
+import signal
+import socket
+import ssl
+import subprocess
+import time
+
+import pytest
+
+HITLESS = os.environ["HITLESS"]
+NETWORK = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
+
+CONFIGURATION = """
+pair = "test"
+node = "{node}"
+key_file = "pair.key"
+state_dir = "{node}/state"
+run_dir = "{node}/run"
+nodes.a = {{service = "{network}.1", link = "{network}.3", management = "{network}.5"}}
+nodes.b = {{service = "{network}.2", link = "{network}.4", management = "{network}.6"}}
+arbiter.endpoints = ["{network}.7:7413"]
+application = [{{name = "echo"}}]
+application_tls = {{ca_file = "ca.pem", certificate_file = "gateway.pem", private_key_file = "gateway.key"}}
+"""
+
+
+def until(condition):
+    give_up = time.monotonic() + 10
+    while not condition():
+        assert time.monotonic() < give_up
+        time.sleep(0.02)
+
+
+class Pair:
+    def __init__(self, folder):
+        self.folder = folder
+        self.processes = {}
+        (folder / "pair.key").write_text("0123456789abcdef")
+        self.certify("ca", authority=None)
+        self.certify("gateway")
+        for node in "ab":
+            (folder / f"{node}.toml").write_text(CONFIGURATION.format(node=node, network=NETWORK))
+
+    def certify(self, name, authority="ca"):
+        command = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -keyout {name}.key -out {name}.pem"
+        if authority:
+            command += f" -CA {authority}.pem -CAkey {authority}.key"
+        subprocess.run(command.split(), cwd=self.folder, check=True, capture_output=True)
+
+    def start(self, name, *arguments):
+        with open(self.folder / f"{name}.log", "a") as log:
+            command = [HITLESS, *(arguments or ("run", f"{name}.toml"))]
+            self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
+
+    def command(self, node, *arguments):
+        command = [HITLESS, *arguments, "--config", f"{node}.toml"]
+        return subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=20)
+
+    def status(self, node):
+        return json.loads(self.command(node, "status", "--json").stdout or "{}")
+
+    def protected(self):
+        return all(self.command(node, "status").returncode == 0 for node in "ab")
+
+    def log(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def attach(self, name):
+        """Returns whether the gateway lets in the holder of that certificate."""
+        context = ssl.create_default_context(cafile=self.folder / "ca.pem")
+        context.load_cert_chain(self.folder / f"{name}.pem", self.folder / f"{name}.key")
+        with context.wrap_socket(socket.create_connection((f"{NETWORK}.5", 7411)), server_hostname="gateway") as tls:
+            tls.settimeout(0.5)
+            try:
+                return tls.recv(1) != b""
+            except TimeoutError:
+                return True
+            except OSError:
+                return False
+
+
+@pytest.fixture
+def pair(tmp_path):
+    pair = Pair(tmp_path)
+    try:
+        pair.start("arbiter", "arbiter", "--listen", f"{NETWORK}.7:7413", "--data", ".", "--key-file", "pair.key")
+        pair.start("a")
+        pair.start("b")
+        until(pair.protected)
+        yield pair
+    finally:
+        for name, process in pair.processes.items():
+            process.kill()
+            process.wait()
+            print(pair.log(name))
+
+
+def test_switchover_can_be_asked_of_either_node(pair):
+    for expected in "ba":
+        done = pair.command("a", "switchover", "--json")
+        assert (done.returncode, json.loads(done.stdout)["primary"]) == (0, expected)
+        assert pair.status(expected)["role"] == "primary"
+        until(pair.protected)
+
+
+def test_primary_switches_over_before_it_stops(pair):
+    pair.processes["a"].send_signal(signal.SIGTERM)
+    assert pair.processes["a"].wait(5) == 0
+    status = pair.status("b")
+    assert (status["role"], status["reason"]) == ("primary", "switchover")
+
+
+def test_lone_primary_says_so_and_refuses_a_switchover(pair):
+    pair.processes["b"].kill()
+    until(lambda: pair.status("a")["standby"] is None)
+    assert pair.command("a", "status").returncode == 3
+    assert pair.command("b", "status").returncode == 1
+    refused = pair.command("a", "switchover")
+    assert refused.returncode == 1 and "refused" in refused.stderr
+
+
+def test_lone_primary_resumes_from_its_journal(pair):
+    pair.processes["b"].kill()
+    until(lambda: pair.status("a")["journal"] == "complete")
+    pair.processes["a"].kill()
+    pair.processes["a"].wait()
+    pair.start("a")
+    until(lambda: pair.status("a").get("role") == "primary")
+    assert pair.status("a")["reason"] == "resumed"
+
+
+def test_second_process_on_the_same_folders_disturbs_nothing(pair):
+    second = pair.command("a", "run")
+    assert second.returncode == 1 and "another gateway is using" in second.stderr
+    assert pair.protected()
+
+
+def test_certificate_must_be_the_authoritys_and_name_an_application(pair):
+    pair.certify("echo")
+    assert pair.attach("echo")
+    pair.certify("other")
+    assert not pair.attach("other")
+    until(lambda: 'its certificate is for "other"' in pair.log("a"))
+    pair.certify("echo", authority=None)
+    assert not pair.attach("echo")

@@ -28,8 +28,8 @@ took 0.15 of a core. A pcap of a soak would be some 40 GB, so the capture keeps 
 ## Whose epoch is a packet?
 Packets carry none, and with adoption the address says nothing either. The port gives the machine, and the arbiter's
 history gives each machine's terms as primary. The drill hears of a swap a little after its winner does, so a term is
-taken to begin up to a second early, but never before the middle of the term before it. Nothing depends on that guess
-except which of *one machine's own* terms a packet belongs to; the check itself is the order in the ring.
+taken to begin up to 0.4 s early, but never before the middle of the term before it.
+That guess only says which term a packet belongs to; the check itself is the order in the ring.
 
 ## Twins
 A local application's delivery counts only if its commit took effect, and an instance that dies does not know whether its
@@ -49,3 +49,6 @@ that are not empty, which in ordinary running is none.
 - With churn and 2% loss, a plain endpoint was blamed for a restart. The peer had closed gracefully, and its ABORT in answer
   to a late packet reached the far end in place of the SHUTDOWN COMPLETE. A failure that only the application sees now counts only
   beyond the endings that the peer was told to make.
+- That allowance for the drill's lag was a whole second at first. The test that plants DATA from the standby, a second
+  before a real takeover, was not caught. It is 0.4 s now; within it, DATA from the heir is caught only if the old primary
+  speaks on that association again.

@@ -6,7 +6,7 @@ namespace hitless::judge {
 namespace {
 
 // The winner of a swap may be heard on the wire before the drill hears of the swap.
-constexpr Duration kLongestObservationLag = 1s;
+constexpr Duration kLongestObservationLag = 400ms;
 
 }  // namespace
 

@@ -49,6 +49,6 @@ that are not empty, which in ordinary running is none.
 - With churn and 2% loss, a plain endpoint was blamed for a restart. The peer had closed gracefully, and its ABORT in answer
   to a late packet reached the far end in place of the SHUTDOWN COMPLETE. A failure that only the application sees now counts only
   beyond the endings that the peer was told to make.
-- That allowance for the drill's lag was a whole second at first. The test that plants DATA from the standby, a second
-  before a real takeover, was not caught. It is 0.4 s now; within it, DATA from the heir is caught only if the old primary
-  speaks on that association again.
+- DATA planted from the standby was not caught. I blamed the allowance for the drill's lag, then a whole second, and cut it
+  to 0.4 s. That was not the cause: the test had tampered with a row that names an address, whose zeros read as DATA. The
+  shorter allowance stays. Within it, DATA from the heir is caught only if the old primary speaks on that association again.

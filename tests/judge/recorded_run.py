@@ -46,6 +46,8 @@ class Table:
 
     def where(self, after_ns=0, **fields):
         matches = [self.rows["time_ns"] > after_ns, *(self.rows[name] == value for name, value in fields.items())]
+        if "type" in fields:  # Other sightings have zeros there, which would read as DATA.
+            matches.append(self.rows["kind"] <= Seen.NEXT_CHUNK)
         return np.flatnonzero(np.all(matches, axis=0))
 
     def last(self, **fields):

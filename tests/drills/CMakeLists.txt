@@ -1,0 +1,20 @@
+# Small drills: every fault on every target, and every key of the workload format.
+
+# hitless_drill(NAME WORKLOAD [OPTION...])
+function(hitless_drill name workload)
+  add_test(NAME drills/${name}
+    COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/hitless-drill ${CMAKE_CURRENT_SOURCE_DIR}/${workload}.toml ${ARGN})
+  set_tests_properties(drills/${name} PROPERTIES LABELS drills PROCESSORS 3 TIMEOUT 180)
+endfunction()
+
+file(GLOB workloads CONFIGURE_DEPENDS *.toml)
+foreach(path ${workloads})
+  cmake_path(GET path STEM name)
+  hitless_drill(${name} ${name})
+endforeach()
+
+hitless_drill(single bad-network --single)
+hitless_drill(etcd power-off --arbiter etcd)
+hitless_drill(ipv6-adoption adoption --ipv6)
+hitless_drill(ipv6-shadowing shadowing --ipv6)
+hitless_drill(shards power-off --set shards=2)

@@ -1,0 +1,11 @@
+# The library as applications get it, against the real daemon, in a network of its own.
+add_test(NAME client
+  COMMAND unshare --map-root-user --net --pid --kill-child
+          ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(client PROPERTIES TIMEOUT 300
+  ENVIRONMENT "HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY}")
+
+# Not a test: see journal/client-library.md.
+add_executable(client_measurements measurements.cc)
+set_target_properties(client_measurements PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(client_measurements PRIVATE hitless_client fmt::fmt)

@@ -1,0 +1,53 @@
+import hitless
+import pytest
+
+
+def certificate(folder, name):
+    return {
+        "certificate_file": folder / f"{name}.pem",
+        "private_key_file": folder / f"{name}.key.pem",
+        "authority_file": folder / "authority.pem",
+    }
+
+
+def test_the_right_key_attaches(folder, near, attach):
+    assert attach(near.address, key_file=folder / "app.key").next(hitless.Resumed).fresh
+
+
+def test_a_certificate_from_the_authority_attaches(folder, near, attach):
+    assert attach(f"{near.address}:7411", **certificate(folder, "app")).next(hitless.Resumed).fresh
+
+
+def test_a_wrong_key_is_refused(folder, near, attach):
+    assert "credential" in attach(near.address, key_file=folder / "wrong.key").next(hitless.Refused).reason
+
+
+def test_a_certificate_from_elsewhere_is_refused(folder, near, attach):
+    assert "credential" in attach(near.address, **certificate(folder, "stranger")).next(hitless.Refused).reason
+
+
+def test_a_certificate_serves_only_its_own_application(folder, near, attach):
+    refused = attach(near.address, "other", **certificate(folder, "app")).next(hitless.Refused)
+    assert "application" in refused.reason
+
+
+def test_a_gateway_whose_certificate_names_another_host_is_not_trusted(folder, far, attach):
+    assert "verify failed" in attach(far.address, **certificate(folder, "app")).next(hitless.Refused).reason
+
+
+def test_a_client_with_a_key_does_not_settle_for_a_certificate(folder, near, attach):
+    assert "verify failed" in attach(near.address, "other", key_file=folder / "app.key").next(hitless.Refused).reason
+
+
+@pytest.mark.parametrize(
+    "endpoints, options, complaint",
+    [
+        ([], {}, "at least one endpoint"),
+        (["127.0.0.1"], {}, "needs either a key file or a certificate"),
+        (["127.0.0.1"], {"key_file": "/missing"}, "cannot read the key file"),
+        (["[::1]:port"], {}, "as an endpoint"),
+    ],
+)
+def test_wrong_options_fail_at_once(endpoints, options, complaint):
+    with pytest.raises(ValueError, match=complaint):
+        hitless.Client("app", endpoints, **options)

@@ -1,0 +1,79 @@
+import os
+import select
+import shutil
+
+import hitless
+import pytest
+from rig import PATIENCE_S
+
+
+def test_a_message_keeps_all_its_attributes(near, peer, attach):
+    application = attach(near.socket)
+    up = application.next(hitless.Up)
+    assert (up.peer_addresses, up.local_port, up.outbound_streams) == (["127.0.0.2"], 7, 16)
+    payload = os.urandom(1 << 20)
+    peer.client.await_acceptance(peer.client.send(hitless.Message(peer.association, payload, 5, 46, True)), PATIENCE_S)
+    assert application.next(hitless.Message) == hitless.Message(up.association, payload, 5, 46, True)
+
+
+def test_the_descriptor_is_readable_just_while_there_is_work(near, peer, attach):
+    client = attach(near.socket).client
+    seen = []
+    while not any(isinstance(event, hitless.Up) for event in seen):
+        assert select.select([client], [], [], PATIENCE_S)[0]
+        seen += client.receive(0)
+    assert client.receive(0) == []
+    assert not select.select([client], [], [], 0.1)[0]
+
+
+def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near, peer, attach):
+    application = attach(near.socket, receive_buffer=4096)
+    sent = 0
+    with pytest.raises(hitless.QueueFull):
+        while sent < 1000:
+            peer.client.send(hitless.Message(peer.association, bytes(50_000), context=sent), timeout=0.3)
+            sent += 1
+    peer.client.abort(peer.association)
+    failed = [peer.next(hitless.SendFailed)]
+    while failed[-1].message.context < sent - 1:
+        failed.append(peer.next(hitless.SendFailed))
+    assert [each.message.context for each in failed] == list(range(sent - len(failed), sent))
+    assert failed[-1].never_sent
+    assert peer.next(hitless.Down).reason == hitless.CloseReason.APPLICATION_ABORTED
+    assert application.next(hitless.Down).reason == hitless.CloseReason.PEER_ABORTED
+    with pytest.raises(hitless.NoAssociation):
+        peer.client.send(hitless.Message(peer.association, b"more"))
+
+
+def test_the_next_instance_goes_on_from_the_checkpoint(near, peer, attach):
+    first = attach(near.socket, auto_commit=False)
+    up = first.next(hitless.Up)
+    first.client.await_acceptance(first.client.commit(checkpoint=b"state"), PATIENCE_S)
+    peer.client.send(hitless.Message(peer.association, b"seen"))
+    first.next(hitless.Message)
+    second = attach(near.socket)
+    first.client.close()
+    assert second.next(hitless.Resumed) == hitless.Resumed(b"state", [up], fresh=False)
+    assert second.next(hitless.Message) == hitless.Message(up.association, b"seen", maybe_seen=True)
+
+
+def test_a_gateway_that_restarts_from_its_journal_goes_unnoticed(folder, near, peer, attach):
+    application = attach(near.address, key_file=folder / "app.key")
+    association = application.next(hitless.Up).association
+    near.kill()
+    application.client.send(hitless.Message(association, b"while it was down"))
+    near.start()
+    assert peer.next(hitless.Message).payload == b"while it was down"
+    assert application.client.receive(0) == []
+
+
+def test_a_gateway_that_restarts_with_nothing_is_reported(folder, near, peer, attach):
+    application = attach(near.socket)
+    association = application.next(hitless.Up).association
+    near.kill()
+    application.client.send(hitless.Message(association, b"while it was down"))
+    shutil.rmtree(folder / "near-state")
+    near.start()
+    application.next(hitless.Lost)
+    assert application.next(hitless.SendFailed).message.payload == b"while it was down"
+    assert application.next(hitless.Down) == hitless.Down(association, hitless.CloseReason.GATEWAY_FAILED, True, False)

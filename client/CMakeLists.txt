@@ -1,7 +1,3 @@
-if(NOT TARGET hitless_mailbox)  # Until sctp is a layer.
-  return()
-endif()
-
 # The protocol's state machine, with no socket, clock or thread. The simulator runs this part too.
 file(GLOB core_sources CONFIGURE_DEPENDS core/*.cc)
 add_library(hitless_client_core STATIC ${core_sources})

@@ -1,7 +1,3 @@
-if(NOT TARGET hitless_mailbox)  # Until sctp is a layer.
-  return()
-endif()
-
 add_executable(hitless-echo echo.cc)
 target_link_libraries(hitless-echo PRIVATE hitless_client)
 

@@ -16,6 +16,7 @@ key_file = "app.key"
 state_dir = "{name}-state"
 run_dir = "{name}"
 realtime_priority = 0
+journal.always = true
 nodes.a = {{ service = "{address}/8", management = "{address}" }}
 application = [{{ name = "app", key_file = "app.key" }}]
 application_tls = {{ certificate_file = "gateway.pem", private_key_file = "gateway.key.pem", ca_file = "authority.pem" }}

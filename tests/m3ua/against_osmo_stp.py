@@ -83,6 +83,7 @@ async def play(setting):
     second.start(twins[second])
 
     caller.tell("start")
+    await require(lambda: caller.events["answer"], programs, "No call was answered")
     await asyncio.sleep(SECOND_PATH_S)
     injector = Injector(pair, peers=[])
     await injector.strike([schema.read(Fault, {"do": "power-off", "target": "primary", "for_s": 2})])
@@ -105,8 +106,8 @@ def judge(events, asp_said, stp_said, history):
         yield f"The {len(answers)} answers are not one for each of the {len(calls)} calls."
     if sorted(answer["serial"] for answer in answers) != list(range(1, len(calls) + 1)):
         yield "The serial numbers have a gap or a repeat: the ASP's state did not survive."
-    worst_s = max((answer["at"] - calls[answer["number"]]["at"] for answer in answers), default=0)
-    print(f"{len(calls)} calls, {len(answers)} answers, the slowest after {worst_s * 1000:.0f} ms")
+    worst_s, slowest = max((answer["at"] - calls[answer["number"]]["at"], answer["number"]) for answer in answers)
+    print(f"{len(calls)} calls, {len(answers)} answers; the slowest was number {slowest}, after {worst_s * 1000:.0f} ms")
     if worst_s > PROMISED_STALL_S:
         yield "An answer came later than is promised."
     if [line for line in asp_said if line.startswith("ASP-")] != ["ASP-DOWN", "ASP-INACTIVE", "ASP-ACTIVE"]:

@@ -15,6 +15,7 @@ Exit Run(const host::Config& config) {
                                                                                    : host::LockFolder(config.run_dir);
   if (!run_lock.ok()) return Fail(run_lock.status());
 
+  if (config.realtime_priority > 0) host::FavourThreads();
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   const absl::Status status = host::Daemon(config, log).Run(stop_signals.get());
   return status.ok() ? Exit::kDone : Fail(status);

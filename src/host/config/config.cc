@@ -1,6 +1,7 @@
 #include "host/config/config.h"
 
 #include <net/if.h>
+#include <sched.h>
 #include <sys/un.h>
 
 #include <cstring>
@@ -14,6 +15,11 @@ namespace {
 
 constexpr int kMaxShards = 16;
 
+unsigned DefaultShards() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores), 4) : 4;
+}
+
 void ReadProcess(Section& file, Config& config) {
   file.Require("pair", R"("site-1")");
   file.ReadName("pair", config.pair);
@@ -24,6 +30,7 @@ void ReadProcess(Section& file, Config& config) {
       config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
+  config.shards = DefaultShards();
   file.Read("shards", config.shards, 1, kMaxShards);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});

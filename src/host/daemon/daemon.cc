@@ -37,10 +37,10 @@ absl::Status Daemon::Run(int stop_signals) {
     const Instant woke = Now();
     loop_.Dispatch(woke + kInputPerTurn);
     deadline = gateway_.Turn();
+    duty_cycle_->EndTurn(due, woke);
     now = Now();
-    duty_cycle_->OnTurn(due, woke, now);
   }
-  SetRealtimePriority(pthread_self(), 0);
+  duty_cycle_.reset();  // Freeing everything is no work for a real-time thread.
   log_.Write(Severity::kInfo, "stopped", "Stopping, as asked.");
   return absl::OkStatus();
 }

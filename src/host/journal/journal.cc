@@ -1,7 +1,7 @@
 #include "host/journal/journal.h"
 
-#include "host/loop/duty_cycle.h"
 #include "host/system/errors.h"
+#include "host/system/process.h"
 
 namespace hitless::host {
 namespace {

@@ -2,66 +2,62 @@
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "host/system/clock.h"
+#include "host/system/process.h"
 
 namespace hitless::host {
 namespace {
 
-constexpr Duration kWindow = 50ms;
-constexpr double kLeaveRealtimeAbove = 0.85;
-constexpr double kResumeRealtimeBelow = 0.7;
-constexpr int kNicenessWhenBusy = -10;  // nine times an ordinary thread's share
+constexpr int kWorkPerRest = 9;
+constexpr Duration kRestOnCredit = 5ms;  // so a burst, or a takeover, runs at full speed
+constexpr Duration kShortestRest = 100us;
+constexpr Duration kLongestRest = 500us;
+constexpr Duration kCostOfWaiting = 5us;  // spent in the kernel, not asleep
 
 }  // namespace
 
-bool SetRealtimePriority(pthread_t thread, int priority) {
-  const sched_param parameters = {.sched_priority = priority};
-  return pthread_setschedparam(thread, (priority > 0 ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &parameters) ==
-         0;
-}
-
 DutyCycle::DutyCycle(int realtime_priority, Duration stall_threshold, EventLog& log)
-    : priority_(realtime_priority),
+    : realtime_(realtime_priority > 0 && SetRealtimePriority(pthread_self(), realtime_priority)),
       stall_threshold_(stall_threshold),
       log_(log),
-      last_turn_(Now()),
-      window_start_(last_turn_) {
+      last_turn_(Now()) {
   prctl(PR_SET_TIMERSLACK, Duration(1us).count());
-  if (priority_ == 0) return;
-  setpriority(PRIO_PROCESS, 0, kNicenessWhenBusy);  // On Linux this is the calling thread's alone.
-  realtime_ = SetRealtimePriority(pthread_self(), priority_);
-  if (realtime_) return;
-  priority_ = 0;
-  log_.Write(Severity::kWarning, "not_realtime",
-             "Real-time scheduling is not permitted, so a busy neighbour could cause a needless takeover; grant "
-             "CAP_SYS_NICE.");
+  if (realtime_priority > 0 && !realtime_) {
+    log_.Write(Severity::kWarning, "not_realtime",
+               "Real-time scheduling is not permitted, so a busy neighbour could cause a needless takeover; grant "
+               "CAP_SYS_NICE.");
+  }
 }
 
-void DutyCycle::OnTurn(Instant due, Instant woke, Instant now) {
+DutyCycle::~DutyCycle() { SetRealtimePriority(pthread_self(), 0); }
+
+void DutyCycle::EndTurn(Instant due, Instant woke) {
+  const Instant now = Now();
+  const Instant previous = std::exchange(last_turn_, now);
   ++counters_.turns;
   counters_.busy += now - woke;
-  const Duration overslept = woke - std::clamp(due, std::exchange(last_turn_, now), woke);
-  const Duration stall = overslept + (now - woke);
-  counters_.longest_stall = std::max(counters_.longest_stall, stall);
-  if (stall >= stall_threshold_) {
-    ++counters_.stalls;
-    log_.Write(Severity::kWarning, "stalled",
-               fmt::format("The loop woke {:.1f} ms late and then took {:.1f} ms over one turn.",
-                           Milliseconds(overslept), Milliseconds(now - woke)));
-  }
-  if (now - window_start_ < kWindow) return;
-  const Duration busy = counters_.busy - std::exchange(busy_before_window_, counters_.busy);
-  Reschedule(Milliseconds(busy) / Milliseconds(now - std::exchange(window_start_, now)));
+  NoteDelay(woke - std::clamp(due, previous, woke), now - woke);
+  if (realtime_) Rest(woke - previous - kCostOfWaiting, now - woke);
 }
 
-void DutyCycle::Reschedule(double busy_share) {
-  const bool wanted = priority_ > 0 && busy_share < (realtime_ ? kLeaveRealtimeAbove : kResumeRealtimeBelow);
-  if (wanted != realtime_ && SetRealtimePriority(pthread_self(), wanted ? priority_ : 0)) realtime_ = wanted;
+void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
+  counters_.longest_stall = std::max(counters_.longest_stall, overslept + worked);
+  if (overslept + worked < stall_threshold_) return;
+  ++counters_.stalls;
+  log_.Write(Severity::kWarning, "stalled",
+             fmt::format("The loop woke {:.1f} ms late and then took {:.1f} ms over one turn.", Milliseconds(overslept),
+                         Milliseconds(worked)));
+}
+
+// The rest is paid off as part of the next turn's sleep.
+void DutyCycle::Rest(Duration slept, Duration worked) {
+  rest_owed_ = std::clamp(rest_owed_ + worked / kWorkPerRest - slept, 0ns, kRestOnCredit + kLongestRest);
+  if (rest_owed_ >= kRestOnCredit + kShortestRest) std::this_thread::sleep_for(rest_owed_ - kRestOnCredit);
 }
 
 }  // namespace hitless::host

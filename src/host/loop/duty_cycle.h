@@ -1,20 +1,15 @@
 #pragma once
 
-#include <pthread.h>
-
 #include "base/event_log.h"
 #include "base/time.h"
 
 namespace hitless::host {
 
-// SCHED_FIFO, or back to the ordinary class if `priority` is 0. Threads that it starts do not inherit it.
-bool SetRealtimePriority(pthread_t thread, int priority);
-
-// Watches how the loop's thread spends its time, and reports stalls.
+// Runs the loop's thread in real time, so that busy neighbours cannot make it look dead, and reports its stalls.
 //
-// The thread runs in real time, so that busy neighbours cannot make it look dead; but only while it leaves its core
-// some rest. A real-time thread that never sleeps starves the kernel's own workers, and is then throttled for 50 ms in
-// every second: the very stall that it was to avoid.
+// A real-time thread that never sleeps starves the kernel's own workers, and is then throttled for 50 ms in every
+// second: the very stall that it was to avoid. So under overload this one rests for a tenth of its time, in pieces
+// too short to notice.
 class DutyCycle {
  public:
   struct Counters {
@@ -25,23 +20,23 @@ class DutyCycle {
   };
 
   DutyCycle(int realtime_priority, Duration stall_threshold, EventLog& log);
+  ~DutyCycle();
 
-  // The thread, which had asked to wake by `due`, woke at `woke` and has worked until `now`.
-  void OnTurn(Instant due, Instant woke, Instant now);
+  // The thread, which had asked to wake by `due`, woke at `woke` and has worked until now. May sleep for a moment.
+  void EndTurn(Instant due, Instant woke);
 
   const Counters& counters() const { return counters_; }
   bool realtime() const { return realtime_; }
 
  private:
-  void Reschedule(double busy_share);
+  void NoteDelay(Duration overslept, Duration worked);
+  void Rest(Duration slept, Duration worked);
 
-  int priority_;
+  const bool realtime_;
   const Duration stall_threshold_;
   EventLog& log_;
-  bool realtime_ = false;
   Instant last_turn_;
-  Instant window_start_;
-  Duration busy_before_window_{};
+  Duration rest_owed_{};
   Counters counters_;
 };
 

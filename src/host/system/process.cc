@@ -4,6 +4,7 @@
 #include <link.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -50,6 +51,14 @@ absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder) {
   }
   return lock;
 }
+
+bool SetRealtimePriority(pthread_t thread, int priority) {
+  const sched_param parameters = {.sched_priority = priority};
+  const int policy = priority > 0 ? SCHED_FIFO : SCHED_OTHER;
+  return pthread_setschedparam(thread, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
+}
+
+void FavourThreads() { setpriority(PRIO_PROCESS, 0, -10); }
 
 void PinCode() {
   dl_iterate_phdr(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <pthread.h>
 
 #include <filesystem>
 
@@ -13,6 +14,12 @@ FileDescriptor CatchStopSignals();
 
 // Creates the folder if need be, and keeps every other gateway out of it while the result lives.
 absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder);
+
+// SCHED_FIFO, or back to the ordinary class if `priority` is 0. Threads that it starts do not inherit it.
+bool SetRealtimePriority(pthread_t thread, int priority);
+
+// Gives this thread, and those that it starts, nine times an ordinary share of a contended core, if that is permitted.
+void FavourThreads();
 
 // Keeps the program's code in memory, if that is permitted: a takeover runs code that has lain unused for months, and
 // must not wait for the disk to bring it back.

@@ -20,3 +20,6 @@ if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/sctp/engine.cc)  # Until there is an e
 endif()
 add_executable(hitless $<TARGET_OBJECTS:hitless_cli>)
 target_link_libraries(hitless PRIVATE hitless_cli)
+if(NOT HITLESS_SANITIZE)
+  target_link_libraries(hitless PRIVATE PkgConfig::jemalloc)
+endif()

@@ -9,15 +9,12 @@ hitless_layer(node hitless_replication hitless_pair hitless_mailbox)
 
 hitless_layer(host hitless_node absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
               PkgConfig::toml spdlog::spdlog Threads::Threads)
-target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgConfig::netlink PkgConfig::sqlite)
-target_link_libraries(hitless_host PRIVATE uring)
+target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgConfig::netlink PkgConfig::sqlite
+                      prometheus-cpp::core uring)
+target_compile_definitions(hitless_host PUBLIC HITLESS_VERSION="${PROJECT_VERSION}")
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
 
-hitless_layer(cli hitless_host CLI11::CLI11)
-target_compile_definitions(hitless_cli PRIVATE HITLESS_VERSION="${PROJECT_VERSION}")
-if(NOT EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/sctp/engine.cc)  # Until there is an engine to link.
-  return()
-endif()
+hitless_layer(cli hitless_host CLI11::CLI11 PkgConfig::pcap)
 add_executable(hitless $<TARGET_OBJECTS:hitless_cli>)
 target_link_libraries(hitless PRIVATE hitless_cli)
 if(NOT HITLESS_SANITIZE)

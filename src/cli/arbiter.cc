@@ -35,15 +35,16 @@ void PrintSwap(const std::string& line) {
 
 }  // namespace
 
-Exit Arbiter(const ArbiterOptions& options) {
+Outcome Arbiter(const ArbiterOptions& options) {
   const host::FileDescriptor stop_signals = host::CatchStopSignals();
   host::arbiter::ServerConfig config = {
       .listen = options.listen, .data = options.data, .new_identity = options.new_identity, .on_swap = PrintSwap};
-  if (const absl::Status status = ReadKeys(options, config); !status.ok()) return Fail(status, Exit::kBadUsage);
+  if (const absl::Status status = ReadKeys(options, config); !status.ok())
+    return absl::InvalidArgumentError(status.message());
   host::Log log(host::LogFormat::kText, "arbiter");
   const auto server = host::arbiter::EmbeddedServer::Open(std::move(config), log);
   const absl::Status status = server.ok() ? (*server)->Run(stop_signals.get()) : server.status();
-  return status.ok() ? Exit::kDone : Fail(status);
+  return status.ok() ? Outcome(Exit::kDone) : status;
 }
 
 }  // namespace hitless::cli

@@ -8,10 +8,10 @@
 namespace hitless::cli {
 
 // Loading has checked all that can be pinned to a line. This tries what only its user can judge.
-Exit Check(const host::Config& config) {
+Outcome Check(const host::Config& config) {
   absl::Status status = host::TlsContext::ForServer({}, config.application_tls).status();
   if (!config.node.pair.single) status.Update(host::arbiter::Connect(host::ArbiterPart(config)).status());
-  if (!status.ok()) return Fail(status, Exit::kBadUsage);
+  if (!status.ok()) return absl::InvalidArgumentError(status.message());
   fmt::print("Good: node {} of {} {}. Applications: {}. Listeners: {}. Dials: {}.\n", config.self().name,
              config.node.pair.single ? "the single gateway" : "the pair", config.pair, config.applications.size(),
              config.node.sctp.listeners.size(), config.node.sctp.dials.size());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include "host/config/config.h"
 
@@ -11,16 +11,59 @@ enum class Exit {
   kDone = 0,
   kFailed = 1,       // or refused
   kBadUsage = 2,     // in the command line or the configuration
-  kUnprotected = 3,  // `status` only: the gateway answers, but the pair would not survive a failure
+  kUnprotected = 3,  // the two `status` commands: all answer, but some pair would not survive a failure
 };
 
-// Prints the error, and returns `exit`.
-Exit Fail(const absl::Status& status, Exit exit = Exit::kFailed);
+enum class Format { kText, kJson };
 
-Exit Run(const host::Config& config);
-Exit Check(const host::Config& config);
-Exit Status(const host::Config& config, bool json);
-Exit Switchover(const host::Config& config, bool json);
+// main.cc reports an error in the chosen format: InvalidArgument as kBadUsage, and any other as kFailed.
+using Outcome = absl::StatusOr<Exit>;
+
+Outcome Run(const host::Config& config);
+Outcome Check(const host::Config& config);
+Outcome Status(const host::Config& config, bool watch, Format format);
+Outcome Switchover(const host::Config& config, Format format);
+Outcome Drain(const host::Config& config, bool force, Format format);
+Outcome History(const host::Config& config, Format format);
+Outcome Reload(const host::Config& config, Format format);
+Outcome Doctor(const host::Config& config, Format format);
+
+// Chooses the associations that match every part that is given.
+struct Selection {
+  std::vector<uint64_t> ids;
+  std::string peer;   // an address or a network
+  uint16_t port = 0;  // at either end
+  std::string application;
+  std::string group;
+  bool exposed = false;
+
+  friend bool operator==(const Selection&, const Selection&) = default;
+};
+Outcome Associations(const host::Config& config, const Selection& selection, Format format);
+
+struct CaptureOptions {
+  std::string file;
+  size_t packets = 0;  // these two: zero for no limit
+  double seconds = 0;
+};
+Outcome Capture(const host::Config& config, const Selection& selection, const CaptureOptions& options, Format format);
+
+struct InitOptions {
+  std::string pair;
+  std::string folder;
+  std::array<std::string, 2> service;  // these three by Side
+  std::array<std::string, 2> link;
+  std::array<std::string, 2> management;
+  std::string interface;
+  std::string steering = "plain";
+  std::string embedded;
+  std::vector<std::string> etcd;
+  std::string etcd_ca_file;
+  std::string application = "echo";
+  uint16_t port = 2905;
+  std::string transport = "udp";
+};
+Outcome Init(const InitOptions& options, Format format);
 
 struct ArbiterOptions {
   std::string listen;
@@ -29,6 +72,21 @@ struct ArbiterOptions {
   std::string key_dir;
   bool new_identity = false;
 };
-Exit Arbiter(const ArbiterOptions& options);
+Outcome Arbiter(const ArbiterOptions& options);
+
+struct FleetOptions {
+  host::ArbiterConfig etcd;
+  std::string pairs = "*";  // a shell pattern
+};
+Outcome FleetStatus(const FleetOptions& options, Format format);
+
+struct RollOptions {
+  std::string command;
+  size_t at_once = 3;
+  double timeout_s = 120;
+  double settle_s = 2;
+  bool force = false;
+};
+Outcome FleetRoll(const FleetOptions& fleet, const RollOptions& options, Format format);
 
 }  // namespace hitless::cli

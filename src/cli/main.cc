@@ -2,15 +2,12 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/output.h"
 
 namespace hitless::cli {
-
-Exit Fail(const absl::Status& status, Exit exit) {
-  std::cerr << status.message() << '\n';
-  return exit;
-}
-
 namespace {
+
+using Config = const host::Config&;
 
 // Declares the subcommands, and runs the one that is chosen.
 class CommandLine {
@@ -19,14 +16,11 @@ class CommandLine {
     app_.set_version_flag("--version", HITLESS_VERSION);
     app_.require_subcommand(1);
     app_.footer("Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration, 3 (status only) unprotected.");
-
-    Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over before it stops.", Run);
-    Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check);
-    WithJson(Add("status", "Show this machine's role, and whether the pair is protected.",
-                 [this](const host::Config& config) { return Status(config, json_); }));
-    WithJson(Add("switchover", "Swap the roles without losing anything, or say why that cannot be done.",
-                 [this](const host::Config& config) { return Switchover(config, json_); }));
+    AddSettingUp();
     AddArbiter();
+    AddLooking();
+    AddChanging();
+    AddFleet();
   }
 
   Exit Execute(int count, char** arguments) {
@@ -34,13 +28,26 @@ class CommandLine {
       app_.parse(count, arguments);
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? Exit::kDone : Exit::kBadUsage;
+    } catch (const Json::exception& error) {
+      outcome_ =
+          absl::DataLossError(std::string("an answer makes no sense; is it from another version? ") + error.what());
     }
-    return exit_;
+    return outcome_.ok() ? *outcome_ : Fail(outcome_.status());
   }
 
  private:
+  Exit Fail(const absl::Status& status) const {
+    const bool bad_usage = absl::IsInvalidArgument(status);
+    const char* result = bad_usage ? "invalid" : absl::IsFailedPrecondition(status) ? "refused" : "failed";
+    if (json_) PrintJson({{"result", result}, {"error", std::string(status.message())}});
+    std::cerr << status.message() << '\n';
+    return bad_usage ? Exit::kBadUsage : Exit::kFailed;
+  }
+
+  Format format() const { return json_ ? Format::kJson : Format::kText; }
+
   // A subcommand that needs the configuration.
-  CLI::App* Add(const char* name, const char* help, std::function<Exit(const host::Config&)> command) {
+  CLI::App* Add(const char* name, const char* help, std::function<Outcome(Config)> command) {
     CLI::App* subcommand = app_.add_subcommand(name, help);
     subcommand->add_option("-c,--config,file", config_file_, "The configuration file")
         ->envname("HITLESS_CONFIG")
@@ -48,41 +55,159 @@ class CommandLine {
         ->capture_default_str();
     return subcommand->callback([this, command] {
       const absl::StatusOr<host::Config> config = host::LoadConfig(config_file_);
-      exit_ = config.ok() ? command(*config) : Fail(config.status(), Exit::kBadUsage);
+      outcome_ = config.ok() ? command(*config) : absl::InvalidArgumentError(config.status().message());
     });
   }
 
-  void WithJson(CLI::App* subcommand) { subcommand->add_flag("--json", json_, "Print JSON"); }
+  CLI::App* WithJson(CLI::App* subcommand) {
+    subcommand->add_flag("--json", json_, "Print JSON");
+    return subcommand;
+  }
+
+  static CLI::Option* Option(CLI::App* command, const char* name, const char* shape, auto& value, const char* help) {
+    return command->add_option(name, value, help)->type_name(shape);
+  }
+
+  CLI::App* WithSelection(CLI::App* command) {
+    Option(command, "--id", "ID", selection_.ids, "Only these associations")->delimiter(',');
+    Option(command, "--peer", "NETWORK", selection_.peer, "Only peers with this address, or one in this network");
+    Option(command, "--port", "PORT", selection_.port, "Only those with this SCTP port, at either end");
+    Option(command, "--application", "NAME", selection_.application, "Only this application's");
+    Option(command, "--group", "NAME", selection_.group, "Only this peer group's");
+    command->add_flag("--exposed", selection_.exposed, "Only those that a failure could stall for more than 3 s");
+    return WithJson(command);
+  }
+
+  void AddSettingUp() {
+    CLI::App* init =
+        WithJson(app_.add_subcommand("init", "Write a new pair's keys, and both machines' configuration."));
+    Option(init, "pair", "NAME", init_.pair, "The pair's name")->required();
+    Option(init, "--service", "A/N,B/N", init_.service, "The two addresses that peers use, with prefix lengths")
+        ->delimiter(',')
+        ->required();
+    Option(init, "--link", "A,B", init_.link, "The machines' addresses on the internal link")
+        ->delimiter(',')
+        ->required();
+    Option(init, "--management", "A,B", init_.management, "And towards the arbiter, applications and you")
+        ->delimiter(',')
+        ->required();
+    Option(init, "--interface", "NAME", init_.interface, "Towards the peers; without it there is no fence or steering");
+    Option(init, "--steering", "HOW", init_.steering, "What the peers' network allows")
+        ->check(CLI::IsMember({"plain", "adoption", "shadowing"}))
+        ->capture_default_str();
+    Option(init, "--application", "NAME", init_.application, "Who gets the associations")->capture_default_str();
+    Option(init, "--port", "PORT", init_.port, "The SCTP port to listen on")->capture_default_str();
+    Option(init, "--transport", "udp|ip", init_.transport, "What SCTP runs over")->capture_default_str();
+    Option(init, "--etcd-ca-file", "PEM", init_.etcd_ca_file, "What vouches for etcd")->check(CLI::ExistingFile);
+    Option(init, "-o,--out", "DIR", init_.folder, "A new folder; by default, the pair's name");
+    CLI::App* arbiter = init->add_option_group("Arbiter")->require_option(1);
+    Option(arbiter, "--arbiter", "ADDRESS:PORT", init_.embedded, "Where `hitless arbiter` will listen");
+    Option(arbiter, "--etcd", "URL,...", init_.etcd, "Or etcd's members")->delimiter(',');
+    init->callback([this] { outcome_ = Init(init_, format()); });
+
+    Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check);
+    Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over before it stops.", Run);
+  }
 
   void AddArbiter() {
     CLI::App* arbiter = app_.add_subcommand("arbiter", "Run the embedded arbiter, on a third machine, until SIGTERM.");
-    arbiter->add_option("--listen", arbiter_.listen, "Where to answer, over UDP")
-        ->type_name("ADDRESS:PORT")
-        ->required();
-    arbiter->add_option("--data", arbiter_.data, "The folder for its records")->type_name("DIR")->required();
-    CLI::Option_group* keys = arbiter->add_option_group("Keys");
-    keys->add_option("--key-file", arbiter_.key_file, "The key of every pair that has none in --key-dir")
-        ->type_name("FILE");
-    keys->add_option("--key-dir", arbiter_.key_dir, "A folder with a file PAIR.key for each pair")
-        ->check(CLI::ExistingDirectory);
-    keys->require_option(1, 2);
+    Option(arbiter, "--listen", "ADDRESS:PORT", arbiter_.listen, "Where to answer, over UDP")->required();
+    Option(arbiter, "--data", "DIR", arbiter_.data, "The folder for its records")->required();
+    CLI::App* keys = arbiter->add_option_group("Keys")->require_option(1, 2);
+    Option(keys, "--key-file", "FILE", arbiter_.key_file, "The key of every pair that has none in --key-dir");
+    Option(keys, "--key-dir", "DIR", arbiter_.key_dir, "A folder with a file PAIR.key for each pair");
     arbiter->add_flag("--new-identity", arbiter_.new_identity,
                       "Give this once, after restoring the folder from a copy");
-    arbiter->callback([this] { exit_ = Arbiter(arbiter_); });
+    arbiter->callback([this] { outcome_ = Arbiter(arbiter_); });
+  }
+
+  void AddLooking() {
+    WithJson(Add("status", "Show both machines, whether the pair is protected, and which associations are exposed.",
+                 [this](Config config) { return Status(config, watch_, format()); }))
+        ->add_flag("-w,--watch", watch_, "Show it again every second");
+    WithSelection(Add("associations", "List associations: paths, queues, round trips, and what covers each.",
+                      [this](Config config) { return Associations(config, selection_, format()); }));
+    WithJson(Add("history", "List the latest epochs: when each began, why, and how long it lasted.",
+                 [this](Config config) { return History(config, format()); }));
+    WithJson(Add("doctor", "Check all that a takeover will need of this machine. Fails if any check does.",
+                 [this](Config config) { return Doctor(config, format()); }));
+
+    CLI::App* capture =
+        WithSelection(Add("capture", "Write a pcap of chosen associations' packets at this machine, or of all.",
+                          [this](Config config) { return Capture(config, selection_, capture_, format()); }));
+    Option(capture, "-w,--write", "FILE", capture_.file, "Where; - is standard output")->required();
+    Option(capture, "--packets", "N", capture_.packets, "Stop after this many");
+    Option(capture, "--seconds", "S", capture_.seconds, "Stop after this long")->check(CLI::Range(0.0, 1e6));
+  }
+
+  void AddChanging() {
+    WithJson(Add("switchover", "Swap the roles without losing anything, or say why that cannot be done.",
+                 [this](Config config) { return Switchover(config, format()); }));
+    WithJson(Add("drain", "Prepare this machine for shutdown, or say why that would break the 3 s promise.",
+                 [this](Config config) { return Drain(config, force_, format()); }))
+        ->add_flag("--force", force_, "Go on even then");
+    WithJson(Add("reload", "Have this machine's gateway read its listeners, dials and applications again.",
+                 [this](Config config) { return Reload(config, format()); }));
+  }
+
+  CLI::App* WithEtcd(CLI::App* command) {
+    host::ArbiterConfig& etcd = fleet_.etcd;
+    Option(command, "--endpoints", "URL,...", etcd.endpoints, "etcd's members")
+        ->delimiter(',')
+        ->envname("HITLESS_ETCD")
+        ->required();
+    Option(command, "--ca-file", "PEM", etcd.certificates.ca_file, "What vouches for etcd");
+    Option(command, "--certificate-file", "PEM", etcd.certificates.certificate_file, "Our certificate");
+    Option(command, "--private-key-file", "PEM", etcd.certificates.private_key_file, "Its key");
+    Option(command, "--user", "NAME", etcd.user, "Someone who may read /hitless/pairs/");
+    Option(command, "--password-file", "FILE", etcd.password_file, "Their password")->check(CLI::ExistingFile);
+    Option(command, "--pairs", "PATTERN", fleet_.pairs, "Only pairs whose names match")->capture_default_str();
+    return WithJson(command);
+  }
+
+  void AddFleet() {
+    CLI::App* fleet = app_.add_subcommand("fleet", "Work on all the pairs of one etcd.")->require_subcommand(1);
+    WithEtcd(fleet->add_subcommand("status", "List every pair, worst first."))->callback([this] {
+      outcome_ = FleetStatus(fleet_, format());
+    });
+
+    CLI::App* roll = WithEtcd(fleet->add_subcommand(
+        "roll",
+        "Restart or upgrade every machine, a few pairs at a time, stopping if one does not regain protection."));
+    Option(roll, "--run", "COMMAND", roll_.command,
+           "Restarts one machine's gateway, as 'ssh {address} systemctl restart hitless'; also takes {pair} and {node}")
+        ->required();
+    Option(roll, "--at-once", "N", roll_.at_once, "Pairs at a time, after the first")
+        ->check(CLI::Range(1, 100))
+        ->capture_default_str();
+    Option(roll, "--timeout", "S", roll_.timeout_s, "For the command, and again for protection to return")
+        ->check(CLI::Range(0.0, 86400.0))
+        ->capture_default_str();
+    Option(roll, "--settle", "S", roll_.settle_s, "How long protection must then last")->capture_default_str();
+    roll->add_flag("--force", roll_.force, "Go on even if exposed associations will stall");
+    roll->callback([this] { outcome_ = FleetRoll(fleet_, roll_, format()); });
   }
 
   CLI::App app_{"Hitless keeps SCTP associations alive through the failure of either of two machines.", "hitless"};
   std::string config_file_ = "/etc/hitless/hitless.toml";
   bool json_ = false;
+  bool watch_ = false;
+  bool force_ = false;
+  Selection selection_;
+  CaptureOptions capture_;
+  InitOptions init_;
   ArbiterOptions arbiter_;
-  Exit exit_ = Exit::kDone;
+  FleetOptions fleet_;
+  RollOptions roll_;
+  Outcome outcome_ = Exit::kDone;
 };
 
 }  // namespace
 }  // namespace hitless::cli
 
 int main(int count, char** arguments) {
+  // A gateway must outlive whoever reads its log, and a journal that reaches a size limit.
   std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);  // A journal that reaches a size limit has failed; the gateway has not.
+  std::signal(SIGXFSZ, SIG_IGN);
   return static_cast<int>(hitless::cli::CommandLine().Execute(count, arguments));
 }

@@ -5,20 +5,20 @@
 
 namespace hitless::cli {
 
-Exit Run(const host::Config& config) {
+Outcome Run(const host::Config& config) {
   const host::FileDescriptor stop_signals = host::CatchStopSignals();
   const absl::StatusOr<host::FileDescriptor> state_lock = host::LockFolder(config.state_dir);
-  if (!state_lock.ok()) return Fail(state_lock.status());
+  if (!state_lock.ok()) return state_lock.status();
   std::error_code not_there_yet;
   const absl::StatusOr<host::FileDescriptor> run_lock =
       std::filesystem::equivalent(config.run_dir, config.state_dir, not_there_yet) ? host::FileDescriptor()
                                                                                    : host::LockFolder(config.run_dir);
-  if (!run_lock.ok()) return Fail(run_lock.status());
+  if (!run_lock.ok()) return run_lock.status();
 
   if (config.realtime_priority > 0) host::FavourThreads();
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   const absl::Status status = host::Daemon(config, log).Run(stop_signals.get());
-  return status.ok() ? Exit::kDone : Fail(status);
+  return status.ok() ? Outcome(Exit::kDone) : status;
 }
 
 }  // namespace hitless::cli

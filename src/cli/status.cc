@@ -1,53 +1,121 @@
 #include <fmt/format.h>
+#include <unistd.h>
 
-#include "cli/command.h"
-#include "cli/gateway_status.h"
+#include <csignal>
+#include <thread>
+
+#include "cli/pair.h"
 
 namespace hitless::cli {
 namespace {
 
-std::string Text(const Json& value) {
-  return value.is_string() ? value.get<std::string>() : value.is_null() ? "none" : value.dump();
-}
+constexpr Duration kWatchInterval = 1s;
+constexpr char kClearScreen[] = "\033[H\033[2J";
 
 void PrintRow(std::string_view label, std::string_view text) { fmt::print("{:<14}{}\n", label, text); }
 
-void PrintPair(const Json& status) {
-  PrintRow("protected", status["protected"] ? "yes" : "NO: " + Text(status["why_unprotected"]));
-  PrintRow("epoch", fmt::format("{} ({}); primary {}, standby {}", Text(status["epoch"]), Text(status["reason"]),
-                                Text(status["primary"]), Text(status["standby"])));
-  const auto heard = [&](const char* network) { return status["mate_heard"][network] ? "heard" : "SILENT"; };
-  PrintRow("mate", fmt::format("{} on the link, {} on management", heard("link"), heard("management")));
-  PrintRow("log", status["log_network"].is_null() ? "not flowing"
-                                                  : fmt::format("over {}, {} bytes behind", Text(status["log_network"]),
-                                                                Text(status["replication_lag_bytes"])));
-  PrintRow("arbiter", status["arbiter_reachable"] ? "reachable" : "UNREACHABLE");
-  PrintRow("fence", status["fence"] ? "in the kernel" : "off");
+std::vector<std::string> NodeRow(const Node& node) {
+  if (!node.status.ok()) return {node.name, "NO ANSWER"};
+  const Json& status = *node.status;
+  std::vector<std::string> heard;
+  for (const auto& [network, is_heard] : status.at("mate_heard").items()) {
+    if (is_heard) heard.push_back(network);
+  }
+  const auto list = [](const std::vector<std::string>& words, const char* otherwise) {
+    return words.empty() ? otherwise : fmt::to_string(fmt::join(words, ", "));
+  };
+  const bool single = status.at("single");
+  return {node.name,
+          Text(status.at("role")),
+          list(status.at("addresses").get<std::vector<std::string>>(), "-"),
+          list(heard, single ? "-" : "NOWHERE"),
+          single                           ? "-"
+          : status.at("arbiter_reachable") ? "reachable"
+                                           : "UNREACHABLE",
+          status.at("fence") ? "on" : "off",
+          Text(status.at("journal")),
+          Text(status.at("version"))};
 }
 
-void Print(const Json& status) {
-  PrintRow("node", fmt::format("{} of {}", Text(status["node"]), Text(status["pair"])));
-  PrintRow("role", status["single"] ? Text(status["role"]) + " (a single gateway)" : Text(status["role"]));
-  if (!status["single"]) PrintPair(status);
-  const auto addresses = status["addresses"].get<std::vector<std::string>>();
-  PrintRow("addresses", addresses.empty() ? "none" : fmt::to_string(fmt::join(addresses, ", ")));
-  PrintRow("journal", Text(status["journal"]));
-  PrintRow("associations", fmt::format("{}, holding {} bytes inbound and {} outbound", Text(status["associations"]),
-                                       Text(status["inbound_bytes"]), Text(status["outbound_bytes"])));
-  for (const Json& application : status["applications"]) {
-    PrintRow("application",
-             fmt::format("{}: {}, {} deliveries uncommitted", Text(application["name"]),
-                         application["attached"] ? "attached" : "not attached", Text(application["uncommitted"])));
+void PrintLoad(const Json& status) {
+  if (!status.at("log_network").is_null()) {
+    PrintRow("log", fmt::format("over {}, {} behind", Text(status.at("log_network")),
+                                SizeText(status.at("replication_lag_bytes"))));
+  }
+  for (const Json& application : status.at("applications")) {
+    PrintRow("application", fmt::format("{}: {}, {} deliveries uncommitted", Text(application.at("name")),
+                                        application.at("attached") ? "attached" : "NOT ATTACHED",
+                                        Text(application.at("uncommitted"))));
+  }
+  PrintRow("associations", fmt::format("{}, holding {} inbound and {} outbound", Text(status.at("associations")),
+                                       SizeText(status.at("inbound_bytes")), SizeText(status.at("outbound_bytes"))));
+}
+
+void PrintCover(const Json& cover) {
+  for (const auto& [name, count] : cover.at("covered").items()) {
+    if (count != 0) PrintRow("covered", fmt::format("{} by {}", Text(count), name));
+  }
+  if (cover.at("unprobed") != 0) PrintRow("unprobed", Text(cover.at("unprobed")) + " have not reached both addresses");
+  if (cover.at("exposed") == 0) PrintRow("exposed", "0");
+  for (const Json& each : cover.at("remedies")) {
+    PrintRow("EXPOSED", fmt::format("{}: {}", Text(each.at("count")), Text(each.at("remedy"))));
+  }
+  for (const auto& [node, loss] : cover.at("if_lost").items()) {
+    const Duration stall = loss.at("worst_stall_ms").get<int64_t>() * 1ms;
+    if (stall > 0s) PrintRow("if lost", fmt::format("{}: peers stall for up to about {}", node, TimeText(stall)));
+  }
+}
+
+void Print(const Pair& pair, const Json& self) {
+  const std::string standing = self.at("single")      ? "a single gateway"
+                               : self.at("protected") ? "protected"
+                                                      : "UNPROTECTED: " + Text(self.at("why_unprotected"));
+  fmt::print("{}, epoch {} ({}): {}\n\n", Text(self.at("pair")), Text(self.at("epoch")), Text(self.at("reason")),
+             standing);
+  Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "JOURNAL", "VERSION"}};
+  for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
+  table[1][0] += " (here)";
+  PrintTable(table);
+  fmt::print("\n");
+  const absl::StatusOr<const Node*> primary = pair.Primary();
+  if (primary.ok()) PrintLoad(*(*primary)->status);
+  self.at("cover").is_null() ? PrintRow("cover", "unknown: the primary does not answer") : PrintCover(self.at("cover"));
+}
+
+// This machine's status, with its mate's and the primary's census inside it.
+absl::StatusOr<Json> Combine(const Pair& pair) {
+  absl::StatusOr<Json> self = pair.nodes.front().status;
+  if (!self.ok()) return self;
+  (*self)["cover"] = pair.Cover().value_or(Json());
+  (*self)["mate"] = pair.nodes.size() > 1 ? pair.nodes.back().status.value_or(Json()) : Json();
+  return self;
+}
+
+[[noreturn]] void Watch(const host::Config& config, Format format) {
+  std::signal(SIGPIPE, SIG_DFL);  // Unlike a gateway, this should end with its reader.
+  for (;; std::this_thread::sleep_for(kWatchInterval)) {
+    const Pair pair = Pair::Around(config);
+    const absl::StatusOr<Json> self = Combine(pair);
+    const std::string error(self.status().message());
+    if (format == Format::kJson) {
+      PrintJsonLine(self.value_or(Json{{"error", error}}));
+      continue;
+    }
+    fmt::print("{}", isatty(STDOUT_FILENO) ? kClearScreen : "\n");
+    self.ok() ? Print(pair, *self) : fmt::print("{}\n", error);
+    std::fflush(stdout);
   }
 }
 
 }  // namespace
 
-Exit Status(const host::Config& config, bool json) {
-  const absl::StatusOr<Json> status = FetchStatus(host::AdminClient::Local(config));
-  if (!status.ok()) return Fail(status.status());
-  json ? fmt::print("{}\n", status->dump(2)) : Print(*status);
-  return status->at("protected") || status->at("single") ? Exit::kDone : Exit::kUnprotected;
+Outcome Status(const host::Config& config, bool watch, Format format) {
+  if (watch) Watch(config, format);
+  const Pair pair = Pair::Around(config);
+  const absl::StatusOr<Json> self = Combine(pair);
+  if (!self.ok()) return self.status();
+  format == Format::kJson ? PrintJson(*self) : Print(pair, *self);
+  return self->at("protected") || self->at("single") ? Exit::kDone : Exit::kUnprotected;
 }
 
 }  // namespace hitless::cli

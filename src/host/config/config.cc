@@ -191,7 +191,7 @@ absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
   if (!in)
     return absl::NotFoundError(fmt::format("{}: {}; name another with --config", file.string(), std::strerror(errno)));
   Problems problems(file);
-  Config config;
+  Config config = {.file = file};
   try {
     const toml::table table = toml::parse(in);
     Section top(table, "the file", problems);

@@ -64,6 +64,7 @@ struct ApplicationConfig {
 enum class LogFormat { kText, kJson };
 
 struct Config {
+  std::filesystem::path file;  // where it was read from
   std::string pair;
   Key key;
   std::filesystem::path state_dir = "/var/lib/hitless";
@@ -85,6 +86,9 @@ struct Config {
   std::filesystem::path application_socket() const { return run_dir / "application.sock"; }
   std::filesystem::path admin_socket() const { return run_dir / "admin.sock"; }
 };
+
+// Names end up in paths, arbiter keys and kernel rules, so they are short and plain.
+bool IsName(std::string_view text);
 
 // Reads the file, and the keys that it names. The error has a line for each problem, as "FILE:LINE: what to do".
 absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file);

@@ -1,5 +1,7 @@
 #include "host/config/section.h"
 
+#include "host/config/config.h"
+
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -13,12 +15,6 @@ constexpr size_t kMaxNameSize = 64;
 constexpr std::string_view kNameRule = "a name of 1 to 64 letters, digits, '-' and '_'";
 
 size_t LineOf(const toml::node& node) { return std::max<size_t>(1, node.source().begin.line); }
-
-// Names end up in paths, arbiter keys and kernel rules.
-bool IsName(std::string_view text) {
-  return !text.empty() && text.size() <= kMaxNameSize &&
-         std::all_of(text.begin(), text.end(), [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; });
-}
 
 size_t EditDistance(std::string_view a, std::string_view b) {
   std::vector<size_t> row(b.size() + 1);
@@ -44,6 +40,11 @@ std::string Suggestion(std::string_view unknown, const std::vector<std::string_v
 }
 
 }  // namespace
+
+bool IsName(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxNameSize &&
+         std::all_of(text.begin(), text.end(), [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; });
+}
 
 absl::Status Problems::status() const {
   if (problems_.empty()) return absl::OkStatus();

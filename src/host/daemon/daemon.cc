@@ -45,6 +45,14 @@ absl::Status Daemon::Run(int stop_signals) {
   return absl::OkStatus();
 }
 
+void Daemon::Adopt(const Config& reloaded) {
+  config_.applications = reloaded.applications;
+  config_.application_tls = reloaded.application_tls;
+  config_.node.sctp = reloaded.node.sctp;
+  gateway_.node().Reconfigure(Now(), config_.node.sctp);
+  log_.Write(Severity::kInfo, "reloaded", "Read the configuration again.");
+}
+
 void Daemon::OnStopSignal(int stop_signals) {
   signalfd_siginfo signal;
   if (read(stop_signals, &signal, sizeof signal) <= 0) return;

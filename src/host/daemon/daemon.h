@@ -29,6 +29,8 @@ class Daemon {
   }
 
   // These are for the loop's thread.
+  void Adopt(const Config& reloaded);  // its applications, listeners, dials and limits
+  std::chrono::system_clock::time_point started() const { return started_; }
   const Config& config() const { return config_; }
   Gateway& gateway() { return gateway_; }
   const DutyCycle& duty_cycle() const { return *duty_cycle_; }
@@ -39,6 +41,7 @@ class Daemon {
   void OnStopSignal(int stop_signals);
   bool MayStop(Instant now);
 
+  const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Config config_;
   EventLog& log_;
   EventLoop loop_;

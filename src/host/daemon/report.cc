@@ -9,10 +9,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array kRoles = {"joining", "catching-up", "standby", "primary", "retired"};
-constexpr std::array kJournalStates = {"off", "filling", "complete", "failed"};
-constexpr std::array kNetworks = {"link", "management"};
-
 const char* Name(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
 
 void AddRecord(const Report& report, Json& json) {
@@ -61,6 +57,7 @@ Report Report::Of(Daemon& daemon) {
   return {.pair = daemon.config().pair,
           .machines = daemon.config().machines,
           .side = daemon.config().node.pair.side,
+          .started = daemon.started(),
           .status = gateway.node().status(),
           .counters = gateway.node().counters(),
           .loop = daemon.duty_cycle().counters(),
@@ -75,18 +72,20 @@ std::string Report::ToJson() const {
   Json json = {{"pair", pair},
                {"node", machines.at(Index(side)).name},
                {"single", machines.size() == 1},
-               {"role", Name(kRoles, status.role)}};
+               {"version", HITLESS_VERSION},
+               {"started_ms", started.time_since_epoch() / 1ms},
+               {"role", Name(kRoleNames, status.role)}};
   AddRecord(*this, json);
   json.update({
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
-      {"mate_heard", {{kNetworks[0], status.mate_heard[0]}, {kNetworks[1], status.mate_heard[1]}}},
-      {"log_network", status.log_network ? Json(Name(kNetworks, *status.log_network)) : Json()},
+      {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
+      {"log_network", status.log_network ? Json(Name(kNetworkNames, *status.log_network)) : Json()},
       {"arbiter_reachable", status.arbiter_reachable},
       {"promised", status.promised},
       {"addresses", AddressesHeld(*this)},
       {"fence", fenced},
-      {"journal", Name(kJournalStates, status.journal)},
+      {"journal", Name(kJournalStateNames, status.journal)},
       {"associations", status.associations},
       {"inbound_bytes", status.inbound_bytes},
       {"outbound_bytes", status.outbound_bytes},

@@ -4,11 +4,16 @@
 
 namespace hitless::host {
 
+inline constexpr std::array kRoleNames = {"joining", "catching-up", "standby", "primary", "retired"};
+inline constexpr std::array kJournalStateNames = {"off", "filling", "complete", "failed"};
+inline constexpr std::array kNetworkNames = {"link", "management"};
+
 // A daemon's state at one moment. It is copied on the loop's thread, and put into words on another.
 struct Report {
   std::string pair;
   std::vector<Machine> machines;
   Side side = Side::kA;
+  std::chrono::system_clock::time_point started;
   node::Status status;
   node::Counters counters;
   DutyCycle::Counters loop;

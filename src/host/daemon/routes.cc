@@ -1,32 +1,112 @@
 #include "host/daemon/routes.h"
 
-#include "host/daemon/report.h"
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+
+#include "host/config/settings.h"
+#include "host/daemon/associations.h"
+#include "host/daemon/metrics.h"
+#include "host/daemon/reload.h"
 #include "host/system/clock.h"
 
 namespace hitless::host {
 namespace {
 
-AdminReply Unresponsive() { return AdminReply::Error(503, "the gateway's loop does not respond"); }
+using Json = nlohmann::json;
 
-AdminReply GetStatus(Daemon& daemon) {
-  const std::optional<Report> report = daemon.OnLoop([&] { return Report::Of(daemon); });
-  return report ? AdminReply{.body = report->ToJson()} : Unresponsive();
+AdminReply Unresponsive() {
+  return AdminReply::Error(503, "the gateway's loop does not respond, or is changing roles");
 }
+AdminReply NotPrimary() { return AdminReply::Error(409, "only the primary knows that, and this node is not it"); }
 
-// Only begins it. The status shows how it ends.
-AdminReply PostSwitchover(Daemon& daemon) {
-  const auto reply = daemon.OnLoop([&] {
-    const std::optional<std::string> refusal = daemon.gateway().node().Switchover(Now());
-    return refusal ? AdminReply::Error(409, *refusal) : AdminReply{.body = "{}"};
-  });
-  return reply.value_or(Unresponsive());
-}
+class Routes {
+ public:
+  explicit Routes(Daemon& daemon) : daemon_(daemon), associations_(daemon) {}
+
+  AdminReply GetStatus(const Report& report, const AdminRequest&) { return {.body = report.ToJson()}; }
+  AdminReply GetHealth(const Report& report, const AdminRequest&) { return RoleIs(report, report.status.role); }
+  AdminReply GetPrimary(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kPrimary); }
+  AdminReply GetStandby(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kStandby); }
+
+  AdminReply GetMetrics(const Report& report, const AdminRequest&) {
+    const bool primary = report.status.role == node::Role::kPrimary;
+    return {200, MetricsText(report, primary ? associations_.TakeCensus(report) : std::nullopt),
+            "text/plain; version=0.0.4"};
+  }
+
+  AdminReply GetCover(const Report& report, const AdminRequest&) {
+    if (report.status.role != node::Role::kPrimary) return NotPrimary();
+    const std::optional<Census> census = associations_.TakeCensus(report);
+    return census ? AdminReply{.body = Associations::ToJson(report, *census)} : Unresponsive();
+  }
+
+  AdminReply GetAssociations(const Report& report, const AdminRequest& request) {
+    if (report.status.role != node::Role::kPrimary) return NotPrimary();
+    AssociationId after;
+    const auto given = request.parameters.find("after");
+    if (given != request.parameters.end() && !absl::SimpleAtoi(given->second, &after.value)) {
+      return AdminReply::Error(400, "`after` must be the id of an association");
+    }
+    const std::optional<std::string> page = associations_.PageAsJson(report, after);
+    return page ? AdminReply{.body = *page} : Unresponsive();
+  }
+
+  // Only begins it. The status shows how it ends.
+  AdminReply PostSwitchover() {
+    const auto refusal = daemon_.OnLoop([&daemon = daemon_] { return daemon.gateway().node().Switchover(Now()); });
+    if (!refusal) return Unresponsive();
+    return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
+  }
+
+  AdminReply PostReload() {
+    const std::lock_guard lock(reloading_);
+    const absl::StatusOr<std::vector<std::string>> changed = Reload(daemon_);
+    if (!changed.ok()) return AdminReply::Error(409, std::string(changed.status().message()));
+    return {.body = Json{{"changed", *changed}}.dump()};
+  }
+
+  // It changes nothing, but digests of keys are not for strangers.
+  AdminReply PostSettings() {
+    const std::optional<Config> config = daemon_.OnLoop([&daemon = daemon_] { return daemon.config(); });
+    return config ? AdminReply{.body = Json(SettingsOf(*config)).dump()} : Unresponsive();
+  }
+
+ private:
+  static AdminReply RoleIs(const Report& report, node::Role role) {
+    const Json body = {{"role", kRoleNames.at(static_cast<size_t>(report.status.role))},
+                       {"protected", report.status.is_protected}};
+    return {report.status.role == role ? 200 : 503, body.dump()};
+  }
+
+  Daemon& daemon_;
+  Associations associations_;
+  std::mutex reloading_;
+};
 
 }  // namespace
 
 void AddRoutes(AdminServer& server, Daemon& daemon) {
-  server.AddQuery("/status", [&](const AdminRequest&) { return GetStatus(daemon); });
-  server.AddCommand("/switchover", [&](const AdminRequest&) { return PostSwitchover(daemon); });
+  const auto routes = std::make_shared<Routes>(daemon);
+  const auto query = [&](const char* path, auto method) {
+    server.AddQuery(path, [routes, method, &daemon](const AdminRequest& request) {
+      const std::optional<Report> report = daemon.OnLoop([&daemon] { return Report::Of(daemon); });
+      return report ? std::invoke(method, *routes, *report, request) : Unresponsive();
+    });
+  };
+  const auto command = [&](const char* path, auto method) {
+    server.AddCommand(path, [routes, method](const AdminRequest&) { return std::invoke(method, *routes); });
+  };
+  query("/status", &Routes::GetStatus);
+  query("/health", &Routes::GetHealth);
+  query("/primary", &Routes::GetPrimary);
+  query("/standby", &Routes::GetStandby);
+  query("/metrics", &Routes::GetMetrics);
+  query("/cover", &Routes::GetCover);
+  query("/associations", &Routes::GetAssociations);
+  command("/switchover", &Routes::PostSwitchover);
+  command("/reload", &Routes::PostReload);
+  command("/settings", &Routes::PostSettings);
 }
 
 }  // namespace hitless::host

@@ -21,4 +21,14 @@ struct Config {
   std::vector<std::string> hook;
 };
 
+// An address of the mate's that lies in our own subnet.
+inline std::optional<IpAddress> MateOnSegment(const Config& config) {
+  for (const IpNetwork& own : config.service[Index(config.side)]) {
+    for (const IpNetwork& mate : config.service[Index(Other(config.side))]) {
+      if (own.Contains(mate.address)) return mate.address;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace hitless::host::kernel

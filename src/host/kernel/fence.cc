@@ -85,6 +85,12 @@ absl::Status Fence::Attach(const Config& config, int interface_index) {
   return absl::OkStatus();
 }
 
+bool Fence::IsAttached(const Config& config, int interface_index) {
+  const bpf_tc_hook hook = EgressOf(interface_index);
+  bpf_tc_opts filter = FilterOf(config);
+  return bpf_tc_query(&hook, &filter) == 0;
+}
+
 void Fence::DetachStale(const Config& config, int interface_index) {
   const bpf_tc_hook hook = EgressOf(interface_index);
   const bpf_tc_opts filter = FilterOf(config);

@@ -19,6 +19,7 @@ class Fence {
 
   // Replaces, in one step, the filter that an earlier process of this node left. The new one is closed.
   absl::Status Attach(const Config& config, int interface_index);
+  static bool IsAttached(const Config& config, int interface_index);  // by any process
   static void DetachStale(const Config& config, int interface_index);
 
   bool SetDeadline(Instant deadline, Instant now);  // true if that reopened it

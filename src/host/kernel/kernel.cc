@@ -14,16 +14,6 @@ bool HasFamily(const Config& config, Family family) {
   return std::any_of(config.service[0].begin(), config.service[0].end(), matches);
 }
 
-// An address of the mate's that lies in our own subnet.
-std::optional<IpAddress> MateOnSegment(const Config& config) {
-  for (const IpNetwork& own : config.service[Index(config.side)]) {
-    for (const IpNetwork& mate : config.service[Index(Other(config.side))]) {
-      if (own.Contains(mate.address)) return mate.address;
-    }
-  }
-  return std::nullopt;
-}
-
 // With no interface named, there is nothing to lose but the network as a whole.
 class Untouched : public Kernel {
  public:

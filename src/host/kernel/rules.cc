@@ -52,4 +52,13 @@ absl::Status InstallRules(const Config& config) {
                                        error.substr(0, error.find('\n')));
 }
 
+std::optional<bool> AreRulesInstalled(const Config& config) {
+  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> nft(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
+  nft_ctx_buffer_error(nft.get());
+  nft_ctx_buffer_output(nft.get());
+  if (nft_run_cmd_from_buffer(nft.get(), "list tables inet") != 0) return std::nullopt;
+  return std::string_view(nft_ctx_get_output_buffer(nft.get())).find(" " + TableName(config) + "\n") !=
+         std::string_view::npos;
+}
+
 }  // namespace hitless::host::kernel

@@ -10,4 +10,7 @@ namespace hitless::host::kernel {
 // a gateway that is dead or frozen.
 absl::Status InstallRules(const Config& config);
 
+// Nothing, if we may not look.
+std::optional<bool> AreRulesInstalled(const Config& config);
+
 }  // namespace hitless::host::kernel

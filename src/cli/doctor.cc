@@ -1,0 +1,197 @@
+#include <fmt/format.h>
+
+#include "cli/settings.h"
+#include "host/arbiter/arbiter.h"
+#include "host/config/parts.h"
+#include "host/kernel/inspection.h"
+#include "host/system/clock.h"
+
+namespace hitless::cli {
+namespace {
+
+constexpr Duration kSlowArbiter = 100ms;
+
+enum class Verdict { kOk, kWarning, kFailed };
+constexpr std::array kVerdictNames = {"ok", "warning", "failed"};
+
+// Looks at everything that a takeover will need of this machine. It changes nothing.
+class Examination {
+ public:
+  explicit Examination(const host::Config& config) : config_(config), pair_(Pair::Around(config)) {
+    CheckAddresses();
+    config.self().interface.empty() ? CheckUnmanagedHost() : CheckKernel();
+    CheckDisk();
+    if (paired()) CheckArbiter();
+    CheckSettings(self(), "gateway", "run `hitless reload`, or restart it");
+    if (paired()) CheckSettings(mate(), "mate", "give both machines the same file, but for `node`");
+    if (self().status.ok()) CheckGateway(*self().status);
+    CheckCover();
+  }
+
+  const Json& findings() const { return findings_; }
+  Verdict worst() const { return worst_; }
+
+ private:
+  bool paired() const { return !config_.node.pair.single; }
+  const Node& self() const { return pair_.nodes.front(); }
+  const Node& mate() const { return pair_.nodes.back(); }
+
+  void Note(const char* check, Verdict verdict, const std::string& text) {
+    findings_.push_back({{"check", check}, {"verdict", kVerdictNames[static_cast<size_t>(verdict)]}, {"text", text}});
+    worst_ = std::max(worst_, verdict);
+  }
+  void Expect(const char* check, bool holds, const std::string& if_so, Verdict otherwise, const std::string& if_not) {
+    holds ? Note(check, Verdict::kOk, if_so) : Note(check, otherwise, if_not);
+  }
+
+  void CheckAddresses() {
+    std::vector<std::string> needed = {config_.self().management.ToString()};
+    if (config_.self().link) needed.push_back(config_.self().link->ToString());
+    if (config_.self().interface.empty()) {
+      for (const IpNetwork& service : config_.self().service) needed.push_back(service.address.ToString());
+    } else if (self().status.ok()) {
+      for (const Json& held : self().status->at("addresses")) needed.push_back(held);
+    }
+    std::vector<std::string> missing = needed;
+    std::erase_if(missing,
+                  [](const std::string& each) { return host::kernel::IsLocalAddress(IpAddress::Parse(each).value()); });
+    Expect("addresses", missing.empty(), fmt::format("this machine has {}", fmt::join(needed, ", ")), Verdict::kFailed,
+           fmt::format("this machine lacks {}; is `node` right?", fmt::join(missing, ", ")));
+  }
+
+  void CheckUnmanagedHost() {
+    Note("fence", Verdict::kWarning, "no `interface` is named, so there is no fence, and nothing silences the host");
+    Expect("sctp module", !kernel_.sctp_module, "not loaded", Verdict::kFailed,
+           "it is loaded, and will abort associations over plain IP; unload it, or name the `interface`");
+  }
+
+  void CheckKernel() {
+    const std::string& name = config_.self().interface;
+    Expect("interface", kernel_.carrier, name + " is up", Verdict::kFailed,
+           name + (kernel_.interface_exists ? " is down, or has no carrier" : " does not exist; see `ip link`"));
+    if (config_.node.pair.adoption && config_.kernel.hook.empty()) {
+      Expect("steering", kernel_.mate_on_segment, "both service addresses are in one subnet", Verdict::kFailed,
+             "the mate's address is in another subnet, so adopting it needs a steering.hook");
+    }
+    if (!self().status.ok() || !kernel_.interface_exists) return;  // A gateway sets up the rest when it starts.
+
+    const bool expected = self().status->at("fence");
+    Expect("fence", expected && kernel_.fence, "attached to " + name, expected ? Verdict::kFailed : Verdict::kWarning,
+           expected
+               ? "something has removed its filter; restart the gateway"
+               : "off: a machine that wakes from a pause can draw traffic away. It needs CAP_BPF and kernel.fence");
+    if (!kernel_.rules)
+      return Note("rules", Verdict::kWarning, "cannot be seen without CAP_NET_ADMIN; run this as root");
+    Expect("rules", *kernel_.rules, "the host will not answer for a dead gateway", Verdict::kFailed,
+           "something has removed them, perhaps a firewall's `flush ruleset`; restart the gateway");
+    Expect("sctp module", !kernel_.sctp_module || *kernel_.rules,
+           kernel_.sctp_module ? "loaded, and silenced" : "not loaded", Verdict::kFailed,
+           "it is loaded, and without the rules it aborts associations over plain IP");
+  }
+
+  void CheckDisk() {
+    std::error_code error;
+    const uintmax_t room = std::filesystem::space(config_.state_dir, error).available;
+    if (error) return Note("disk", Verdict::kWarning, config_.state_dir.string() + ": " + error.message());
+    const Json status = self().status.value_or(Json::object());
+    if (status.value("journal", "") == "failed") {
+      return Note("disk", Verdict::kFailed, "the journal has failed; the gateway's log says why");
+    }
+    // The journal grows to twice what is held, and its successor is written before it is removed.
+    const uint64_t held = status.value("inbound_bytes", uint64_t{0}) + status.value("outbound_bytes", uint64_t{0});
+    const uint64_t needed = 3 * held + config_.node.journal_slack;
+    Expect("disk", room >= needed, SizeText(room) + " free for the journal", Verdict::kFailed,
+           fmt::format("{} has {} free, and the journal may need {}", config_.state_dir.string(), SizeText(room),
+                       SizeText(needed)));
+  }
+
+  void CheckArbiter() {
+    std::vector<std::pair<std::string, absl::StatusOr<Duration>>> answers;
+    for (const std::string& endpoint : config_.arbiter.endpoints) answers.emplace_back(endpoint, TimeRead(endpoint));
+    const bool any = std::any_of(answers.begin(), answers.end(), [](const auto& each) { return each.second.ok(); });
+    for (const auto& [endpoint, time] : answers) {
+      if (!time.ok()) {
+        Note("arbiter", any ? Verdict::kWarning : Verdict::kFailed, std::string(time.status().message()));
+        continue;
+      }
+      const std::string text = fmt::format("{} answers in {}", endpoint, TimeText(*time));
+      Expect("arbiter", *time < kSlowArbiter, text, Verdict::kWarning, text + ", which adds to every takeover");
+    }
+  }
+
+  absl::StatusOr<Duration> TimeRead(const std::string& endpoint) const {
+    host::arbiter::Config one = host::ArbiterPart(config_);
+    one.endpoints = {endpoint};
+    const auto arbiter = host::arbiter::Connect(one);
+    if (!arbiter.ok()) return arbiter.status();
+    if (absl::Status status = (*arbiter)->Read().status(); !status.ok()) return status;  // connects and logs in
+    const Instant start = host::Now();
+    if (absl::Status status = (*arbiter)->Read().status(); !status.ok()) return status;
+    return host::Now() - start;
+  }
+
+  void CheckSettings(const Node& node, const char* check, const char* remedy) {
+    const auto differences = DifferencesFrom(node, config_);
+    if (!differences.ok()) return Note(check, Verdict::kFailed, std::string(differences.status().message()));
+    Expect(check, differences->empty(),
+           fmt::format("{} is {}, and agrees with this file", node.name, Text(node.status->at("role"))),
+           Verdict::kFailed,
+           fmt::format("{} differs from this file in: {}; {}", node.name, fmt::join(*differences, ", "), remedy));
+  }
+
+  void CheckGateway(const Json& status) {
+    if (config_.realtime_priority > 0) {
+      Expect("priority", status.at("loop").at("realtime"), "the loop runs in real time", Verdict::kWarning,
+             "the loop is overloaded or lacks CAP_SYS_NICE, so busy neighbours could cause a takeover");
+    }
+    for (const host::ApplicationConfig& application : config_.applications) {
+      const Json& seen = status.at("applications");
+      const bool connected = std::any_of(seen.begin(), seen.end(), [&](const Json& each) {
+        return each.at("name") == application.name && each.at("connections") != 0;
+      });
+      Expect("application", connected, application.name + " is connected", Verdict::kWarning,
+             application.name + " is not connected to this machine; give it both machines' endpoints");
+    }
+    if (!paired()) return;
+    for (const auto& [network, heard] : status.at("mate_heard").items()) {
+      Expect(network.c_str(), heard, "the mate is heard", Verdict::kFailed,
+             fmt::format("the mate is not heard; check the cable, and UDP and TCP port {}", config_.ports.link));
+    }
+    Expect("pair", status.at("protected"), "protected", Verdict::kFailed,
+           "unprotected: " + Text(status.at("why_unprotected")));
+  }
+
+  void CheckCover() {
+    const absl::StatusOr<Json> cover = pair_.Cover();
+    if (!cover.ok()) return Note("cover", Verdict::kWarning, std::string(cover.status().message()));
+    if (cover->at("exposed") == 0) Note("cover", Verdict::kOk, "no association is exposed");
+    for (const Json& each : cover->at("remedies")) {
+      Note("cover", Verdict::kWarning, fmt::format("{} exposed: {}", Text(each.at("count")), Text(each.at("remedy"))));
+    }
+  }
+
+  const host::Config& config_;
+  const Pair pair_;
+  const host::kernel::Inspection kernel_ = host::kernel::Inspection::Of(host::KernelPart(config_));
+  Json findings_ = Json::array();
+  Verdict worst_ = Verdict::kOk;
+};
+
+}  // namespace
+
+Outcome Doctor(const host::Config& config, Format format) {
+  const Examination examination(config);
+  if (format == Format::kJson) {
+    PrintJson(
+        {{"verdict", kVerdictNames[static_cast<size_t>(examination.worst())]}, {"findings", examination.findings()}});
+  } else {
+    Table table = {{"VERDICT", "CHECK", "FINDING"}};
+    for (const Json& each : examination.findings()) {
+      table.push_back({Text(each.at("verdict")), Text(each.at("check")), Text(each.at("text"))});
+    }
+    PrintTable(table);
+  }
+  return examination.worst() == Verdict::kFailed ? Exit::kFailed : Exit::kDone;
+}
+
+}  // namespace hitless::cli

@@ -1,0 +1,55 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/pair.h"
+#include "host/system/clock.h"
+
+namespace hitless::cli {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+// A new primary takes a moment to settle, and to learn where its peers send.
+absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair) {
+  for (const Instant give_up = host::Now() + kPatience;; std::this_thread::sleep_for(50ms)) {
+    pair.Refresh();
+    const absl::StatusOr<Duration> cost = pair.CostOfStopping(pair.nodes.front());
+    if (cost.ok() || host::Now() > give_up) return cost;
+  }
+}
+
+}  // namespace
+
+Outcome Drain(const host::Config& config, bool force, Format format) {
+  Pair pair = Pair::Around(config);
+  const Node& self = pair.nodes.front();
+  if (!self.status.ok()) return self.status.status();
+
+  absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
+  bool switched = false;
+  if (self.Is("primary") && (cost.ok() || force)) {
+    const absl::Status switchover = pair.SwitchOver().status();
+    switched = switchover.ok();
+    cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair) : cost;
+  }
+  const std::string risk(cost.status().message());
+  if (!cost.ok() && !force) {
+    return absl::FailedPreconditionError(
+        fmt::format("Do not stop {} now: {}. Give --force to go on regardless.", self.name, risk));
+  }
+
+  if (format == Format::kJson) {
+    PrintJson({{"result", cost.ok() ? "ready" : "forced"},
+               {"switched_over", switched},
+               {"worst_stall_ms", cost.ok() ? Json(*cost / 1ms) : Json()},
+               {"risk", cost.ok() ? Json() : Json(risk)}});
+    return Exit::kDone;
+  }
+  if (switched) fmt::print("Node {} is now the primary.\n", config.mate().name);
+  cost.ok() ? fmt::print("Node {} may be stopped. Expect no stall longer than {}.\n", self.name, TimeText(*cost))
+            : fmt::print("Forced. Stopping {} is not safe: {}.\n", self.name, risk);
+  return Exit::kDone;
+}
+
+}  // namespace hitless::cli

@@ -1,0 +1,70 @@
+#include "cli/fleet.h"
+
+#include <absl/strings/numbers.h>
+#include <fnmatch.h>
+
+#include <atomic>
+#include <thread>
+
+#include "host/arbiter/etcd_store.h"
+#include "host/config/parts.h"
+
+namespace hitless::cli {
+namespace {
+
+// A record is written by its pair, and its words end up in the command of a roll. So they are held to their shapes.
+bool IsSafeName(const std::string& name) { return host::IsName(name) && !name.starts_with('-'); }
+
+absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member) {
+  const size_t colon = machine.admin.rfind(':');
+  std::string host = machine.admin.substr(0, colon);
+  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  const std::optional<IpAddress> address = IpAddress::Parse(host);
+  uint32_t port = 0;
+  if (!IsSafeName(member.name) || !IsSafeName(machine.name) || !address ||
+      !absl::SimpleAtoi(machine.admin.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+    return absl::DataLossError("its record has a malformed name or address");
+  }
+  member.addresses.push_back(*address);
+  member.pair.nodes.push_back({machine.name, host::AdminClient::Remote(*address, port, {})});
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void FleetMember::Refresh() {
+  pair.Refresh();
+  for (Node& node : pair.nodes) {
+    if (node.status.ok() && node.status->at("pair") != name)
+      node.status = absl::UnavailableError("another pair answers");
+  }
+}
+
+absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options) {
+  const auto records = host::arbiter::ListPairs(host::ArbiterPart({.arbiter = options.etcd}));
+  if (!records.ok()) return records.status();
+  std::vector<FleetMember> fleet;
+  for (const auto& [name, record] : *records) {
+    if (fnmatch(options.pairs.c_str(), name.c_str(), 0) != 0) continue;
+    FleetMember& member = fleet.emplace_back(FleetMember{name, record.status()});
+    if (!record.ok()) continue;
+    for (const host::arbiter::Machine& machine : record->machines) member.record.Update(AddNode(machine, member));
+    if (!member.record.ok()) member.pair = {};
+  }
+  if (fleet.empty()) return absl::NotFoundError("this etcd has no pair that matches " + options.pairs);
+  return fleet;
+}
+
+void InParallel(size_t count, size_t threads, const std::function<bool(size_t)>& work) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::jthread> workers;
+  while (workers.size() < std::min(count, threads)) {
+    workers.emplace_back([&] {
+      for (size_t index = next++; index < count; index = next++) {
+        if (!work(index)) next = count;
+      }
+    });
+  }
+}
+
+}  // namespace hitless::cli

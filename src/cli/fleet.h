@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/pair.h"
+
+namespace hitless::cli {
+
+// A pair that etcd has a record of. A record cannot say whether its nodes are alive, so they are asked too.
+struct FleetMember {
+  std::string name;
+  absl::Status record;  // not ok if it cannot be read; there are then no nodes
+  Pair pair;
+  std::vector<IpAddress> addresses;  // of the nodes, on the management network
+
+  void Refresh();
+};
+
+// In the order of their names. None has been asked yet.
+absl::StatusOr<std::vector<FleetMember>> ListFleet(const FleetOptions& options);
+
+// Calls `work` with 0, 1, ... `count` - 1 on that many threads, and begins no more once one has returned false.
+void InParallel(size_t count, size_t threads, const std::function<bool(size_t)>& work);
+
+}  // namespace hitless::cli

@@ -1,0 +1,87 @@
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cli/fleet.h"
+
+namespace hitless::cli {
+namespace {
+
+constexpr size_t kAskedAtOnce = 100;  // each dead machine takes a second
+
+enum class Health { kUnreadable, kDown, kUnprotected, kExposed, kProtected };  // worst first
+constexpr std::array kHealthNames = {"unreadable", "down", "unprotected", "exposed", "protected"};
+
+struct Summary {
+  Health health;
+  std::string why;
+  Json primary = Json::object();  // its status
+  Json exposed;
+};
+
+Summary Summarize(const FleetMember& member) {
+  if (!member.record.ok()) return {Health::kUnreadable, std::string(member.record.message())};
+  const absl::StatusOr<const Node*> primary = member.pair.Primary();
+  if (!primary.ok()) return {Health::kDown, std::string(primary.status().message())};
+
+  const Json& status = *(*primary)->status;
+  const Json cover = member.pair.Cover().value_or(Json());
+  const Json exposed = cover.contains("exposed") ? cover["exposed"] : Json();
+  if (!status.at("protected")) return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
+  if (exposed == 0) return {Health::kProtected, "", status, exposed};
+  return {Health::kExposed, exposed.is_null() ? "its cover is unknown" : "see its `hitless status`", status, exposed};
+}
+
+Json Describe(const FleetMember& member, const Summary& summary) {
+  std::set<std::string> versions;
+  for (const Node& node : member.pair.nodes) {
+    if (node.status.ok()) versions.insert(Text(node.status->at("version")));
+  }
+  Json json = {{"pair", member.name}, {"health", kHealthNames[static_cast<size_t>(summary.health)]}};
+  for (const char* key : {"primary", "standby", "epoch", "associations"})
+    json[key] = summary.primary.value(key, Json());
+  json.update({{"exposed", summary.exposed}, {"versions", versions}, {"why", summary.why}});
+  return json;
+}
+
+void Print(const Json& pairs) {
+  Table table = {{"PAIR", "HEALTH", "PRIMARY", "STANDBY", "EPOCH", "ASSOCIATIONS", "EXPOSED", "VERSIONS", "WHY"}};
+  for (const Json& pair : pairs) {
+    std::vector<std::string>& row = table.emplace_back();
+    for (const Json& cell : pair) {
+      row.push_back(cell.is_array() ? fmt::to_string(fmt::join(cell.get<std::vector<std::string>>(), ", "))
+                                    : Text(cell));
+    }
+  }
+  PrintTable(table);
+  std::vector<std::string> totals;
+  for (const char* health : kHealthNames) {
+    const auto count =
+        std::count_if(pairs.begin(), pairs.end(), [&](const Json& pair) { return pair["health"] == health; });
+    if (count > 0) totals.push_back(fmt::format("{} {}", count, health));
+  }
+  fmt::print("\n{} pairs: {}.\n", pairs.size(), fmt::join(totals, ", "));
+}
+
+}  // namespace
+
+Outcome FleetStatus(const FleetOptions& options, Format format) {
+  absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(options);
+  if (!fleet.ok()) return fleet.status();
+  std::vector<std::pair<Health, Json>> rows(fleet->size());
+  InParallel(fleet->size(), kAskedAtOnce, [&](size_t index) {
+    FleetMember& member = (*fleet)[index];
+    member.Refresh();
+    const Summary summary = Summarize(member);
+    rows[index] = {summary.health, Describe(member, summary)};
+    return true;
+  });
+  std::stable_sort(rows.begin(), rows.end(), [](const auto& a, const auto& b) { return a.first < b.first; });
+
+  Json pairs = Json::array();
+  for (const auto& [health, row] : rows) pairs.push_back(row);
+  format == Format::kJson ? PrintJson(pairs) : Print(pairs);
+  return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
+}
+
+}  // namespace hitless::cli

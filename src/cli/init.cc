@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "host/arbiter/etcd_store.h"
+#include "host/system/entropy.h"
+#include "host/system/errors.h"
+
+namespace hitless::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Files = std::map<fs::path, std::string>;
+
+constexpr std::array kNodes = {"a", "b"};
+
+std::string NewSecret() {
+  using host::RandomNumber;
+  return fmt::format("{:016x}{:016x}{:016x}{:016x}\n", RandomNumber(), RandomNumber(), RandomNumber(), RandomNumber());
+}
+
+// A JSON string or list of strings is also TOML.
+std::string Quoted(const Json& value) { return value.dump(); }
+
+std::string ArbiterTable(const InitOptions& options) {
+  if (options.etcd.empty()) return fmt::format("endpoints = [{}]\n", Quoted(options.embedded));
+  return fmt::format("kind = \"etcd\"\nendpoints = {}\nuser = {}\npassword_file = \"etcd.password\"\n{}",
+                     Quoted(options.etcd), Quoted("hitless-" + options.pair),
+                     options.etcd_ca_file.empty() ? "" : "ca_file = \"etcd-ca.pem\"\n");
+}
+
+std::string Configuration(const InitOptions& options, std::string_view node) {
+  std::string text = fmt::format(
+      "# The same on both machines, but for `node`. After a change: hitless check, then hitless reload.\n"
+      "pair = {}\nnode = \"{}\"\nkey_file = \"pair.key\"\n",
+      Quoted(options.pair), node);
+  for (size_t side = 0; side < kNodes.size(); ++side) {
+    text += fmt::format("\n[nodes.{}]\nservice = {}\n", kNodes[side], Quoted(options.service[side]));
+    if (!options.interface.empty()) text += fmt::format("interface = {}\n", Quoted(options.interface));
+    text += fmt::format("link = {}\nmanagement = {}\n", Quoted(options.link[side]), Quoted(options.management[side]));
+  }
+  text += "\n[arbiter]\n" + ArbiterTable(options);
+  if (options.steering != "plain") text += fmt::format("\n[steering]\n{} = true\n", options.steering);
+  text += fmt::format("\n[[application]]\nname = {}\nkey_file = {}\n", Quoted(options.application),
+                      Quoted(options.application + ".key"));
+  return text + fmt::format("\n[[listener]]\nport = {}\ntransport = {}\napplication = {}\n", options.port,
+                            Quoted(options.transport), Quoted(options.application));
+}
+
+std::string EtcdUserScript(const std::string& pair) {
+  const std::string user = "hitless-" + pair;
+  std::string script = fmt::format(
+      "#!/bin/sh\n# Adds a user who can touch this pair's keys and no others. Set ETCDCTL_* to reach etcd as root.\n"
+      "set -e\netcdctl user add {0} --interactive=false <\"$(dirname \"$0\")/etcd.password\"\n"
+      "etcdctl role add {0}\netcdctl user grant-role {0} {0}\n",
+      user);
+  for (const std::string& prefix : host::arbiter::EtcdPrefixes(pair)) {
+    script += fmt::format("etcdctl role grant-permission {} --prefix readwrite {}\n", user, prefix);
+  }
+  return script;
+}
+
+Files FilesFor(const InitOptions& options) {
+  Files shared = {{"pair.key", NewSecret()}, {options.application + ".key", NewSecret()}};
+  Files files = {{"application/" + options.application + ".key", shared[options.application + ".key"]}};
+  if (options.etcd.empty()) {
+    files["arbiter/" + options.pair + ".key"] = shared["pair.key"];
+  } else {
+    files["arbiter/etcd.password"] = shared["etcd.password"] = NewSecret();
+    files["arbiter/add-user.sh"] = EtcdUserScript(options.pair);
+    if (!options.etcd_ca_file.empty()) std::getline(std::ifstream(options.etcd_ca_file), shared["etcd-ca.pem"], '\0');
+  }
+  for (const fs::path node : kNodes) {
+    files[node / "hitless.toml"] = Configuration(options, node.string());
+    for (const auto& [name, content] : shared) files[node / name] = content;
+  }
+  return files;
+}
+
+// The file is then read as the gateway would read it, which is the one test of what was given.
+absl::Status WriteAndCheck(const fs::path& folder, const Files& files) {
+  for (const auto& [name, content] : files) {
+    mkdir((folder / name).parent_path().c_str(), 0700);
+    if (!(std::ofstream(folder / name) << content << std::flush))
+      return host::SystemError("write " + (folder / name).string());
+  }
+  const absl::Status status = host::LoadConfig(folder / kNodes[0] / "hitless.toml").status();
+  if (status.ok()) return status;
+  return absl::InvalidArgumentError("Those options do not make a valid pair:\n" + std::string(status.message()));
+}
+
+void PrintNextSteps(const InitOptions& options, const std::string& folder) {
+  fmt::print("Wrote {}/. It holds secrets: copy it safely, then delete it.\n\n", folder);
+  if (options.etcd.empty()) {
+    fmt::print(
+        "1. On a third machine, put arbiter/{}.key in a folder KEYS, and run:\n"
+        "     hitless arbiter --listen {} --data /var/lib/hitless-arbiter --key-dir KEYS\n",
+        options.pair, options.embedded);
+  } else {
+    fmt::print("1. As etcd's root, with etcd's authentication on, run: sh {}/arbiter/add-user.sh\n", folder);
+  }
+  fmt::print(
+      "2. Copy a/* to /etc/hitless on {}, and b/* on {}, readable by the gateway's user.\n"
+      "3. On both, start `hitless run`, then try `hitless doctor` and `hitless status`.\n"
+      "4. Give application/{}.key to your application, with both machines' endpoints.\n",
+      options.management[0], options.management[1], options.application);
+}
+
+}  // namespace
+
+Outcome Init(const InitOptions& options, Format format) {
+  if (!host::IsName(options.pair) || !host::IsName(options.application) || options.application == "pair") {
+    return absl::InvalidArgumentError(
+        "a name is 1 to 64 letters, digits, '-' and '_', and an application's is not \"pair\"");
+  }
+  const std::string folder = options.folder.empty() ? options.pair : options.folder;
+  umask(0077);
+  // Never into an old folder: new keys over old ones would split a running pair.
+  if (mkdir(folder.c_str(), 0700) != 0) return host::SystemError("make the new folder " + folder + " (see --out)");
+  const Files files = FilesFor(options);
+  if (absl::Status status = WriteAndCheck(folder, files); !status.ok()) {
+    std::error_code ignored;
+    fs::remove_all(folder, ignored);
+    return status;
+  }
+  Json names = Json::array();
+  for (const auto& [name, content] : files) names.push_back(name.string());
+  format == Format::kJson ? PrintJson({{"folder", folder}, {"files", names}}) : PrintNextSteps(options, folder);
+  return Exit::kDone;
+}
+
+}  // namespace hitless::cli

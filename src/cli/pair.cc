@@ -1,0 +1,119 @@
+#include "cli/pair.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "host/system/clock.h"
+
+namespace hitless::cli {
+namespace {
+
+constexpr Duration kSwitchoverPatience = 5s;
+constexpr Duration kPollInterval = 5ms;
+
+// The fleet's commands look into the statuses of hundreds of gateways, and one odd answer must not end them.
+bool IsStatus(const Json& json) {
+  const Json shape = {{"pair", ""},         {"node", ""},         {"role", ""},
+                      {"version", ""},      {"epoch", 0u},        {"started_ms", 0u},
+                      {"associations", 0u}, {"protected", false}, {"why_unprotected", ""}};
+  return std::all_of(shape.items().begin(), shape.items().end(), [&](const auto& field) {
+    return json.contains(field.key()) && json[field.key()].type() == field.value().type();
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<Json> ParseReply(const absl::StatusOr<std::string>& body) {
+  if (!body.ok()) return body.status();
+  Json json = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  if (!json.is_structured()) return absl::UnavailableError("what answers is not a Hitless gateway");
+  return json;
+}
+
+void Node::Refresh() {
+  status = ParseReply(client.Query("/status"));
+  if (status.ok() && !(IsStatus(*status) && status->at("node") == name)) {
+    status = absl::UnavailableError("what answers is not the Hitless node " + name);
+  }
+}
+
+Pair Pair::Around(const host::Config& config) {
+  Pair pair{{{config.self().name, host::AdminClient::Local(config)}}};
+  if (!config.node.pair.single) {
+    const host::Machine& mate = config.mate();
+    pair.nodes.push_back({mate.name, host::AdminClient::Remote(mate.management, config.ports.admin, config.key)});
+  }
+  pair.Refresh();
+  return pair;
+}
+
+void Pair::Refresh() {
+  for (Node& node : nodes) node.Refresh();
+}
+
+absl::StatusOr<const Node*> Pair::Primary() const {
+  const Node* primary = nullptr;
+  std::vector<std::string> others;
+  for (const Node& node : nodes) {
+    if (node.Is("primary") && (!primary || node.status->at("epoch") > primary->status->at("epoch"))) primary = &node;
+    others.push_back(node.status.ok() ? node.name + " is " + Text(node.status->at("role"))
+                                      : node.name + ": " + std::string(node.status.status().message()));
+  }
+  if (primary) return primary;
+  return absl::FailedPreconditionError(fmt::format("no primary answers ({})", fmt::join(others, "; ")));
+}
+
+absl::StatusOr<Json> Pair::Cover() const {
+  const absl::StatusOr<const Node*> primary = Primary();
+  return primary.ok() ? ParseReply((*primary)->client.Query("/cover")) : primary.status();
+}
+
+absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
+  const absl::StatusOr<const Node*> primary = Primary();
+  if (!primary.ok()) return primary.status();
+  if (*primary == &node && !node.protected_pair()) {
+    return absl::FailedPreconditionError("it is the primary of an unprotected pair: " +
+                                         Text(node.status->at("why_unprotected")));
+  }
+  // A primary learns of its standby's death only after a silence, so the standby must speak for itself.
+  if (*primary == &node &&
+      std::none_of(nodes.begin(), nodes.end(), [](const Node& each) { return each.Is("standby"); })) {
+    return absl::FailedPreconditionError("it is the primary and no standby answers, so the pair may be unprotected");
+  }
+  // The primary would go on waiting for this standby, if it could neither drop it nor rely on its promise.
+  const Json& status = *(*primary)->status;
+  if (!status.at("standby").is_null() && !status.at("arbiter_reachable") && !status.at("promised")) {
+    return absl::FailedPreconditionError("the primary cannot reach the arbiter");
+  }
+  const absl::StatusOr<Json> cover = Cover();
+  if (!cover.ok()) return cover.status();
+  const Json& loss = cover->at("if_lost").at(node.name);
+  const Duration stall = loss.at("worst_stall_ms").get<int64_t>() * 1ms;
+  if (loss.at("exposed") == 0) return stall;
+  return absl::FailedPreconditionError(
+      fmt::format("{} exposed associations send to it, and could stall for {}; see `hitless associations --exposed`",
+                  Text(loss.at("exposed")), TimeText(stall)));
+}
+
+absl::StatusOr<Json> Pair::SwitchOver() {
+  if (nodes.size() == 1) return absl::FailedPreconditionError("a single gateway has no standby");
+  const absl::StatusOr<const Node*> primary = Primary();
+  if (!primary.ok()) return primary.status();
+  Node& predecessor = nodes[*primary == &nodes[0] ? 0 : 1];
+  Node& successor = nodes[*primary == &nodes[0] ? 1 : 0];
+  const Json old_epoch = predecessor.status->at("epoch");
+  if (const auto begun = predecessor.client.Command("/switchover"); !begun.ok()) return begun.status();
+
+  for (const Instant give_up = host::Now() + kSwitchoverPatience; host::Now() < give_up;
+       std::this_thread::sleep_for(kPollInterval)) {
+    Refresh();
+    if (successor.Is("primary") && successor.status->at("epoch") > old_epoch) return successor.status;
+    // The successor is out of our reach, but a standby that has a link to it can vouch for it.
+    if (!successor.status.ok() && predecessor.Is("standby") && predecessor.protected_pair()) return predecessor.status;
+  }
+  return absl::DeadlineExceededError(
+      "it was begun, but has not been seen to end; look at `hitless status` on both machines");
+}
+
+}  // namespace hitless::cli

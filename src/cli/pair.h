@@ -1,0 +1,38 @@
+#pragma once
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "host/admin/client.h"
+
+namespace hitless::cli {
+
+absl::StatusOr<Json> ParseReply(const absl::StatusOr<std::string>& body);
+
+// A machine's gateway, and its /status when it was last asked.
+struct Node {
+  std::string name;
+  host::AdminClient client;
+  absl::StatusOr<Json> status = absl::UnknownError("it has not been asked");
+
+  void Refresh();
+  bool Is(std::string_view role) const { return status.ok() && status->at("role") == role; }
+  bool protected_pair() const { return status.ok() && status->at("protected"); }
+};
+
+// The running gateways of one pair, as a command sees them.
+struct Pair {
+  std::vector<Node> nodes;
+
+  static Pair Around(const host::Config& config);  // this machine first; both have been asked
+  void Refresh();
+
+  absl::StatusOr<const Node*> Primary() const;  // if both claim to be, the one with the later epoch
+  absl::StatusOr<Json> Cover() const;           // the primary's /cover
+
+  // Fails, with the reason, unless `node` can be stopped without breaking the promises. Returns the stall to expect.
+  absl::StatusOr<Duration> CostOfStopping(const Node& node) const;
+  // Returns once the successor is serving, with its status.
+  absl::StatusOr<Json> SwitchOver();
+};
+
+}  // namespace hitless::cli

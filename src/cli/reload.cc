@@ -1,0 +1,29 @@
+#include <fmt/format.h>
+
+#include "cli/settings.h"
+
+namespace hitless::cli {
+
+Outcome Reload(const host::Config& config, Format format) {
+  const absl::StatusOr<Json> reply = ParseReply(host::AdminClient::Local(config).Command("/reload"));
+  if (!reply.ok()) return reply.status();
+  const auto changed = reply->at("changed").get<std::vector<std::string>>();
+  absl::StatusOr<std::vector<std::string>> at_mate = std::vector<std::string>();
+  if (!config.node.pair.single) at_mate = DifferencesFrom(Pair::Around(config).nodes.back(), config);
+
+  if (format == Format::kJson) {
+    PrintJson({{"changed", changed}, {"mate_differs_in", at_mate.ok() ? Json(*at_mate) : Json()}});
+    return Exit::kDone;
+  }
+  changed.empty() ? fmt::print("Reloaded. Nothing had changed.\n")
+                  : fmt::print("Reloaded: {}.\n", fmt::join(changed, ", "));
+  if (!at_mate.ok()) {
+    fmt::print("Make the same change on {}, which does not answer.\n", config.mate().name);
+  } else if (!at_mate->empty()) {
+    fmt::print("Now make the same change on {}, which differs in: {}.\n", config.mate().name,
+               fmt::join(*at_mate, ", "));
+  }
+  return Exit::kDone;
+}
+
+}  // namespace hitless::cli

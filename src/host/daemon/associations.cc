@@ -1,0 +1,103 @@
+#include "host/daemon/associations.h"
+
+#include <nlohmann/json.hpp>
+
+#include "host/system/clock.h"
+
+namespace hitless::host {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kPageSize = 128;
+constexpr Duration kCensusLife = 1s;
+constexpr std::array kStates = {"cookie-wait",   "cookie-echoed",     "established",      "shutdown-pending",
+                                "shutdown-sent", "shutdown-received", "shutdown-ack-sent"};
+
+Json PathsOf(const sctp::AssociationStatus& association) {
+  Json paths = Json::array();
+  for (const sctp::PathStatus& path : association.paths) {
+    paths.push_back({{"address", path.address.ToString()},
+                     {"udp_port", path.udp_port},
+                     {"state", ToString(path.state)},
+                     {"primary", path.primary},
+                     {"rtt_ms", Milliseconds(path.round_trip)},
+                     {"rto_ms", Milliseconds(path.rto)},
+                     {"congestion_window", path.congestion_window}});
+  }
+  return paths;
+}
+
+Json Describe(const Report& report, const sctp::AssociationStatus& association, const Outlook& outlook) {
+  const std::optional<Side> side = association.peer_primary;
+  return {
+      {"id", association.id.value},
+      {"state", kStates.at(static_cast<size_t>(association.state))},
+      {"application", association.application},
+      {"group", association.group},
+      {"transport", association.transport == sctp::Transport::kUdp ? "udp" : "ip"},
+      {"local_port", association.local_port},
+      {"peer_port", association.peer_port},
+      {"paths", PathsOf(association)},
+      {"unread_bytes", association.unread_bytes},
+      {"held_bytes", association.held_bytes},
+      {"queued_bytes", association.queued_bytes},
+      {"sends_to", side && Index(*side) < report.machines.size() ? Json(report.machines[Index(*side)].name) : Json()},
+      {"probed", outlook.probed},
+      {"cover", kCoverNames.at(static_cast<size_t>(outlook.cover))},
+      {"stall_ms", outlook.stall / 1ms},
+      {"exposed", outlook.exposed()},
+      {"remedy", outlook.remedy}};
+}
+
+}  // namespace
+
+std::optional<std::vector<sctp::AssociationStatus>> Associations::Page(AssociationId after) {
+  return daemon_.OnLoop([&daemon = daemon_, after] { return daemon.gateway().node().Describe(after, kPageSize); });
+}
+
+std::optional<std::string> Associations::PageAsJson(const Report& report, AssociationId after) {
+  const auto page = Page(after);
+  if (!page) return std::nullopt;
+  Json json = Json::array();
+  for (const sctp::AssociationStatus& each : *page) json.push_back(Describe(report, each, OutlookOf(each, pair_)));
+  return json.dump();
+}
+
+std::optional<Census> Associations::TakeCensus(const Report& report) {
+  const std::lock_guard lock(mutex_);
+  const std::pair subject(report.counters.role_changes, report.status.associations);
+  if (subject == census_of_ && Now() < census_at_ + kCensusLife) return census_;
+
+  Census census;
+  for (AssociationId after;;) {
+    const auto page = Page(after);
+    if (!page) return std::nullopt;
+    if (page->empty()) break;
+    for (const sctp::AssociationStatus& association : *page) census.Add(association, pair_);
+    after = page->back().id;
+  }
+  // A node that stopped being primary half way has described only some.
+  const auto role_changes =
+      daemon_.OnLoop([&daemon = daemon_] { return daemon.gateway().node().counters().role_changes; });
+  if (role_changes != subject.first) return std::nullopt;
+  census_of_ = subject;
+  census_at_ = Now();
+  return census_ = std::move(census);
+}
+
+std::string Associations::ToJson(const Report& report, const Census& census) {
+  Json json = {{"exposed", census.exposed()}, {"unprobed", census.unprobed}, {"remedies", Json::array()}};
+  for (size_t cover = 0; cover < static_cast<size_t>(Cover::kNone); ++cover) {
+    json["covered"][kCoverNames[cover]] = census.covered[cover];
+  }
+  for (size_t side = 0; side < report.machines.size(); ++side) {
+    json["if_lost"][report.machines[side].name] = {{"exposed", census.exposed_to[side]},
+                                                   {"worst_stall_ms", census.worst_stall[side] / 1ms}};
+  }
+  for (const auto& [remedy, count] : census.remedies)
+    json["remedies"].push_back({{"count", count}, {"remedy", remedy}});
+  return json.dump(2);
+}
+
+}  // namespace hitless::host

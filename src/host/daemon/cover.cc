@@ -1,0 +1,67 @@
+#include "host/daemon/cover.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr Duration kSwapAndPromotion = 20ms;
+// For a peer with RFC 9260's timers: its first retransmission, its second, and the last of the six on one path.
+constexpr Duration kAdoptionStall = 1200ms;
+constexpr Duration kSetPrimaryStall = 2s;
+constexpr Duration kFactoryStall = 63s;
+
+constexpr std::string_view kAddMachine = "add a second machine";
+constexpr std::string_view kAwaitProbe =
+    "the peer has not reached both addresses: wait for its next heartbeat, or check that it is multihomed to both";
+constexpr std::string_view kShortenTimers =
+    "the peer's declared failover is too slow: shorten its timers, or turn on steering.adoption";
+constexpr std::string_view kSteer =
+    "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
+    "peer_failover_ms";
+
+std::string_view RemedyFor(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  if (pair.single) return kAddMachine;
+  const bool declared = association.peer_failover > 0s;
+  const bool probe_would_do =
+      association.offers_set_primary || (declared && association.peer_failover < kPromisedStall);
+  if (probe_would_do && !(association.reached[0] && association.reached[1])) return kAwaitProbe;
+  return declared ? kShortenTimers : kSteer;
+}
+
+}  // namespace
+
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
+  const Duration takeover = pair.suspect_after + kSwapAndPromotion;
+  const auto consider = [&](bool applies, Cover cover, Duration stall) {
+    if (!applies || pair.single || takeover + stall >= outlook.stall) return;
+    outlook.cover = cover;
+    outlook.stall = takeover + stall;
+  };
+  consider(pair.shadowing, Cover::kShadowing, 0s);
+  consider(pair.adoption, Cover::kAdoption, kAdoptionStall);
+  // These two send the peer to the other address, which it uses only once it has confirmed it (RFC 9260, 5.4).
+  consider(outlook.probed && association.offers_set_primary, Cover::kSetPrimary, kSetPrimaryStall);
+  consider(outlook.probed && association.peer_failover > 0s, Cover::kPeerTimers, association.peer_failover);
+
+  if (outlook.cover == Cover::kNone) outlook.stall = kFactoryStall;
+  if (outlook.exposed()) {
+    outlook.cover = Cover::kNone;
+    outlook.remedy = takeover > kPromisedStall - kSetPrimaryStall ? "shorten failover.suspect_after_ms"
+                                                                  : RemedyFor(association, pair);
+  }
+  return outlook;
+}
+
+void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  const Outlook outlook = OutlookOf(association, pair);
+  ++covered[static_cast<size_t>(outlook.cover)];
+  unprobed += !outlook.probed && !pair.single;
+  if (outlook.exposed()) ++remedies[outlook.remedy];
+  for (const Side side : {Side::kA, Side::kB}) {
+    if (association.peer_primary.value_or(side) != side) continue;  // the peer does not send there
+    exposed_to[Index(side)] += outlook.exposed();
+    worst_stall[Index(side)] = std::max(worst_stall[Index(side)], outlook.stall);
+  }
+}
+
+}  // namespace hitless::host

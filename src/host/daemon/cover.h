@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "pair/config.h"
+#include "sctp/status.h"
+
+// What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
+namespace hitless::host {
+
+inline constexpr Duration kPromisedStall = 3s;
+
+enum class Cover : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNone };
+inline constexpr std::array kCoverNames = {"shadowing", "adoption", "set-primary", "peer-timers", "none"};
+
+struct Outlook {
+  Cover cover = Cover::kNone;
+  bool probed = false;  // the peer has reached both machines' addresses
+  Duration stall{};
+  std::string_view remedy;  // empty unless it is exposed
+
+  bool exposed() const { return stall > kPromisedStall; }
+};
+
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair);
+
+// The outlooks of all associations, added up.
+struct Census {
+  std::array<size_t, kCoverNames.size()> covered{};  // by Cover; the exposed count as kNone
+  size_t unprobed = 0;
+  std::array<size_t, 2> exposed_to{};  // by Side: those that its failure would stall beyond the promise
+  std::array<Duration, 2> worst_stall{};
+  std::map<std::string_view, size_t> remedies;
+
+  void Add(const sctp::AssociationStatus& association, const pair::Config& pair);
+  size_t exposed() const { return covered[static_cast<size_t>(Cover::kNone)]; }
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,129 @@
+#include "host/daemon/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+namespace hitless::host {
+namespace {
+
+double Seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// One scrape's series. The loop counts in plain integers, so nothing here is on the data path.
+class Scrape {
+ public:
+  explicit Scrape(const Report& report)
+      : labels_{{"pair", report.pair}, {"node", report.machines.at(Index(report.side)).name}} {}
+
+  void Gauge(const std::string& name, const std::string& help, double value, const prometheus::Labels& labels = {}) {
+    Family(prometheus::BuildGauge(), name, help).Add(labels).Set(value);
+  }
+
+  // One series for each of `names`, of which the current one is 1.
+  void OneOf(const std::string& name, const std::string& help, const char* label, const auto& names, auto current) {
+    for (size_t index = 0; index < names.size(); ++index) {
+      Gauge(name, help, index == static_cast<size_t>(current), {{label, names[index]}});
+    }
+  }
+
+  void Counter(const std::string& name, const std::string& help, double value) {
+    Family(prometheus::BuildCounter(), name + "_total", help).Add({}).Increment(value);
+  }
+
+  template <typename Counters>
+  void EachCounter(const std::string& prefix, const Counters& counters) {
+    Counters::Each(counters, [&](std::string_view name, std::string_view help, uint64_t value) {
+      Counter(prefix + std::string(name), std::string(help), value);
+    });
+  }
+
+  void Histogram(const std::string& name, const std::string& help, const node::Histogram& histogram) {
+    prometheus::Histogram::BucketBoundaries bounds;
+    for (const Duration bound : histogram.kUpperBounds) bounds.push_back(Seconds(bound));
+    Family(prometheus::BuildHistogram(), name, help)
+        .Add({}, bounds)
+        .ObserveMultiple({histogram.counts.begin(), histogram.counts.end()}, Seconds(histogram.sum));
+  }
+
+  std::string Text() const { return prometheus::TextSerializer().Serialize(registry_.Collect()); }
+
+ private:
+  template <typename T>
+  prometheus::Family<T>& Family(prometheus::detail::Builder<T> builder, const std::string& name,
+                                const std::string& help) {
+    return builder.Name("hitless_" + name).Help(help).Labels(labels_).Register(registry_);
+  }
+
+  const prometheus::Labels labels_;
+  prometheus::Registry registry_;
+};
+
+void AddPair(const Report& report, Scrape& scrape) {
+  const node::Status& status = report.status;
+  scrape.OneOf("role", "This node's role", "role", kRoleNames, status.role);
+  scrape.OneOf("journal_state", "The state of the journal", "state", kJournalStateNames, status.journal);
+  scrape.Gauge("fenced", "Whether the kernel's fence is in place", report.fenced);
+  if (report.machines.size() == 1) return;  // A single gateway must not look like a pair in trouble.
+
+  const std::optional<pair::Record>& record = status.reading.record;
+  scrape.Gauge("epoch", "The latest epoch that this node knows of", record ? record->epoch.value : 0);
+  scrape.Gauge("protected", "Whether the pair would survive the failure of either machine", status.is_protected);
+  for (size_t network = 0; network < kNetworkNames.size(); ++network) {
+    scrape.Gauge("mate_heard", "Whether the mate's heartbeats arrive", status.mate_heard[network],
+                 {{"network", kNetworkNames[network]}});
+  }
+  scrape.Gauge("arbiter_reachable", "Whether the arbiter answers", status.arbiter_reachable);
+  scrape.Gauge("promised", "Whether the standby has promised not to promote", status.promised);
+  scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);
+}
+
+void AddLoad(const node::Status& status, Scrape& scrape) {
+  scrape.Gauge("associations", "Associations that this node holds", status.associations);
+  scrape.Gauge("queued_bytes", "Messages held", status.inbound_bytes, {{"direction", "inbound"}});
+  scrape.Gauge("queued_bytes", "Messages held", status.outbound_bytes, {{"direction", "outbound"}});
+  for (const mailbox::ApplicationStatus& application : status.applications) {
+    const prometheus::Labels labels = {{"application", application.name}};
+    scrape.Gauge("application_attached", "Whether this node serves the application", application.attached, labels);
+    scrape.Gauge("application_uncommitted", "Deliveries that it has not committed", application.uncommitted, labels);
+  }
+}
+
+void AddCensus(const Census& census, Scrape& scrape) {
+  for (size_t cover = 0; cover < static_cast<size_t>(Cover::kNone); ++cover) {
+    scrape.Gauge("covered_associations", "Associations, by what would move their traffic", census.covered[cover],
+                 {{"cover", kCoverNames[cover]}});
+  }
+  scrape.Gauge("exposed_associations", "Associations that a failure could stall for more than 3 s", census.exposed());
+}
+
+void AddProcess(const Report& report, Scrape& scrape) {
+  scrape.Gauge("build_info", "The version that is running", 1, {{"version", HITLESS_VERSION}});
+  scrape.Gauge("start_time_seconds", "When the process started", Seconds(report.started.time_since_epoch()));
+  scrape.Gauge("loop_realtime", "Whether the loop has real-time priority", report.realtime);
+  scrape.Counter("loop_busy_seconds", "Time that the loop spent working", Seconds(report.loop.busy));
+  scrape.Counter("loop_stalls", "Times that the loop was held up for a third of a lease", report.loop.stalls);
+  scrape.Counter("packets_received", "Peers' packets read from the kernel", report.packets_received);
+  scrape.Counter("packets_sent", "Packets handed over for the peers", report.packets_sent);
+  scrape.Counter("packets_not_sent", "Packets for the peers that were dropped here", report.packets_not_sent);
+}
+
+}  // namespace
+
+std::string MetricsText(const Report& report, const std::optional<Census>& census) {
+  Scrape scrape(report);
+  AddProcess(report, scrape);
+  AddPair(report, scrape);
+  AddLoad(report.status, scrape);
+  if (census) AddCensus(*census, scrape);
+  scrape.Histogram("commit_seconds", "How long output waited for the follower", report.counters.commit);
+  scrape.Histogram("takeover_seconds", "From the last sign of a primary to its successor's first output",
+                   report.counters.takeover);
+  scrape.EachCounter("", report.counters);
+  scrape.EachCounter("sctp_", report.counters.sctp);
+  scrape.EachCounter("mailbox_", report.counters.mailbox);
+  return scrape.Text();
+}
+
+}  // namespace hitless::host

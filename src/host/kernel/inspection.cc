@@ -1,0 +1,47 @@
+#include "host/kernel/inspection.h"
+
+#include <ifaddrs.h>
+#include <netinet/in.h>
+#include <unistd.h>
+
+#include "host/kernel/fence.h"
+#include "host/kernel/interface.h"
+#include "host/kernel/rules.h"
+
+namespace hitless::host::kernel {
+namespace {
+
+std::optional<IpAddress> AddressOf(const sockaddr* address) {
+  const auto from = [](const auto& field) {
+    return IpAddress::FromBytes({reinterpret_cast<const uint8_t*>(&field), sizeof field});
+  };
+  if (address && address->sa_family == AF_INET) return from(reinterpret_cast<const sockaddr_in*>(address)->sin_addr);
+  if (address && address->sa_family == AF_INET6) return from(reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr);
+  return std::nullopt;
+}
+
+}  // namespace
+
+Inspection Inspection::Of(const Config& config) {
+  Inspection found = {.mate_on_segment = MateOnSegment(config).has_value(),
+                      .sctp_module = access("/proc/net/sctp", F_OK) == 0};
+  const absl::StatusOr<Interface> interface = Interface::Open(config.interface);
+  if (!interface.ok()) return found;
+  found.interface_exists = true;
+  found.carrier = interface->HasCarrier();
+  found.fence = Fence::IsAttached(config, interface->index());
+  found.rules = AreRulesInstalled(config);
+  return found;
+}
+
+bool IsLocalAddress(const IpAddress& address) {
+  if (IpNetwork::Parse("127.0.0.0/8")->Contains(address)) return true;
+  ifaddrs* all = nullptr;
+  if (getifaddrs(&all) != 0) return false;
+  bool found = false;
+  for (const ifaddrs* each = all; each; each = each->ifa_next) found = found || AddressOf(each->ifa_addr) == address;
+  freeifaddrs(all);
+  return found;
+}
+
+}  // namespace hitless::host::kernel

@@ -1,0 +1,44 @@
+#include "host/daemon/cover.h"
+
+#include <gmock/gmock.h>
+
+namespace hitless::host {
+namespace {
+
+using sctp::AssociationStatus;
+using testing::HasSubstr;
+
+TEST(Cover, IsWhicheverMovesTheTrafficSoonest) {
+  const AssociationStatus quick = {.offers_set_primary = true, .reached = {true, true}, .peer_failover = 400ms};
+  EXPECT_EQ(OutlookOf(quick, {.adoption = true, .shadowing = true}).cover, Cover::kShadowing);
+  EXPECT_EQ(OutlookOf(quick, {.adoption = true}).cover, Cover::kPeerTimers);
+  const AssociationStatus slow = {.offers_set_primary = true, .reached = {true, true}, .peer_failover = 30s};
+  EXPECT_EQ(OutlookOf(slow, {.adoption = true}).cover, Cover::kAdoption);
+  EXPECT_EQ(OutlookOf(slow, {}).cover, Cover::kSetPrimary);
+}
+
+TEST(Cover, ByTheOtherAddressCountsOnlyOnceThePeerHasReachedIt) {
+  const AssociationStatus fresh = {.offers_set_primary = true, .reached = {true, false}, .peer_failover = 400ms};
+  EXPECT_TRUE(OutlookOf(fresh, {}).exposed());
+  EXPECT_THAT(OutlookOf(fresh, {}).remedy, HasSubstr("both addresses"));
+  EXPECT_FALSE(OutlookOf(fresh, {.adoption = true}).exposed());
+}
+
+TEST(Cover, TimersThatMissThePromiseAreNoCover) {
+  const Outlook outlook = OutlookOf({.reached = {true, true}, .peer_failover = 2990ms}, {});
+  EXPECT_EQ(outlook.cover, Cover::kNone);
+  EXPECT_THAT(outlook.remedy, HasSubstr("shorten its timers"));
+}
+
+TEST(Cover, CensusBlamesOnlyTheMachineThatThePeerSendsTo) {
+  Census census;
+  census.Add({.peer_primary = Side::kA}, {});
+  census.Add({}, {});
+  census.Add({.peer_primary = Side::kB, .reached = {true, true}, .peer_failover = 400ms}, {});
+  EXPECT_EQ(census.exposed(), 2);
+  EXPECT_EQ(census.unprobed, 2);
+  EXPECT_THAT(census.exposed_to, testing::ElementsAre(2, 1));
+}
+
+}  // namespace
+}  // namespace hitless::host

@@ -1,0 +1,93 @@
+"""status, associations, history, capture and the monitoring endpoints."""
+
+import json
+import re
+import struct
+import subprocess
+
+from rig import PEER, await_protection, eventually
+
+TUNED_LISTENER = """
+[group.tuned]
+peer_failover_ms = 700
+[[listener]]
+port = 3868
+application = "echo"
+group = "tuned"
+"""
+
+
+def metrics_of(gateway):
+    """Each series by its name and own labels."""
+    status, text = gateway.get("/metrics")
+    assert status == 200
+    text = re.sub(r'(node|pair)="[^"]*",?', "", text).replace("{}", "")
+    return {name: float(value) for name, value in re.findall(r"^(hitless\S+) (\S+)$", text, re.MULTILINE)}
+
+
+def sctp_ports_in(capture):
+    """The source and destination of each packet, which is SCTP over UDP, IPv4 and Ethernet."""
+    rest = capture.read_bytes()[24:]
+    while rest:
+        (size,) = struct.unpack_from("=I", rest, 8)
+        yield struct.unpack_from("!HH", rest, 16 + 14 + 20 + 8)
+        rest = rest[16 + size :]
+
+
+def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make_site):
+    site = make_site(settings=TUNED_LISTENER)
+    site.start()
+    site.start_peer([2905] * 100 + [3868] * 50, "--asconf", "off")  # more than one page
+    site.await_associations(150)
+
+    eventually(lambda: site.b.status()["cover"]["covered"]["peer-timers"] == 50)
+    cover = site.b.status()["cover"]
+    assert (cover["exposed"], cover["unprobed"], cover["if_lost"]["a"]["exposed"]) == (100, 0, 100)
+    assert re.search(r"EXPOSED +100: turn on steering.adoption", site.a.text("status"))
+    assert metrics_of(site.a)["hitless_exposed_associations"] == 100
+
+    exposed = site.b.ask("associations", "--exposed")
+    assert {each["peer_port"] for each in exposed} == set(range(10000, 10100))
+    assert len(site.b.ask("associations", "--group", "tuned", "--peer", "192.0.2.0/24")) == 50
+    assert site.b.ask("associations", "--peer", "192.0.2.99") == []
+    assert re.search(rf"2905-10007/udp +{PEER} +active", site.a.text("associations", "--port", 10007))
+    site.a.ask("associations", "--peer", "nowhere", expect=2)
+
+
+def test_status_endpoints_and_history_follow_a_switchover_and_a_takeover(site):
+    def answers(gateway):
+        return [gateway.get(path)[0] for path in ("/primary", "/standby", "/health")]
+
+    assert (answers(site.a), answers(site.b)) == ([200, 503, 200], [503, 200, 200])
+    watch = site.a.host.start("hitless", "status", site.a.config, "--watch", "--json", stdout=subprocess.PIPE)
+    assert json.loads(watch.stdout.readline())["role"] == "primary"
+
+    assert site.b.ask("switchover")["primary"] == "b"
+    await_protection(site.a, site.b)
+    assert (answers(site.a), answers(site.b)) == ([503, 200, 200], [200, 503, 200])
+    eventually(lambda: json.loads(watch.stdout.readline())["role"] == "standby")
+
+    site.b.kill()
+    eventually(lambda: answers(site.a) == [200, 503, 200])
+    assert site.a.ask("status", expect=3)["mate"] is None
+    assert "UNPROTECTED" in site.a.text("status")
+    site.b.ask("status", expect=1)
+    assert site.a.ask("switchover", expect=1)["result"] == "refused"
+
+    metrics = metrics_of(site.a)
+    assert (metrics['hitless_role{role="primary"}'], metrics["hitless_protected"], metrics["hitless_epoch"]) == (1, 0, 3)
+    assert metrics["hitless_takeover_seconds_count"] == 1
+    history = [(each["primary"], each["reason"], each["inherited"]) for each in site.b.ask("history")]
+    assert history == [("a", "first-start", False), ("b", "switchover", True), ("a", "takeover", True)]
+
+
+def test_capture_has_both_directions_of_the_chosen_association_and_no_other(site):
+    site.start_peer([2905] * 3)
+    chosen = next(each for each in site.await_associations(3) if each["peer_port"] == 10001)
+    capture = site.folder / "one.pcap"
+    assert site.a.ask("capture", "--id", chosen["id"], "--write", capture, "--packets", 4)["packets"] == 4
+    assert set(sctp_ports_in(capture)) == {(10001, 2905), (2905, 10001)}
+
+    site.b.ask("capture", "--write", capture, "--seconds", 1)
+    assert {10000, 10001, 10002} <= {source for source, _ in sctp_ports_in(capture)}
+    site.a.ask("capture", "--port", 1, "--write", capture, expect=1)

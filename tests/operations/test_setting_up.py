@@ -1,0 +1,42 @@
+"""init and doctor."""
+
+import stat
+
+from rig import PRIVILEGED, eventually
+
+
+def complaints(gateway, expect):
+    findings = gateway.ask("doctor", expect=expect)["findings"]
+    return {each["check"]: each["text"] for each in findings if each["verdict"] == "failed"}
+
+
+def test_init_keeps_secrets_private_and_never_overwrites_or_leaves_half_a_pair(make_site):
+    site = make_site()
+    key = site.folder / "site/a/pair.key"
+    secret = key.read_text()
+    assert stat.S_IMODE(key.stat().st_mode) == 0o600
+    assert secret != (site.folder / "site/a/echo.key").read_text()
+
+    rest = "--link 10.0.1.1,10.0.1.2 --management 10.0.2.1,10.0.2.2 --arbiter 10.0.2.9:7413".split()
+    site.office.ask("init", "site", "--service", "10.0.0.1/24,10.0.0.2/24", *rest, expect=1)
+    assert key.read_text() == secret
+    assert "service" in site.office.ask("init", "new", "--service", "10.0.0.1/24,typo", *rest, expect=2)["error"]
+    assert not (site.folder / "new").exists()
+
+
+def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site):
+    eventually(lambda: site.a.status()["applications"])
+    assert complaints(site.a, expect=0) == complaints(site.b, expect=0) == {}
+
+    site.a.host.shell("nft flush ruleset; tc qdisc delete dev eth0 clsact || true")
+    assert complaints(site.a, expect=1).keys() == ({"rules", "fence"} if PRIVILEGED else {"rules"})
+
+    site.b.append("[limits]\nmax_associations = 5")
+    assert "limits" in complaints(site.b, expect=1)["gateway"]
+    site.b.ask("reload")
+    assert complaints(site.b, expect=1).keys() == {"mate"}
+
+    site.arbiter.kill()
+    site.b.host.shell("ip address delete 198.51.100.2/24 dev eth0")
+    eventually(lambda: not site.b.status()["mate_heard"]["link"])
+    assert complaints(site.b, expect=1).keys() >= {"addresses", "arbiter", "link", "pair"}

@@ -1,0 +1,182 @@
+#include "wire/asconf.h"
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+using enum wire::ParameterType;
+
+class Asconf : public EngineTest {
+ protected:
+  Asconf() { peer.offers_asconf = true; }
+
+  Script Request(uint32_t number, std::vector<std::pair<wire::ParameterType, IpAddress>> requests) const {
+    return [=, this](wire::Writer& writer) {
+      writer.NestChunk(kAsconf, 0, [&] {
+        writer.Put32(peer.initial_tsn.value + number - 1);
+        wire::WriteAddress(writer, kPeer);
+        for (const auto& request : requests) {
+          writer.NestParameter(request.first, [&] {
+            writer.Put32(1);
+            wire::WriteAddress(writer, request.second);
+          });
+        }
+      });
+    };
+  }
+  Script Ack(wire::AsconfSerial serial, bool refuse = false) const {
+    return [=](wire::Writer& writer) {
+      writer.NestChunk(kAsconfAck, 0, [&] {
+        writer.Put32(serial.value);
+        if (refuse) writer.PutParameter(kErrorIndication, Bytes(4));
+      });
+    };
+  }
+  // The serial number and the address of the Set-Primary that the gateway has just sent.
+  std::pair<wire::AsconfSerial, IpAddress> TakeSetPrimary() {
+    peer.Take();
+    EXPECT_TRUE(peer.IsAuthentic(peer.LastPacketWith(kAsconf)));
+    const wire::Asconf asconf = *wire::Asconf::Parse(peer.Last(kAsconf));
+    const ByteView address = wire::AsconfParameter::Parse(*asconf.parameters.Find(kSetPrimary))->body;
+    return {asconf.serial, *wire::ParseAddress({address})};
+  }
+  // So that the tests of other things hear nothing of steering.
+  void MaybeHandOverAndObey() {
+    if (!GetParam()) return;
+    gateway.HandOver();
+    gateway.Flush();
+    peer.SendAuthenticated(Ack(TakeSetPrimary().first));
+    gateway.Advance(1200ms);
+    peer.Take();
+  }
+  std::vector<int> TakeRefusals() {
+    peer.Take();
+    EXPECT_TRUE(peer.IsAuthentic(peer.LastPacketWith(kAsconfAck)));
+    const wire::Asconf ack = *wire::Asconf::Parse(peer.Last(kAsconfAck));
+    std::vector<int> causes;
+    for (const wire::Parameter response : ack.parameters) {
+      causes.push_back(response.type() == kErrorIndication ? wire::Load16(response.value(), 4) : 0);
+    }
+    return causes;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Asconf, ::testing::Bool(), NameOfRun);
+
+TEST_P(Asconf, SuccessorSteersThePeerToItselfOnce) {
+  Connect();
+  EXPECT_EQ(gateway.counters.set_primary_requests, 0u);
+  MaybeHandOverAndObey();
+  gateway.HandOver();
+  gateway.Flush();
+  const auto [serial, address] = TakeSetPrimary();
+  EXPECT_EQ(address, own_address());
+  EXPECT_EQ(serial.value, peer.gateway_initial_tsn.value + GetParam());
+  peer.SendAuthenticated(Ack(serial));
+  peer.SendAuthenticated(Ack(serial));
+  gateway.Advance(5s);
+  EXPECT_EQ(peer.Take(kAsconf), Lines{});
+  EXPECT_EQ(Status().peer_primary, gateway.config.side);
+}
+
+TEST_P(Asconf, PeerThatDialledTheStandbyIsSteeredToThePrimary) {
+  MaybeHandOver();
+  peer.route.local = own_address() == kSideA ? kSideB : kSideA;
+  Connect();
+  gateway.Advance(500ms);
+  EXPECT_EQ(TakeSetPrimary().second, own_address());
+}
+
+TEST_P(Asconf, PredecessorsRequestIsFinishedUnchangedBeforeOurOwn) {
+  Connect();
+  MaybeHandOverAndObey();
+  gateway.HandOver();
+  gateway.Flush();
+  const auto unanswered = TakeSetPrimary();
+  gateway.HandOver();
+  gateway.Flush();
+  EXPECT_EQ(TakeSetPrimary(), unanswered);
+  peer.SendAuthenticated(Ack(unanswered.first));
+  EXPECT_EQ(TakeSetPrimary(), std::pair(unanswered.first.next(), own_address()));
+}
+
+TEST_P(Asconf, PeerThatRefusesIsNotAskedAgain) {
+  Connect();
+  MaybeHandOverAndObey();
+  gateway.HandOver();
+  gateway.Flush();
+  peer.SendAuthenticated(Ack(TakeSetPrimary().first, true));
+  gateway.HandOver();
+  gateway.Advance(5s);
+  EXPECT_EQ(peer.Take(kAsconf), Lines{});
+  EXPECT_FALSE(Status().offers_set_primary);
+}
+
+TEST_P(Asconf, AckOfWhatWasNeverSentAborts) {
+  Connect();
+  MaybeHandOverAndObey();
+  peer.SendAuthenticated(Ack({peer.gateway_initial_tsn.value + 5}));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT cause 163"});
+}
+
+TEST_P(Asconf, PeerMovesToANewAddressWithDataInFlight) {
+  Connect();
+  peer.route.remote = kPeerSecond;
+  peer.SendAuthenticated(Request(1, {{kAddAddress, kPeerSecond}, {kSetPrimary, kPeerSecond}}));
+  EXPECT_EQ(TakeRefusals(), std::vector<int>{});
+  Send(1);
+  EXPECT_EQ(gateway.sent.back().route.remote, kPeer);
+  peer.AnswerHeartbeat();
+  MaybeHandOverAndObey();
+  peer.SendAuthenticated(Request(2, {{kDeleteAddress, kPeer}}));
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+  EXPECT_EQ(peer.LastPacketWith(kData).route.remote, kPeerSecond);
+  EXPECT_EQ(Status().paths.size(), 1u);
+}
+
+TEST_P(Asconf, RetransmissionGetsTheSameAnswerAndOtherSerialsNone) {
+  Connect();
+  const Script request = Request(1, {{kDeleteAddress, kPeer}, {kAddAddress, kPeerSecond}, {kDeleteAddress, kPeer}});
+  peer.SendAuthenticated(request);
+  EXPECT_EQ(TakeRefusals(), (std::vector{0xa0, 0, 0xa2}));
+  MaybeHandOverAndObey();
+  peer.SendAuthenticated(request);
+  EXPECT_EQ(TakeRefusals(), (std::vector{0xa0, 0, 0xa2}));
+  peer.SendAuthenticated(Request(3, {{kDeleteAddress, kPeerSecond}}));
+  EXPECT_EQ(peer.Take(kAsconfAck), Lines{});
+}
+
+TEST_P(Asconf, AnotherAssociationsAddressCannotBeTaken) {
+  ScriptedPeer other(gateway);
+  other.route.remote = kPeerSecond;
+  other.Connect();
+  Connect();
+  MaybeHandOverAndObey();
+  peer.SendAuthenticated(Request(1, {{kAddAddress, kPeerSecond}}));
+  EXPECT_EQ(TakeRefusals(), std::vector{0xa4});
+}
+
+TEST_P(Asconf, RequestWithoutAGenuineAuthIsDropped) {
+  Connect();
+  MaybeHandOverAndObey();
+  const Script request = Request(1, {{kAddAddress, kPeerSecond}});
+  Bytes auth = {0, 0, 0, 1};
+  auth.resize(24);
+  peer.Send(request);
+  peer.Send(peer.Plain(kAuth, auth) + request);
+  auth[3] = 9;
+  peer.Send(peer.Plain(kAuth, auth) + request);
+  EXPECT_EQ(peer.Take(), Lines{"ERROR cause 261"});
+  EXPECT_EQ(gateway.counters.authentication_failures, 3u);
+}
+
+TEST_P(Asconf, ChunksThatThePeerListsAreAuthenticatedWithinTheMtu) {
+  peer.demands_auth_of = {static_cast<uint8_t>(kData)};
+  Connect();
+  MaybeHandOverAndObey();
+  Send(1, 2001);
+  EXPECT_EQ(peer.Take(), (Lines{"AUTH", "DATA 1", "AUTH", "DATA 2"}));
+  for (const SentPacket& packet : peer.taken) EXPECT_TRUE(peer.IsAuthentic(packet) && packet.bytes.size() <= 1452);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -1,0 +1,133 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Dialing : public EngineTest {};
+INSTANTIATE_TEST_SUITE_P(, Dialing, ::testing::Bool(), NameOfRun);
+
+TEST_P(Dialing, HandshakeKeepsItsTagThroughEveryStep) {
+  StartDialing();
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+  const Bytes first_init = peer.taken[0].bytes;
+  MaybeHandOver(0s);
+  gateway.Advance(500ms);
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+  EXPECT_EQ(peer.taken[0].bytes, first_init);
+
+  peer.Send(peer.Init(kInitAck));
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+  MaybeHandOver(0s);
+  gateway.Advance(500ms);
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+  EXPECT_EQ(Payload(peer.Last(kCookieEcho).value()), Payload(AsBytes("biscuit")));
+  EXPECT_TRUE(inbox().ups.empty());
+
+  peer.Send(peer.Plain(kCookieAck) + peer.Data(1, "hello"));
+  EXPECT_EQ(inbox().last_application, "dialer");
+  EXPECT_EQ(inbox().texts(), Lines{"hello"});
+  EXPECT_EQ(gateway.counters.dials, 1u);
+}
+
+TEST_P(Dialing, GivesUpAndDialsAgainWithANewTag) {
+  StartDialing();
+  peer.Take();
+  const VerificationTag first_tag = peer.gateway_tag;
+  MaybeHandOver(0s);
+  gateway.Advance(55s);
+  EXPECT_EQ(peer.Take(), Lines(8, "INIT"));
+  EXPECT_EQ(peer.gateway_tag, first_tag);
+  gateway.Advance(2s);
+  peer.Take();
+  EXPECT_NE(peer.gateway_tag, first_tag);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_P(Dialing, TriesEachAddressInTurn) {
+  MaybeHandOver();
+  gateway.config.dials = {{.addresses = {kPeer, kPeerSecond}, .port = 5000}};
+  gateway.engine().Reconfigure(gateway.now());
+  gateway.Advance(600ms);
+  ASSERT_EQ(peer.Take(), Lines(2, "INIT"));
+  EXPECT_EQ(peer.taken[0].route.remote, kPeer);
+  EXPECT_EQ(peer.taken[1].route.remote, kPeerSecond);
+}
+
+TEST_P(Dialing, RedialsAfterTheAssociationEnds) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kCookieAck));
+  MaybeHandOver();
+  peer.Send(peer.Plain(kAbort));
+  gateway.Advance(999ms);
+  EXPECT_EQ(peer.Take(kInit), Lines{});
+  gateway.Advance(1ms);
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+}
+
+TEST_P(Dialing, RefusalAndStaleCookieEndTheAttempt) {
+  StartDialing();
+  peer.Take();
+  MaybeHandOver(0s);
+  peer.Send(peer.Plain(kAbort));
+  EXPECT_EQ(gateway.store().table().size(), 0u);
+  gateway.Advance(1s);
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kError, {0, 3, 0, 8, 0, 0, 0, 1}));
+  EXPECT_EQ(gateway.store().table().size(), 0u);
+  EXPECT_EQ(gateway.counters.dials, 2u);
+}
+
+TEST_P(Dialing, CollisionMakesOneAssociation) {
+  StartDialing();
+  peer.Take();
+  const VerificationTag dialled_tag = peer.gateway_tag;
+  peer.SendWithTag({}, peer.Init());
+  EXPECT_EQ(peer.Take(), Lines{"INIT-ACK"});
+  EXPECT_EQ(peer.gateway_tag, dialled_tag);
+  peer.Send(peer.Init(kInitAck));
+  MaybeHandOver(0s);
+  peer.Send(peer.CookieEcho());
+  peer.Send(peer.Plain(kCookieAck));
+  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ECHO", "COOKIE-ACK"}));
+  EXPECT_EQ(inbox().ups.size(), 1u);
+  gateway.Advance(5s);
+  EXPECT_EQ(peer.Take(), Lines{});
+}
+
+TEST_P(Dialing, CollisionAdoptsThePeersNewerTag) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.tag = {0x22222222};
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  MaybeHandOver(0s);
+  peer.Send(peer.CookieEcho());
+  ASSERT_EQ(peer.Take(), Lines{"COOKIE-ACK"});
+  EXPECT_EQ(wire::Packet::Parse(peer.taken[0].bytes)->header.tag, peer.tag);
+}
+
+TEST_P(Dialing, UnknownParameterIsReportedBehindTheCookie) {
+  StartDialing();
+  peer.Take();
+  MaybeHandOver(0s);
+  peer.extra_parameters = [](wire::Writer& writer) { writer.PutParameter(wire::ParameterType{0x4000}, {}); };
+  peer.Send(peer.Init(kInitAck));
+  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ECHO", "ERROR cause 8"}));
+  EXPECT_EQ(peer.taken.size(), 1u);
+}
+
+TEST_P(Dialing, HeartbeatThatOvertakesTheCookieAckIsAnswered) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  MaybeHandOver(0s);
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

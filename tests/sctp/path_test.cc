@@ -1,0 +1,126 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Paths : public EngineTest {
+ protected:
+  void ConnectMultihomed() {
+    peer.other_addresses = {kPeerSecond};
+    Connect();
+    peer.AnswerHeartbeat();
+  }
+  const IpAddress& DestinationOf(wire::ChunkType type) {
+    peer.Take();
+    return peer.LastPacketWith(type).route.remote;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Paths, ::testing::Bool(), NameOfRun);
+
+TEST_P(Paths, SecondAddressGetsNoDataUntilItReturnsOurNonce) {
+  peer.other_addresses = {kPeerSecond};
+  Connect();
+  EXPECT_EQ(peer.LastPacketWith(kHeartbeat).route.remote, kPeerSecond);
+  const ByteView info = peer.Last(kHeartbeat).value();
+  Bytes forged(info.begin(), info.end());
+  forged[22] ^= 1;
+  peer.Send(peer.Plain(kHeartbeatAck, forged));
+  MaybeHandOver();
+  Send(1);
+  gateway.Advance(600ms);
+  EXPECT_EQ(Status().paths[1].state, PathState::kUnconfirmed);
+  EXPECT_EQ(DestinationOf(kData), kPeer);
+  peer.AnswerHeartbeat();
+  MaybeHandOver();
+  EXPECT_EQ(Status().paths[1].state, PathState::kActive);
+}
+
+TEST_P(Paths, FirstTimeoutMovesAllDataAndAnAnsweredHeartbeatMovesItBack) {
+  ConnectMultihomed();
+  MaybeHandOver();
+  Send(1);
+  EXPECT_EQ(DestinationOf(kData), kPeer);
+  gateway.Advance(500ms);
+  EXPECT_EQ(Status().paths[0].state, PathState::kPotentiallyFailed);
+  peer.Send(peer.Sack(1));
+  Send(1);
+  EXPECT_EQ(DestinationOf(kData), kPeerSecond);
+  EXPECT_EQ(peer.LastPacketWith(kHeartbeat).route.remote, kPeer);
+  peer.AnswerHeartbeat();
+  Send(1);
+  EXPECT_EQ(DestinationOf(kData), kPeer);
+}
+
+TEST_P(Paths, DeadSecondPathIsReportedAndDoesNotFailTheAssociation) {
+  ConnectMultihomed();
+  MaybeHandOver();
+  for (int step = 0; step < 6000; ++step) {
+    gateway.Advance(100ms);
+    for (const SentPacket& packet : std::exchange(gateway.sent, {})) {
+      peer.taken = {packet};
+      if (packet.route.remote == kPeer) peer.AnswerHeartbeat();
+    }
+  }
+  EXPECT_EQ(Status().paths[0].state, PathState::kActive);
+  EXPECT_EQ(Status().paths[1].state, PathState::kInactive);
+  EXPECT_EQ(gateway.counters.path_failures, 1u);
+}
+
+TEST_P(Paths, IdleAndSilentPeerFails) {
+  Connect();
+  MaybeHandOver();
+  gateway.Advance(29s);
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(10min);
+  EXPECT_EQ(peer.Take(kHeartbeat).size(), 11u);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerUnreachable));
+}
+
+TEST_P(Paths, SackGoesBackToWhereTheDataCameFrom) {
+  ConnectMultihomed();
+  MaybeHandOver();
+  peer.route.remote = kPeerSecond;
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(DestinationOf(kSack), kPeerSecond);
+}
+
+TEST_P(Paths, HeartbeatIsAnsweredFromTheAddressProbedButSacksLeaveFromOurOwn) {
+  Connect();
+  MaybeHandOver();
+  peer.route.local = own_address() == kSideA ? kSideB : kSideA;
+  peer.Send(peer.Heartbeat() + peer.Data(1, "x"), Arrival::kRelayed);
+  peer.Take();
+  EXPECT_EQ(peer.LastPacketWith(kHeartbeatAck).route, peer.route);
+  EXPECT_EQ(peer.LastPacketWith(kSack).route.local, own_address());
+}
+
+TEST_P(Paths, UdpPortIsLearntOnlyFromFreshPacketsWithTheRightTag) {
+  Connect();
+  peer.route.remote_udp_port = 1111;
+  peer.Send(peer.Heartbeat());
+  peer.route.remote_udp_port = 2222;
+  peer.SendWithTag(peer.gateway_tag.next(), peer.Heartbeat());
+  peer.SendWithTag({}, peer.Init());
+  EXPECT_EQ(gateway.sent.back().route.remote_udp_port, 2222);
+  peer.Send(peer.Heartbeat(), Arrival::kReplayed);
+  MaybeHandOver();
+  Send(1);
+  EXPECT_EQ(gateway.sent.back().route.remote_udp_port, 1111);
+}
+
+TEST_P(Paths, ProbesGoToDifferentPeersAndCountNoErrors) {
+  for (int i = 0; i < 8; ++i) {
+    peer.route.remote = Ip("10.0.0." + std::to_string(1 + i / 2));
+    ++peer.port;
+    Connect();
+  }
+  MaybeHandOver();
+  gateway.engine().ProbePeers(gateway.now(), Side::kB);
+  gateway.Advance(5s);
+  ASSERT_EQ(peer.Take(), Lines(3, "HEARTBEAT"));
+  EXPECT_EQ(peer.taken[2].route, (Route{kSideB, Ip("10.0.0.3"), 9899}));
+  EXPECT_EQ(Status().paths[0].state, PathState::kActive);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -1,0 +1,145 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Receive : public EngineTest {};
+INSTANTIATE_TEST_SUITE_P(, Receive, ::testing::Bool(), NameOfRun);
+
+TEST_P(Receive, OneSackAnswersAWholeTurnAtOnce) {
+  Connect();
+  peer.Post(peer.Data(1, "a") + peer.Data(2, "b"));
+  MaybeHandOver();
+  peer.Post(peer.Data(3, "c"));
+  peer.Send(peer.Data(4, "d", {.stream = 3, .payload_protocol = 46}));
+  EXPECT_EQ(peer.Take(), Lines{"SACK 4"});
+  EXPECT_EQ(inbox().texts(), (Lines{"a", "b", "c", "d"}));
+  EXPECT_EQ(inbox().messages[3].stream, 3);
+  EXPECT_EQ(inbox().messages[3].payload_protocol, 46u);
+}
+
+TEST_P(Receive, BulkDataIsSackedEverySecondPacket) {
+  Connect();
+  MaybeHandOver();
+  for (uint32_t number = 1; number <= 5; ++number) peer.Post(peer.Data(number, std::string(1400, 'x')));
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 2", "SACK 4", "SACK 5"}));
+}
+
+TEST_P(Receive, HoleHoldsBackOnlyItsOwnStream) {
+  Connect();
+  peer.Send(peer.Data(2, "second") + peer.Data(3, "other", {.stream = 1}) + peer.Data(5, "loose", {.unordered = true}));
+  EXPECT_EQ(peer.Take(), Lines{"SACK 0 2-3 5-5"});
+  EXPECT_EQ(inbox().texts(), (Lines{"other", "loose"}));
+  MaybeHandOver();
+  peer.Send(peer.Data(1, "first"));
+  EXPECT_EQ(peer.Take(), Lines{"SACK 3 5-5"});
+  EXPECT_EQ(inbox().texts(), (Lines{"other", "loose", "first", "second"}));
+  EXPECT_EQ(gateway.store().inbound_bytes(), 0u);
+}
+
+TEST_P(Receive, HoleIsReportedOftenEnoughForFastRetransmitWithinOneTurn) {
+  Connect();
+  MaybeHandOver();
+  for (uint32_t number = 2; number <= 9; ++number) peer.Post(peer.Data(number, "x"));
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 0 2-2", "SACK 0 2-3", "SACK 0 2-4", "SACK 0 2-9"}));
+}
+
+TEST_P(Receive, DuplicatesAreReportedAndNotDelivered) {
+  Connect();
+  const Script both = peer.Data(1, "a") + peer.Data(3, "c", {.stream = 1});
+  peer.Send(both);
+  MaybeHandOver();
+  peer.Take();
+  peer.Send(both);
+  EXPECT_EQ(peer.Take(), Lines{"SACK 1 3-3 again 1 again 3"});
+  EXPECT_EQ(inbox().texts(), (Lines{"a", "c"}));
+}
+
+TEST_P(Receive, FragmentsAreReassembledInAnyOrder) {
+  Connect();
+  std::array<uint32_t, 4> order = {0, 1, 2, 3};
+  uint32_t first = 1;
+  Ssn ssn;
+  do {
+    for (const bool unordered : {false, true}) {
+      for (const uint32_t part : order) {
+        peer.Send(peer.Data(first + part, std::string(1, 'a' + part),
+                            {.ssn = ssn, .beginning = part == 0, .ending = part == 3, .unordered = unordered}));
+        if (part == 1) MaybeHandOver();
+      }
+      first += 4;
+    }
+    ssn = ssn.next();
+  } while (std::next_permutation(order.begin(), order.end()));
+  EXPECT_EQ(inbox().texts(), Lines(48, "abcd"));
+}
+
+TEST_P(Receive, StreamSequenceNumbersWrapAround) {
+  Connect();
+  for (uint32_t number = 1; number <= 65'535; ++number) peer.Post(peer.Data(number, "x"));
+  peer.Send(peer.Data(65'537, "after"));
+  MaybeHandOver();
+  peer.Send(peer.Data(65'536, "before"));
+  ASSERT_EQ(inbox().messages.size(), 65'537u);
+  EXPECT_EQ(inbox().messages.back(), Text("after"));
+}
+
+TEST_P(Receive, UnknownStreamIsAcknowledgedReportedAndDropped) {
+  Connect();
+  MaybeHandOver();
+  peer.Send(peer.Data(1, "lost", {.stream = 4}));
+  EXPECT_EQ(peer.Take(), (Lines{"ERROR cause 1", "SACK 1"}));
+  EXPECT_TRUE(inbox().messages.empty());
+}
+
+TEST_P(Receive, EmptyDataAborts) {
+  Connect();
+  MaybeHandOver();
+  peer.Send(peer.Data(1, ""));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT cause 9"});
+  EXPECT_TRUE(EndedBy(CloseReason::kProtocolViolation));
+}
+
+TEST_P(Receive, ReusedSequenceNumberAborts) {
+  Connect();
+  peer.Send(peer.Data(1, "a"));
+  MaybeHandOver();
+  peer.Send(peer.Data(2, "b", {.ssn = {0}}));
+  EXPECT_EQ(peer.Take(kAbort), Lines{"ABORT cause 13"});
+  EXPECT_EQ(inbox().texts(), Lines{"a"});
+}
+
+TEST_P(Receive, FragmentsThatDisagreeAbortAndAreReportedMissing) {
+  Connect();
+  peer.Send(peer.Data(1, "a", {.ending = false}));
+  MaybeHandOver();
+  peer.Send(peer.Data(2, "b", {.stream = 1, .beginning = false, .unordered = true}));
+  EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kProtocolViolation, true}}));
+}
+
+TEST_P(Receive, GapsAndDistanceAreBoundedAndAllGapsFitOneSack) {
+  Connect();
+  for (uint32_t number = 2; number < 2000; number += 2) peer.Post(peer.Data(number, "x"));
+  MaybeHandOver();
+  peer.Send(peer.Data(20'000, "x"));
+  peer.Take();
+  EXPECT_EQ(wire::Sack::Parse(peer.Last(kSack))->gaps.size(), ReceivedTsns::kMaxRanges);
+  EXPECT_EQ(gateway.store().inbound_bytes(), ReceivedTsns::kMaxRanges * Charge(1));
+}
+
+TEST_P(Receive, EndlessFragmentsAbort) {
+  Connect();
+  peer.Send(peer.Data(1, "x", {.ending = false}));
+  MaybeHandOver();
+  for (uint32_t number = 2; number < 10'000 && inbox().downs.empty(); ++number) {
+    peer.Post(peer.Data(number, std::string(1400, 'x'), {.beginning = false, .ending = false}));
+    ASSERT_LT(gateway.store().inbound_bytes(), 7 * kMiB);
+    if (gateway.counters.refused_chunks > 0) --number, gateway.counters.refused_chunks = 0;
+  }
+  EXPECT_TRUE(EndedBy(CloseReason::kProtocolViolation));
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -1,0 +1,212 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Sending : public EngineTest {};
+INSTANTIATE_TEST_SUITE_P(, Sending, ::testing::Bool(), NameOfRun);
+
+TEST_P(Sending, MessagesAreBundledBehindTheSackAndConfirmed) {
+  Connect();
+  MaybeHandOver();
+  peer.Post(peer.Data(1, "ping"));
+  Send(2);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 1", "DATA 1", "DATA 2"}));
+  EXPECT_EQ(peer.taken.size(), 1u);
+  EXPECT_EQ(peer.taken[0].route.local, own_address());
+  EXPECT_FALSE(LastData().immediate);
+  MaybeHandOver();
+  peer.Send(peer.Sack(2));
+  EXPECT_EQ(inbox().confirmed, RequestNumber{2});
+  EXPECT_EQ(gateway.store().outbound_bytes(), 0u);
+}
+
+TEST_P(Sending, EachStreamCountsItsOwnOrderedMessages) {
+  Connect();
+  gateway.Send(id, Text("a", 1));
+  gateway.Send(id, Text("b", 2));
+  gateway.Send(id, {.payload = Payload(AsBytes("c")), .stream = 1, .unordered = true});
+  gateway.Flush();
+  peer.Send(peer.Sack(3));
+  MaybeHandOver();
+  gateway.Send(id, Text("d", 1));
+  gateway.Flush();
+  peer.Take();
+  EXPECT_EQ(LastData().ssn, Ssn{1});
+}
+
+TEST_P(Sending, LargeMessageIsFragmentedAndConfirmedOnlyWhole) {
+  Connect();
+  Send(1, 3000);
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
+  for (const SentPacket& packet : peer.taken) EXPECT_LE(packet.bytes.size(), 1500u - 48);
+  EXPECT_TRUE(LastData().ending && !LastData().beginning);
+  peer.Send(peer.Sack(2));
+  MaybeHandOver();
+  EXPECT_EQ(inbox().confirmed, RequestNumber{});
+  peer.Send(peer.Sack(3));
+  EXPECT_EQ(inbox().confirmed, RequestNumber{1});
+}
+
+TEST_P(Sending, SlowStartDoublesAndAsksForImmediateSacks) {
+  Connect();
+  MaybeHandOver();
+  Send(100, 1400);
+  uint32_t acknowledged = 0;
+  for (const size_t expected : {3, 6, 12, 24}) {
+    ASSERT_EQ(peer.Take().size(), expected);
+    EXPECT_TRUE(LastData().immediate);
+    for (size_t left = expected; left > 0; left -= std::min<size_t>(left, 2)) {
+      peer.Post(peer.Sack(acknowledged += std::min<size_t>(left, 2)));
+    }
+    gateway.Flush();
+  }
+}
+
+TEST_P(Sending, WindowThatIsNotUsedDoesNotGrow) {
+  Connect();
+  MaybeHandOver();
+  const size_t initial = Status().paths[0].congestion_window;
+  for (uint32_t number = 1; number < 50; ++number) {
+    Send(1);
+    peer.Send(peer.Sack(number));
+  }
+  EXPECT_EQ(Status().paths[0].congestion_window, initial);
+}
+
+TEST_P(Sending, ThirdMissRetransmitsOnce) {
+  Connect();
+  MaybeHandOver();
+  Send(8);
+  peer.Take();
+  peer.Send(peer.Sack(0, {{2, 2}}));
+  peer.Send(peer.Sack(0, {{2, 2}}));
+  peer.Send(peer.Sack(0, {{2, 3}}));
+  EXPECT_EQ(peer.Take(), Lines{});
+  peer.Send(peer.Sack(0, {{2, 4}}));
+  EXPECT_EQ(peer.Take(), Lines{"DATA 1"});
+  for (const uint16_t end : {5, 6, 7, 8}) peer.Send(peer.Sack(0, {{2, end}}));
+  EXPECT_EQ(peer.Take(), Lines{});
+}
+
+TEST_P(Sending, TimeoutSendsOnePacketAndBacksOff) {
+  Connect();
+  MaybeHandOver();
+  Send(3, 1400);
+  peer.Take();
+  for (const Duration timeout : {500ms, 1000ms, 2000ms}) {
+    gateway.Advance(timeout - 1ms);
+    EXPECT_EQ(peer.Take(), Lines{});
+    gateway.Advance(1ms);
+    EXPECT_EQ(peer.Take(), Lines{"DATA 1"});
+  }
+}
+
+TEST_P(Sending, TimeoutFollowsTheRoundTripButNotARetransmittedOne) {
+  Connect();
+  MaybeHandOver();
+  Send(1);
+  gateway.Advance(600ms);
+  peer.Send(peer.Sack(1));
+  EXPECT_EQ(Status().paths[0].round_trip, 0ms);
+  Send(1);
+  gateway.Advance(200ms);
+  peer.Send(peer.Sack(2));
+  EXPECT_EQ(Status().paths[0].round_trip, 200ms);
+  EXPECT_EQ(Status().paths[0].rto, 600ms);
+}
+
+TEST_P(Sending, RenegedChunkIsSentAgain) {
+  Connect();
+  Send(2);
+  peer.Send(peer.Sack(0, {{2, 2}}));
+  MaybeHandOver(0s);
+  peer.Take();
+  peer.Send(peer.Sack(1));
+  gateway.Advance(600ms);
+  EXPECT_EQ(peer.Take(kData).at(0), "DATA 2");
+}
+
+TEST_P(Sending, OldSackIsIgnoredAndOneForTheFutureAborts) {
+  Connect();
+  Send(2);
+  peer.Send(peer.Sack(2));
+  MaybeHandOver();
+  peer.window = 0;
+  peer.Send(peer.Sack(1));
+  peer.Take();
+  Send(2);
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 3", "DATA 4"}));
+  peer.Send(peer.Sack(5));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT cause 13"});
+}
+
+TEST_P(Sending, SilentPeerFailsAndEverySendComesBack) {
+  Connect();
+  Send(5, 1400);
+  MaybeHandOver();
+  gateway.Advance(2min);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerUnreachable));
+  std::vector<SendOutcome> outcomes;
+  for (const auto& [send, outcome] : inbox().failed_sends) outcomes.push_back(outcome);
+  using enum SendOutcome;
+  EXPECT_EQ(outcomes, (std::vector{kUnknown, kUnknown, kUnknown, kNeverSent, kNeverSent}));
+}
+
+TEST_P(Sending, ClosedWindowIsProbedForAsLongAsThePeerAnswersAndResumesAtOnce) {
+  Connect();
+  MaybeHandOver();
+  peer.window = 0;
+  peer.Send(peer.Sack(0));
+  Send(3);
+  size_t probes = 0;
+  for (int step = 0; step < 3000; ++step) {
+    if (step == 1500) MaybeHandOver(0s);
+    if (const Lines sent = peer.Take(kData); !sent.empty()) {
+      ASSERT_EQ(sent.back(), "DATA 1");
+      ++probes;
+      peer.Send(peer.Sack(0));
+    }
+    gateway.Advance(100ms);
+  }
+  EXPECT_GT(probes, 100u);
+  EXPECT_LT(probes, 400u);
+  EXPECT_EQ(Status().paths[0].state, PathState::kActive);
+  peer.Take();
+  peer.window = kMiB;
+  peer.Send(peer.Sack(0));
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
+}
+
+TEST_P(Sending, PeerThatRefusesBehindAnOpenWindowIsNotFailed) {
+  Connect();
+  Send(1);
+  MaybeHandOver();
+  for (int step = 0; step < 3000; ++step) {
+    if (!peer.Take(kData).empty()) peer.Send(peer.Sack(0));
+    gateway.Advance(100ms);
+  }
+  EXPECT_TRUE(inbox().downs.empty());
+  EXPECT_LE(Status().paths[0].rto, 2s);
+}
+
+TEST_P(Sending, NeverRunsFurtherAheadThanPeersAccept) {
+  peer.window = 100 * kMiB;
+  Connect();
+  MaybeHandOver();
+  Send(30'000, 1);
+  size_t acknowledged = 0;
+  size_t most = 0;
+  for (size_t outstanding = peer.Take().size(); outstanding > 0; outstanding = peer.Take().size()) {
+    most = std::max(most, outstanding);
+    for (size_t left = outstanding; left > 0; left -= std::min<size_t>(left, 100)) {
+      peer.Post(peer.Sack(acknowledged += std::min<size_t>(left, 100)));
+    }
+    gateway.Flush();
+  }
+  EXPECT_EQ(most, 4096u);
+  EXPECT_EQ(inbox().confirmed, RequestNumber{30'000});
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -1,0 +1,132 @@
+#include "support/gateway.h"
+
+#include "base/codec.h"
+#include "sctp/snapshot.h"
+
+namespace hitless::sctp::testing {
+
+IpAddress Ip(std::string_view text) { return IpAddress::Parse(text).value(); }
+
+void Inbox::OnUp(const std::string& application, const AssociationInfo& info) {
+  last_application = application;
+  ups.push_back(info);
+}
+
+void Inbox::OnMessage(const std::string&, AssociationId id, Message message) {
+  if (!reading) {
+    unread[id] += Charge(message.payload.size());
+    store->ChargeUnread(id, Charge(message.payload.size()));
+  }
+  messages.push_back(std::move(message));
+}
+
+void Inbox::OnConfirmed(const std::string&, AssociationId, RequestNumber number) { confirmed = number; }
+
+void Inbox::OnSendFailed(const std::string&, AssociationId, Send send, SendOutcome outcome) {
+  failed_sends.emplace_back(std::move(send), outcome);
+}
+
+void Inbox::OnDown(const std::string&, AssociationId id, CloseReason reason, bool may_be_missing) {
+  downs.push_back({id, reason, may_be_missing});
+}
+
+std::vector<std::string> Inbox::texts() const {
+  std::vector<std::string> texts;
+  for (const Message& message : messages)
+    texts.emplace_back(message.payload.view().begin(), message.payload.view().end());
+  return texts;
+}
+
+void Replica::Record(const Fact& fact) {
+  encoded.clear();
+  AppendRecord(encoded, fact);
+  ByteView rest = encoded;
+  const auto raw = TakeRecord(rest);
+  HITLESS_ASSERT(raw);
+  const auto decoded = DecodeRecord<Fact>(*raw);
+  HITLESS_ASSERT(decoded && store.Apply(*decoded));
+}
+
+Gateway::Gateway(Config initial_config, uint64_t seed) : config(std::move(initial_config)), generator_(seed) {
+  Record(Found(*this));
+  StartEngine();
+}
+
+void Gateway::StartEngine() {
+  epoch_ = epoch_.next();
+  Recorder& recorder = *this;
+  PacketSink& sink = *this;
+  Random& random = *this;
+  EventLog& log = *this;
+  engine_.emplace(config, epoch_, primary_->store, recorder, sink, random, log, counters, now_);
+  deadline_ = now_;
+}
+
+void Gateway::Record(const Fact& fact) {
+  if (before_fact) before_fact(fact);
+  standby_->Record(fact);
+  HITLESS_ASSERT(primary_->store.Apply(fact));
+}
+
+void Gateway::Send(const Datagram& datagram) {
+  gated_.push_back({datagram.route, {datagram.packet.begin(), datagram.packet.end()}});
+}
+
+void Gateway::SendAfterBarrier(const Datagram& datagram) {
+  Send(datagram);
+  gated_.back().after_barrier = true;
+}
+
+void Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) {
+  engine_->OnPacket(now_, {route, packet}, arrival);
+}
+
+void Gateway::Send(AssociationId id, Message message) {
+  last_request_ = last_request_.next();
+  engine_->Send(id, {.number = last_request_, .message = std::move(message)});
+}
+
+void Gateway::Flush() {
+  constexpr int kTurnsOfALivelock = 10'000;
+  for (int turns = 0; (deadline_ = engine_->Flush(now_)) <= now_; ++turns) HITLESS_ASSERT(turns < kTurnsOfALivelock);
+  std::move(gated_.begin(), gated_.end(), std::back_inserter(sent));
+  gated_.clear();
+}
+
+void Gateway::Advance(Duration duration) {
+  const Instant end = now_ + duration;
+  for (Flush(); now_ < end; Flush()) now_ = std::min(deadline_, end);
+}
+
+void Gateway::HandOver() {
+  HITLESS_ASSERT(primary_->store == standby_->store);
+  engine_.reset();
+  gated_.clear();
+  primary_ = std::exchange(standby_, std::make_unique<Replica>());
+
+  Snapshot snapshot(primary_->store, *standby_);
+  while (snapshot.StepControl() || snapshot.StepPayloads()) {
+  }
+  standby_->inbox = primary_->inbox;
+  standby_->inbox.store = &standby_->store;
+  for (const auto& [id, bytes] : primary_->inbox.unread) standby_->store.ChargeUnread(id, bytes);
+  HITLESS_ASSERT(primary_->store == standby_->store);
+
+  config.side = Other(config.side);
+  now_ += config.side == Side::kB ? -40min : 100min;
+  StartEngine();
+}
+
+void Gateway::StopReading() { primary_->inbox.reading = standby_->inbox.reading = false; }
+
+void Gateway::ResumeReading() {
+  const std::map<AssociationId, size_t> unread = primary_->inbox.unread;
+  for (Replica* replica : {primary_.get(), standby_.get()}) {
+    for (const auto& [id, bytes] : unread) replica->store.RefundUnread(id, bytes);
+    replica->inbox.unread.clear();
+    replica->inbox.reading = true;
+  }
+  for (const auto& [id, bytes] : unread) engine_->OnWindowOpened(id);
+}
+
+}  // namespace hitless::sctp::testing

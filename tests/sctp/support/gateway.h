@@ -1,0 +1,107 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <random>
+
+#include "sctp/engine.h"
+
+namespace hitless::sctp::testing {
+
+IpAddress Ip(std::string_view text);
+
+// An application that remembers all that it is told.
+struct Inbox : User {
+  struct Down {
+    AssociationId id;
+    CloseReason reason;
+    bool inbound_may_be_missing;
+    friend bool operator==(const Down&, const Down&) = default;
+  };
+
+  void OnUp(const std::string& application, const AssociationInfo& info) override;
+  void OnMessage(const std::string& application, AssociationId id, Message message) override;
+  void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
+  void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) override;
+  void OnDown(const std::string& application, AssociationId id, CloseReason reason, bool may_be_missing) override;
+
+  std::vector<std::string> texts() const;
+
+  Store* store = nullptr;
+  bool reading = true;
+  std::map<AssociationId, size_t> unread;
+  std::string last_application;
+  std::vector<AssociationInfo> ups;
+  std::vector<Message> messages;
+  RequestNumber confirmed;
+  std::vector<std::pair<Send, SendOutcome>> failed_sends;
+  std::vector<Down> downs;
+};
+
+// A store that is fed through the codec, as a follower's is.
+struct Replica : Recorder {
+  Replica() { inbox.store = &store; }
+  void Record(const Fact& fact) override;
+
+  Inbox inbox;
+  Store store{inbox};
+  Bytes encoded;
+};
+
+struct SentPacket {
+  Route route;
+  Bytes bytes;
+  bool after_barrier = false;
+};
+
+// A pair on virtual time: an engine, its store, and a standby's store that it can hand over to.
+class Gateway : Recorder, PacketSink, Random, EventLog {
+ public:
+  explicit Gateway(Config initial_config, uint64_t seed = 1);
+
+  void Receive(const Route& route, ByteView packet, Arrival arrival = Arrival::kDirect);
+  void Send(AssociationId id, Message message);
+  // Runs turns until the engine has nothing to do at once.
+  void Flush();
+  void Advance(Duration duration);
+
+  // The standby becomes primary, on the other side and another clock, and a new standby catches up by snapshot.
+  // Packets of an unfinished turn are lost with the old primary.
+  void HandOver();
+
+  void StopReading();
+  void ResumeReading();
+
+  Engine& engine() { return *engine_; }
+  const Store& store() const { return primary_->store; }
+  const Store& standby_store() const { return standby_->store; }
+  const Inbox& inbox() const { return primary_->inbox; }
+  Instant now() const { return now_; }
+  Instant deadline() const { return deadline_; }
+
+  Config config;
+  Counters counters;
+  std::vector<SentPacket> sent;
+  std::vector<std::string> events;
+  std::function<void(const Fact&)> before_fact;
+
+ private:
+  void Record(const Fact& fact) override;
+  void Send(const Datagram& datagram) override;
+  void SendAfterBarrier(const Datagram& datagram) override;
+  uint64_t Next() override { return generator_(); }
+  void Write(Severity, std::string_view event, std::string_view) override { events.emplace_back(event); }
+  void StartEngine();
+
+  std::mt19937_64 generator_;
+  Instant now_{1h};
+  Instant deadline_ = now_;
+  Epoch epoch_;
+  std::unique_ptr<Replica> primary_ = std::make_unique<Replica>();
+  std::unique_ptr<Replica> standby_ = std::make_unique<Replica>();
+  std::optional<Engine> engine_;
+  std::vector<SentPacket> gated_;
+  RequestNumber last_request_;
+};
+
+}  // namespace hitless::sctp::testing

@@ -1,0 +1,174 @@
+#include "sctp/standby.h"
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Takeover : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  void TakeOver() {
+    peer.Take();
+    gateway.HandOver();
+    gateway.Flush();
+  }
+};
+
+TEST_F(Takeover, SurvivorSacksUnpromptedAndRepeatsItself) {
+  Connect();
+  peer.Post(peer.Data(1, "never SACKed") + peer.Data(3, "nor this"));
+  TakeOver();
+  EXPECT_EQ(peer.Take(), Lines{"SACK 1 3-3"});
+  EXPECT_EQ(peer.taken[0].route.local, kSideB);
+  gateway.Advance(20s);
+  EXPECT_EQ(peer.Take(), Lines(2, "SACK 1 3-3"));
+}
+
+TEST_F(Takeover, SurvivorResendsSameBytesUnderSameTsn) {
+  Connect();
+  std::string text(3000, ' ');
+  std::iota(text.begin(), text.end(), 0);
+  gateway.Send(id, Text(text, 2));
+  gateway.Flush();
+  peer.Take();
+  const wire::Data original = LastData();
+  const Payload original_bytes(original.payload);
+  TakeOver();
+  peer.Send(peer.Sack(2));
+  peer.Take();
+  EXPECT_EQ(std::tuple(LastData().tsn, LastData().stream, LastData().ssn),
+            std::tuple(original.tsn, original.stream, original.ssn));
+  EXPECT_EQ(Payload(LastData().payload), original_bytes);
+}
+
+TEST_F(Takeover, OneProbeFindsThePeersPosition) {
+  Connect();
+  Send(20);
+  TakeOver();
+  Send(1);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 0", "DATA 1"}));
+  EXPECT_TRUE(LastData().immediate);
+  peer.Send(peer.Sack(16, {{2, 3}}));
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 17", "DATA 20", "DATA 21"}));
+}
+
+TEST_F(Takeover, LostProbeIsRepeatedLongBeforeTheTimeout) {
+  Connect();
+  Send(5);
+  TakeOver();
+  gateway.Advance(100ms);
+  EXPECT_EQ(peer.Take(kData), Lines(2, "DATA 1"));
+}
+
+TEST_F(Takeover, HorizonThatNeverLeftIsSentAll) {
+  Connect();
+  for (int i = 0; i < 3; ++i) gateway.Send(id, Text("x"));
+  gateway.engine().Flush(gateway.now());
+  TakeOver();
+  peer.Send(peer.Sack(1));
+  EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
+}
+
+TEST_F(Takeover, HotAssociationCatchesUpInAFewRoundTripsWithoutATimer) {
+  Connect();
+  Send(10);
+  for (int i = 0; i < 600; ++i) gateway.Send(id, Text(std::string(250, 'x')));  // 150 ms at 4,000 a second
+  TakeOver();
+  int round_trips = 0;
+  for (; inbox().confirmed != RequestNumber{610}; ++round_trips) {
+    ASSERT_LT(round_trips, 8);
+    peer.Take();
+    ASSERT_TRUE(LastData().immediate || LastData().tsn == peer.gateway_initial_tsn + 609);
+    const std::vector<SentPacket> packets = peer.taken;
+    for (size_t i = 0; i < packets.size(); ++i) {
+      peer.taken = {packets[i]};
+      if (i % 2 == 1 || i + 1 == packets.size()) peer.Post(peer.Sack(LastData().tsn - peer.gateway_initial_tsn + 1));
+    }
+    gateway.Flush();
+  }
+}
+
+TEST_F(Takeover, ShutdownGoesOnAtOnce) {
+  Connect();
+  gateway.engine().Shutdown(id);
+  TakeOver();
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 0", "SHUTDOWN 0"}));
+  peer.Send(peer.Shutdown(0));
+  TakeOver();
+  EXPECT_EQ(peer.Take(), Lines{"SHUTDOWN-ACK"});
+}
+
+TEST_F(Takeover, HandshakeGoesOnAtOnce) {
+  StartDialing();
+  TakeOver();
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+  peer.Send(peer.Init(kInitAck));
+  TakeOver();
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+}
+
+TEST_F(Takeover, SweepIsPacedAndBeginsWithTheBusy) {
+  for (peer.port = 1; peer.port <= 1000; ++peer.port) Connect();
+  gateway.Send(inbox().ups[500].id, Text("x"));
+  TakeOver();
+  EXPECT_LE(gateway.sent.size(), 128u);
+  EXPECT_EQ(wire::Packet::Parse(gateway.sent.at(0).bytes)->header.destination_port, 501);
+  gateway.Advance(10ms);
+  EXPECT_EQ(gateway.sent.size(), 1000u);
+}
+
+TEST_F(Takeover, ReplayedTailOfAWholeLifeIsHarmless) {
+  Connect();
+  peer.Send(peer.Data(1, "once"));
+  peer.Send(peer.Plain(kAbort));
+  TakeOver();
+  peer.Send(peer.CookieEcho(), Arrival::kReplayed);
+  peer.Send(peer.Data(1, "once"), Arrival::kReplayed);
+  peer.Send(peer.Heartbeat(), Arrival::kReplayed);
+  EXPECT_EQ(peer.Take(), Lines{});
+  EXPECT_EQ(inbox().texts(), Lines{"once"});
+}
+
+TEST_F(Takeover, ReplayedPacketsAddWhatIsNewAndNothingStale) {
+  Connect();
+  peer.Send(peer.Data(1, "logged"));
+  Send(1);
+  peer.Take();
+  gateway.HandOver();
+  peer.window = 0;
+  gateway.Receive(peer.route, peer.Build({}, peer.Init()), Arrival::kReplayed);
+  peer.Post(peer.Data(1, "logged") + peer.Data(2, "missed") + peer.Sack(1), Arrival::kReplayed);
+  Send(2);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 2", "DATA 2", "DATA 3"}));
+  EXPECT_EQ(inbox().texts(), (Lines{"logged", "missed"}));
+}
+
+TEST_F(Takeover, StandbyAnswersOnlyLoneHeartbeatsOfKnownAssociations) {
+  Connect();
+  peer.route.local = kSideB;
+  Bytes buffer;
+  const auto answer_to = [&](VerificationTag tag, const Script& chunks) {
+    return AnswerHeartbeat(gateway.standby_store(), {peer.route, peer.Build(tag, chunks)}, buffer);
+  };
+  EXPECT_FALSE(answer_to(peer.gateway_tag.next(), peer.Heartbeat()));
+  EXPECT_FALSE(answer_to(peer.gateway_tag, peer.Heartbeat() + peer.Data(1, "x")));
+  EXPECT_FALSE(answer_to(peer.gateway_tag, peer.Data(1, "x")));
+  const auto answer = answer_to(peer.gateway_tag, peer.Heartbeat());
+  ASSERT_TRUE(answer);
+  EXPECT_EQ(answer->route, peer.route);
+
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(gateway.sent.at(0).bytes, buffer);
+}
+
+TEST_F(Takeover, HeartbeatAnsweredByTheStandbyIsOnlyNoted) {
+  Connect();
+  EXPECT_EQ(Status().reached, (std::array{true, false}));
+  peer.route.local = kSideB;
+  peer.Send(peer.Heartbeat(), Arrival::kAnsweredByStandby);
+  EXPECT_EQ(peer.Take(), Lines{});
+  TakeOver();
+  EXPECT_EQ(Status().reached, (std::array{true, true}));
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -1,0 +1,102 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Window : public EngineTest {
+ protected:
+  static constexpr uint32_t kWindow = 64 * kKiB;
+
+  Window() { group().receive_window = kWindow; }
+
+  // Returns whether the chunk was taken.
+  bool Offer(uint32_t number) {
+    const uint64_t refused_before = gateway.counters.refused_chunks;
+    peer.Send(peer.Data(number, std::string(1400, 'x')));
+    EXPECT_EQ(peer.Take(kSack).size(), 1u);
+    return gateway.counters.refused_chunks == refused_before;
+  }
+  // Returns the first chunk that was refused.
+  uint32_t Fill(uint32_t number = 1) {
+    while (Offer(number)) ++number;
+    return number;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Window, ::testing::Bool(), NameOfRun);
+
+TEST_P(Window, ClosesForASlowReaderAndOpensUnprompted) {
+  Connect();
+  gateway.StopReading();
+  const uint32_t refused = Fill();
+  EXPECT_EQ(LastWindow(), 0u);
+  EXPECT_GE((refused - 1) * 1400, kWindow);
+  EXPECT_LT((refused - 1) * 1400, kWindow + 3 * 1400);
+  MaybeHandOver();
+  gateway.ResumeReading();
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(kSack).size(), 1u);
+  EXPECT_EQ(LastWindow(), kWindow);
+}
+
+TEST_P(Window, RefusedProbeIsTakenAsSoonAsThereIsRoom) {
+  Connect();
+  gateway.StopReading();
+  MaybeHandOver();
+  const uint32_t refused = Fill();
+  gateway.ResumeReading();
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(), Lines{"SACK " + std::to_string(refused)});
+}
+
+TEST_P(Window, NoProbeIsRefusedThirtyTimesUntilABoundedReserveIsFull) {
+  Connect();
+  gateway.StopReading();
+  uint32_t number = Fill();
+  for (int sends = 1; sends < 30; ++sends) {
+    if (number == 100 && sends == 11) MaybeHandOver();
+    if (Offer(number)) ++number, sends = 0;
+  }
+  EXPECT_GT(number, 1500u);
+  EXPECT_LT(gateway.store().inbound_bytes(), 3 * kMiB);
+}
+
+TEST_P(Window, HoleIsFilledThoughTheWindowIsClosed) {
+  Connect();
+  const uint32_t refused = Fill(2);
+  EXPECT_EQ(LastWindow(), 0u);
+  MaybeHandOver();
+  EXPECT_TRUE(Offer(1));
+  EXPECT_GE(inbox().messages.size(), refused - 1);
+}
+
+TEST_P(Window, LargestMessagePassesASmallWindowWithoutClosingIt) {
+  Connect();
+  constexpr uint32_t kFragments = kMaxMessageSize / 1024;
+  for (uint32_t number = 1; number <= kFragments; ++number) {
+    peer.Send(peer.Data(number, std::string(1024, 'x'), {.beginning = number == 1, .ending = number == kFragments}));
+    peer.Take();
+    ASSERT_EQ(LastWindow(), kWindow);
+    if (number == kFragments / 2) MaybeHandOver();
+  }
+  ASSERT_EQ(inbox().messages.size(), 1u);
+  EXPECT_EQ(inbox().messages[0].payload.size(), kMaxMessageSize);
+}
+
+TEST_P(Window, NodeBudgetClosesWindowsButLeavesOthersALittle) {
+  gateway.config.receive_memory = 32 * kKiB;
+  ScriptedPeer other(gateway);
+  other.port = 6000;
+  other.Connect();
+  Connect();
+  gateway.StopReading();
+  Fill();
+  EXPECT_EQ(LastWindow(), 0u);
+  EXPECT_LT(gateway.store().inbound_bytes(), 40 * kKiB);
+  MaybeHandOver();
+  other.Send(other.Data(1, "small"));
+  EXPECT_EQ(other.Take(), Lines{"SACK 1"});
+  EXPECT_GT(wire::Sack::Parse(other.Last(kSack))->window, 1500u);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

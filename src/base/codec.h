@@ -31,7 +31,9 @@ template <typename T>
 concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 
 template <typename T>
-concept List = requires(T list) { list.emplace_back(); };
+concept List = requires(T list) {
+  list.emplace_back();
+};
 
 class Encoder {
  public:
@@ -176,11 +178,11 @@ std::optional<Variant> DecodeRecord(const RawRecord& raw) {
     return std::nullopt;
   } else {
     if (raw.type != std::variant_alternative_t<I, Variant>::kType) return DecodeRecord<Variant, I + 1>(raw);
-    std::optional<Variant> record(std::in_place, std::in_place_index<I>);
+    std::variant_alternative_t<I, Variant> record;
     Decoder decoder(raw.fields);
-    decoder(std::get<I>(*record));
-    if (!decoder.ok()) record.reset();
-    return record;
+    decoder(record);
+    if (!decoder.ok()) return std::nullopt;
+    return std::optional<Variant>(std::in_place, std::in_place_index<I>, std::move(record));
   }
 }
 

@@ -42,12 +42,12 @@ Outcome Association::Flush() {
   if (!paths_.peer_unreachable()) {
     // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
     Bundler bundler(context_, tcb_);
-    steerer_.Flush(bundler);
+    if (steers()) steerer_.Flush(bundler);
     if (takes_data()) receiver_.Flush(bundler);
     closer_.Flush(bundler);
     more_to_send_ = sender_.Flush(bundler);
     bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.
-    heartbeats_.Flush(bundler);
+    if (sends_heartbeats()) heartbeats_.Flush(bundler);
   }
   if (!paths_.peer_unreachable()) return std::nullopt;
   return Ending{CloseReason::kPeerUnreachable, "the peer does not answer",
@@ -56,7 +56,8 @@ Outcome Association::Flush() {
 
 Instant Association::deadline() const {
   if (more_to_send_) return context_.now;
-  return std::min({sender_.deadline(), heartbeats_.deadline(), steerer_.deadline(), closer_.deadline(), repeat_at_});
+  return std::min({sender_.deadline(), closer_.deadline(), repeat_at_, steers() ? steerer_.deadline() : kNever,
+                   sends_heartbeats() ? heartbeats_.deadline() : kNever});
 }
 
 }  // namespace hitless::sctp

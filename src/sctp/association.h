@@ -62,6 +62,9 @@ class Association {
   // association.cc
   void RepeatResumption();
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
+  // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
+  bool steers() const { return tcb_.state != State::kShutdownAckSent; }
+  bool sends_heartbeats() const { return steers() && tcb_.state != State::kShutdownSent; }  // RFC 9260, 8.3
 
   Context& context_;
   const Tcb& tcb_;

@@ -33,7 +33,7 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
                              progress);
   }
   if (sack) OnWindow(sack->window, progress.highest.has_value());
-  if (sack || progress.earliest_acknowledged != 0) position_unknown_ = false;
+  if (sack || progress.earliest_acknowledged != 0 || outstanding_.size() == 0) position_unknown_ = false;
   if (sack || advanced) paths_.OnPeerHeard();
   OnProgress(progress);
   if (progress.lost != 0) OnLoss(progress.lost);

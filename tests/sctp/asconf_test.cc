@@ -126,6 +126,7 @@ TEST_P(Asconf, PeerMovesToANewAddressWithDataInFlight) {
   Send(1);
   EXPECT_EQ(gateway.sent.back().route.remote, kPeer);
   peer.AnswerHeartbeat();
+  peer.Take();
   MaybeHandOverAndObey();
   peer.SendAuthenticated(Request(2, {{kDeleteAddress, kPeer}}));
   EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});

@@ -30,6 +30,7 @@ TEST_P(Paths, SecondAddressGetsNoDataUntilItReturnsOurNonce) {
   gateway.Advance(600ms);
   EXPECT_EQ(Status().paths[1].state, PathState::kUnconfirmed);
   EXPECT_EQ(DestinationOf(kData), kPeer);
+  peer.Send(peer.Sack(1));
   peer.AnswerHeartbeat();
   MaybeHandOver();
   EXPECT_EQ(Status().paths[1].state, PathState::kActive);

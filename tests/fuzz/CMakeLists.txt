@@ -1,0 +1,30 @@
+# libFuzzer needs clang and an instrumented build of its own, so the ordinary build makes one in build/fuzz, of the
+# fuzz targets and nothing else, and runs each briefly. For a long run:
+#
+#   cmake --preset fuzz && cmake --build build/fuzz --target fuzzers
+#   build/fuzz/bin/fuzz_association -max_total_time=600
+
+# hitless_fuzzer(NAME [DEPENDENCY...]) makes fuzz_NAME from NAME_fuzzer.cc.
+function(hitless_fuzzer name)
+  if(HITLESS_FUZZ)
+    add_executable(fuzz_${name} ${name}_fuzzer.cc)
+    target_link_libraries(fuzz_${name} PRIVATE ${ARGN})
+    target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers fuzz_${name})
+  else()
+    add_test(NAME fuzz_${name} COMMAND ${fuzz_build}/bin/fuzz_${name} -max_total_time=5 -verbosity=0)
+    set_tests_properties(fuzz_${name} PROPERTIES FIXTURES_REQUIRED fuzzers)
+  endif()
+endfunction()
+
+if(HITLESS_FUZZ)
+  add_custom_target(fuzzers)
+else()
+  set(fuzz_build ${PROJECT_SOURCE_DIR}/build/fuzz)
+  add_test(NAME build_fuzzers WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+           COMMAND sh -c "${CMAKE_COMMAND} --preset fuzz && ${CMAKE_COMMAND} --build build/fuzz --target fuzzers -j $(nproc)")
+  set_tests_properties(build_fuzzers PROPERTIES FIXTURES_SETUP fuzzers RUN_SERIAL ON)
+endif()
+
+hitless_fuzzer(packet hitless_sctp)
+hitless_fuzzer(association sctp_test_support)

@@ -34,6 +34,11 @@ void Node::OnPacket(Instant now, const sctp::Datagram& datagram) {
   if (standby_) standby_->OnPacket(datagram);
 }
 
+void Node::OnInputDeferred(Instant now) {
+  context_.watch.Advance(now);
+  if (primary_) primary_->OnInputDeferred();
+}
+
 void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
   if (!context_.mate.OnHeartbeat(network, heartbeat)) ++context_.counters.malformed_from_mate;

@@ -27,6 +27,8 @@ class Node final : private mailbox::Outbox {
   void Recover(uint64_t segment, ByteView piece);
 
   void OnPacket(Instant now, const sctp::Datagram& datagram);
+  // The host is leaving peers' packets unread for reasons of its own, so their silence means nothing.
+  void OnInputDeferred(Instant now);
   void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);
   void OnSegmentAnswered(Instant now);
   void OnArbiterReply(Instant now, const pair::ArbiterReply& reply);

@@ -25,6 +25,7 @@ class Primary final : private sctp::PacketSink {
   void Hold(const replication::Output& output) { gate_.Hold(output); }
 
   void OnPacket(const sctp::Datagram& datagram);
+  void OnInputDeferred() { hearing_.OnPeerHeard(); }
   // Returns false for a message that breaks the protocol.
   bool OnLinkMessage(ConnectionId id, const link::Message& message);
 

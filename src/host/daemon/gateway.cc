@@ -59,6 +59,7 @@ absl::Status Gateway::MeetMateAndArbiter() {
 
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
+  if (heed() != Urgency::kLoad) node_.OnInputDeferred(now);
   const Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
   connections_.Flush(Party::kMate);

@@ -10,7 +10,7 @@
 namespace hitless::host {
 namespace {
 
-constexpr Duration kInputPerTurn = 1ms;
+constexpr Duration kInputPerTurn = 500us;
 constexpr Duration kSwitchoverPatience = 3s;
 // The successor needs us while it takes up its role: we relay for it, and it gates on us.
 constexpr Duration kLingerAfterSwitchover = 200ms;

@@ -2,8 +2,6 @@
 
 #include <span>
 
-#include "host/system/clock.h"
-
 namespace hitless::host {
 
 EventLoop::EventLoop() : control_set_(epoll_create1(EPOLL_CLOEXEC)), whole_set_(epoll_create1(EPOLL_CLOEXEC)) {
@@ -24,6 +22,7 @@ void EventLoop::Wait(Instant deadline, Urgency heed) {
 }
 
 void EventLoop::Dispatch(Instant until) {
+  until_ = until;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[i].data.ptr);
     if (watch && watch->urgency_ == Urgency::kControl) watch->handler_();
@@ -34,7 +33,7 @@ void EventLoop::Dispatch(Instant until) {
     const auto* watch = static_cast<Watch*>(ready_[(i + rotation_) % ready_count_].data.ptr);
     if (!watch || watch->urgency_ != Urgency::kLoad) continue;
     watch->handler_();
-    if (Now() >= until) break;
+    if (!has_time()) break;
   }
   ready_count_ = 0;
 }

@@ -6,8 +6,8 @@
 #include <functional>
 #include <memory>
 
-#include "base/time.h"
 #include "host/system/channel.h"
+#include "host/system/clock.h"
 
 namespace hitless::host {
 
@@ -24,9 +24,11 @@ class EventLoop {
 
   // Sleeps until `deadline`, or until something at least as urgent as `heed` is ready.
   void Wait(Instant deadline, Urgency heed);
-  // Calls the handlers of what Wait found: all control, then the load until `until`. Each must do a bounded amount,
-  // and is called again after the next Wait if it has left something.
+  // Calls the handlers of what Wait found: all control, then the load until `until`. Each works in small slices, at
+  // least one, and is called again after the next Wait if it has left something.
   void Dispatch(Instant until = kNever);
+  // Whether a handler may begin another slice. Time is the measure, because on a crowded host any count is too many.
+  bool has_time() const { return Now() < until_; }
 
   // Has the loop's thread run `task` soon, as control.
   void Post(std::function<void()> task) { tasks_.Push(std::move(task)); }
@@ -44,6 +46,7 @@ class EventLoop {
   std::array<epoll_event, 64> ready_;
   size_t ready_count_ = 0;
   size_t rotation_ = 0;
+  Instant until_ = kNever;
   Channel<std::function<void()>> tasks_;
   std::unique_ptr<Watch> tasks_watch_;
 };

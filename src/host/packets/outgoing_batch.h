@@ -14,7 +14,7 @@ struct Share {
 // Packets on their way to the kernel. Once it is filled, several threads may each send a share of it.
 class OutgoingBatch {
  public:
-  static constexpr size_t kCapacity = 128;  // under a millisecond of sending
+  static constexpr size_t kCapacity = 32;  // a slice of work, for the loop
 
   struct Losses {
     size_t packets = 0;

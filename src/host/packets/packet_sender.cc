@@ -4,11 +4,14 @@
 
 #include <cstring>
 
+#include "host/system/clock.h"
+
 namespace hitless::host {
 namespace {
 
+constexpr Duration kSendingPerTurn = 1ms;
 constexpr size_t kWorthHandingOver = 24;
-constexpr size_t kCongestedAt = 2048;
+constexpr size_t kCongestedAt = 1024;
 constexpr size_t kMaxWaiting = 128 * 1024;
 
 }  // namespace
@@ -37,8 +40,9 @@ bool PacketSender::Flush() {
   if (batches_.empty()) return false;
   // While a helper has packets, any sent from here could overtake them.
   if (helpers_.empty() || (batches_.front()->size() < kWorthHandingOver && HelpersBacklog() == 0)) {
-    Note(batches_.front()->Send());
-    batches_.pop_front();
+    for (const Instant until = Now() + kSendingPerTurn; !batches_.empty() && Now() < until; batches_.pop_front()) {
+      Note(batches_.front()->Send());
+    }
     return !batches_.empty();
   }
   for (const auto& batch : batches_) {

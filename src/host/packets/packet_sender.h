@@ -15,7 +15,7 @@ class PacketSender {
   PacketSender(unsigned helpers, EventLog& log);
 
   void Queue(int socket, const sctp::Datagram& datagram, uint32_t mark);
-  // Does a bounded amount. Returns true if it should be called again without sleeping.
+  // Works for a millisecond at most. Returns true if it should be called again without sleeping.
   bool Flush();
 
   // More is waiting than will leave in a few milliseconds, so no more input should be taken.

@@ -39,10 +39,18 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
     });
   } else {
     watches_.emplace_back(loop_, socket->descriptor(), Urgency::kLoad,
-                          [this, index = sockets_.size()] { received_ += sockets_[index].Receive(space_, handler_); });
+                          [this, index = sockets_.size()] { Receive(sockets_[index]); });
   }
   sockets_.push_back(*std::move(socket));
   return absl::OkStatus();
+}
+
+void PeerNetwork::Receive(const PeerSocket& socket) {
+  size_t count = 0;
+  do {
+    count = socket.Receive(space_, handler_);
+    received_ += count;
+  } while (count == ReceiveSpace::kSlots && loop_.has_time());
 }
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {

@@ -27,6 +27,7 @@ class PeerNetwork {
  private:
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
+  void Receive(const PeerSocket& socket);
 
   EventLoop& loop_;
   EventLog& log_;

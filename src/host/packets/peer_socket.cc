@@ -7,7 +7,6 @@ namespace {
 
 // Not a power of two, or the heads of all packets would compete for the same few cache lines.
 constexpr size_t kSlotSize = 64 * kKiB + 448;
-constexpr size_t kMaxPacketsPerTurn = 6 * ReceiveSpace::kSlots;
 
 constexpr int kReceiveBuffer = 16 * kMiB;
 // Packets that wait for a dead peer's ARP count against the socket: by default up to 208 KiB for each of 1,024
@@ -71,13 +70,9 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
 }
 
 size_t PeerSocket::Receive(ReceiveSpace& space, const PacketHandler& handler) const {
-  size_t received = 0;
-  for (size_t filled = ReceiveSpace::kSlots; filled == ReceiveSpace::kSlots && received < kMaxPacketsPerTurn;) {
-    filled = space.Fill(socket_.get());
-    received += filled;
-    for (size_t slot = 0; slot < filled; ++slot) handler(Unwrap(space.sender(slot), space.content(slot)));
-  }
-  return received;
+  const size_t filled = space.Fill(socket_.get());
+  for (size_t slot = 0; slot < filled; ++slot) handler(Unwrap(space.sender(slot), space.content(slot)));
+  return filled;
 }
 
 sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, ByteView content) const {

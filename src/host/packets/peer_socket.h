@@ -13,7 +13,7 @@ using PacketHandler = std::function<void(const sctp::Datagram&)>;
 // Room for the packets of one system call, each of any size that IP can reassemble.
 class ReceiveSpace {
  public:
-  static constexpr size_t kSlots = 64;
+  static constexpr size_t kSlots = 32;
 
   ReceiveSpace();
 
@@ -38,7 +38,7 @@ class PeerSocket {
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                          EventLog& log);
 
-  // Hands over what has arrived, up to a limit, and returns the number of packets.
+  // Hands over what has arrived, as much as fits the space, and returns the number of packets.
   size_t Receive(ReceiveSpace& space, const PacketHandler& handler) const;
   sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
 

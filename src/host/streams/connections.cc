@@ -9,9 +9,6 @@ constexpr size_t kMaxConnections = 512;
 // The protocols above have windows of their own. These stop only a reader that ignores them.
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
 constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
-// About half a millisecond of work each. An application's bytes cost more, as they become packets.
-constexpr size_t kLinkBytesPerTurn = 256 * kKiB;
-constexpr size_t kApplicationBytesPerTurn = 96 * kKiB;
 
 }  // namespace
 
@@ -92,12 +89,12 @@ void Connections::Adopt(Doorkeeper::Arrival arrival) {
 }
 
 void Connections::OnReady(ConnectionId id) {
-  Connection* connection = FindOpen(id);
-  if (!connection) return;
-  const ByteView bytes = connection->stream->Read(
-      *scratch_, connection->party == Party::kMate ? kLinkBytesPerTurn : kApplicationBytesPerTurn);
-  if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
-  if (connection->stream->ended()) Drop(id);
+  while (Connection* connection = FindOpen(id)) {
+    const ByteView bytes = connection->stream->Read(*scratch_);
+    if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
+    if (connection->stream->ended()) return Drop(id);
+    if (connection->stream->drained() || !loop_.has_time()) return;
+  }
 }
 
 void Connections::Drop(ConnectionId id) {

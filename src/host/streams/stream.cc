@@ -11,8 +11,9 @@ bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-ByteView Stream::Read(Scratch& scratch, size_t limit) {
-  const ssize_t size = recv(socket_.get(), scratch.received_.data(), std::min(limit, Scratch::kMaxRead), 0);
+ByteView Stream::Read(Scratch& scratch) {
+  const ssize_t size = recv(socket_.get(), scratch.received_.data(), scratch.received_.size(), 0);
+  drained_ = size < std::ssize(scratch.received_);
   if (size <= 0) {
     ended_ = size == 0 || !WouldBlock();
     return {};

@@ -13,7 +13,7 @@ class Stream {
   // Space that all the streams of a thread share.
   class Scratch {
    public:
-    static constexpr size_t kMaxRead = 256 * kKiB;
+    static constexpr size_t kMaxRead = 32 * kKiB;  // a slice of work, for the loop
 
    private:
     friend class Stream;
@@ -21,8 +21,9 @@ class Stream {
     std::array<uint8_t, kMaxRead + TlsSession::kMaxRecordSize> plain_;
   };
 
-  // Reads once, about `limit` bytes at most. The result lies in `scratch`, and may be empty.
-  ByteView Read(Scratch& scratch, size_t limit);
+  // Reads once. The result lies in `scratch`, and may be empty.
+  ByteView Read(Scratch& scratch);
+  bool drained() const { return drained_; }  // as of the last Read
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
 
@@ -37,6 +38,7 @@ class Stream {
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   ByteQueue outgoing_;
+  bool drained_ = true;
   bool ended_ = false;
 };
 

@@ -23,6 +23,10 @@ bool Ledger::IsUp(AssociationId id) const {
 }
 
 void Ledger::OnInherited(const frame::Inherited& inherited) {
+  if (const auto known = entries_.find(inherited.info.id); known != entries_.end()) {
+    known->second.last_inherited = std::max(known->second.last_inherited, inherited.unconfirmed);
+    return;
+  }
   OnUp(inherited.info);
   Entry& entry = entries_[inherited.info.id];
   if (inherited.up_to_come) entry.state = State::kUpToCome;
@@ -86,10 +90,10 @@ bool Ledger::OnDown(const mailbox::Down& down, bool genuine) {
   const auto found = entries_.find(down.info.id);
   if (found == entries_.end()) return genuine;
   Entry& entry = found->second;
-  const bool reported = std::exchange(entry.state, State::kEnded) == State::kReported;
+  const bool reported = std::exchange(entry.state, lost_ ? State::kReported : State::kEnded) == State::kReported;
   // What has not been reported as failed by now was confirmed, though a takeover may have swallowed the word.
   OnConfirmed(down.info.id, std::max(down.last_queued, entry.last_inherited));
-  if (entry.unconfirmed.empty()) entries_.erase(found);
+  if (!lost_ && entry.unconfirmed.empty()) entries_.erase(found);
   return !reported;
 }
 

@@ -29,6 +29,8 @@ class Ledger {
   bool OnSendFailed(const mailbox::SendFailed& failed, bool genuine);
   bool OnDown(const mailbox::Down& down, bool genuine);
 
+  // From now on no Down is forgotten: both nodes may come back, each with one of its own.
+  void OnLost() { lost_ = true; }
   // Issues the notices for everything on record.
   void ReportAllFailed();
 
@@ -38,7 +40,7 @@ class Ledger {
     kUpToCome,  // inherited before its Up
     kUp,
     kClosing,
-    kReported,  // by the library
+    kReported,  // by the library, or since the lineage was lost
   };
   struct Entry {
     State state = State::kEnded;
@@ -58,6 +60,7 @@ class Ledger {
   Inbox& inbox_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
   size_t queued_ = 0;
+  bool lost_ = false;
 };
 
 }  // namespace hitless::client

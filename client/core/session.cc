@@ -20,7 +20,9 @@ Session::Session(Lineage lineage, Origin origin, const Options& options, Inbox& 
       inbox_(inbox),
       introduced_(origin == Origin::kIncumbent),
       abandoned_(origin == Origin::kLatecomer),
-      ledger_(inbox) {}
+      ledger_(inbox) {
+  if (abandoned_) ledger_.OnLost();
+}
 
 void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId instance) {
   cursor_.Follow(inbox_);
@@ -69,6 +71,12 @@ void Session::Attach(Link& link, mailbox::InstanceId instance) {
   committed_there_ = {};
   backlog_.Rewind();
   if (link.role().last_genuine) Abandon();
+  // A deposed primary's store may end in deliveries that it never replicated, whose numbers its successor has reused.
+  if (salvaged_epoch_ && link.role().epoch > *salvaged_epoch_) {
+    salvaged_epoch_.reset();
+    last_genuine_received_ = last_certain_;
+    rewound_ = true;
+  }
   cursor_.MoveTo(std::min(last_genuine_received_, link.role().last_genuine.value_or(last_genuine_received_)));
   credit_ = 0;
   credit_ = std::max<int64_t>(SpareCredit(), 0);
@@ -86,6 +94,7 @@ void Session::Leave(Instant now) {
 }
 
 void Session::Abandon() {
+  ledger_.OnLost();
   if (std::exchange(abandoned_, true) || !introduced_) return;
   inbox_.PushOwn({Lost{}});
   ledger_.ReportAllFailed();
@@ -102,7 +111,7 @@ Session::Verdict Session::OnFrame(const frame::FromGateway& frame, size_t frame_
   const uint32_t term = link_->role().term;
   Verdict verdict = Verdict::kFine;
   std::visit(Overloaded{[&](const frame::Inherited& inherited) {
-                          if (inherited.term == term && !introduced_) inherited_.push_back(inherited);
+                          if (inherited.term == term && (!introduced_ || abandoned_)) inherited_.push_back(inherited);
                         },
                         [&](const frame::Attached& attached) {
                           if (attached.term == term && !attached_) OnAttached(attached);
@@ -128,25 +137,39 @@ void Session::OnAttached(const frame::Attached& attached) {
   attached_ = true;
   maybe_seen_ = attached.maybe_seen;
   send_memory_ = attached.send_memory;
+  // We may have had the lineage from a stale copy, or have been deposed and never told.
+  const RequestNumber last_known = std::max(accepted_, RequestNumber{first_request_.value - 1});
+  const bool overtaken = introduced_ && abandoned_ && attached.new_owner &&
+                         (attached.last_request > last_known || attached.committed > cursor_.received());
   if (attached.committed > cursor_.received() && (!introduced_ || abandoned_)) {
     cursor_.MoveTo(attached.committed);
     const DeliveryNumber genuine =
         std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));
-    last_genuine_received_ = std::max(last_genuine_received_, genuine);
+    if (genuine > last_genuine_received_) NoteGenuine(genuine);
   }
   if (!std::exchange(introduced_, true)) Introduce(attached);
+  if (overtaken) {
+    last_request_ = last_known;
+    inbox_.Push({.what = Recovered{attached.checkpoint, Inherit()}, .late = true});
+  }
   Accept(attached.last_request);
+}
+
+std::vector<Up> Session::Inherit() {
+  joined_late_ = abandoned_ || link_->role().standing == frame::Standing::kRetired;
+  std::vector<Up> associations;
+  for (const frame::Inherited& inherited : std::exchange(inherited_, {})) {
+    ledger_.OnInherited(inherited);
+    if (!inherited.up_to_come) associations.push_back(ToUp(inherited.info));
+  }
+  return associations;
 }
 
 void Session::Introduce(const frame::Attached& attached) {
   last_request_ = attached.last_request;
   first_request_ = last_request_.next();
   checkpoint_ = attached.checkpoint;
-  std::vector<Up> associations;
-  for (const frame::Inherited& inherited : std::exchange(inherited_, {})) {
-    ledger_.OnInherited(inherited);
-    if (!inherited.up_to_come) associations.push_back(ToUp(inherited.info));
-  }
+  std::vector<Up> associations = Inherit();
   if (origin_ == Origin::kLatecomer) {
     inbox_.Push({.what = Recovered{checkpoint_, std::move(associations)}, .late = true});
   } else {
@@ -154,6 +177,15 @@ void Session::Introduce(const frame::Attached& attached) {
     inbox_.Push({Resumed{checkpoint_, std::move(associations), fresh}});
   }
   if (origin_ == Origin::kSuccessor || link_->role().last_genuine) inbox_.Push({Lost{}});
+}
+
+void Session::NoteGenuine(DeliveryNumber number) {
+  last_genuine_received_ = number;
+  if (link_->role().last_genuine) {
+    salvaged_epoch_ = link_->role().epoch;
+  } else {
+    last_certain_ = number;
+  }
 }
 
 void Session::Accept(RequestNumber through) {
@@ -169,10 +201,12 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
   // If we have got into a later epoch's deliveries, whatever a salvaged store has beyond our cursor is a tail that it
   // never replicated. No peer saw that acknowledged, and the successor may have delivered it under other numbers.
   const bool genuine = !role.last_genuine || (delivery.number <= *role.last_genuine && role.epoch >= latest_received_);
-  if (genuine) last_genuine_received_ = delivery.number;
+  if (genuine) NoteGenuine(delivery.number);
   if (genuine && delivery.number > role.last_inherited) latest_received_ = role.epoch;
   if (std::optional<Event> event = ToEvent(delivery.content, genuine)) {
-    event->maybe_seen = delivery.number <= maybe_seen_;
+    // An earlier instance that outlived the lineage had these notices from its own library.
+    const bool issued_elsewhere = joined_late_ && (event->As<Down>() || event->As<SendFailed>());
+    event->maybe_seen = delivery.number <= maybe_seen_ || issued_elsewhere || rewound_;
     event->late = abandoned_;
     inbox_.Push(std::move(*event));
   }
@@ -202,7 +236,10 @@ std::optional<Event> Session::ToEvent(const mailbox::SendFailed& failed, bool ge
 std::optional<Event> Session::ToEvent(const mailbox::Down& down, bool genuine) {
   if (!ledger_.OnDown(down, genuine)) return std::nullopt;
   const bool salvaged = link_->role().last_genuine.has_value();
-  return Event{Down{down.info.id.value, ToReason(down.reason), down.inbound_may_be_missing || salvaged, salvaged}};
+  // A deposed primary sees the peer acknowledge what its successor has sent, and blames the peer.
+  const bool misjudged = salvaged && down.reason == sctp::CloseReason::kProtocolViolation;
+  const CloseReason reason = misjudged ? CloseReason::kGatewayFailed : ToReason(down.reason);
+  return Event{Down{down.info.id.value, reason, down.inbound_may_be_missing || salvaged, salvaged}};
 }
 
 bool Session::IsFull(bool for_sends) const {

@@ -48,6 +48,8 @@ class Session {
   void Attach(Link& link, mailbox::InstanceId instance);
   void OnAttached(const frame::Attached& attached);
   void Introduce(const frame::Attached& attached);
+  std::vector<Up> Inherit();  // returns those that the application must be told of
+  void NoteGenuine(DeliveryNumber number);
   void Accept(RequestNumber through);
   bool IsFull(bool for_sends) const;
   int64_t SpareCredit() const;
@@ -66,10 +68,14 @@ class Session {
   Instant behind_since_ = kNever;  // since when only earlier ones have been on offer
   bool introduced_;
   bool abandoned_;
+  bool joined_late_ = false;  // the lineage was over when the mailbox became ours
 
   Cursor cursor_;
   DeliveryNumber last_genuine_received_;
-  Epoch latest_received_;  // the latest epoch known to have made a delivery that we have received
+  Epoch latest_received_;                // the latest epoch known to have made a delivery that we have received
+  DeliveryNumber last_certain_;          // that came from a store which was not salvaged
+  std::optional<Epoch> salvaged_epoch_;  // of the store that the later ones came from
+  bool rewound_ = false;                 // to last_certain_, so that anything may now come again
   Ledger ledger_;
   Backlog backlog_;
   RequestNumber first_request_{1};

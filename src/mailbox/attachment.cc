@@ -14,7 +14,7 @@ constexpr Duration kConfirmationDelay = 2ms;
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-                       const frame::Attach& attach, size_t send_memory, Counters& counters)
+                       const frame::Attach& attach, bool new_owner, size_t send_memory, Counters& counters)
     : service_(service),
       application_(application),
       mailbox_(*service.store.Find(application)),
@@ -22,6 +22,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       requests_(service, config, mailbox_, application, counters),
       term_(attach.term),
       resuming_(attach.resuming),
+      new_owner_(new_owner),
       send_memory_(send_memory),
       delivered_(std::min(attach.received, mailbox_.position().last)) {
   OnCredit(attach.credit);
@@ -93,7 +94,8 @@ void Attachment::Welcome(Bytes& out) {
                                     .committed = position.committed,
                                     .maybe_seen = position.maybe_seen,
                                     .send_memory = send_memory_,
-                                    .checkpoint = resuming_ ? Bytes() : position.checkpoint});
+                                    .checkpoint = resuming_ ? Bytes() : position.checkpoint,
+                                    .new_owner = new_owner_});
 }
 
 bool Attachment::CanDeliver() const {

@@ -9,7 +9,7 @@ class Attachment {
  public:
   // The instance must own the mailbox by now. `send_memory` is its application's share.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, size_t send_memory, Counters& counters);
+             const frame::Attach& attach, bool new_owner, size_t send_memory, Counters& counters);
 
   Requests& requests() { return requests_; }
   void OnCredit(uint32_t bytes);
@@ -32,6 +32,7 @@ class Attachment {
   Requests requests_;
   uint32_t term_;
   bool resuming_;
+  bool new_owner_;
   size_t send_memory_;
 
   // A paced walk over the associations. It tells a new owner what it inherits, before anything else, and one that

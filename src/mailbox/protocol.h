@@ -147,8 +147,10 @@ struct Attached {
   DeliveryNumber maybe_seen;
   uint64_t send_memory = 0;  // for this application's unconfirmed sends, in units of sctp::Charge
   Bytes checkpoint;          // only for a new owner
+  bool new_owner = false;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint);
+    visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
+          self.new_owner);
   }
 };
 

@@ -145,6 +145,8 @@ Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   for (const auto& [id, other] : connections_) {
     if (other->application != candidate.application || other->instance != signs.owner) continue;
     if (signs.owner == InstanceId{}) break;
+    // An instance that has moved on to a later lineage stays connected here, but may never attach again.
+    if (!service_->engine && !other->attachment) continue;
     signs.connected = true;
     signs.attached = signs.attached || other->attachment;
     signs.last_heard = std::max(signs.last_heard, other->last_heard);
@@ -165,7 +167,8 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
     outbox_.Close(previous->id);
     connections_.erase(ConnectionId(previous->id));
   }
-  if (service_->store.PositionOf(application).owner != attach.instance) {
+  const bool new_owner = service_->store.PositionOf(application).owner != attach.instance;
+  if (new_owner) {
     ++counters_.owner_changes;
     service_->recorder.Record(Claimed{application, attach.instance});
     log_.Write(Severity::kInfo, "application_owner_changed",
@@ -174,7 +177,7 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   ++counters_.attachments;
   const size_t share = config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1);
   connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, application, attach, share, counters_);
+  connection.attachment.emplace(*service_, config_, application, attach, new_owner, share, counters_);
 }
 
 void Server::Depose(Connection& connection) {

@@ -73,6 +73,7 @@ class Node final : private mailbox::Outbox {
   pair::Progress Progress() const;
   void ChangeRole();
   void BecomePrimary(Role former);
+  void StopWork();
   void DiscardState();
   void AnnounceRole(Role former);
   void Steer();

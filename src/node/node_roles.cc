@@ -24,6 +24,8 @@ const char* Explain(pair::Reason reason) {
       return "the primary resuming from its journal";
     case pair::Reason::kAfresh:
       return "a fresh start, which inherited no association";
+    case pair::Reason::kEnded:
+      return "the end of a lineage that nobody could continue";
   }
   return "something that this version does not know";
 }
@@ -40,9 +42,11 @@ void Node::ChangeRole() {
 
   switch (role_) {
     case Role::kJoining:
+      context_.membership.has_remains() ? StopWork() : DiscardState();
+      break;
     case Role::kCatchingUp:
       DiscardState();
-      if (role_ == Role::kCatchingUp) standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt);
+      standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt);
       break;
     case Role::kStandby:
       if (former == Role::kCatchingUp) break;
@@ -54,9 +58,7 @@ void Node::ChangeRole() {
       BecomePrimary(former);
       break;
     case Role::kRetired:
-      standby_.reset();
-      primary_.reset();
-      context_.link.CloseAllBut(std::nullopt);
+      StopWork();
       retiree_ = std::make_unique<Retiree>(context_, *replica_);
       break;
   }
@@ -72,6 +74,13 @@ void Node::BecomePrimary(Role former) {
   context_.link.CloseAllBut(legacy.session);
   primary_ = std::make_unique<Primary>(context_, *replica_, std::move(legacy), resuming ? recovered_to_ : std::nullopt);
   server_.Serve(context_.watch.now(), primary_->service());
+}
+
+void Node::StopWork() {
+  standby_.reset();
+  primary_.reset();
+  retiree_.reset();
+  context_.link.CloseAllBut(std::nullopt);
 }
 
 void Node::DiscardState() {

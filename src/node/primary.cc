@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "wire/packet.h"
 
 namespace hitless::node {
 namespace {
@@ -43,7 +44,10 @@ mailbox::Service Primary::service() {
 }
 
 void Primary::OnPacket(const sctp::Datagram& datagram) {
-  hearing_.OnPeerHeard();
+  hearing_.OnPacket();
+  const auto type = wire::FirstChunkType(datagram.packet);
+  const bool answer = type == wire::ChunkType::kSack || type == wire::ChunkType::kHeartbeatAck;
+  if (answer && (IsOwn(datagram.route.local) || !context_.mate.stance().holds_own_address)) hearing_.OnPeerHeard();
   Receive(datagram, sctp::Arrival::kDirect);
 }
 
@@ -192,19 +196,23 @@ void Primary::Release() {
 // An answer should leave from the address that the peer wrote to, which may be on the other machine.
 void Primary::Transmit(sctp::Datagram datagram) {
   const Side side = context_.config.pair.side;
-  const std::vector<IpAddress>& own = context_.config.sctp.addresses[Index(side)];
-  if (std::find(own.begin(), own.end(), datagram.route.local) == own.end()) {
+  if (!IsOwn(datagram.route.local)) {
     const pair::Stance& mate = context_.mate.stance();
     const bool mate_can =
         session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
     if (mate_can && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
-    for (const IpAddress& address : own) {
+    for (const IpAddress& address : context_.config.sctp.addresses[Index(side)]) {
       if (!context_.steering.Holds(Other(side)) && address.family() == datagram.route.remote.family()) {
         datagram.route.local = address;
       }
     }
   }
   context_.environment.SendPacket(datagram);
+}
+
+bool Primary::IsOwn(const IpAddress& address) const {
+  const std::vector<IpAddress>& own = context_.config.sctp.addresses[Index(context_.config.pair.side)];
+  return std::find(own.begin(), own.end(), address) != own.end();
 }
 
 std::optional<Session> Primary::HandOver() {

@@ -58,6 +58,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex Committed() const;
   void Release();
   void Transmit(sctp::Datagram datagram);
+  bool IsOwn(const IpAddress& address) const;
 
   pair::PrimaryRules& rules() const { return *context_.membership.primary(); }
 

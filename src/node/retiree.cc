@@ -19,9 +19,8 @@ std::optional<mailbox::Service> Retiree::Prepare() {
     return std::nullopt;
   }
   serving_ = true;
-  // Under a name that no record has, so that this can never be resumed.
   const pair::Record& term = context_.membership.term();
-  journal_.emplace(context_, log_, replication::JournalName{context_.environment.Next(), term.lineage, term.epoch},
+  journal_.emplace(context_, log_, replication::JournalName{pair::kUnnamedJournal, term.lineage, term.epoch},
                    replication::Position{});
   return mailbox::Service{term.lineage, term.epoch, replica.mailboxes, replica.associations, log_, nullptr};
 }

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "sctp/standby.h"
+#include "wire/packet.h"
 
 namespace hitless::node {
 namespace {
@@ -15,12 +16,6 @@ constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionPatience = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
 
-bool BeginsWithHeartbeatAck(ByteView packet) {
-  constexpr size_t kCommonHeaderSize = 12;
-  constexpr uint8_t kHeartbeatAck = 5;  // RFC 9260, 3.3.6
-  return packet.size() > kCommonHeaderSize && packet[kCommonHeaderSize] == kHeartbeatAck;
-}
-
 }  // namespace
 
 Standby::Standby(Context& context, Replica& replica, std::optional<Session> session)
@@ -33,7 +28,7 @@ Standby::Standby(Context& context, Replica& replica, std::optional<Session> sess
       empty_(context.membership.role() == pair::Role::kCatchingUp) {}
 
 void Standby::OnPacket(const sctp::Datagram& datagram) {
-  probe_answers_ += BeginsWithHeartbeatAck(datagram.packet);
+  probe_answers_ += wire::FirstChunkType(datagram.packet) == wire::ChunkType::kHeartbeatAck;
   Keep(datagram);
   if (context_.config.pair.shadowing || !linked()) return;  // With shadowing, the primary has heard it too.
 

@@ -20,10 +20,12 @@ Hearing::Step Hearing::Poll(uint32_t mate_answers) {
   const bool answered_to_mate = std::exchange(mate_answers_, mate_answers) != mate_answers;
   if (rounds_++ == 0) {
     rounds_answered_to_mate_ = 0;
+    receiving_ = false;
     return Step::kProbe;
   }
   rounds_answered_to_mate_ += answered_to_mate;
-  if (rounds_answered_to_mate_ < kRoundsToConvict) return Step::kProbeFromBoth;
+  const bool lasted = !receiving_ || rounds_ > kBriskRounds;
+  if (rounds_answered_to_mate_ < kRoundsToConvict || !lasted) return Step::kProbeFromBoth;
   rounds_answered_to_mate_ = 0;
   return Step::kGiveWay;
 }

@@ -7,24 +7,27 @@ namespace {
 constexpr Duration kCourtesy = 1500ms;
 
 bool NamesJournal(const Record& record, const Remains& remains) {
-  return remains.sound && remains.lineage == record.lineage && remains.mark.id == record.journal.id &&
-         remains.mark.position >= record.journal.position;
+  return remains.sound && remains.mark.id != kUnnamedJournal && remains.lineage == record.lineage &&
+         remains.mark.id == record.journal.id && remains.mark.position >= record.journal.position;
+}
+
+bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
+  return record.standby && !mate.HasOutlived(record.standby->incarnation) && mate.stance().promise != record.sequence;
 }
 
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.
-bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration joining_for) {
+bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& mate, bool has_remains,
+                     Duration joining_for) {
   if (arbiter.lost()) return false;
   const std::optional<Record>& record = arbiter.record();
   if (!record) {
-    if (!mate.alive()) return joining_for >= kCourtesy;
+    // A journal shows that there has been a record, which a silent mate may still be acting on.
+    if (!mate.alive()) return joining_for >= (has_remains ? config.afresh_after : kCourtesy);
     // A mate that knows of a record would have told us. So this is a first start, and A goes first.
     return config.side == Side::kA || joining_for >= kCourtesy;
   }
-  if (record->primary.side == config.side) {
-    if (!record->standby || mate.HasOutlived(record->standby->incarnation)) return true;
-  } else if (mate.alive() && mate.stance().role == Role::kRetired && mate.stance().reading == arbiter.reading()) {
-    return true;
-  }
+  if (record->reason == Reason::kEnded) return true;
+  if (record->primary.side == config.side && !StandbyMayTakeOver(*record, mate)) return true;
   return HasGivenUpOnMate(config, arbiter, mate, joining_for);
 }
 
@@ -47,12 +50,14 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
     }
     if (!confirmed) return Prospect::kWait;
     if (remains && record->primary.side == config.side && NamesJournal(*record, *remains)) {
-      const bool standby_may_take_over = record->standby && !mate.HasOutlived(record->standby->incarnation);
-      return standby_may_take_over && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
+      return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
     }
   }
-  if (!config.single && !LineageHasEnded(config, arbiter, mate, joining_for)) return Prospect::kWait;
-  return remains ? Prospect::kSalvage : Prospect::kFound;
+  if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for))
+    return Prospect::kWait;
+  if (!remains) return Prospect::kFound;
+  // The mate may only be paused. Applications must not hear that a lineage is lost while it can still go on.
+  return config.single ? Prospect::kSalvage : Prospect::kEnd;
 }
 
 }  // namespace hitless::pair

@@ -11,7 +11,8 @@ enum class Prospect {
   kWait,
   kFollow,   // the mate is primary
   kResume,   // the record names our journal
-  kSalvage,  // what our journal holds can never be resumed, and nobody else is known to have it
+  kEnd,      // nobody is known to be able to continue the lineage: see to it that nobody does
+  kSalvage,  // the lineage of what we hold has ended
   kFound,    // nobody has any state: begin a lineage
 };
 

@@ -46,7 +46,11 @@ bool Membership::Step(const Progress& progress) {
       StepPrimary(progress);
       break;
     case Role::kRetired:
-      if (progress.drained) Rejoin();
+      if (progress.proven_stale && !salvaging_) {
+        Retire(/*salvaging=*/true);
+      } else if (progress.drained) {
+        Rejoin();
+      }
       break;
   }
   ConsiderPromise();
@@ -56,7 +60,8 @@ bool Membership::Step(const Progress& progress) {
 // An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record.
 void Membership::WeighArbiter() {
   const Stance& mate = mate_.stance();
-  if (record() || mate.role == Role::kPrimary || !mate.arbiter_strayed) arbiter_.Learn(mate.reading);
+  const bool given_up = mate.reading.record && mate.reading.record->lineage.realm == realm_given_up_;
+  if (!given_up || (mate_.alive() && mate.role == Role::kPrimary)) arbiter_.Learn(mate.reading);
   const std::optional<Reading> stray = arbiter_.stray();
   if (stray && !stray_reported_) {
     log_.Write(Severity::kAlarm, "arbiter_strayed",
@@ -65,12 +70,14 @@ void Membership::WeighArbiter() {
   stray_reported_ = stray.has_value();
   if (!stray) return;
 
-  if (mate_.alive() && mate.role == Role::kPrimary && mate.reading.record &&
-      mate.reading.record->primary == mate.member && mate.reading.record->lineage.realm != record()->lineage.realm) {
-    // The mate has founded a lineage on another store. If that one is gone too, one of us must still give way.
-    const bool gives_way = role_ != Role::kPrimary || config_.side == Side::kB;
-    if (mate.reading == *stray || (mate.arbiter_strayed && gives_way)) arbiter_.Accept(mate.reading);
+  // The mate may have begun another realm on the new store. If that store is gone too, one of us must still give way.
+  const bool other_realm =
+      mate_.alive() && mate.reading.record && mate.reading.record->lineage.realm != record()->lineage.realm;
+  const bool gives_way = mate.role == Role::kPrimary && (role_ != Role::kPrimary || config_.side == Side::kB);
+  if (other_realm && (mate.reading == *stray || (mate.arbiter_strayed && gives_way))) {
+    arbiter_.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
+    realm_given_up_ = record()->lineage.realm;
     arbiter_.Accept({.arbiter = stray->arbiter, .revision = stray->revision});
   }
 }
@@ -105,6 +112,8 @@ void Membership::StepJoining() {
     case Prospect::kSalvage:
       term_ = {.epoch = remains_->epoch, .lineage = remains_->lineage};
       return Retire(/*salvaging=*/true);
+    case Prospect::kEnd:
+      return arbiter_.Swap(Successor(Reason::kEnded));
     case Prospect::kResume:
       arbiter_.Swap(Successor(Reason::kResumed));
       break;
@@ -135,16 +144,12 @@ void Membership::StepStandby() {
     if (handed_over_ || (!expecting && watch_.now() >= mate_.lease_granted_until())) Become(Role::kPrimary);
     return;
   }
-  if (!record() || record()->lineage != term_.lineage) return Retire(/*salvaging=*/true);
-  if (!is_named_standby()) return Rejoin();
+  if (!is_named_standby()) return StepAside();
   if (!SuspectsPrimary()) return;
   if (!has_promised()) return arbiter_.Swap(Successor(Reason::kTakeover));
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
-  const Stance& mate = mate_.stance();
-  const bool came_back_empty = mate_.HasOutlived(record()->primary.incarnation) && !arbiter_.lost() &&
-                               !mate.arbiter_lost && watch_.now() > mate_.lease_granted_until() + config_.afresh_after;
-  if (came_back_empty || HasGivenUpOnMate(config_, arbiter_, mate_, in_role_for())) Retire(/*salvaging=*/true);
+  if (HasGivenUpOnMate(config_, arbiter_, mate_, in_role_for())) arbiter_.Swap(Successor(Reason::kEnded));
 }
 
 void Membership::StepPrimary(const Progress& progress) {
@@ -157,10 +162,8 @@ void Membership::StepPrimary(const Progress& progress) {
 
   quiet_until_ = watch_.now() + config_.suspect_after;
   if (is_named_standby()) return Become(Role::kStandby);
-  if (!record()) return Retire(/*salvaging=*/true);
-  if (record()->lineage == term_.lineage) return Rejoin();
-  const bool last_of_lineage = record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
-  Retire(/*salvaging=*/!last_of_lineage);
+  const bool last_of_lineage = record() && record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
+  last_of_lineage ? Retire(/*salvaging=*/false) : StepAside();
 }
 
 void Membership::OnHandedOver(const Reading& reading) {
@@ -183,6 +186,12 @@ void Membership::Rejoin() {
   Become(Role::kJoining);
 }
 
+// The record has gone on without us, but whoever it names may be dead, and our state the best that is left.
+void Membership::StepAside() {
+  Rejoin();
+  remains_ = {.lineage = term_.lineage, .epoch = term_.epoch, .sound = false};
+}
+
 void Membership::Retire(bool salvaging) {
   incarnation_ = {random_.Next()};
   salvaging_ = salvaging;
@@ -191,12 +200,14 @@ void Membership::Retire(bool salvaging) {
 
 Record Membership::Successor(Reason reason) {
   Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(random_.Next())}});
+  const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
+  const bool follows_end = next.reason == Reason::kEnded;  // which has named the next lineage already
   next.epoch = next.epoch.next();
-  next.primary = self();
+  next.primary = reason == Reason::kEnded ? Member{config_.side} : self();
   next.standby.reset();
   next.reason = reason;
   if (reason != Reason::kResumed) next.journal = {.id = random_.Next()};
-  if (reason == Reason::kFirstStart || reason == Reason::kAfresh) next.lineage.first_epoch = next.epoch;
+  if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
   return next;
 }
 

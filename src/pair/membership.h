@@ -37,6 +37,8 @@ class Membership {
   const Record& term() const { return term_; }
   // Of a retired node: its state may be incomplete, or not the last of its lineage.
   bool salvaging() const { return salvaging_; }
+  // Of a joining node: it keeps what it has until it finds a primary to follow.
+  bool has_remains() const { return remains_.has_value(); }
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
   const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
 
@@ -60,6 +62,7 @@ class Membership {
 
   void Become(Role role);
   void Rejoin();
+  void StepAside();
   void Retire(bool salvaging);
   Record Successor(Reason reason);
   bool SuspectsPrimary() const;
@@ -86,6 +89,7 @@ class Membership {
   std::optional<Remains> remains_;
 
   uint64_t promise_ = 0;
+  std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
   Instant quiet_until_ = kLongAgo;
   bool handed_over_ = false;
   bool dismissed_ = false;

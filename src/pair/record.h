@@ -17,6 +17,9 @@ struct Member {
   static void Fields(auto& self, auto&& visit) { visit(self.side, self.incarnation); }
 };
 
+// The id of a journal that is only for handing over, and can never be resumed from.
+inline constexpr uint64_t kUnnamedJournal = 0;
+
 // The one journal that a restarted primary may resume from, and how far it is known to reach.
 struct JournalMark {
   uint64_t id = 0;
@@ -26,8 +29,8 @@ struct JournalMark {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.position); }
 };
 
-// Why the epoch began.
-enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kResumed, kAfresh };
+// Why the epoch began. kEnded has no primary: it closes the former lineage, so that what is left can be handed over.
+enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kResumed, kAfresh, kEnded };
 
 // What the arbiter holds for a pair.
 struct Record {

@@ -204,8 +204,8 @@ TEST_F(Lineages, HoleInAnIncompleteJournalIsNeverSilent) {
   ComeBack(journal.log, /*salvaged=*/true);
   application = &Start();
   Run(600ms);
-  EXPECT_THAT(application->Receive(),
-              ElementsAre("resumed 'state' 1", "lost", "after it (late) (seen?)", "down 1 inbound? sends? (late)"));
+  EXPECT_THAT(application->Receive(), ElementsAre("resumed 'state' 1", "lost", "after it (late) (seen?)",
+                                                  "down 1 inbound? sends? (late) (seen?)"));
   ExpectDrained();
 }
 
@@ -218,7 +218,7 @@ TEST_F(Lineages, InstanceThatNeverOwnedTheLostStateRecoversIt) {
   ComeBack(a().replica->log, /*salvaged=*/false);
   Run(300ms);
   EXPECT_THAT(application->Receive(), ElementsAre("recovered 'state' 1 (late)", "stranded (late)",
-                                                  "never sent accepted (late)", "down 1 (late)"));
+                                                  "never sent accepted (late) (seen?)", "down 1 (late) (seen?)"));
   ExpectDrained();
 }
 

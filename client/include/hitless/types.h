@@ -127,7 +127,7 @@ struct Deposed {};
 // association, too, messages may be missing.
 struct Lost {};
 
-// A machine has come back with state that was lost, and that this instance never owned. It is as of that state's last
+// A machine has come back with state that was lost, and that another instance owned last. It is as of that state's last
 // commit; what came after follows, flagged as late.
 struct Recovered {
   std::vector<uint8_t> checkpoint;

@@ -11,9 +11,9 @@ namespace {
 using Json = nlohmann::json;
 using std::chrono::milliseconds;
 
-constexpr std::array<std::string_view, 6> kReasons = {"first-start", "takeover", "switchover",
-                                                      "gave-way",    "resumed",  "afresh"};
-static_assert(kReasons.size() == static_cast<size_t>(pair::Reason::kAfresh) + 1);
+constexpr std::array<std::string_view, 7> kReasons = {"first-start", "takeover", "switchover", "gave-way",
+                                                      "resumed",     "afresh",   "ended"};
+static_assert(kReasons.size() == static_cast<size_t>(pair::Reason::kEnded) + 1);
 
 Json MemberToJson(const pair::Member& member, const Machines& machines) {
   return {{"node", machines[Index(member.side)].name}, {"incarnation", member.incarnation.value}};

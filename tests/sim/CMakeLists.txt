@@ -1,0 +1,19 @@
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+add_executable(hitless-sim ${sources})
+target_include_directories(hitless-sim PRIVATE .)
+target_link_libraries(hitless-sim PRIVATE hitless_node hitless_client_core CLI11::CLI11)
+# Most of the time that it takes to build a file goes on headers that they all share.
+set_target_properties(hitless-sim PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 8)
+set_source_files_properties(main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON COMPILE_OPTIONS -O0)
+
+# Calls to OutputGate::Hold and Barrier::Hold pass through site/defects.cc, which can plant a way round them.
+set(gate_hold _ZN7hitless11replication10OutputGate4HoldERKSt7variantIJNS0_6ToPeerENS0_13ToApplicationEEE)
+set(barrier_hold _ZN7hitless11replication7Barrier4HoldERKNS_4sctp8DatagramENSt6chrono10time_pointINS_5ClockENS6_8durationIlSt5ratioILl1ELl1000000000EEEEEE)
+target_compile_definitions(hitless-sim PRIVATE GATE_HOLD="${gate_hold}" BARRIER_HOLD="${barrier_hold}")
+target_link_options(hitless-sim PRIVATE LINKER:--wrap=${gate_hold} LINKER:--wrap=${barrier_hold})
+
+add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage)
+add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
+foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
+  add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)
+endforeach()

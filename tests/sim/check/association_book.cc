@@ -1,0 +1,129 @@
+#include "check/association_book.h"
+
+namespace hitless::sim {
+namespace {
+
+using client::CloseReason;
+
+std::string_view Describe(Ending ending) {
+  constexpr std::array kNames = {"the peer's choice", "shutdown", "ABORT", "restart", "timeout"};
+  return kNames.at(static_cast<size_t>(ending));
+}
+
+std::string_view Describe(CloseReason reason) {
+  constexpr std::array kNames = {"shutdown",           "peer aborted",        "peer restarted", "peer unreachable",
+                                 "protocol violation", "application aborted", "gateway failed"};
+  return kNames.at(static_cast<size_t>(reason));
+}
+
+bool IsFailure(CloseReason reason) {
+  return reason == CloseReason::kPeerUnreachable || reason == CloseReason::kGatewayFailed;
+}
+
+}  // namespace
+
+Conversation AssociationBook::OnBegan(uint16_t peer_port) {
+  conversations_.push_back({peer_port});
+  return conversations_.size() - 1;
+}
+
+void AssociationBook::OnEnded(Conversation conversation, Ending ending) {
+  run_.Trace("book", "conversation {} ended by {}", conversation, Describe(ending));
+  run_.Count(fmt::format("peer: ended by {}", Describe(ending)));
+  conversations_[conversation].ending = ending;
+  run_.Require(!circumstances_.single_faults || IsExplained(conversation),
+               "promise 3: conversation {} ended by {}, which nobody asked for", conversation, Describe(ending));
+}
+
+void AssociationBook::OnUp(const client::Up& up, const Occasion& occasion) {
+  ApplicationAccount& account = associations_[up.association];
+  run_.Require(!occasion.Repeats(account.up_in, circumstances_), "a second Up for association {:x}", up.association);
+  account.up = run_.now();
+  account.up_in = occasion.transaction;
+  account.port = up.peer_port;
+}
+
+void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion) {
+  ApplicationAccount& account = associations_[down.association];
+  run_.Require(account.up || circumstances_.state_destroyed, "association {:x} is down before it is up",
+               down.association);
+  run_.Require(!occasion.Repeats(account.down_in, circumstances_), "a second Down for association {:x}",
+               down.association);
+  run_.Require(down.reason != CloseReason::kProtocolViolation, "a conforming peer was accused of a violation");
+  run_.Require(!circumstances_.single_faults || !IsFailure(down.reason), "promise 3: association {:x} went down: {}",
+               down.association, Describe(down.reason));
+  run_.Count(fmt::format("application: down, {}", Describe(down.reason)));
+  if (!account.down) account.down = down;
+  account.down_in = occasion.transaction;
+}
+
+void AssociationBook::Bind(Conversation conversation, client::Association association) {
+  client::Association& bound_association = conversations_[conversation].association;
+  Conversation& bound_conversation = associations_[association].conversation;
+  if (bound_association == 0 && bound_conversation == 0) {
+    bound_association = association;
+    bound_conversation = conversation;
+  }
+  run_.Require(bound_association == association && bound_conversation == conversation,
+               "a message crossed between conversation {} and association {:x}", conversation, association);
+}
+
+void AssociationBook::CheckIsUp(client::Association association, const Occasion& occasion) {
+  const ApplicationAccount& account = associations_[association];
+  run_.Require(account.up || circumstances_.state_destroyed, "association {:x} is used before its Up", association);
+  run_.Require(!account.down || occasion.event.late || !occasion.remembers(account.down_in),
+               "association {:x} is used after its Down", association);
+}
+
+bool AssociationBook::AnyMatch(Conversation conversation,
+                               const std::function<bool(const ApplicationAccount&)>& test) const {
+  const PeerAccount& peer = conversations_[conversation];
+  if (peer.association != 0) return test(associations_.at(peer.association));
+  return std::any_of(associations_.begin(), associations_.end(), [&](const auto& entry) {
+    const ApplicationAccount& account = entry.second;
+    return account.conversation == 0 && (account.port == peer.port || !account.up) && test(account);
+  });
+}
+
+bool AssociationBook::IsExplained(Conversation conversation) const {
+  const Ending ending = *conversations_[conversation].ending;
+  if (ending == Ending::kByChoice || ending == Ending::kShutdown) return true;
+  if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.broken())) return true;
+  return AnyMatch(conversation, [](const ApplicationAccount& account) {
+    return account.abort_asked || (account.down && IsFailure(account.down->reason));
+  });
+}
+
+bool AssociationBook::ToldInboundMayBeMissing(Conversation conversation) const {
+  return AnyMatch(conversation,
+                  [](const auto& account) { return account.down && account.down->inbound_may_be_missing; });
+}
+
+bool AssociationBook::ToldSendsMayBeMissing(client::Association association) const {
+  const auto found = associations_.find(association);
+  return found != associations_.end() && found->second.down && found->second.down->sends_may_be_missing;
+}
+
+std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conversation>& established) const {
+  for (Conversation conversation = 1; conversation < conversations_.size(); ++conversation) {
+    const auto ending = conversations_[conversation].ending;
+    if (ending && !IsExplained(conversation)) {
+      return fmt::format("promise 4: conversation {} ended by {}, which no primary meant", conversation,
+                         Describe(*ending));
+    }
+  }
+  for (const Conversation conversation : established) {
+    if (!AnyMatch(conversation, [](const auto& account) { return account.up && !account.down; })) {
+      return fmt::format("the application does not have conversation {} up", conversation);
+    }
+  }
+  size_t up = 0;
+  for (const auto& [id, account] : associations_) {
+    const bool forgotten = account.up && circumstances_.state_destroyed && ToldOfLossSince(*account.up);
+    up += account.up && !account.down && !forgotten;
+  }
+  if (up > established.size()) return "an association has ended without a Down";
+  return std::nullopt;
+}
+
+}  // namespace hitless::sim

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "check/circumstances.h"
+#include "hitless/types.h"
+#include "peer/witness.h"
+#include "world/run.h"
+
+namespace hitless::sim {
+
+// The application's work, in units that take effect wholly or not at all. Zero is the empty beginning.
+using TransactionNumber = uint32_t;
+
+// The consumption of one event.
+struct Occasion {
+  TransactionNumber transaction;
+  const client::Event& event;
+  // Whether the application must be held to what it did in that earlier transaction.
+  std::function<bool(TransactionNumber)> remembers;
+
+  bool Repeats(TransactionNumber earlier, const Circumstances& circumstances) const {
+    return earlier != 0 && remembers(earlier) && !(circumstances.broken() && event.maybe_seen);
+  }
+};
+
+// Compares the peers' account of each association with the application's: promise 3, and one notice of each kind.
+class AssociationBook {
+ public:
+  AssociationBook(Run& run, const Circumstances& circumstances) : run_(run), circumstances_(circumstances) {}
+
+  Conversation OnBegan(uint16_t peer_port);
+  void OnEnded(Conversation conversation, Ending ending);
+
+  void OnUp(const client::Up& up, const Occasion& occasion);
+  void OnDown(const client::Down& down, const Occasion& occasion);
+  void OnAbortAsked(client::Association association) { associations_[association].abort_asked = true; }
+  // The application was told that the gateway has lost its state.
+  void OnLossAnnounced() { loss_announced_ = run_.now(); }
+
+  // A message went between these two, so they are the same association.
+  void Bind(Conversation conversation, client::Association association);
+  void CheckIsUp(client::Association association, const Occasion& occasion);
+
+  bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= instant; }
+  bool ToldInboundMayBeMissing(Conversation conversation) const;
+  bool ToldSendsMayBeMissing(client::Association association) const;
+  // Why the two accounts do not agree yet, given the conversations that the peers have now.
+  std::optional<std::string> Disagreement(const std::vector<Conversation>& established) const;
+
+ private:
+  struct PeerAccount {
+    uint16_t port = 0;
+    std::optional<Ending> ending;
+    client::Association association = 0;
+  };
+  struct ApplicationAccount {
+    uint16_t port = 0;
+    std::optional<Instant> up;
+    std::optional<client::Down> down;
+    TransactionNumber up_in = 0;
+    TransactionNumber down_in = 0;
+    bool abort_asked = false;
+    Conversation conversation = 0;
+  };
+
+  // Whether `test` holds for an association that is, or for all we know may be, this conversation.
+  bool AnyMatch(Conversation conversation, const std::function<bool(const ApplicationAccount&)>& test) const;
+  bool IsExplained(Conversation conversation) const;
+
+  Run& run_;
+  const Circumstances& circumstances_;
+  std::vector<PeerAccount> conversations_{1};
+  std::map<client::Association, ApplicationAccount> associations_;
+  Instant loss_announced_ = kLongAgo;
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace hitless::sim {
+
+// What has been done to the pair so far, as far as it bears on what is promised.
+struct Circumstances {
+  // One fault at a time, each on a protected pair: no association may end unless somebody asks for it.
+  bool single_faults = false;
+  // The peers' network is good enough for the promise of 3 s.
+  bool timed = false;
+
+  // The last good copy of some lineage's state was destroyed. Nothing else excuses a lost message.
+  bool state_destroyed = false;
+  // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
+  bool lineage_ended = false;
+
+  // A reader that has stopped, or an application that is down, stops the clock.
+  int stopped_readers = 0;
+  Instant flowing_since;
+
+  bool broken() const { return state_destroyed || lineage_ended; }
+};
+
+}  // namespace hitless::sim

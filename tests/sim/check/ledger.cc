@@ -1,0 +1,181 @@
+#include "check/ledger.h"
+
+#include <utility>
+
+namespace hitless::sim {
+
+constexpr Duration kLongestStall = 3s;
+
+Ledger::Ledger(Run& run, const Circumstances& circumstances)
+    : run_(run), circumstances_(circumstances), book_(run, circumstances) {
+  transactions_.push_back({.real = true});
+}
+
+Letter Ledger::WriteInbound(Conversation conversation, Letter form) {
+  return Write({.letter = form, .conversation = conversation}, conversation);
+}
+
+Letter Ledger::WriteOutbound(client::Association association, Letter form) {
+  return Write({.letter = form, .association = association}, association);
+}
+
+Letter Ledger::Write(Entry entry, uint64_t owner) {
+  Letter& letter = entry.letter;
+  letter.number = entries_.size();
+  entry.written = run_.now();
+  if (!letter.unordered) entry.previous = std::exchange(last_in_stream_[{owner, letter.stream}], letter.number);
+  run_.Trace("ledger", "letter {} is written {} {:x}, stream {}, {} B", letter.number,
+             entry.conversation ? "in conversation" : "to association", owner, letter.stream, letter.size);
+  return entries_.emplace_back(entry).letter;
+}
+
+Ledger::Entry& Ledger::Identify(const Arrival& arrival, bool inbound) {
+  const uint32_t number = arrival.number().value_or(0);
+  run_.Require(number > 0 && number < entries_.size() && arrival.Matches(entries_[number].letter) &&
+                   inbound == (entries_[number].conversation != 0),
+               "a message that claims to be letter {} is not what was sent", number);
+  return entries_[number];
+}
+
+Ledger::Entry& Ledger::Identify(const client::Message& message, bool inbound) {
+  return Identify({message.payload, message.payload_protocol, message.stream, message.unordered}, inbound);
+}
+
+void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
+  Entry& entry = Identify(arrival, false);
+  const uint32_t number = entry.letter.number;
+  run_.Trace("ledger", "letter {} has reached the peer", number);
+  run_.Require(entry.transaction != 0, "promise 2: letter {} was refused, yet reached the peer", number);
+  run_.Require(!std::exchange(entry.arrived, true), "promise 2: letter {} reached the peer twice", number);
+  run_.Require(entry.failure != client::SendOutcome::kNeverSent, "promise 2: 'never sent' letter {} arrived", number);
+  OnReal(entry.transaction);
+  book_.Bind(conversation, entry.association);
+
+  uint32_t previous = entry.previous;
+  while (previous != 0 && !IsSent(entries_[previous])) previous = entries_[previous].previous;
+  run_.Require(previous == 0 || entries_[previous].arrived, "promise 2: letter {} overtook {}", number, previous);
+  CheckStall(entry);
+}
+
+void Ledger::OnSeen(const client::Event& event) {
+  if (const auto* failure = event.As<client::SendFailed>()) Identify(failure->message, false).failure_seen = true;
+  const auto* message = event.As<client::Message>();
+  if (!message) return;
+  Entry& entry = Identify(*message, true);
+  const uint32_t number = entry.letter.number;
+  run_.Trace("ledger", "letter {} is seen{}{}", number, event.maybe_seen ? ", maybe again" : "",
+             event.late ? ", late" : "");
+  book_.Bind(entry.conversation, message->association);
+  entry.seen ? run_.Count("application: saw a message again") : CheckStall(entry);
+  entry.seen = true;
+  // Not "the first to see it": a paused instance may get round to an early offer after its successor has had a later
+  // one.
+  run_.Require(event.maybe_seen || !std::exchange(entry.seen_unflagged, true),
+               "promise 1: letter {} comes again, and is not flagged", number);
+}
+
+TransactionNumber Ledger::Propose(TransactionNumber parent, std::vector<client::Event> events,
+                                  std::vector<uint32_t> sends) {
+  const TransactionNumber number = next_transaction();
+  for (const uint32_t letter : sends) entries_[letter].transaction = number;
+  transactions_.push_back({parent, std::move(events)});
+  return number;
+}
+
+void Ledger::OnReal(TransactionNumber number) {
+  run_.Require(number < transactions_.size(), "checkpoint {} was never committed", number);
+  std::vector<TransactionNumber> chain;
+  for (; !transactions_[number].real; number = transactions_[number].parent) chain.push_back(number);
+  for (auto next = chain.rbegin(); next != chain.rend(); ++next) {
+    Transaction& transaction = transactions_[*next];
+    const bool forks = std::exchange(transactions_[transaction.parent].continued, true);
+    run_.Require(!forks || circumstances_.broken(), "transaction {} and another both follow {}", *next,
+                 transaction.parent);
+    transaction.real = true;
+    const auto remembers = [&](TransactionNumber earlier) { return Remembers(*next, earlier); };
+    for (const client::Event& event : std::exchange(transaction.events, {})) Consume({*next, event, remembers});
+  }
+}
+
+// While a lineage lasts, real transactions form one line. Once it is lost, two instances may each go on from their own
+// checkpoint: one may have been deposed by a history that it never heard of. Each line must still be exact.
+bool Ledger::Remembers(TransactionNumber later, TransactionNumber earlier) const {
+  if (!circumstances_.broken()) return true;
+  while (later > earlier) later = transactions_[later].parent;
+  return later == earlier;
+}
+
+void Ledger::Consume(const Occasion& occasion) {
+  const client::Event& event = occasion.event;
+  if (const auto* message = event.As<client::Message>()) ConsumeMessage(*message, occasion);
+  if (const auto* failure = event.As<client::SendFailed>()) ConsumeFailure(*failure, occasion);
+  if (const auto* up = event.As<client::Up>()) book_.OnUp(*up, occasion);
+  if (const auto* down = event.As<client::Down>()) book_.OnDown(*down, occasion);
+}
+
+void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occasion) {
+  Entry& entry = Identify(message, true);
+  const uint32_t number = entry.letter.number;
+  book_.CheckIsUp(message.association, occasion);
+  entry.arrived = true;
+  run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
+               "promise 1: letter {} was consumed twice", number);
+  run_.Require(entry.previous == 0 || entries_[entry.previous].arrived || circumstances_.state_destroyed,
+               "promise 1: letter {} overtook {}", number, entry.previous);
+}
+
+void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion) {
+  Entry& entry = Identify(failure.message, false);
+  const uint32_t number = entry.letter.number;
+  const bool never_sent = failure.outcome == client::SendOutcome::kNeverSent;
+  run_.Count(never_sent ? "application: send failed, never sent" : "application: send failed, outcome unknown");
+  run_.Require(entry.transaction != 0 && failure.context == number && failure.message.association == entry.association,
+               "the notice for letter {} does not match the send", number);
+  run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
+               "letter {} failed twice", number);
+  run_.Require(!never_sent || !entry.arrived, "promise 2: letter {} arrived, but is said to be never sent", number);
+  entry.failure = failure.outcome;
+  OnReal(entry.transaction);
+}
+
+void Ledger::CheckStall(const Entry& entry) {
+  if (!circumstances_.timed || circumstances_.stopped_readers > 0) return;
+  const Duration stall = run_.now() - std::max(entry.written, circumstances_.flowing_since);
+  worst_stall_ = std::max(worst_stall_, stall);
+  run_.Require(stall <= kLongestStall, "promise 3: letter {} stalled for {:.0f} ms", entry.letter.number,
+               Milliseconds(stall));
+}
+
+bool Ledger::IsInboundSettled(const Entry& entry) const {
+  if (entry.arrived || !entry.acknowledged) return true;
+  // It cannot be delivered in order if an earlier one never came.
+  bool behind_a_hole = false;
+  for (uint32_t earlier = entry.previous; earlier != 0 && !entries_[earlier].arrived;
+       earlier = entries_[earlier].previous) {
+    behind_a_hole |= !entries_[earlier].acknowledged;
+  }
+  const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
+  return told && (behind_a_hole || circumstances_.state_destroyed);
+}
+
+bool Ledger::IsOutboundSettled(const Entry& entry) const {
+  if (!IsSent(entry) || entry.arrived || entry.failure) return true;
+  // A notice from the library's own records is in no mailbox, so it cannot come again for an instance's successor.
+  if (entry.failure_seen && circumstances_.broken()) return true;
+  return circumstances_.state_destroyed &&
+         (book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written));
+}
+
+std::optional<std::string> Ledger::Outstanding() const {
+  for (const Entry& entry : entries_) {
+    if (entry.conversation != 0 && !IsInboundSettled(entry)) {
+      return fmt::format("promise 1: letter {} was acknowledged but is not delivered", entry.letter.number);
+    }
+    if (entry.association != 0 && !IsOutboundSettled(entry)) {
+      return fmt::format("promise 2: letter {} has neither arrived nor failed", entry.letter.number);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace hitless::sim

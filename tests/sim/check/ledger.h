@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "check/association_book.h"
+
+namespace hitless::sim {
+
+// Follows every message from its sender to its end: promises 1 and 2, and the 3 s of promise 3.
+//
+// An instance of the application that dies or is deposed may have done work that never took effect. So what it
+// receives and sends is checked only once its transaction is known to be real: because it was accepted, because a
+// successor resumed from it, or because one of its sends came to light.
+class Ledger : public Witness {
+ public:
+  Ledger(Run& run, const Circumstances& circumstances);
+
+  // The peers' side.
+  Letter WriteInbound(Conversation conversation, Letter form);
+  Conversation OnBegan(uint16_t peer_port) override { return book_.OnBegan(peer_port); }
+  void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
+  void OnAcknowledged(uint32_t letter) override { entries_[letter].acknowledged = true; }
+  void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
+
+  // The application's side.
+  Letter WriteOutbound(client::Association association, Letter form);
+  void OnSeen(const client::Event& event);
+  TransactionNumber next_transaction() const { return transactions_.size(); }
+  TransactionNumber Propose(TransactionNumber parent, std::vector<client::Event> events, std::vector<uint32_t> sends);
+  void OnReal(TransactionNumber number);
+  AssociationBook& book() { return book_; }
+  const AssociationBook& book() const { return book_; }
+
+  // What is still owed to somebody, if anything.
+  std::optional<std::string> Outstanding() const;
+  Duration worst_stall() const { return worst_stall_; }
+
+ private:
+  struct Entry {
+    Letter letter;
+    Instant written;
+    Conversation conversation = 0;        // if inbound
+    client::Association association = 0;  // if outbound
+    uint32_t previous = 0;                // in its stream's order
+    TransactionNumber transaction = 0;    // that sent it
+    bool seen = false;
+    bool seen_unflagged = false;
+    bool acknowledged = false;
+    bool arrived = false;  // at the peer, or in a real transaction
+    bool failure_seen = false;
+    TransactionNumber consumed_in = 0;  // as a message, or as a failure notice
+    std::optional<client::SendOutcome> failure;
+  };
+  struct Transaction {
+    TransactionNumber parent = 0;
+    std::vector<client::Event> events;
+    bool real = false;
+    bool continued = false;
+  };
+
+  Letter Write(Entry entry, uint64_t owner);
+  Entry& Identify(const Arrival& arrival, bool inbound);
+  Entry& Identify(const client::Message& message, bool inbound);
+  bool IsSent(const Entry& entry) const { return entry.transaction != 0 && transactions_[entry.transaction].real; }
+  bool Remembers(TransactionNumber later, TransactionNumber earlier) const;
+  void Consume(const Occasion& occasion);
+  void ConsumeMessage(const client::Message& message, const Occasion& occasion);
+  void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
+  void CheckStall(const Entry& entry);
+  bool IsInboundSettled(const Entry& entry) const;
+  bool IsOutboundSettled(const Entry& entry) const;
+
+  Run& run_;
+  const Circumstances& circumstances_;
+  AssociationBook book_;
+  std::deque<Entry> entries_{1};  // by letter number, from 1
+  std::deque<Transaction> transactions_;
+  std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
+  Duration worst_stall_{};
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,52 @@
+#include "disk_damage.h"
+
+#include "replication/journal_format.h"
+
+namespace hitless::sim {
+namespace {
+
+struct Survey {
+  std::optional<pair::JournalMark> end;
+  size_t vouched_for = 0;  // bytes that a later batch says were synced
+};
+
+Survey Read(uint64_t segment, ByteView file) {
+  Survey survey;
+  std::map<replication::Position, size_t> ends;
+  ByteView rest = file;
+  while (const auto raw = TakeRecord(rest)) {
+    const auto entry = replication::DecodeEntry(segment, *raw);
+    if (!entry) break;
+    if (const auto* header = std::get_if<replication::SegmentHeader>(&*entry)) {
+      survey.end = {header->name.id, header->after.value};
+      continue;
+    }
+    const auto& batch = std::get<replication::JournalBatch>(*entry);
+    survey.end->position = batch.position.value;
+    ends[batch.position] = file.size() - rest.size();
+    if (ends.contains(batch.durable)) survey.vouched_for = ends[batch.durable];
+  }
+  return survey;
+}
+
+}  // namespace
+
+std::optional<Disk::Files> WithBitFlipped(Disk::Files files, Dice& dice) {
+  if (files.empty()) return std::nullopt;
+  auto& [segment, file] = *std::next(files.begin(), dice.Below(files.size()));
+  const size_t extent = Read(segment, file.bytes).vouched_for;
+  if (extent == 0) return std::nullopt;
+  const size_t position = dice.Below(extent);
+  file.bytes[position] ^= 1 << dice.Below(8);
+  return files;
+}
+
+std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::JournalMark& recorded) {
+  for (const auto& [segment, file] : copy) {
+    const auto end = Read(segment, file.bytes).end;
+    if (end && end->id == recorded.id && end->position >= recorded.position) return std::nullopt;
+  }
+  return copy.empty() ? std::nullopt : std::optional(copy);
+}
+
+}  // namespace hitless::sim

@@ -1,0 +1,212 @@
+#include "faults.h"
+
+#include "disk_damage.h"
+#include "site/gateway.h"
+
+namespace hitless::sim {
+
+void Faults::Inject() {
+  using Fault = void (Faults::*)(Machine&);
+  const Fault fault = dice_.OneOf<Fault>({
+      &Faults::Crash,        &Faults::Crash,       &Faults::Crash,
+      &Faults::PowerOff,     &Faults::PowerOff,    &Faults::PowerOff,  //
+      &Faults::Pause,        &Faults::Pause,       &Faults::Pause,
+      &Faults::Pause,        &Faults::Cut,         &Faults::Cut,
+      &Faults::Cut,          &Faults::Isolate,     &Faults::ResetConnections,
+      &Faults::Storm,        &Faults::Storm,       &Faults::Switchover,
+      &Faults::Switchover,   &Faults::LoseArbiter, &Faults::LoseArbiter,
+      &Faults::ResetArbiter, &Faults::HamperDisk,  &Faults::KillApplication,
+  });
+  Machine* primary = site_.primary();
+  Machine& machine = primary && dice_.Percent(40) ? *primary : *site_.machines[dice_.Below(site_.machines.size())];
+  if (!machine.disk.files().empty() && dice_.Percent(50)) backups_[Index(machine.side())] = machine.disk.files();
+  (this->*fault)(machine);
+}
+
+void Faults::Crash(Machine& machine) {
+  Ambush(machine, [this, &machine] {
+    Announce("crash", &machine);
+    site_.KillGateway(machine);
+    Mend([this, &machine] { Restart(machine); });
+  });
+}
+
+void Faults::PowerOff(Machine& machine) {
+  Ambush(machine, [this, &machine] {
+    Announce("power loss", &machine);
+    site_.PowerOff(machine);
+    Mend([this, &machine] { Restart(machine); });
+  });
+}
+
+void Faults::Restart(Machine& machine) {
+  if (!machine.gateway() && dice_.Percent(20)) DamageDisk(machine);
+  site_.Start(machine);
+}
+
+void Faults::DamageDisk(Machine& machine) {
+  std::optional<Disk::Files> damaged = Disk::Files{};
+  std::string_view fault = "journal missing";
+  if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
+    damaged = AsOldCopy(backups_[Index(machine.side())], record->journal);
+    fault = "journal old";
+  } else if (dice_.Percent(65)) {
+    damaged = WithBitFlipped(machine.disk.files(), dice_);
+    fault = "journal corrupt";
+  }
+  if (!damaged) return;
+  Announce(fault, &machine);
+  site_.copies.BeforeDiskDamage(machine);
+  machine.disk.Replace(std::move(*damaged));
+}
+
+void Faults::Pause(Machine& machine) {
+  Ambush(machine, [this, &machine] {
+    Announce("pause", &machine);
+    std::vector<Program*> programs{machine.gateway()};
+    if (dice_.Percent(50)) programs.push_back(site_.application(PlaceOf(machine.side())));
+    std::erase(programs, nullptr);
+    for (Program* program : programs) program->Pause();
+    Mend([this, &machine, programs] {
+      run_.Trace("fault", "the pause of {} ends", "AB"[Index(machine.side())]);
+      for (Program* program : programs) program->Resume();
+    });
+  });
+}
+
+void Faults::Cut(Machine& machine) {
+  const Wire wire = dice_.OneOf({Wire::kPeers, Wire::kLink, Wire::kLink, Wire::kManagement, Wire::kArbiter});
+  const size_t ways = dice_.Below(3);
+  CutWire(wire, machine.side(), ways != 0, ways != 1, DrawLength());
+}
+
+void Faults::Isolate(Machine& machine) {
+  const Duration length = DrawLength();
+  for (const Wire wire : {Wire::kPeers, Wire::kLink, Wire::kManagement, Wire::kArbiter}) {
+    if (single() || wire == Wire::kLink || dice_.Percent(wire == Wire::kManagement ? 100 : 50)) {
+      CutWire(wire, machine.side(), true, true, length);
+    }
+  }
+}
+
+void Faults::CutWire(Wire wire, Side side, bool inbound, bool outbound, Duration length) {
+  Announce(fmt::format("{} cut {}", Name(wire),
+                       inbound && outbound ? "both ways"
+                       : inbound           ? "inbound"
+                                           : "outbound"),
+           site_.machines[Index(side)]);
+  site_.fabric.Cut(wire, side, inbound, outbound, +1);
+  // A remote application has no other way to the primary.
+  const bool cuts_application = wire == Wire::kManagement && site_.plan.style != Style::kTwins;
+  MendAfter(length, [=, this, restart_clock = cuts_application ? site_.StopClock() : [] {}] {
+    run_.Trace("fault", "the {} cut of {} is mended", Name(wire), "AB"[Index(side)]);
+    site_.fabric.Cut(wire, side, inbound, outbound, -1);
+    restart_clock();
+  });
+}
+
+void Faults::ResetConnections(Machine& machine) {
+  if (!machine.gateway()) return;
+  const Wire wire = dice_.OneOf({Wire::kLink, Wire::kLink, Wire::kManagement, Wire::kLoopback});
+  Announce(fmt::format("{} connections reset", Name(wire)), &machine);
+  machine.gateway()->ResetConnections(wire);
+}
+
+// Loss, duplication and long delays on the pair's own networks.
+void Faults::Storm(Machine&) {
+  if (std::exchange(storming_, true)) return;
+  const Wire chosen = dice_.OneOf({Wire::kLink, Wire::kArbiter, Wire::kArbiter});
+  for (const Wire wire : {Wire::kLink, Wire::kManagement, Wire::kArbiter}) {
+    if (wire != chosen && (single() || dice_.Percent(50))) continue;
+    Announce(fmt::format("{} storm", Name(wire)));
+    Weather& weather = site_.fabric.weather(wire);
+    weather.loss = dice_.OneOf({0, 10, 50});
+    weather.duplication = wire == Wire::kArbiter ? 0 : 20;
+    weather.straggling = dice_.OneOf({10, 60, 100});
+    weather.straggle = dice_.OneOf({100ms, 3000ms});
+  }
+  Mend([this] {
+    run_.Trace("fault", "the storm ends");
+    storming_ = false;
+    for (const Wire wire : {Wire::kLink, Wire::kManagement, Wire::kArbiter}) {
+      site_.fabric.weather(wire) = site_.plan.weather[static_cast<size_t>(wire)];
+    }
+  });
+}
+
+void Faults::Switchover(Machine&) {
+  Machine* primary = site_.primary();
+  if (!primary) return;
+  Announce("switchover", primary);
+  primary->gateway()->AskForSwitchover();
+  MendAfter(50ms, [] {});
+}
+
+void Faults::LoseArbiter(Machine&) {
+  const Duration length = dice_.Between(500ms, 5s);
+  for (Machine* machine : site_.machines) CutWire(Wire::kArbiter, machine->side(), true, true, length);
+}
+
+void Faults::ResetArbiter(Machine&) {
+  const bool wipe = dice_.Percent(50);
+  Announce(wipe ? "arbiter wiped" : "arbiter restored");
+  wipe ? site_.arbiter.Wipe() : site_.arbiter.RestoreBackup();
+}
+
+void Faults::HamperDisk(Machine& machine) {
+  const bool full = dice_.Percent(50);
+  Announce(full ? "disk full" : "disk slow", &machine);
+  full ? machine.disk.SetFull(true) : machine.disk.SetLatency(dice_.Spread(50ms, 2s));
+  Mend([this, &machine] {
+    machine.disk.SetFull(false);
+    machine.disk.SetLatency(site_.plan.disk_latency);
+  });
+}
+
+void Faults::KillApplication(Machine& machine) {
+  if (site_.plan.style == Style::kSurvivor) return;
+  const Place place = site_.plan.style == Style::kTwins ? PlaceOf(machine.side()) : Place::kElsewhere;
+  Application* application = site_.application(place);
+  if (!application) return;
+  Announce("application killed");
+  application->Kill(/*with_machine=*/place == Place::kElsewhere && dice_.Percent(50));
+  Mend([this, place, restart_clock = place == Place::kElsewhere ? site_.StopClock() : [] {}] {
+    site_.StartApplication(place);
+    restart_clock();
+  });
+}
+
+void Faults::Announce(std::string_view fault, const Machine* machine) {
+  const Gateway* gateway = machine ? machine->gateway() : nullptr;
+  run_.Trace("fault", "{}{}{}", fault,
+             !machine                      ? ""
+             : machine->side() == Side::kA ? ": A "
+                                           : ": B ",
+             gateway ? ToString(gateway->role()) : "");
+  run_.Count(fmt::format("fault: {}", fault));
+}
+
+void Faults::Ambush(Machine& machine, Action strike) {
+  using Effect = Gateway::Effect;
+  Gateway* gateway = machine.gateway();
+  if (!gateway || gateway->has_trap() || dice_.Percent(20)) return strike();
+  const Effect effect = dice_.OneOf({Effect::kAny, Effect::kPacket, Effect::kPacket, Effect::kStream, Effect::kStream,
+                                     Effect::kSwap, Effect::kJournal, Effect::kEvent});
+  gateway->SetTrap(effect, dice_.Between(1, 3), std::move(strike));
+  MendAfter(dice_.Between(100ms, 1s), [gateway] {
+    if (gateway->has_trap()) gateway->SpringTrap();
+  });
+}
+
+void Faults::MendAfter(Duration length, Action mend) {
+  ++unmended_;
+  run_.After(length, [this, mend = std::move(mend)] {
+    mend();
+    --unmended_;
+  });
+}
+
+// Most last about as long as some timeout of the pair's, and a few outlast the promise.
+Duration Faults::DrawLength() { return dice_.Percent(70) ? dice_.Spread(5ms, 2s) : dice_.Between(1s, 5s); }
+
+}  // namespace hitless::sim

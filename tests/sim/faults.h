@@ -1,0 +1,49 @@
+#pragma once
+
+#include "site/site.h"
+
+namespace hitless::sim {
+
+// Everything that can be done to a site. Each fault mends itself after a while.
+class Faults {
+ public:
+  explicit Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice) {}
+
+  // Draws one that the run's class allows.
+  void Inject();
+  bool all_mended() const { return unmended_ == 0; }
+
+ private:
+  void Crash(Machine& machine);
+  void PowerOff(Machine& machine);
+  void Pause(Machine& machine);
+  void Cut(Machine& machine);
+  void Isolate(Machine& machine);
+  void ResetConnections(Machine& machine);
+  void Storm(Machine& machine);
+  void Switchover(Machine& machine);
+  void LoseArbiter(Machine& machine);
+  void ResetArbiter(Machine& machine);
+  void HamperDisk(Machine& machine);
+  void KillApplication(Machine& machine);
+
+  void Announce(std::string_view fault, const Machine* machine = nullptr);
+  // Calls `strike` soon, at best between two effects of one turn of the machine's gateway.
+  void Ambush(Machine& machine, Action strike);
+  void Mend(Action mend) { MendAfter(DrawLength(), std::move(mend)); }
+  void MendAfter(Duration length, Action mend);
+  void Restart(Machine& machine);
+  void DamageDisk(Machine& machine);
+  void CutWire(Wire wire, Side side, bool inbound, bool outbound, Duration length);
+  Duration DrawLength();
+  bool single() const { return site_.circumstances.single_faults; }
+
+  Site& site_;
+  Run& run_;
+  Dice& dice_;
+  size_t unmended_ = 0;
+  bool storming_ = false;
+  std::array<Disk::Files, 2> backups_;  // by Side
+};
+
+}  // namespace hitless::sim

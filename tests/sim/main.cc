@@ -1,0 +1,99 @@
+#include <CLI/CLI.hpp>
+
+#include "workers.h"
+
+namespace hitless::sim {
+namespace {
+
+struct Arguments {
+  Options options;
+  uint64_t first = 1;
+  uint64_t seeds = 1;
+  size_t jobs = 1;
+  bool coverage = false;
+  bool twice = false;
+};
+
+int Replay(const Arguments& arguments) {
+  const Outcome outcome = Simulate(arguments.first, arguments.options);
+  fmt::print("seed {}: {}\n", arguments.first, outcome.violation.empty() ? "passed" : outcome.violation);
+  return !outcome.violation.empty();
+}
+
+int CatchDefect(const Arguments& arguments) {
+  bool caught = false;
+  SimulateInWorkers(arguments.first, arguments.seeds, arguments.jobs, arguments.options,
+                    [&](uint64_t seed, const Outcome& outcome) {
+                      if (outcome.violation.empty() || outcome.only_stuck) return !caught;
+                      // It counts only if the seed passes without the defect.
+                      if (!Simulate(seed, {.kind = arguments.options.kind}).violation.empty()) return !caught;
+                      fmt::print("caught by seed {}: {}\n", seed, outcome.violation);
+                      caught = true;
+                      return false;
+                    });
+  if (!caught) fmt::print("no seed caught the defect\n");
+  return !caught;
+}
+
+int Survey(const Arguments& arguments) {
+  uint64_t failed = 0;
+  Duration simulated{};
+  Duration worst_stall{};
+  std::map<std::string, std::pair<uint64_t, uint64_t>> coverage;  // runs, and times in all
+  SimulateInWorkers(arguments.first, arguments.seeds, arguments.jobs, arguments.options,
+                    [&](uint64_t seed, Outcome outcome) {
+                      if (arguments.twice && Simulate(seed, arguments.options).fingerprint != outcome.fingerprint) {
+                        outcome.violation = "it ran differently the second time";
+                      }
+                      if (!outcome.violation.empty()) {
+                        ++failed;
+                        fmt::print("seed {}: {}\n", seed, outcome.violation);
+                        std::fflush(stdout);
+                      }
+                      simulated += outcome.simulated;
+                      worst_stall = std::max(worst_stall, outcome.worst_stall);
+                      for (const auto& [event, count] : outcome.coverage) {
+                        ++coverage[event].first;
+                        coverage[event].second += count;
+                      }
+                      return true;
+                    });
+  if (arguments.coverage) {
+    fmt::print("{:>9} {:>11}\n", "runs", "times");
+    for (const auto& [event, counts] : coverage) fmt::print("{:9} {:11}  {}\n", counts.first, counts.second, event);
+  }
+  fmt::print("{} of {} seeds passed; {:.1f} hours simulated; worst stall under single faults {:.0f} ms\n",
+             arguments.seeds - failed, arguments.seeds, Milliseconds(simulated) / 3.6e6, Milliseconds(worst_stall));
+  return failed > 0;
+}
+
+}  // namespace
+}  // namespace hitless::sim
+
+int main(int argc, char** argv) {
+  using namespace hitless::sim;
+  const std::map<std::string, Class> classes{
+      {"single", Class::kSingle}, {"noisy", Class::kNoisy}, {"multiple", Class::kMultiple}};
+  const std::map<std::string, Defect> defects{{"sack-before-commit", Defect::kSackBeforeCommit},
+                                              {"data-before-commit", Defect::kDataBeforeCommit},
+                                              {"promotion-without-swap", Defect::kPromotionWithoutSwap},
+                                              {"ungated-abort", Defect::kUngatedAbort}};
+  Arguments arguments;
+  std::string kind;
+  std::string defect;
+  CLI::App app("Runs the pair, its arbiter, peers and applications on virtual time, and checks the promises.");
+  app.add_option("--seed", arguments.first, "The first seed");
+  app.add_option("--seeds", arguments.seeds, "How many seeds");
+  app.add_option("-j,--jobs", arguments.jobs, "How many at once")->check(CLI::PositiveNumber);
+  app.add_option("--class", kind, "Which faults, if the seed is not to choose")->check(CLI::IsMember(classes));
+  app.add_option("--plant", defect, "Plant a defect, and succeed if it is caught")->check(CLI::IsMember(defects));
+  app.add_flag("--trace", arguments.options.trace, "Run the first seed alone, and print all that happens");
+  app.add_flag("--coverage", arguments.coverage, "Count the faults, events and corner cases that were reached");
+  app.add_flag("--twice", arguments.twice, "Check that each seed replays exactly");
+  CLI11_PARSE(app, argc, argv);
+  if (!kind.empty()) arguments.options.kind = classes.at(kind);
+  if (!defect.empty()) arguments.options.defect = defects.at(defect);
+
+  if (arguments.options.trace) return Replay(arguments);
+  return defect.empty() ? Survey(arguments) : CatchDefect(arguments);
+}

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "peer/receiver.h"
+
+namespace hitless::sim {
+
+// What a handshake settles.
+struct Terms {
+  uint32_t own_tag = 0;
+  uint32_t gateway_tag = 0;
+  PeerTsn own_tsn;
+  PeerTsn gateway_tsn;
+  uint32_t gateway_window = 0;
+  uint16_t gateway_port = 0;
+  uint16_t outbound_streams = 0;
+  std::vector<IpAddress> gateway_addresses;  // the one that the handshake used comes first
+};
+
+// A peer's association from its establishment on: paths, heartbeats and shutdown (RFC 9260, 8 and 9).
+class PeerAssociation {
+ public:
+  using Transmit = std::function<void(const IpAddress& to, const Packet&)>;
+
+  PeerAssociation(Run& run, Witness& witness, const PeerProfile& profile, Conversation conversation, Terms terms,
+                  Transmit transmit);
+  PeerAssociation(const PeerAssociation&) = delete;
+
+  void OnPacket(const IpAddress& from, const Packet& packet);
+  // Sends all that is due, and returns when to call again.
+  Instant Service();
+
+  void Queue(const Letter& letter) { sender_.Queue(letter); }
+  void SetReading(bool reading);
+  void Shutdown();
+  void Abort();
+
+  const Terms& terms() const { return terms_; }
+  bool open() const { return state_ == State::kEstablished; }
+  bool awaits_shutdown_complete() const { return state_ == State::kShutdownAckSent; }
+  size_t queued() const { return sender_.queued(); }
+  std::optional<Ending> ending() const { return ending_; }
+
+ private:
+  enum class State { kEstablished, kShutdownPending, kShutdownSent, kShutdownReceived, kShutdownAckSent };
+
+  void OnChunk(size_t path, const Chunk& chunk);
+  void OnHeartbeatAck(const Chunk& chunk);
+  void OnShutdown(const Chunk& chunk);
+  void SendData();
+  Instant ServiceHeartbeat(size_t path);
+  Instant ServiceShutdown();
+  void Send(size_t path, std::vector<Chunk> chunks);
+
+  Run& run_;
+  const PeerProfile& profile_;
+  Terms terms_;
+  Transmit transmit_;
+  std::vector<PeerPath> paths_;
+  PeerSender sender_;
+  PeerReceiver receiver_;
+  State state_ = State::kEstablished;
+  std::optional<Ending> ending_;
+  Instant last_answer_;
+  Instant sack_due_ = kNever;
+  size_t sack_path_ = 0;
+  Instant shutdown_due_ = kNever;
+  size_t shutdowns_sent_ = 0;
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "check/letter.h"
+
+namespace hitless::sim {
+
+// An association as the peer knows it, from its first packet on. They are numbered from 1 across all peers.
+using Conversation = size_t;
+
+enum class Ending {
+  kByChoice,  // the peer aborted or restarted, or its handshake got no answer
+  kShutdown,
+  kAborted,  // by the gateway
+  kRestarted,
+  kTimedOut,
+};
+
+// Told all that a peer experiences.
+class Witness {
+ public:
+  virtual ~Witness() = default;
+  virtual Conversation OnBegan(uint16_t peer_port) = 0;
+  virtual void OnEnded(Conversation conversation, Ending ending) = 0;
+  virtual void OnAcknowledged(uint32_t letter) = 0;  // every fragment, cumulatively or in a gap block
+  virtual void OnReachedPeer(Conversation conversation, const Arrival& arrival) = 0;
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,99 @@
+#include "simulation.h"
+
+#include "faults.h"
+#include "site/gateway.h"
+#include "traffic.h"
+
+namespace hitless::sim {
+namespace {
+
+constexpr Duration kPatience = 90s;
+constexpr Duration kLookEvery = 50ms;
+constexpr std::string_view kStuck = "long after the last fault";
+
+// Runs until `obstacle` has none to report.
+void Await(Run& run, const std::function<std::optional<std::string>()>& obstacle) {
+  const Instant limit = run.now() + kPatience;
+  while (const auto found = obstacle()) {
+    run.Require(run.now() < limit, "{}, {}", kStuck, *found);
+    run.Until(run.now() + kLookEvery);
+  }
+}
+
+void AwaitMending(Run& run, const Faults& faults) {
+  while (!faults.all_mended()) run.Until(run.now() + kLookEvery);
+}
+
+void AwaitProtection(Site& site) {
+  Await(site.run, [&]() -> std::optional<std::string> {
+    if (site.IsProtected()) return std::nullopt;
+    return "the pair has not regained its redundancy";
+  });
+}
+
+void InjectSingly(Site& site, Faults& faults) {
+  Run& run = site.run;
+  for (size_t injected = 0; injected < site.plan.faults; ++injected) {
+    AwaitProtection(site);
+    run.Until(run.now() + run.dice.Between(0ms, 700ms));
+    AwaitProtection(site);
+    faults.Inject();
+    AwaitMending(run, faults);
+    // Until the last one's effects have died down, another would be a second fault.
+    run.Until(run.now() + 1s);
+  }
+}
+
+void InjectTogether(Site& site, Faults& faults) {
+  Run& run = site.run;
+  run.Until(run.now() + run.dice.Between(0ms, 1s));
+  for (size_t injected = 0; injected < site.plan.faults; ++injected) {
+    faults.Inject();
+    run.Until(run.now() + (run.dice.Percent(50) ? run.dice.Spread(1ms, 1s) : run.dice.Between(0ms, 1500ms)));
+  }
+  AwaitMending(run, faults);
+}
+
+void Play(Site& site, Traffic& traffic, Faults& faults) {
+  Run& run = site.run;
+  site.circumstances.single_faults ? InjectSingly(site, faults) : InjectTogether(site, faults);
+  run.Trace("run", "faults have stopped");
+  run.Until(run.now() + run.dice.Between(0ms, 500ms));
+  traffic.Stop();
+  site.fabric.weather(Wire::kPeers) = {.latency = 1ms};
+  Await(run, [&] { return site.Unsettled(); });
+  run.Trace("run", "all is settled");
+  traffic.Greet();
+  run.Until(run.now() + kLookEvery);
+  Await(run, [&] { return site.Unsettled(); });
+}
+
+}  // namespace
+
+Outcome Simulate(uint64_t seed, const Options& options) {
+  Run run(seed, options.trace);
+  const Plan plan = Plan::Draw(run.dice, options.kind);
+  run.Trace("run", "seed {}: {}", seed, plan.ToString());
+  Site site(run, plan, options.defect);
+  Traffic traffic(site);
+  Faults faults(site);
+
+  Outcome outcome;
+  try {
+    Play(site, traffic, faults);
+  } catch (const Violation& violation) {
+    outcome.violation = fmt::format("{} [{}]", violation.what, plan.ToString());
+    outcome.only_stuck = violation.what.starts_with(kStuck) && violation.what.find("promise") == std::string::npos;
+    run.Trace("run", "{}", violation.what);
+  }
+  for (const Machine* machine : site.machines) {
+    if (machine->gateway()) machine->gateway()->ReportCounters();
+  }
+  outcome.coverage = run.coverage();
+  outcome.simulated = run.now().time_since_epoch();
+  outcome.worst_stall = site.ledger.worst_stall();
+  outcome.fingerprint = run.fingerprint();
+  return outcome;
+}
+
+}  // namespace hitless::sim

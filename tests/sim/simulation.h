@@ -1,0 +1,29 @@
+#pragma once
+
+#include "site/plan.h"
+
+namespace hitless::sim {
+
+struct Options {
+  std::optional<Class> kind;  // otherwise the seed chooses
+  Defect defect = Defect::kNone;
+  bool trace = false;
+};
+
+struct Outcome {
+  std::string violation;    // empty if every promise was kept
+  bool only_stuck = false;  // no wrong answer was given, but the pair did not come right
+  Coverage coverage;
+  Duration simulated{};
+  Duration worst_stall{};
+  uint64_t fingerprint = 0;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.violation, self.only_stuck, self.simulated, self.worst_stall, self.fingerprint);
+  }
+};
+
+// One run: start, faults under load, and then quiet in which all must come right. The same seed gives the same run.
+Outcome Simulate(uint64_t seed, const Options& options);
+
+}  // namespace hitless::sim

@@ -1,0 +1,80 @@
+#include "site/copies.h"
+
+#include "site/gateway.h"
+
+namespace hitless::sim {
+
+void Copies::BeforeKill(const Machine& machine) {
+  const node::Status status = machine.gateway()->status();
+  Journal& journal = journals_[Index(machine.side())];
+  const bool whole = status.journal == node::JournalState::kComplete;
+  if (machine.config.pair.single) lone_record_ = status.reading.record;
+
+  if (status.role == node::Role::kRetired) {
+    if (whole) journal = {.of_retiree = true};
+    const auto records = LastRecords();
+    const auto names_it = [&](const pair::Record& record) { return record.journal.id == journal.id; };
+    if (!journal.of_retiree && std::none_of(records.begin(), records.end(), names_it)) NoteDestroyed();
+    return;
+  }
+  if (status.role != node::Role::kJoining) journal.of_retiree = false;
+  if (whole) journal.id = status.reading.record->journal.id;
+  for (const pair::Record& record : LastRecords()) {
+    if (HasInMemory(machine, record)) Audit(record, &machine);
+  }
+}
+
+void Copies::BeforeDiskDamage(const Machine& machine) {
+  const Journal journal = std::exchange(journals_[Index(machine.side())], {});
+  if (journal.of_retiree) NoteDestroyed();
+  for (const pair::Record& record : LastRecords()) {
+    if (record.journal.id == journal.id) Audit(record, nullptr);
+  }
+}
+
+// A swap that lands after its sender has died can leave the record naming nothing but the dead.
+void Copies::OnSwap() {
+  const pair::Record& record = *arbiter_.reading().record;
+  const std::optional<pair::Record>& before = arbiter_.history().rbegin()[1].record;
+  const bool continues = before && before->lineage == record.lineage && before->reason != pair::Reason::kEnded;
+  if (continues) Audit(record, nullptr);
+  if (LastRecords().size() == 1) return;
+  circumstances_.lineage_ended = true;
+  run_.Require(!circumstances_.single_faults, "promise 3: a node started afresh");
+}
+
+std::vector<pair::Record> Copies::LastRecords() const {
+  std::vector<pair::Record> last;
+  if (lone_record_) last.push_back(*lone_record_);
+  for (const pair::Reading& reading : arbiter_.history()) {
+    if (!reading.record || reading.record->arbiter != reading.arbiter) continue;
+    std::erase_if(last, [&](const pair::Record& record) { return record.lineage == reading.record->lineage; });
+    last.push_back(*reading.record);
+  }
+  return last;
+}
+
+bool Copies::HasInMemory(const Machine& machine, const pair::Record& record) const {
+  if (!machine.gateway()) return false;
+  const node::Status status = machine.gateway()->status();
+  const pair::Member member{machine.side(), status.incarnation};
+  const bool promised = status.promised && status.reading.record == record;
+  return record.primary == member || (record.standby == member && !promised);
+}
+
+void Copies::Audit(const pair::Record& record, const Machine* lost) {
+  for (const Machine* machine : machines_) {
+    if (machine != lost && HasInMemory(*machine, record)) return;
+    if (journals_[Index(machine->side())].id == record.journal.id) return;
+  }
+  NoteDestroyed();
+}
+
+void Copies::NoteDestroyed() {
+  if (std::exchange(circumstances_.state_destroyed, true)) return;
+  run_.Trace("copies", "the last good copy of a lineage is gone");
+  run_.Count("runs that destroyed every copy");
+  run_.Require(!circumstances_.single_faults, "a single fault destroyed every copy");
+}
+
+}  // namespace hitless::sim

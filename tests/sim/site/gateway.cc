@@ -1,0 +1,250 @@
+#include "site/gateway.h"
+
+#include "site/segment.h"
+
+namespace hitless::sim {
+namespace {
+
+Wire WireOf(pair::Network network) { return network == pair::Network::kLink ? Wire::kLink : Wire::kManagement; }
+Bytes Copy(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
+
+}  // namespace
+
+Gateway::Gateway(Machine& machine)
+    : Program(machine.around.run),
+      machine_(machine),
+      fabric_(machine.around.fabric),
+      name_(machine.side() == Side::kA ? "A" : "B") {
+  run_.Trace(name_, "starts");
+  node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
+  Recover();
+  WakeSoon();
+}
+
+void Gateway::Recover() {
+  for (const auto& [segment, file] : machine_.disk.files()) {
+    ByteView rest = file.bytes;
+    do {
+      const size_t size = std::min(rest.size(), run_.dice.Spread(16, 256 * kKiB));
+      node_->Recover(segment, rest.first(size));
+      rest = rest.subspan(size);
+    } while (!rest.empty());
+  }
+}
+
+void Gateway::Kill() {
+  run_.Trace(name_, "dies");
+  Die();
+  ReportCounters();
+  for (const auto& [id, end] : streams_) machine_.powered() ? end->Close() : end->Vanish();
+  streams_.clear();
+  held_.clear();
+  trap_.reset();
+  node_.reset();
+}
+
+void Gateway::ReportCounters() const {
+  const auto report = [&](std::string_view name, std::string_view, uint64_t value) {
+    if (value > 0) run_.Count(fmt::format("counter: {}", name), value);
+  };
+  const node::Counters& counters = node_->counters();
+  node::Counters::Each(counters, report);
+  sctp::Counters::Each(counters.sctp, report);
+  mailbox::Counters::Each(counters.mailbox, report);
+}
+
+Instant Gateway::Turn() {
+  const Instant deadline = node_->Turn(machine_.now());
+  if (role() == node::Role::kRetired) machine_.around.circumstances.lineage_ended = true;
+  if (holding_) {
+    run_.Count("fault: fell in the middle of a turn");
+    SpringTrap();
+  }
+  return deadline == kNever ? kNever : machine_.clock.Global(deadline);
+}
+
+bool Gateway::Wants(Source source) const {
+  return (source != Source::kPeers && source != Source::kApplications) || node_->WantsInput();
+}
+
+void Gateway::SetTrap(Effect effect, size_t count, Action spring) { trap_ = {effect, count, std::move(spring)}; }
+
+void Gateway::SpringTrap() { std::exchange(trap_, std::nullopt)->spring(); }
+
+void Gateway::OnResumed() {
+  holding_ = false;
+  for (const Action& effect : std::exchange(held_, {})) effect();
+}
+
+template <typename Function>
+void Gateway::Do(Effect effect, Function function) {
+  if (!holding_ && trap_ && (trap_->effect == effect || trap_->effect == Effect::kAny)) holding_ = --trap_->count == 0;
+  if (holding_) {
+    held_.push_back(std::move(function));
+  } else {
+    function();
+  }
+}
+
+void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
+  Post(Source::kPeers, [this, route, packet = std::move(packet)] { node_->OnPacket(machine_.now(), {route, packet}); });
+}
+
+void Gateway::OnJournalSynced(uint64_t ticket) {
+  Post(Source::kDisk, [this, ticket] { node_->OnJournalSynced(machine_.now(), ticket); });
+}
+
+void Gateway::OnJournalFailed(uint64_t segment) {
+  Post(Source::kDisk, [this, segment] { node_->OnJournalFailed(machine_.now(), segment, "No space left on device"); });
+}
+
+void Gateway::AskForSwitchover() {
+  Post(Source::kOperator, [this] {
+    const auto refusal = node_->Switchover(machine_.now());
+    run_.Trace(name_, "switchover: {}", refusal.value_or("begun"));
+    if (refusal) run_.Count("operator: switchover refused");
+  });
+}
+
+void Gateway::AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name) {
+  const ConnectionId id = last_connection_ = last_connection_.next();
+  Adopt(id, std::move(end), Source::kApplications);
+  Post(Source::kApplications, [this, id, name] { node_->OnApplicationOpened(machine_.now(), id, name); });
+}
+
+void Gateway::ResetConnections(Wire wire) {
+  for (const auto& [id, end] : streams_) {
+    if (end->wire() == wire) end->Reset();
+  }
+}
+
+void Gateway::Adopt(ConnectionId id, std::shared_ptr<StreamEnd> end, Source source) {
+  const auto on_bytes = [this, id, source](Bytes bytes) {
+    Post(source, [this, id, source, bytes = std::move(bytes)] {
+      if (closed_.contains(id)) return;
+      source == Source::kLink ? node_->OnLinkBytes(machine_.now(), id, bytes)
+                              : node_->OnApplicationBytes(machine_.now(), id, bytes);
+    });
+  };
+  end->SetReader({on_bytes, [this, id, source] { PostClosed(id, source); }});
+  streams_[id] = std::move(end);
+}
+
+void Gateway::PostClosed(ConnectionId id, Source source) {
+  Post(source, [this, id, source] {
+    streams_.erase(id);
+    if (!closed_.insert(id).second) return;
+    source == Source::kLink ? node_->OnLinkClosed(machine_.now(), id) : node_->OnApplicationClosed(machine_.now(), id);
+  });
+}
+
+ConnectionId Gateway::OpenLink(pair::Network network) {
+  const ConnectionId id = last_connection_ = last_connection_.next();
+  Do(Effect::kStream,
+     [this, id, wire = WireOf(network)] { run_.After(3 * fabric_.Latency(wire), [=, this] { Dial(id, wire); }); });
+  return id;
+}
+
+void Gateway::Dial(ConnectionId id, Wire wire) {
+  if (!alive() || closed_.contains(id)) return;
+  const Path path{wire, PlaceOf(machine_.side()), PlaceOf(Other(machine_.side()))};
+  if (!fabric_.Connects(path) || !fabric_.Connects(path.reversed())) {
+    return run_.After(run_.dice.Between(200ms, 1s), [this, id] { PostClosed(id, Source::kLink); });
+  }
+  Gateway* mate = machine_.mate->gateway();
+  if (!mate) return PostClosed(id, Source::kLink);
+
+  const auto [near, far] = StreamEnd::Connect(run_, fabric_, path);
+  const ConnectionId far_id = mate->last_connection_ = mate->last_connection_.next();
+  for (const auto& [gateway, end, number] : {std::tuple(this, near, id), std::tuple(mate, far, far_id)}) {
+    gateway->Adopt(number, end, Source::kLink);
+    gateway->Post(Source::kLink, [gateway = gateway, number = number] {
+      if (!gateway->closed_.contains(number)) gateway->node_->OnLinkOpened(gateway->machine_.now(), number);
+    });
+  }
+}
+
+void Gateway::Send(ConnectionId connection, ByteView bytes) {
+  Do(Effect::kStream, [this, connection, bytes = Copy(bytes)] {
+    if (const auto found = streams_.find(connection); found != streams_.end()) found->second->Write(bytes);
+  });
+}
+
+size_t Gateway::Backlog(ConnectionId connection) {
+  const auto found = streams_.find(connection);
+  return found == streams_.end() ? 0 : found->second->backlog();
+}
+
+void Gateway::Close(ConnectionId connection) {
+  closed_.insert(connection);
+  Do(Effect::kStream, [this, connection] {
+    if (const auto entry = streams_.extract(connection)) entry.mapped()->Close();
+  });
+}
+
+void Gateway::Write(Severity, std::string_view event, std::string_view message) {
+  run_.Trace(name_, "{}: {}", event, message);
+  run_.Count(fmt::format("event: {}", event));
+  Do(Effect::kEvent, [] {});
+}
+
+void Gateway::SendPacket(const sctp::Datagram& datagram) {
+  Do(Effect::kPacket, [this, route = datagram.route, packet = Copy(datagram.packet)] {
+    machine_.around.segment.FromMachine(machine_, {route, packet});
+  });
+}
+
+void Gateway::SetFence(Instant deadline) {
+  Do(Effect::kAny, [this, deadline] { machine_.fence = deadline; });
+}
+
+void Gateway::HoldAddresses(Side side, bool hold) {
+  Do(Effect::kAny, [this, side, hold] {
+    run_.Trace(name_, "{} the addresses of {}", hold ? "announces" : "gives up", "AB"[Index(side)]);
+    machine_.holds_addresses[Index(side)] = hold;
+    if (hold) machine_.around.segment.Announce(machine_, side);
+  });
+}
+
+void Gateway::ProbeSegment() {
+  Do(Effect::kAny, [this] {
+    const Path path{Wire::kPeers, PlaceOf(machine_.side()), Place::kElsewhere};
+    if (!fabric_.Connects(path) || !machine_.around.segment.Answers(*machine_.mate, machine_.mate->side())) return;
+    fabric_.Carry(path.reversed(),
+                  [this] { Post(Source::kPeers, [this] { node_->OnSegmentAnswered(machine_.now()); }); });
+  });
+}
+
+void Gateway::SendHeartbeat(pair::Network network, ByteView heartbeat) {
+  Do(Effect::kAny, [this, network, bytes = Copy(heartbeat)]() mutable {
+    const Path path{WireOf(network), PlaceOf(machine_.side()), PlaceOf(Other(machine_.side()))};
+    fabric_.Carry(path, [machine = machine_.mate, network, bytes = std::move(bytes)]() mutable {
+      Gateway* mate = machine->gateway();
+      if (!mate) return;
+      mate->Post(Source::kHeartbeats, [mate, network, bytes = std::move(bytes)] {
+        mate->node_->OnHeartbeat(mate->machine_.now(), network, bytes);
+      });
+    });
+  });
+}
+
+void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
+  if (const auto forged = ForgeReply(machine_.around.defect, request)) {
+    return Post(Source::kArbiter, [this, forged] { node_->OnArbiterReply(machine_.now(), *forged); });
+  }
+  Do(request.replacement ? Effect::kSwap : Effect::kAny, [this, request] {
+    machine_.around.arbiter.Ask(machine_.side(), request, [this](const pair::ArbiterReply& reply) {
+      Post(Source::kArbiter, [this, reply] { node_->OnArbiterReply(machine_.now(), reply); });
+    });
+  });
+}
+
+void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
+  Do(Effect::kJournal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
+}
+
+void Gateway::RemoveJournalBefore(uint64_t segment) {
+  Do(Effect::kJournal, [this, segment] { machine_.disk.RemoveBefore(segment); });
+}
+
+}  // namespace hitless::sim

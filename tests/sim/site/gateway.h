@@ -1,0 +1,86 @@
+#pragma once
+
+#include <set>
+
+#include "node/node.h"
+#include "site/machine.h"
+#include "world/program.h"
+#include "world/stream.h"
+
+namespace hitless::sim {
+
+// One gateway process: the real node, and a model of the host around it.
+class Gateway final : public Program, private node::Environment {
+ public:
+  // What a trap waits for.
+  enum class Effect : uint8_t { kAny, kPacket, kStream, kSwap, kJournal, kEvent };
+
+  explicit Gateway(Machine& machine);
+
+  void OnPacket(const sctp::Route& route, Bytes packet);
+  void OnJournalSynced(uint64_t ticket);
+  void OnJournalFailed(uint64_t segment);
+  void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
+  void AskForSwitchover();
+  void ResetConnections(Wire wire);
+
+  // From the `count`th next such effect on, nothing that the node does in that turn happens until it is resumed.
+  // `spring` is called at the end of the turn, to pause or kill it. So a fault can fall between a check and a send.
+  void SetTrap(Effect effect, size_t count, Action spring);
+  bool has_trap() const { return trap_.has_value(); }
+  // Springs it now, between two turns.
+  void SpringTrap();
+  void Kill();
+
+  node::Role role() const { return node_->role(); }
+  node::Status status() const { return node_->status(); }
+  // Adds the node's own counters to the run's coverage.
+  void ReportCounters() const;
+
+ private:
+  struct Trap {
+    Effect effect;
+    size_t count;
+    Action spring;
+  };
+
+  Instant Turn() override;
+  void BeginStep() override { PlantDefect(machine_.around.defect, *this); }
+  bool Wants(Source source) const override;
+  void OnResumed() override;
+  void Recover();
+  template <typename Function>
+  void Do(Effect effect, Function function);
+  void Dial(ConnectionId id, Wire wire);
+  void Adopt(ConnectionId id, std::shared_ptr<StreamEnd> end, Source source);
+  void PostClosed(ConnectionId id, Source source);
+
+  void Write(Severity severity, std::string_view event, std::string_view message) override;
+  uint64_t Next() override { return run_.dice.Next(); }
+  void SendPacket(const sctp::Datagram& datagram) override;
+  void SetFence(Instant deadline) override;
+  void HoldAddresses(Side side, bool hold) override;
+  void ProbeSegment() override;
+  void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
+  ConnectionId OpenLink(pair::Network network) override;
+  void Send(ConnectionId connection, ByteView bytes) override;
+  size_t Backlog(ConnectionId connection) override;
+  void Close(ConnectionId connection) override;
+  void AskArbiter(const pair::ArbiterRequest& request) override;
+  void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void RemoveJournalBefore(uint64_t segment) override;
+  void Dispose(std::shared_ptr<void>) override {}
+
+  Machine& machine_;
+  Fabric& fabric_;
+  std::string name_;
+  std::optional<Trap> trap_;
+  bool holding_ = false;
+  std::vector<Action> held_;
+  ConnectionId last_connection_;
+  std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;
+  std::set<ConnectionId> closed_;  // by the node, which must hear no more of them
+  std::unique_ptr<node::Node> node_;
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,140 @@
+#include "site/plan.h"
+
+namespace hitless::sim {
+namespace {
+
+constexpr uint16_t kServicePort = 2905;
+
+IpAddress Address(bool ipv6, size_t subnet, size_t host) {
+  return *IpAddress::Parse(ipv6 ? fmt::format("2001:db8:{}::{}", subnet, host)
+                                : fmt::format("10.0.{}.{}", subnet, host));
+}
+
+// Most runs have slower heartbeats than the default, because those are most of the work of a run.
+pair::Config DrawPair(Dice& dice, Class kind) {
+  pair::Config pair;
+  if (dice.Percent(95)) {
+    pair.heartbeat_interval = dice.OneOf({12ms, 25ms, 25ms});
+    pair.suspect_after = 4 * pair.heartbeat_interval;
+  }
+  pair.arbiter_poll = dice.OneOf({300ms, 1000ms});
+  pair.afresh_after = dice.OneOf({1500ms, 3000ms});
+  pair.single = kind == Class::kMultiple && dice.Percent(5);
+  pair.link_fallback = dice.Percent(30);
+  pair.shadowing = !pair.single && dice.Percent(15);
+  pair.adoption = !pair.single && (pair.shadowing || dice.Percent(25));
+  pair.journal_always = dice.Percent(pair.single ? 80 : 25);
+  return pair;
+}
+
+sctp::PeerGroup DrawGroup(Dice& dice, Class kind) {
+  return {.rto_initial = 300ms,
+          .rto_min = dice.OneOf({150ms, 300ms}),
+          .rto_max = 1s,
+          .heartbeat_interval = dice.OneOf({500ms, 2000ms}),
+          .association_max_retransmissions = kind == Class::kMultiple ? dice.OneOf<uint16_t>({3, 10}) : uint16_t{20},
+          .streams = dice.OneOf<uint16_t>({2, 16}),
+          .receive_window = dice.OneOf<uint32_t>({8 * kKiB, 64 * kKiB, 2 * kMiB}),
+          .send_buffer = dice.OneOf<uint32_t>({8 * kKiB, 2 * kMiB})};
+}
+
+PeerProfile DrawPeer(Dice& dice, Class kind, bool ipv6, size_t index) {
+  PeerProfile peer{.addresses = {Address(ipv6, 1, 10 + index)},
+                   .port = static_cast<uint16_t>(5000 + index),
+                   .over_udp = dice.Percent(70),
+                   .listens = dice.Percent(25),
+                   .streams = dice.OneOf<uint16_t>({1, 3, 16}),
+                   .window = dice.OneOf<uint32_t>({8 * kKiB, 1 * kMiB}),
+                   .fragment_size = dice.OneOf<size_t>({300, 1200}),
+                   .chunks_in_flight = dice.OneOf<size_t>({8, 32}),
+                   .sack_delay = dice.OneOf({0ms, 0ms, 60ms})};
+  if (dice.Percent(25)) peer.addresses.push_back(Address(ipv6, 2, 10 + index));
+  if (kind == Class::kMultiple && dice.Percent(40)) {
+    peer.heartbeat_interval = 300ms;
+    peer.give_up_after = 1200ms;
+  }
+  if (kind == Class::kNoisy) peer.give_up_after = 20s;
+  return peer;
+}
+
+void DrawAssociations(Dice& dice, Plan& plan) {
+  const bool ipv6 = dice.Percent(15);
+  sctp::Config& sctp = plan.config.sctp;
+  sctp.addresses[0] = {Address(ipv6, 0, 1)};
+  if (!plan.config.pair.single) sctp.addresses[1] = {Address(ipv6, 0, 2)};
+  const std::string application(kApplicationName);
+  for (const auto transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
+    sctp.listeners.push_back({kServicePort, transport, application, {}, DrawGroup(dice, plan.kind)});
+  }
+  for (size_t index = 0, count = dice.Between(1, 4); index < count; ++index) {
+    const PeerProfile& peer = plan.peers.emplace_back(DrawPeer(dice, plan.kind, ipv6, index));
+    if (!peer.listens) continue;
+    sctp.dials.push_back({.addresses = peer.addresses,
+                          .port = peer.port,
+                          .local_port = static_cast<uint16_t>(6000 + index),
+                          .transport = peer.over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp,
+                          .application = application,
+                          .redial_after = 200ms,
+                          .group = DrawGroup(dice, plan.kind)});
+  }
+}
+
+void DrawWeather(Dice& dice, Plan& plan) {
+  const auto of = [&](Wire wire) -> Weather& { return plan.weather[static_cast<size_t>(wire)]; };
+  of(Wire::kLoopback) = {.latency = 10us, .jitter = 20us};
+  of(Wire::kLink) = {.latency = dice.Spread(30us, 2ms), .per_byte = dice.OneOf({1ns, 1ns, 200ns})};
+  of(Wire::kManagement) = {.latency = dice.Spread(50us, 1ms)};
+  of(Wire::kArbiter) = {.latency = dice.Spread(300us, 10ms), .jitter = 2ms};
+  of(Wire::kPeers) = {.latency = dice.Spread(50us, 5ms), .jitter = dice.OneOf({0us, 50us, 500us})};
+  plan.first_loss = dice.OneOf({0, 0, 3});
+  if (plan.kind == Class::kNoisy || (plan.kind == Class::kMultiple && dice.Percent(40))) {
+    Weather& peers = of(Wire::kPeers);
+    peers.loss = dice.OneOf({0, 2, 8});
+    peers.duplication = dice.OneOf({0, 5});
+    peers.straggling = dice.OneOf({2, 10});
+    peers.straggle = dice.OneOf({20ms, 3000ms});
+  }
+  for (LocalClock& clock : plan.clocks) {
+    const size_t drift = plan.kind == Class::kMultiple && dice.Percent(20) ? 200'000 : 500;
+    clock = {dice.Spread(1ms, 1000h), static_cast<int64_t>(1'000'000 - drift + dice.Below(2 * drift))};
+  }
+}
+
+}  // namespace
+
+Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
+  Plan plan;
+  plan.kind = kind.value_or(dice.OneOf(
+      {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));
+  plan.style = dice.OneOf({Style::kSurvivor, Style::kCommitter, Style::kTwins});
+  plan.config.pair = DrawPair(dice, plan.kind);
+  plan.config.journal_slack = dice.OneOf({2 * kKiB, 32 * kKiB, 64 * kMiB});
+  plan.fenced = dice.Percent(50);
+  plan.disk_latency = dice.Spread(200us, 15ms);
+  DrawAssociations(dice, plan);
+  DrawWeather(dice, plan);
+
+  plan.correspondence = {.largest = dice.OneOf<size_t>({300, 300, 5000, 20'000}),
+                         .unordered_percent = dice.OneOf({0u, 0u, 20u}),
+                         .answer_percent = dice.OneOf({0u, 50u, 100u})};
+  plan.between_bursts = dice.Spread(plan.correspondence.largest > 5000 ? 80ms : 15ms, 500ms);
+  plan.between_upsets = dice.OneOf({0ms, 300ms, 1500ms});
+  plan.faults = plan.kind == Class::kMultiple ? dice.Between(2, 9) : dice.Between(1, 3);
+  return plan;
+}
+
+std::string Plan::ToString() const {
+  const pair::Config& pair = config.pair;
+  std::string text = fmt::format("{} faults, {}, {} peers, heartbeat {:.0f} ms",
+                                 std::array{"single", "noisy single", "multiple"}[static_cast<size_t>(kind)],
+                                 std::array{"survivor", "committer", "twins"}[static_cast<size_t>(style)], peers.size(),
+                                 Milliseconds(pair.heartbeat_interval));
+  for (const auto& [on, name] : {std::pair(fenced, "fence"), std::pair(pair.single, "one machine"),
+                                 std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
+                                 std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
+    if (on) text += fmt::format(", {}", name);
+  }
+  return text;
+}
+
+}  // namespace hitless::sim

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "peer/paths.h"
+#include "site/application.h"
+#include "site/machine.h"
+
+namespace hitless::sim {
+
+enum class Class : uint8_t {
+  kSingle,    // one fault at a time: nothing may be lost, end or stall for 3 s
+  kNoisy,     // the same on a peers' network that loses and delays, so without the 3 s
+  kMultiple,  // anything at once: associations may end, if the application is told
+};
+
+enum class Style : uint8_t {
+  kSurvivor,   // remote, and never restarted
+  kCommitter,  // remote, with commits and checkpoints
+  kTwins,      // one instance on each machine
+};
+
+// All that a seed decides before its run begins.
+struct Plan {
+  static Plan Draw(Dice& dice, std::optional<Class> kind);
+  std::string ToString() const;
+
+  Class kind = Class::kSingle;
+  Style style = Style::kSurvivor;
+  node::Config config;  // of machine A
+  bool fenced = true;
+  std::array<LocalClock, 2> clocks;
+  std::array<Weather, kWires> weather;
+  unsigned first_loss = 0;
+  Duration disk_latency{};
+
+  std::vector<PeerProfile> peers;
+  Correspondence correspondence;
+  Duration between_bursts{};
+  Duration between_upsets{};  // closes, restarts and readers that stop; zero for none
+  size_t faults = 0;
+};
+
+}  // namespace hitless::sim

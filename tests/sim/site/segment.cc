@@ -1,0 +1,84 @@
+#include "site/segment.h"
+
+#include "site/gateway.h"
+
+namespace hitless::sim {
+
+constexpr uint16_t kUdpPort = 9899;
+constexpr Duration kNeighbourTimeout = 1s;
+
+Side Segment::SideOf(const IpAddress& address) const {
+  return machines_.front()->config.sctp.addresses[0].front() == address ? Side::kA : Side::kB;
+}
+
+void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
+  if (first_loss_ > 0 && LosesFirst(packet)) return;
+  const Side addresses = SideOf(to);
+  const sctp::Route route{to, peer.addresses[Index(addresses) % peer.addresses.size()],
+                          peer.over_udp ? kUdpPort : uint16_t{0},
+                          peer.over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp};
+  const Machine* owner = Resolve(addresses);
+  for (Machine* machine : machines_) {
+    const bool shadowing = machine->config.pair.shadowing;
+    if (machine != owner && !shadowing) continue;
+    fabric_.Carry({Wire::kPeers, Place::kElsewhere, PlaceOf(machine->side())}, [=, bytes = packet.Build()] {
+      if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;
+      machine->gateway()->OnPacket(route, bytes);
+    });
+  }
+}
+
+void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
+  if (!machine.FenceIsOpen()) return run_.Count("fence: stopped a packet");
+  const sctp::Route& route = datagram.route;
+  if (!machine.holds_addresses[Index(SideOf(route.local))]) return run_.Count("kernel: source address not held");
+  const auto found = std::find_if(peers_.begin(), peers_.end(), [&](const Peer* peer) {
+    const auto& addresses = peer->profile().addresses;
+    return std::find(addresses.begin(), addresses.end(), route.remote) != addresses.end();
+  });
+  run_.Require(found != peers_.end(), "a packet went to {}, which is no peer", route.remote.ToString());
+  const bool over_udp = (*found)->profile().over_udp;
+  run_.Require(
+      over_udp == (route.transport == sctp::Transport::kUdp) && (!over_udp || route.remote_udp_port == kUdpPort),
+      "a packet went by the wrong transport");
+  if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
+  fabric_.Carry({Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere},
+                [peer = *found, from = route.local, bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {
+                  peer->OnPacket(from, bytes);
+                });
+}
+
+bool Segment::LosesFirst(const Packet& packet) {
+  const auto data = std::find_if(packet.chunks.begin(), packet.chunks.end(),
+                                 [](const Chunk& chunk) { return chunk.type == ChunkType::kData; });
+  if (data == packet.chunks.end()) return false;
+  const PeerTsn tsn{Reader(data->value).U32()};
+  PeerTsn& highest = highest_tsn_.try_emplace(packet.tag, tsn - 1).first->second;
+  const bool first = tsn > highest;
+  if (first) highest = {Reader(packet.chunks.back().value).U32()};
+  return first && run_.dice.Percent(first_loss_);
+}
+
+bool Segment::Answers(const Machine& machine, Side addresses) const {
+  const Path path{Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere};
+  return machine.holds_addresses[Index(addresses)] && machine.FenceIsOpen() && fabric_.Connects(path) &&
+         fabric_.Connects(path.reversed());
+}
+
+void Segment::Announce(Machine& machine, Side addresses) {
+  if (!machine.FenceIsOpen() || !fabric_.Connects({Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere})) return;
+  neighbours_[Index(addresses)] = {&machine, run_.now()};
+}
+
+// An entry outlives its truth for a while, unless an announcement replaces it.
+Machine* Segment::Resolve(Side addresses) {
+  Neighbour& neighbour = neighbours_[Index(addresses)];
+  if (neighbour.machine && Answers(*neighbour.machine, addresses)) neighbour.confirmed = run_.now();
+  if (run_.now() - neighbour.confirmed < kNeighbourTimeout) return neighbour.machine;
+  for (Machine* machine : machines_) {
+    if (Answers(*machine, addresses)) neighbour = {machine, run_.now()};
+  }
+  return neighbour.machine;
+}
+
+}  // namespace hitless::sim

@@ -1,0 +1,122 @@
+#include "site/site.h"
+
+#include "site/gateway.h"
+
+namespace hitless::sim {
+
+Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
+  circumstances.single_faults = plan.kind != Class::kMultiple;
+  circumstances.timed = plan.kind == Class::kSingle;
+  for (size_t wire = 0; wire < kWires; ++wire) fabric.weather(Wire(wire)) = plan.weather[wire];
+  segment.SetFirstLoss(plan.first_loss);
+
+  std::vector<IpAddress> addresses;
+  for (const Side side : {Side::kA, Side::kB}) {
+    if (side == Side::kB && plan.config.pair.single) break;
+    node::Config config = plan.config;
+    config.pair.side = config.sctp.side = side;
+    const Machine::Surroundings around{run, fabric, arbiter, segment, circumstances, defect};
+    Machine& machine = machines_.emplace_back(around, config, plan.clocks[Index(side)], plan.fenced);
+    machine.disk.SetLatency(plan.disk_latency);
+    machines.push_back(&machine);
+    segment.Attach(machine);
+    addresses.push_back(config.sctp.addresses[Index(side)].front());
+  }
+  machines.front()->mate = machines.back();
+  machines.back()->mate = machines.front();
+
+  for (const PeerProfile& profile : plan.peers) {
+    const auto transmit = [this, &profile](const IpAddress& to, const Packet& packet) {
+      segment.FromPeer(profile, to, packet);
+    };
+    const uint16_t port = plan.config.sctp.listeners.front().port;
+    segment.Attach(peers.emplace_back(run, ledger, profile, addresses, port, transmit));
+  }
+  for (Machine* machine : machines) run.After(run.dice.Between(0ms, 50ms), [this, machine] { Start(*machine); });
+  if (plan.style != Style::kTwins) StartApplication(Place::kElsewhere);
+}
+
+void Site::KillGateway(Machine& machine) {
+  if (!machine.gateway()) return;
+  copies.BeforeKill(machine);
+  machine.KillGateway();
+}
+
+void Site::PowerOff(Machine& machine) {
+  if (machine.gateway()) copies.BeforeKill(machine);
+  machine.PowerOff();
+  if (Application* twin = application(PlaceOf(machine.side()))) twin->Kill(/*with_machine=*/true);
+}
+
+void Site::Start(Machine& machine) {
+  machine.PowerOn();
+  machine.StartGateway();
+  if (plan.style == Style::kTwins) StartApplication(PlaceOf(machine.side()));
+}
+
+void Site::StartApplication(Place place) {
+  if (application(place) || (place != Place::kElsewhere && !machines[static_cast<size_t>(place)]->powered())) return;
+  const bool commits = plan.style != Style::kSurvivor;
+  applications_.push_back(std::make_unique<Application>(ledger, machines, place, commits, plan.correspondence));
+}
+
+std::vector<Application*> Site::applications() const {
+  std::vector<Application*> running;
+  for (const auto& application : applications_) {
+    if (application->alive()) running.push_back(application.get());
+  }
+  return running;
+}
+
+Application* Site::application(Place place) const {
+  for (Application* running : applications()) {
+    if (running->place() == place) return running;
+  }
+  return nullptr;
+}
+
+Machine* Site::primary() const {
+  for (Machine* machine : machines) {
+    if (machine->gateway() && machine->gateway()->role() == node::Role::kPrimary) return machine;
+  }
+  return nullptr;
+}
+
+bool Site::IsProtected() const {
+  if (plan.config.pair.single) return primary() != nullptr;
+  return std::all_of(machines.begin(), machines.end(), [&](const Machine* machine) {
+    if (!machine->gateway()) return false;
+    const node::Status status = machine->gateway()->status();
+    return status.is_protected && !status.promised && status.reading == arbiter.reading();
+  });
+}
+
+std::optional<std::string> Site::Unsettled() const {
+  if (!IsProtected()) return "the pair has not regained its redundancy";
+  const std::vector<Application*> running = applications();
+  if (std::count_if(running.begin(), running.end(), [](const auto* one) { return one->owner(); }) != 1) {
+    return "the mailbox does not have exactly one owner";
+  }
+  if (!std::all_of(running.begin(), running.end(), [](const auto* one) { return one->idle(); })) {
+    return "a commit is not accepted";
+  }
+  std::vector<Conversation> established;
+  for (const Peer& peer : peers) {
+    const PeerAssociation* association = peer.association();
+    if (!association || !association->open()) return fmt::format("peer {} has no association", established.size());
+    if (association->queued() > 0) return fmt::format("peer {} has data that is not acknowledged", established.size());
+    established.push_back(peer.conversation());
+  }
+  if (const auto outstanding = ledger.Outstanding()) return outstanding;
+  return ledger.book().Disagreement(established);
+}
+
+Action Site::StopClock() {
+  ++circumstances.stopped_readers;
+  return [this] {
+    --circumstances.stopped_readers;
+    circumstances.flowing_since = run.now();
+  };
+}
+
+}  // namespace hitless::sim

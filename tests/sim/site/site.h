@@ -1,0 +1,46 @@
+#pragma once
+
+#include "site/copies.h"
+#include "site/plan.h"
+#include "site/segment.h"
+
+namespace hitless::sim {
+
+// Everything that takes part in a run, and the switches that faults throw.
+class Site {
+ public:
+  Site(Run& run, const Plan& plan, Defect defect);
+
+  void KillGateway(Machine& machine);
+  void PowerOff(Machine& machine);
+  // Starts whatever is not running there.
+  void Start(Machine& machine);
+  void StartApplication(Place place);
+
+  Application* application(Place place) const;  // null unless one is running there
+  std::vector<Application*> applications() const;
+  Machine* primary() const;  // one that believes so, if any
+  bool IsProtected() const;
+  // What keeps it from being at rest with every promise kept, if anything does.
+  std::optional<std::string> Unsettled() const;
+
+  // While the returned action has not been called, stalls are not the pair's fault.
+  Action StopClock();
+
+  Run& run;
+  const Plan& plan;
+  Circumstances circumstances;
+  Ledger ledger{run, circumstances};
+  Fabric fabric{run};
+  Arbiter arbiter{run, fabric, [this] { copies.OnSwap(); }};
+  Segment segment{run, fabric};
+  std::vector<Machine*> machines;
+  Copies copies{run, arbiter, machines, circumstances};
+  std::deque<Peer> peers;
+
+ private:
+  std::deque<Machine> machines_;
+  std::vector<std::unique_ptr<Application>> applications_;  // the dead too
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,75 @@
+#include "traffic.h"
+
+namespace hitless::sim {
+
+constexpr size_t kPeerQueueLimit = 64;  // fragments
+
+Traffic::Traffic(Site& site) : site_(site), run_(site.run) {
+  Repeat(site.plan.between_bursts, &Traffic::Burst);
+  if (site.plan.between_upsets > 0s) Repeat(site.plan.between_upsets, &Traffic::Upset);
+}
+
+void Traffic::Repeat(Duration mean_gap, void (Traffic::*deed)()) {
+  run_.After(run_.dice.Between(0s, 2 * mean_gap), [=, this] {
+    if (stopped_) return;
+    (this->*deed)();
+    Repeat(mean_gap, deed);
+  });
+}
+
+void Traffic::Burst() {
+  const size_t messages = run_.dice.Percent(80) ? 1 : run_.dice.Between(2, 8);
+  if (run_.dice.Percent(65)) return Write(site_.peers[run_.dice.Below(site_.peers.size())], messages);
+  for (Application* application : site_.applications()) application->Write(messages);
+}
+
+void Traffic::Greet() {
+  for (Peer& peer : site_.peers) Write(peer, 1);
+  for (Application* application : site_.applications()) application->WriteToAll();
+}
+
+void Traffic::Write(Peer& peer, size_t messages) {
+  peer.Act([&](PeerAssociation& association) {
+    for (; messages > 0 && association.open() && association.queued() < kPeerQueueLimit; --messages) {
+      const Letter form = site_.plan.correspondence.Draw(run_.dice, association.terms().outbound_streams);
+      association.Queue(site_.ledger.WriteInbound(peer.conversation(), form));
+    }
+  });
+}
+
+void Traffic::Upset() {
+  Peer& peer = site_.peers[run_.dice.Below(site_.peers.size())];
+  switch (run_.dice.Below(7)) {
+    case 0:
+      return peer.Act([](PeerAssociation& association) { association.Shutdown(); });
+    case 1:
+      return peer.Act([](PeerAssociation& association) { association.Abort(); });
+    case 2:
+      return peer.Restart();
+    case 3:
+      return StopPeerReading(peer);
+    case 4:
+      return StopApplicationReading();
+    default:
+      for (Application* application : site_.applications()) application->CloseOne(run_.dice.Percent(50));
+  }
+}
+
+void Traffic::StopPeerReading(Peer& peer) {
+  peer.Act([](PeerAssociation& association) { association.SetReading(false); });
+  run_.After(run_.dice.Spread(100ms, 3s), [&peer, restart_clock = site_.StopClock()] {
+    peer.Act([](PeerAssociation& association) { association.SetReading(true); });
+    restart_clock();
+  });
+}
+
+void Traffic::StopApplicationReading() {
+  const std::vector<Application*> applications = site_.applications();
+  for (Application* application : applications) application->SetReading(false);
+  run_.After(run_.dice.Spread(100ms, 3s), [applications, restart_clock = site_.StopClock()] {
+    for (Application* application : applications) application->SetReading(true);
+    restart_clock();
+  });
+}
+
+}  // namespace hitless::sim

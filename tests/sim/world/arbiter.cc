@@ -1,0 +1,65 @@
+#include "world/arbiter.h"
+
+namespace hitless::sim {
+namespace {
+
+std::string Describe(const pair::Member& member) {
+  return fmt::format("{}/{:04x}", "AB"[Index(member.side)], member.incarnation.value & 0xffff);
+}
+
+std::string_view Describe(pair::Reason reason) {
+  constexpr std::array kNames = {"first start", "takeover", "switchover", "gave way", "resumed", "afresh", "ended"};
+  return kNames.at(static_cast<size_t>(reason));
+}
+
+}  // namespace
+
+Arbiter::Arbiter(Run& run, Fabric& fabric, Action on_swap) : run_(run), fabric_(fabric), on_swap_(std::move(on_swap)) {
+  history_.push_back({.arbiter = run_.dice.Next() | 1});
+}
+
+void Arbiter::Ask(Side asker, const pair::ArbiterRequest& request, Answer answer) {
+  const Path path{Wire::kArbiter, PlaceOf(asker), Place::kElsewhere};
+  // The client may give up, and say so, whatever becomes of the request.
+  const Weather& weather = fabric_.weather(Wire::kArbiter);
+  const bool gives_up = fabric_.Connects(path) ? run_.dice.Percent(weather.loss) : run_.dice.Percent(50);
+  if (gives_up) {
+    run_.After(run_.dice.Spread(200us, 300ms), [answer, id = request.id] { answer({.id = id}); });
+  }
+  fabric_.Carry(path, [=, this, asked = run_.now()] {
+    const uint64_t revision = reading().revision;
+    Serve(request);
+    if (reading().revision != revision && run_.now() - asked > 250ms) run_.Count("arbiter: swap landed late");
+    if (gives_up) return;
+    fabric_.Carry(path.reversed(), [answer, reply = pair::ArbiterReply{request.id, reading()}] { answer(reply); });
+  });
+}
+
+void Arbiter::Serve(const pair::ArbiterRequest& request) {
+  if (!request.replacement) return;
+  const pair::Reading before = reading();
+  if (request.expected.arbiter != before.arbiter || request.expected.revision != before.revision) {
+    return run_.Count("arbiter: swap lost the race");
+  }
+  const pair::Record& record = *request.replacement;
+  history_.push_back({before.arbiter, before.revision + run_.dice.Between(1, 3), record});
+  if (!before.record || before.record->epoch != record.epoch) {
+    run_.Count(fmt::format("epoch: {}", Describe(record.reason)));
+  }
+  run_.Trace("arbiter", "revision {}: epoch {} ({}) lineage {:x}/{} primary {} standby {} journal {:04x}@{}",
+             reading().revision, record.epoch.value, Describe(record.reason), record.lineage.realm,
+             record.lineage.first_epoch.value, Describe(record.primary),
+             record.standby ? Describe(*record.standby) : "none", record.journal.id & 0xffff, record.journal.position);
+  on_swap_();
+}
+
+void Arbiter::Wipe() { history_.push_back({.arbiter = run_.dice.Next() | 1}); }
+
+void Arbiter::RestoreBackup() {
+  pair::Reading backup = history_[history_.size() - run_.dice.Spread(1, history_.size())];
+  backup.arbiter = run_.dice.Next() | 1;
+  run_.Trace("arbiter", "restored to revision {}", backup.revision);
+  history_.push_back(backup);
+}
+
+}  // namespace hitless::sim

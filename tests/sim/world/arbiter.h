@@ -1,0 +1,33 @@
+#pragma once
+
+#include "pair/record.h"
+#include "world/fabric.h"
+
+namespace hitless::sim {
+
+// One linearizable record, behind a network that loses and delays requests and answers.
+class Arbiter {
+ public:
+  using Answer = std::function<void(const pair::ArbiterReply&)>;
+
+  Arbiter(Run& run, Fabric& fabric, Action on_swap);
+
+  void Ask(Side asker, const pair::ArbiterRequest& request, Answer answer);
+
+  const pair::Reading& reading() const { return history_.back(); }
+  const std::vector<pair::Reading>& history() const { return history_; }
+
+  // Both give it a new identity, as the runbook does.
+  void Wipe();
+  void RestoreBackup();
+
+ private:
+  void Serve(const pair::ArbiterRequest& request);
+
+  Run& run_;
+  Fabric& fabric_;
+  Action on_swap_;
+  std::vector<pair::Reading> history_;
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,74 @@
+#include "world/disk.h"
+
+namespace hitless::sim {
+
+void Disk::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
+  Queue({.segment = segment, .bytes = Bytes(bytes.begin(), bytes.end()), .ticket = ticket});
+}
+
+void Disk::RemoveBefore(uint64_t segment) { Queue({.segment = segment, .removal = true}); }
+
+void Disk::Queue(Operation operation) {
+  queue_.push_back(std::move(operation));
+  if (queue_.size() == 1) SyncLater();
+}
+
+// One sync covers what is queued when it begins.
+void Disk::SyncLater() {
+  run_.After(run_.dice.Between(latency_ / 2, latency_), [this, covered = queue_.size(), process = processes_died_] {
+    if (process != processes_died_) return;
+    for (size_t done = 0; done < covered; ++done) {
+      Complete(queue_.front());
+      queue_.pop_front();
+    }
+    if (!queue_.empty()) SyncLater();
+  });
+}
+
+void Disk::Complete(const Operation& operation) {
+  if (operation.removal) {
+    files_.erase(files_.begin(), files_.lower_bound(operation.segment));
+    return;
+  }
+  File& file = files_[operation.segment];
+  if (file.failed) return;
+  if (full_) {
+    Write(file, operation.bytes, run_.dice.Between(0, operation.bytes.size()));
+    file.failed = true;
+    return writer_.on_failed(operation.segment);
+  }
+  Write(file, operation.bytes, operation.bytes.size());
+  file.synced = file.bytes.size();
+  writer_.on_synced(operation.ticket);
+}
+
+void Disk::Write(File& file, ByteView bytes, size_t count) { hitless::Append(file.bytes, bytes.first(count)); }
+
+void Disk::OnProcessDied() {
+  ++processes_died_;
+  for (const Operation& operation : queue_) {
+    if (operation.removal || full_ || run_.dice.Percent(30)) break;
+    File& file = files_[operation.segment];
+    if (file.failed) continue;
+    const bool torn = run_.dice.Percent(30);
+    Write(file, operation.bytes, torn ? run_.dice.Between(0, operation.bytes.size()) : operation.bytes.size());
+    if (torn) break;
+  }
+  queue_.clear();
+}
+
+void Disk::OnPowerLost() {
+  for (auto& [segment, file] : files_) {
+    const size_t written = file.bytes.size();
+    if (written == file.synced) continue;
+    run_.Count("disk: unsynced tail torn");
+    file.bytes.resize(run_.dice.Between(file.synced, written));
+    if (run_.dice.Percent(50)) {
+      const bool zeros = run_.dice.Percent(50);
+      while (file.bytes.size() < written) file.bytes.push_back(zeros ? 0 : run_.dice.Next());
+    }
+    file.synced = file.bytes.size();
+  }
+}
+
+}  // namespace hitless::sim

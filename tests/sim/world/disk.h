@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "base/bytes.h"
+#include "world/run.h"
+
+namespace hitless::sim {
+
+// A machine's journal folder, and the thread that writes to it.
+class Disk {
+ public:
+  struct File {
+    Bytes bytes;
+    size_t synced = 0;
+    bool failed = false;
+  };
+  using Files = std::map<uint64_t, File>;  // by segment
+
+  struct Writer {
+    std::function<void(uint64_t ticket)> on_synced;
+    std::function<void(uint64_t segment)> on_failed;
+  };
+
+  Disk(Run& run, Writer writer) : run_(run), writer_(std::move(writer)) {}
+
+  void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
+  void RemoveBefore(uint64_t segment);
+  const Files& files() const { return files_; }
+
+  // Some of what the process had queued reaches the page cache.
+  void OnProcessDied();
+  // Of what was not synced, any prefix stays, perhaps with zeros or rubbish after it.
+  void OnPowerLost();
+
+  void SetLatency(Duration latency) { latency_ = latency; }
+  void SetFull(bool full) { full_ = full; }
+  void Replace(Files files) { files_ = std::move(files); }
+
+ private:
+  struct Operation {
+    uint64_t segment = 0;
+    Bytes bytes;
+    uint64_t ticket = 0;
+    bool removal = false;
+  };
+
+  void Queue(Operation operation);
+  void SyncLater();
+  void Complete(const Operation& operation);
+  void Write(File& file, ByteView bytes, size_t count);
+
+  Run& run_;
+  Writer writer_;
+  Files files_;
+  std::deque<Operation> queue_;
+  uint64_t processes_died_ = 0;
+  Duration latency_ = 1ms;
+  bool full_ = false;
+};
+
+}  // namespace hitless::sim

@@ -1,0 +1,37 @@
+#include "world/fabric.h"
+
+namespace hitless::sim {
+
+std::string_view Name(Wire wire) {
+  constexpr std::array<std::string_view, kWires> kNames = {"peers", "link", "management", "arbiter", "loopback"};
+  return kNames[static_cast<size_t>(wire)];
+}
+
+void Fabric::Cut(Wire wire, Side side, bool inbound, bool outbound, int change) {
+  Ports& ports = ports_[Index(side)];
+  if (inbound) ports.inbound_cuts[static_cast<size_t>(wire)] += change;
+  if (outbound) ports.outbound_cuts[static_cast<size_t>(wire)] += change;
+}
+
+bool Fabric::Connects(const Path& path) const {
+  const Ports& from = ports_[static_cast<size_t>(path.from)];
+  const Ports& to = ports_[static_cast<size_t>(path.to)];
+  const auto wire = static_cast<size_t>(path.wire);
+  return from.powered && to.powered && from.outbound_cuts[wire] == 0 && to.inbound_cuts[wire] == 0;
+}
+
+Duration Fabric::Latency(Wire wire) { return weather(wire).latency + run_.dice.Between(0ns, weather(wire).jitter); }
+
+Duration Fabric::Flight(Wire wire) {
+  const bool straggles = run_.dice.Percent(weather(wire).straggling);
+  const Duration latency = Latency(wire);
+  return straggles ? latency + run_.dice.Spread(500us, weather(wire).straggle) : latency;
+}
+
+void Fabric::Carry(const Path& path, Action arrive) {
+  if (!Connects(path) || run_.dice.Percent(weather(path.wire).loss)) return;
+  if (run_.dice.Percent(weather(path.wire).duplication)) run_.After(Flight(path.wire), arrive);
+  run_.After(Flight(path.wire), std::move(arrive));
+}
+
+}  // namespace hitless::sim

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+
+#include "base/names.h"
+#include "world/run.h"
+
+namespace hitless::sim {
+
+// Where a program runs. Peers, the arbiter and remote applications are elsewhere.
+enum class Place : uint8_t { kMachineA, kMachineB, kElsewhere };
+constexpr Place PlaceOf(Side side) { return static_cast<Place>(side); }
+
+// The arbiter has one of its own, so that it can be lost alone; kLoopback stands for a Unix socket.
+enum class Wire : uint8_t { kPeers, kLink, kManagement, kArbiter, kLoopback };
+inline constexpr size_t kWires = 5;
+std::string_view Name(Wire wire);
+
+struct Path {
+  Wire wire;
+  Place from;
+  Place to;
+
+  Path reversed() const { return {wire, to, from}; }
+};
+
+// How a network treats what it carries. Chances are in percent.
+struct Weather {
+  Duration latency = 100us;
+  Duration jitter = 50us;
+  unsigned loss = 0;
+  unsigned duplication = 0;
+  unsigned straggling = 0;  // held up for as long as `straggle`
+  Duration straggle = 1ms;
+  Duration per_byte = 1ns;  // of a stream
+};
+
+// The networks: what is cut, and what becomes of a datagram.
+class Fabric {
+ public:
+  explicit Fabric(Run& run) : run_(run) {}
+
+  Weather& weather(Wire wire) { return weather_[static_cast<size_t>(wire)]; }
+  // Cuts may overlap: `change` is +1 to begin one and -1 to end it.
+  void Cut(Wire wire, Side side, bool inbound, bool outbound, int change);
+  void SetPower(Side side, bool on) { ports_[Index(side)].powered = on; }
+
+  bool Connects(const Path& path) const;
+  Duration Latency(Wire wire);
+  // Calls `arrive` once for each copy that gets through.
+  void Carry(const Path& path, Action arrive);
+
+ private:
+  struct Ports {
+    bool powered = true;
+    std::array<int, kWires> inbound_cuts{};
+    std::array<int, kWires> outbound_cuts{};
+  };
+
+  Duration Flight(Wire wire);
+
+  Run& run_;
+  std::array<Weather, kWires> weather_;
+  std::array<Ports, 3> ports_;  // by Place
+};
+
+}  // namespace hitless::sim

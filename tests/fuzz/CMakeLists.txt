@@ -28,3 +28,4 @@ endif()
 
 hitless_fuzzer(packet hitless_sctp)
 hitless_fuzzer(association sctp_test_support)
+hitless_fuzzer(application_protocol mailbox_test_support hitless_client_core)

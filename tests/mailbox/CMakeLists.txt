@@ -1,1 +1,5 @@
-hitless_unit_tests(mailbox hitless_client_core)
+add_library(mailbox_test_support STATIC support/gateway.cc support/replica.cc)
+target_include_directories(mailbox_test_support PUBLIC support)
+target_link_libraries(mailbox_test_support PUBLIC hitless_mailbox)
+
+hitless_unit_tests(mailbox mailbox_test_support hitless_client_core)

@@ -4,9 +4,9 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "../mailbox/gateway.h"
 #include "base/assert.h"
 #include "core/core.h"
+#include "gateway.h"
 
 namespace hitless::mailbox::testing {
 namespace {

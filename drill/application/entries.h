@@ -12,6 +12,8 @@ inline constexpr peer::Kind kResumed{64};
 inline constexpr peer::Kind kCommitAsked{65};
 // Commit `id`, and those before it, have taken effect.
 inline constexpr peer::Kind kCommitConfirmed{66};
+// State that was lost has come back, as of the commit that `due_ns` and `size` name, as in kResumed.
+inline constexpr peer::Kind kRecovered{67};
 
 // With kReceived: the library says that an earlier tenure may have seen the message.
 inline constexpr uint8_t kMaybeSeen = 128;

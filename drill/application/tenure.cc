@@ -35,23 +35,30 @@ Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
   record_.Flush();
 }
 
-void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
-  Checkpoint inherited{};
-  bookmark_.assign(1, 0);
-  if (!checkpoint.empty()) {
-    if (checkpoint.size() <= sizeof inherited || checkpoint.size() % sizeof(Outbox::Position) != 0) {
+Tenure::Checkpoint Tenure::NoteCheckpoint(std::span<const uint8_t> bytes, Kind kind, int64_t now_ns) {
+  Checkpoint checkpoint{};
+  if (!bytes.empty()) {
+    if (bytes.size() <= sizeof checkpoint || bytes.size() % sizeof(Outbox::Position) != 0) {
       throw std::runtime_error("the checkpoint is not one that this program wrote");
     }
-    std::memcpy(&inherited, checkpoint.data(), sizeof inherited);
+    std::memcpy(&checkpoint, bytes.data(), sizeof checkpoint);
+  }
+  record_.Add(now_ns, {.due_ns = static_cast<int64_t>(checkpoint.tenure),
+                       .id = checkpoint_.tenure,
+                       .association = peer::kEveryAssociation,
+                       .size = static_cast<uint32_t>(checkpoint.commit),
+                       .kind = kind});
+  return checkpoint;
+}
+
+void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
+  const Checkpoint inherited = NoteCheckpoint(checkpoint, kResumed, now_ns);
+  bookmark_.assign(1, 0);
+  if (!checkpoint.empty()) {
     checkpoint = checkpoint.subspan(sizeof inherited);
     bookmark_.resize(checkpoint.size() / sizeof(Outbox::Position));
     std::memcpy(bookmark_.data(), checkpoint.data(), checkpoint.size());
   }
-  record_.Add(now_ns, {.due_ns = static_cast<int64_t>(inherited.tenure),
-                       .id = checkpoint_.tenure,
-                       .association = peer::kEveryAssociation,
-                       .size = static_cast<uint32_t>(inherited.commit),
-                       .kind = kResumed});
   checkpoint_.counts = inherited.counts;
   outbox_.Restore(bookmark_);
   // With the checkpoint gone, the past may have been sent already. No association is open yet, so none of it is
@@ -80,6 +87,7 @@ void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
                          .kind = Kind::kSendFailed,
                          .flags = FlagIf(maybe_sent, peer::kTransmitted)});
   } else if (const auto* recovered = event.As<client::Recovered>()) {
+    NoteCheckpoint(recovered->checkpoint, kRecovered, now_ns);
     for (const client::Up& old : recovered->associations) directory_.Learn(old);
   }
 }

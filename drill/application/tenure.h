@@ -63,6 +63,7 @@ class Tenure {
     size_t bytes;
   };
 
+  Checkpoint NoteCheckpoint(std::span<const uint8_t> bytes, peer::Kind kind, int64_t now_ns);
   void Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns);
   void OnMessage(const client::Message& message, bool maybe_seen, int64_t now_ns);
   void OnDown(const client::Down& down, int64_t now_ns);

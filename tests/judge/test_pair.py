@@ -119,6 +119,13 @@ def test_a_deposed_twins_commit_is_confirmed(pair):
     pair.assert_finds(commit_forgotten=1)
 
 
+def test_a_twin_may_start_from_nothing_only_where_restarts_are_allowed(pair):
+    pair.tenures[1][0]["due_ns"] = 0
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+    pair.expect["restarts"] = "reported"
+    assert "commit_forgotten" not in pair.judge()["defects"]
+
+
 def test_a_failure_notice_is_repeated(pair):
     sent = pair.application.last(kind=Kind.SENT)
     pair.application.copy(sent, kind=Kind.CLOSED)

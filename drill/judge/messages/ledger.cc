@@ -68,6 +68,14 @@ void Ledger::EnterRelaunch(const std::vector<uint32_t>& associations, Time time)
   }
 }
 
+void Ledger::EnterFreshStart() {
+  for (Account& account : accounts_) {
+    ++account.fresh_starts;
+    account.told_of_missing = true;
+    account.sent_before_fresh_start = account.sent;
+  }
+}
+
 void Ledger::EnterSent(const peer::Record& record, const std::string& host) {
   Account& account = accounts_[record.entry.association];
   ++played_;

@@ -24,6 +24,8 @@ struct Account {
   uint32_t failures = 0;  // The abrupt endings that this end was not told to cause.
   Time first_failure = kNever;
   bool told_of_missing = false;
+  uint32_t fresh_starts = 0;
+  IdSet sent_before_fresh_start;
 
   bool up = false;
   bool aborting = false;
@@ -44,6 +46,8 @@ class Ledger {
   void EnterUncommitted(const peer::Record& record);
   // The process that held those associations has been started again.
   void EnterRelaunch(const std::vector<uint32_t>& associations, Time time);
+  // The application has been told that the gateway knows nothing of its past.
+  void EnterFreshStart();
 
   const Account& account(size_t association) const { return accounts_[association]; }
   Findings& findings() { return findings_; }

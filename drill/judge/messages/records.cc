@@ -7,6 +7,7 @@
 
 #include "application/entries.h"
 #include "judge/evidence/binary_file.h"
+#include "judge/messages/tenures.h"
 
 namespace hitless::judge {
 namespace {
@@ -32,57 +33,17 @@ void ReadReferencePeer(const std::vector<std::filesystem::path>& paths, const st
   }
 }
 
-// The time for which one instance of the application owned the mailbox.
-struct Tenure {
-  std::filesystem::path path;
-  Record resumed;
-  Time succeeded = kNever;  // When the next one that counts began.
-  uint64_t inherited = 0;   // The last of its commits that later ones built on.
-};
-
-bool HasConfirmedCommit(const Tenure& tenure) {
-  BinaryFile<Record> file(tenure.path);
-  while (const Record* record = file.Next()) {
-    if (record->entry.kind == drill::kCommitConfirmed) return true;
-  }
-  return false;
-}
-
-std::vector<Tenure> FindTenures(const Run& run) {
-  std::vector<Tenure> tenures;
-  for (const std::filesystem::path& path : run.application_records) {
-    BinaryFile<Record> file(path);
-    const Record* first = file.Next();
-    if (first == nullptr) continue;  // It was killed at birth.
-    if (first->entry.kind != drill::kResumed) throw std::runtime_error(path.string() + " is not a tenure's record");
-    tenures.push_back({path, *first});
-  }
-  std::sort(tenures.begin(), tenures.end(), [](auto& a, auto& b) { return a.resumed.time_ns < b.resumed.time_ns; });
-  // An instance that slept through its whole term begins its tenure last of all, and can commit nothing.
-  while (tenures.size() > 1 && !HasConfirmedCommit(tenures.back())) tenures.pop_back();
-  // From the last back through the checkpoints. A tenure that is passed over left no commit behind.
-  for (size_t heir = tenures.size() - 1, index = heir; !tenures.empty() && index-- > 0;) {
-    tenures[index].succeeded = TimeOf(tenures[heir].resumed.time_ns);
-    const peer::Entry& resumed = tenures[heir].resumed.entry;
-    if (tenures[index].resumed.entry.id != static_cast<uint64_t>(resumed.due_ns)) continue;
-    tenures[index].inherited = resumed.size;
-    heir = index;
-  }
-  return tenures;
-}
-
 // Holds a tenure's records back until it is known whether their commit took effect.
 class TenureReader {
  public:
   TenureReader(const Run& run, const Tenure& tenure, Ledger& ledger) : run_(run), tenure_(tenure), ledger_(ledger) {}
 
   void Read() {
-    const bool is_last = tenure_.succeeded == kNever;
     BinaryFile<Record> file(tenure_.path);
     while (const Record* record = file.Next()) {
       if (record->entry.kind != drill::kCommitConfirmed) {
         open_.push_back(*record);
-      } else if (is_last || record->entry.id <= tenure_.inherited) {
+      } else if (!tenure_.inherited || record->entry.id <= *tenure_.inherited) {
         // An instance that was paused hears late of a commit that its twin has long built on.
         Settle(record->entry.id, std::min(TimeOf(record->time_ns), tenure_.succeeded));
       } else {
@@ -91,9 +52,10 @@ class TenureReader {
         });
       }
     }
-    Settle(tenure_.inherited, tenure_.succeeded);
+    Settle(tenure_.inherited.value_or(0), tenure_.succeeded);
     for (const Record& record : open_) {
-      const bool needs_commit = !is_last || (run_.application_is_local && record.entry.kind == Kind::kReceived);
+      const bool needs_commit =
+          tenure_.inherited || (run_.application_is_local && record.entry.kind == Kind::kReceived);
       needs_commit ? ledger_.EnterUncommitted(record) : ledger_.Enter(record, host_);
     }
   }
@@ -133,7 +95,10 @@ void ReadApplication(const Run& run, Ledger& ledger) {
     std::iota(all.begin(), all.end(), 0);
     return ReadReferencePeer(run.application_records, Ledger::kEitherMachine, all, ledger);
   }
-  for (const Tenure& tenure : FindTenures(run)) TenureReader(run, tenure, ledger).Read();
+  for (const Tenure& tenure : FindTenures(run)) {
+    if (tenure.starts_afresh) ledger.EnterFreshStart();
+    TenureReader(run, tenure, ledger).Read();
+  }
 }
 
 }  // namespace hitless::judge

@@ -39,11 +39,13 @@ class Auditor {
   }
 
   // Promise 2.
-  void AuditOutbound(const Wire::Acknowledged& sacked) {
+  void AuditOutbound(const Wire::Acknowledged& sacked, bool all_copies_destroyed) {
     Audit::Counts& counts = audit_.counts[profile_][kOutbound];
     counts.sent += application_.sent.size();
     const IdSet missing = application_.sent - peer_.received;
     IdSet lost = missing - application_.never_sent - application_.outcome_unknown;
+    // With the gateway's state and the instance that sent them both gone, no one is left who could list them.
+    if (all_copies_destroyed) lost = lost - application_.sent_before_fresh_start;
     // A stack discards what its own program has not read when the association is aborted under it.
     if (peer_.abrupt_endings > 0 || peer_killed_) lost = lost - sacked.all;
     counts.failed += missing.size() - lost.size();
@@ -68,8 +70,8 @@ class Auditor {
         return fmt::format("association {} at {:.4f} s", association_,
                            run_.SecondsInto(std::min(peer_.first_failure, application_.first_failure)));
       });
-    } else if (peer_.failures > application_.abrupt_endings) {
-      Find(Defect::kUnreportedFailure, peer_.failures - application_.abrupt_endings);
+    } else if (const uint32_t told = application_.abrupt_endings + application_.fresh_starts; peer_.failures > told) {
+      Find(Defect::kUnreportedFailure, peer_.failures - told);
     }
     if (peer_.endings == 0 && application_.endings == 0 && !peer_.aborting) {
       Find(Defect::kRefusedWhileUp,
@@ -144,7 +146,7 @@ Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application,
   for (uint32_t association = 0; association < run.associations(); ++association) {
     Auditor auditor(run, association, peers.account(association), application.account(association), audit);
     auditor.AuditInbound(wire.acknowledged[association][kInbound], all_copies_destroyed);
-    auditor.AuditOutbound(wire.acknowledged[association][kOutbound]);
+    auditor.AuditOutbound(wire.acknowledged[association][kOutbound], all_copies_destroyed);
     auditor.AuditLife();
   }
   AuditTotals(run, kInbound, peers, application, wire, audit.findings);

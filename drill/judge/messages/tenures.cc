@@ -1,0 +1,76 @@
+#include "judge/messages/tenures.h"
+
+#include <algorithm>
+
+#include "application/entries.h"
+#include "judge/evidence/binary_file.h"
+
+namespace hitless::judge {
+namespace {
+
+using peer::Entry;
+using peer::Record;
+
+template <typename Predicate>
+std::optional<Entry> FindEntry(const Tenure& tenure, Predicate matches) {
+  BinaryFile<Record> file(tenure.path);
+  while (const Record* record = file.Next()) {
+    if (matches(record->entry)) return record->entry;
+  }
+  return std::nullopt;
+}
+
+bool HasConfirmedCommit(const Tenure& tenure) {
+  return FindEntry(tenure, [](const Entry& entry) { return entry.kind == drill::kCommitConfirmed; }).has_value();
+}
+
+bool Names(const Entry& checkpoint, const Tenure& tenure) {
+  return static_cast<uint64_t>(checkpoint.due_ns) == tenure.resumed.entry.id;
+}
+
+std::optional<uint64_t> FindRecoveredCommit(const Tenure& lost, std::span<const Tenure> later) {
+  const auto recovers = [&](const Entry& entry) { return entry.kind == drill::kRecovered && Names(entry, lost); };
+  for (const Tenure& tenure : later) {
+    if (const std::optional<Entry> recovered = FindEntry(tenure, recovers)) return recovered->size;
+  }
+  return std::nullopt;
+}
+
+// From the last back through the checkpoints. A tenure that is passed over left no commit behind.
+void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
+  for (size_t heir = tenures.size() - 1, index = heir; index-- > 0;) {
+    Tenure& tenure = tenures[index];
+    const Record& resumed = tenures[heir].resumed;
+    tenure.succeeded = TimeOf(resumed.time_ns);
+    if (Names(resumed.entry, tenure)) {
+      tenure.inherited = resumed.entry.size;
+      heir = index;
+    } else if (resumed.entry.due_ns == 0 && run.expect.restarts_allowed && HasConfirmedCommit(tenure)) {
+      tenures[heir].starts_afresh = true;
+      tenure.inherited = FindRecoveredCommit(tenure, tenures.subspan(heir));
+      heir = index;
+    } else {
+      tenure.inherited = 0;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Tenure> FindTenures(const Run& run) {
+  std::vector<Tenure> tenures;
+  for (const std::filesystem::path& path : run.application_records) {
+    BinaryFile<Record> file(path);
+    const Record* first = file.Next();
+    if (first == nullptr) continue;  // It was killed at birth.
+    if (first->entry.kind != drill::kResumed) throw std::runtime_error(path.string() + " is not a tenure's record");
+    tenures.push_back({path, *first});
+  }
+  std::sort(tenures.begin(), tenures.end(), [](auto& a, auto& b) { return a.resumed.time_ns < b.resumed.time_ns; });
+  // An instance that slept through its whole term begins its tenure last of all, and can commit nothing.
+  while (tenures.size() > 1 && !HasConfirmedCommit(tenures.back())) tenures.pop_back();
+  if (!tenures.empty()) FollowCheckpoints(run, tenures);
+  return tenures;
+}
+
+}  // namespace hitless::judge

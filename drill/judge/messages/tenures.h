@@ -1,0 +1,21 @@
+#pragma once
+
+#include "formats.h"
+#include "judge/evidence/run.h"
+
+namespace hitless::judge {
+
+// The time for which one instance of the application owned the mailbox.
+struct Tenure {
+  std::filesystem::path path;
+  peer::Record resumed;
+  bool starts_afresh = false;  // Its predecessors' checkpoint was lost.
+  Time succeeded = kNever;     // When the next one that counts began.
+  // The last of its commits that took effect. Nothing if no one can say: it is the last, or its state was destroyed.
+  std::optional<uint64_t> inherited;
+};
+
+// In the order in which they began.
+std::vector<Tenure> FindTenures(const Run& run);
+
+}  // namespace hitless::judge

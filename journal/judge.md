@@ -55,3 +55,8 @@ that are not empty, which in ordinary running is none.
 - With twins, wiping both machines, or letting one start afresh, broke the chain of checkpoints, and the judge struck out all that
   came before: 5,241 "forgotten" commits in a run that had kept its promises. Where restarts are allowed a chain may now begin anew, and
   the checkpoint of state that comes back later settles its last commits.
+
+## Left strict on purpose
+usrsctp aborts a graceful close that takes longer than 5 × RTO.max, which is 0.6 s for `carrier`. Two random workloads met
+that, one of them 0.8 s after a takeover. The workload asked for a close and not for an ABORT, and it is the gateway's stall
+that ran the timer out, so it counts as a restart.

@@ -14,10 +14,14 @@ inline constexpr peer::Kind kCommitAsked{65};
 inline constexpr peer::Kind kCommitConfirmed{66};
 // State that was lost has come back, as of the commit that `due_ns` and `size` name, as in kResumed.
 inline constexpr peer::Kind kRecovered{67};
+// The gateway has lost its state, with any associations that the application had not heard of yet.
+inline constexpr peer::Kind kStateLost{68};
 
 // With kReceived: the library says that an earlier tenure may have seen the message.
 inline constexpr uint8_t kMaybeSeen = 128;
 // With kLost: the library says that inbound messages may be missing.
 inline constexpr uint8_t kInboundMayBeMissing = 128;
+// With kLost: the library says that it cannot list an earlier instance's sends.
+inline constexpr uint8_t kSendsMayBeMissing = 64;
 
 }  // namespace hitless::drill

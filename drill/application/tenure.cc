@@ -86,6 +86,8 @@ void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
                          .association = directory_.IndexOf(failed->message.association),
                          .kind = Kind::kSendFailed,
                          .flags = FlagIf(maybe_sent, peer::kTransmitted)});
+  } else if (event.As<client::Lost>() != nullptr) {
+    record_.Add(now_ns, {.association = peer::kEveryAssociation, .kind = kStateLost});
   } else if (const auto* recovered = event.As<client::Recovered>()) {
     NoteCheckpoint(recovered->checkpoint, kRecovered, now_ns);
     for (const client::Up& old : recovered->associations) directory_.Learn(old);
@@ -118,10 +120,12 @@ void Tenure::OnDown(const client::Down& down, int64_t now_ns) {
   const uint32_t index = directory_.IndexOf(down.association);
   const bool graceful = down.reason == client::CloseReason::kShutdown;
   if (!graceful) ++checkpoint_.counts.lost;
+  const uint8_t doubts =
+      FlagIf(down.inbound_may_be_missing, kInboundMayBeMissing) | FlagIf(down.sends_may_be_missing, kSendsMayBeMissing);
   record_.Add(now_ns, {.association = index,
                        .protocol = static_cast<uint32_t>(down.reason),
                        .kind = graceful ? Kind::kClosed : Kind::kLost,
-                       .flags = FlagIf(down.inbound_may_be_missing, kInboundMayBeMissing)});
+                       .flags = doubts});
   if (!directory_.Close(down.association)) return;
   for (const Outbox::Position position : outbox_.Drop(index)) {
     ++checkpoint_.counts.dropped;

@@ -172,6 +172,16 @@ def test_an_association_may_fail_only_if_the_application_is_told(run):
     run.assert_finds(unreported_failure=1)
 
 
+def test_word_that_state_was_lost_covers_only_associations_that_the_application_had_not_heard_of(run):
+    run.expect["restarts"] = "reported"
+    association = run.steady_association()
+    fail_association(run, association, told=False)
+    run.application.copy(0, len(run.application.rows) - 1, kind=Kind.STATE_LOST, association=2**32 - 1)
+    run.assert_finds(unreported_failure=1)
+    run.application.remove(run.application.where(kind=Kind.UP, association=association))
+    run.assert_passes()
+
+
 def test_an_association_never_comes_up(run):
     association = run.steady_association()
     peer = run.peer_of(association)

@@ -11,18 +11,15 @@ constexpr Duration kLongestObservationLag = 400ms;
 }  // namespace
 
 std::vector<Term> TermsOf(const Run& run) {
-  if (run.arbiter.empty()) return {};
   std::vector<Term> terms;
-  uint64_t lineage = run.arbiter.front().lineage;
   for (const ArbiterRecord& record : run.arbiter) {
     const Origin machine = record.primary.node == kMachineNames[0] ? Origin::kMachineA : Origin::kMachineB;
     if (terms.empty() || terms.back().machine != machine) {
       const Time earliest = terms.empty()
                                 ? Time::min()
                                 : record.seen - std::min(kLongestObservationLag, (record.seen - terms.back().seen) / 2);
-      terms.push_back({machine, record.seen, earliest, record.epoch, record.lineage == lineage});
+      terms.push_back({machine, record.seen, earliest});
     }
-    lineage = record.lineage;
   }
   return terms;
 }

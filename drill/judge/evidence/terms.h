@@ -9,8 +9,6 @@ struct Term {
   Origin machine;
   Time seen;
   Time earliest;  // No packet of this term can have left before.
-  uint64_t epoch;
-  bool inherits;  // False if the machine started afresh.
 };
 
 std::vector<Term> TermsOf(const Run& run);

@@ -32,6 +32,7 @@ Ledger::Ledger(const Run& run, const Ledger* peers)
 void Ledger::Enter(const peer::Record& record, const std::string& host) {
   const peer::Entry& entry = record.entry;
   if (entry.association >= accounts_.size()) {
+    if (entry.kind == drill::kStateLost) EnterStateLost();
     if (entry.kind == Kind::kReceived) Find(Defect::kMisrouted, record);
     return;
   }
@@ -72,7 +73,16 @@ void Ledger::EnterFreshStart() {
   for (Account& account : accounts_) {
     ++account.fresh_starts;
     account.told_of_missing = true;
-    account.sent_before_fresh_start = account.sent;
+    account.unlistable = account.sent;
+  }
+}
+
+// The associations that the application knows of must each get a notice of their own.
+void Ledger::EnterStateLost() {
+  for (Account& account : accounts_) {
+    if (account.up) continue;
+    ++account.fresh_starts;
+    account.told_of_missing = true;
   }
 }
 
@@ -146,6 +156,7 @@ void Ledger::EnterEvent(const peer::Record& record) {
       return End(account, false, time);
     case Kind::kLost:
       account.told_of_missing |= (record.entry.flags & drill::kInboundMayBeMissing) != 0;
+      if ((record.entry.flags & drill::kSendsMayBeMissing) != 0) account.unlistable = account.sent;
       return End(account, true, time);
     default:
       return;

@@ -24,8 +24,8 @@ struct Account {
   uint32_t failures = 0;  // The abrupt endings that this end was not told to cause.
   Time first_failure = kNever;
   bool told_of_missing = false;
-  uint32_t fresh_starts = 0;
-  IdSet sent_before_fresh_start;
+  uint32_t fresh_starts = 0;  // Times that it was told of a loss of state, and of nothing about this association.
+  IdSet unlistable;           // Sends of which it was told that no notice can list them.
 
   bool up = false;
   bool aborting = false;
@@ -61,6 +61,7 @@ class Ledger {
   uint64_t not_offered() const { return not_offered_; }
 
  private:
+  void EnterStateLost();
   void EnterSent(const peer::Record& record, const std::string& host);
   void EnterNotice(const peer::Record& record);
   void EnterReceived(const peer::Record& record);

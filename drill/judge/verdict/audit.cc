@@ -45,7 +45,7 @@ class Auditor {
     const IdSet missing = application_.sent - peer_.received;
     IdSet lost = missing - application_.never_sent - application_.outcome_unknown;
     // With the gateway's state and the instance that sent them both gone, no one is left who could list them.
-    if (all_copies_destroyed) lost = lost - application_.sent_before_fresh_start;
+    if (all_copies_destroyed) lost = lost - application_.unlistable;
     // A stack discards what its own program has not read when the association is aborted under it.
     if (peer_.abrupt_endings > 0 || peer_killed_) lost = lost - sacked.all;
     counts.failed += missing.size() - lost.size();

@@ -20,6 +20,9 @@ and client certificates.
   which must be long enough for a slow disk, into the stall.
 - **Two warm connections to each member**, over HTTP/1.1, so that a stuck read holds one and the swap takes the other.
   The table's first two rows are what that saves, before any bcrypt for a password.
+- **A mistake:** we capped curl's connection cache at 32, taking it for a limit on idle connections. Busy ones count too,
+  so with a member frozen and reads piling up on it, curl closed each healthy connection as soon as it fell idle, and a swap
+  found none. The test with a frozen member passed at first, and showed this only on a later run. The cap is now above what can be under way.
 - **The JSON gateway, not gRPC**, to spare the build protobuf and gRPC. The price: once etcd's users are on, the gateway
   does not take a client certificate's name for a user, so a pair logs in with a password.
 - **What this does not cure** is the loss of the leader. In two of the three freezes a lone swap was never answered, and

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <poll.h>
 
 #include "cli/command.h"
 #include "host/arbiter/embedded_server.h"
@@ -28,7 +29,9 @@ absl::Status ReadKeys(const ArbiterOptions& options, host::arbiter::ServerConfig
                : status;
 }
 
+// Takeovers must not wait for whoever reads this, so a line that does not fit is dropped.
 void PrintSwap(const std::string& line) {
+  if (pollfd output = {STDOUT_FILENO, POLLOUT}; poll(&output, 1, 0) != 1) return;
   std::puts(line.c_str());
   std::fflush(stdout);
 }

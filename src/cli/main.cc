@@ -146,7 +146,7 @@ class CommandLine {
     WithJson(Add("drain", "Prepare this machine for shutdown, or say why that would break the 3 s promise.",
                  [this](Config config) { return Drain(config, force_, format()); }))
         ->add_flag("--force", force_, "Go on even then");
-    WithJson(Add("reload", "Have this machine's gateway read its listeners, dials and applications again.",
+    WithJson(Add("reload", "Have this machine's gateway read its listeners, dials, applications and keys again.",
                  [this](Config config) { return Reload(config, format()); }));
   }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <netinet/ip.h>
 
+#include <algorithm>
+
 namespace hitless::host {
 namespace {
 
@@ -10,8 +12,8 @@ constexpr size_t kMaxDatagramSize = 2048;
 constexpr int kMaxReadsPerCall = 256;  // what a default socket buffer holds
 constexpr size_t kTagSize = sizeof(Authenticator::Tag);
 
-Key KeyFor(const Config& config, pair::Network network, const Machine& sender) {
-  return config.key.Derive(fmt::format("heartbeat/{}/{}/{}", config.pair, sender.name, static_cast<int>(network)));
+Key KeyFor(const Key& pair_key, const Config& config, pair::Network network, const Machine& sender) {
+  return pair_key.Derive(fmt::format("heartbeat/{}/{}/{}", config.pair, sender.name, static_cast<int>(network)));
 }
 
 }  // namespace
@@ -38,15 +40,22 @@ HeartbeatSocket::HeartbeatSocket(const Config& config, pair::Network network, Fi
                                  EventLog& log, Handler handler)
     : socket_(std::move(socket)),
       mate_(config.mate().On(network), config.ports.link),
-      outbound_(KeyFor(config, network, config.self())),
-      inbound_(KeyFor(config, network, config.mate())),
+      network_(network),
       log_(log),
       handler_(std::move(handler)),
-      watch_(loop, socket_.get(), Urgency::kControl, [this] { Receive(); }) {}
+      watch_(loop, socket_.get(), Urgency::kControl, [this] { Receive(); }) {
+  SetKeys(config);
+}
+
+void HeartbeatSocket::SetKeys(const Config& config) {
+  outbound_.emplace(KeyFor(config.key, config, network_, config.self()));
+  inbound_.clear();
+  for (const Key& key : config.accepted_keys()) inbound_.emplace_back(KeyFor(key, config, network_, config.mate()));
+}
 
 void HeartbeatSocket::Send(ByteView heartbeat) {
   HITLESS_ASSERT(heartbeat.size() + kTagSize <= kMaxDatagramSize);
-  Authenticator::Tag tag = outbound_.Sign(heartbeat);
+  Authenticator::Tag tag = outbound_->Sign(heartbeat);
   iovec parts[] = {{const_cast<uint8_t*>(heartbeat.data()), heartbeat.size()}, {tag.data(), tag.size()}};
   const msghdr message = {.msg_name = mate_.raw(), .msg_namelen = mate_.size(), .msg_iov = parts, .msg_iovlen = 2};
   sendmsg(socket_.get(), &message, 0);  // A failure is a lost heartbeat, which is what the mate should see.
@@ -61,7 +70,10 @@ void HeartbeatSocket::Receive() {
     if (size < 0) return;
     const ByteView datagram(buffer.data(), static_cast<size_t>(size));
     const ByteView heartbeat = datagram.first(datagram.size() - std::min(datagram.size(), kTagSize));
-    if (inbound_.Verify(heartbeat, datagram.subspan(heartbeat.size()))) {
+    const auto signed_it = [&](Authenticator& key) {
+      return key.Verify(heartbeat, datagram.subspan(heartbeat.size()));
+    };
+    if (std::any_of(inbound_.begin(), inbound_.end(), signed_it)) {
       handler_(heartbeat);
     } else {
       log_.Write(Severity::kWarning, "heartbeat_refused",

@@ -17,6 +17,7 @@ class HeartbeatSocket {
   static absl::StatusOr<std::unique_ptr<HeartbeatSocket>> Open(const Config& config, pair::Network network,
                                                                EventLoop& loop, EventLog& log, Handler handler);
 
+  void SetKeys(const Config& config);
   void Send(ByteView heartbeat);
   // Hands over what has arrived, up to a limit. The loop calls it too.
   void Receive();
@@ -27,8 +28,9 @@ class HeartbeatSocket {
 
   FileDescriptor socket_;
   SocketAddress mate_;
-  Authenticator outbound_;
-  Authenticator inbound_;
+  const pair::Network network_;
+  std::optional<Authenticator> outbound_;
+  std::vector<Authenticator> inbound_;
   EventLog& log_;
   Handler handler_;
   Watch watch_;

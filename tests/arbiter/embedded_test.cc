@@ -16,7 +16,7 @@ TEST(EmbeddedArbiter, OnePairsKeyDoesNotChangeAnothersRecord) {
 
   Config config = server.ConfigFor("guarded");
   const auto intruder = Must(Connect(config));
-  config.key = settings.keys["guarded"];
+  config.keys.push_back(settings.keys["guarded"]);
   const auto owner = Must(Connect(config));
   const pair::Reading empty = Must(owner->Read());
   EXPECT_FALSE(TrySwap(*intruder, empty, RecordOfEpoch(1)).ok());

@@ -70,7 +70,7 @@ void Embedded::RestoreFromCopy() {
 Config Embedded::ConfigFor(const std::string& pair) const {
   Config config = Server::ConfigFor(pair);
   config.endpoints = {Settings().listen};
-  config.key = Settings().shared_key;
+  config.keys = {Settings().shared_key};
   return config;
 }
 

@@ -131,10 +131,13 @@ class Site:
         gateway.append(settings)
         return gateway
 
-    def start(self):
+    def start_arbiter(self):
         self.arbiter = self.office.start(
             "hitless", "arbiter", "--listen", f"{OFFICE}:7413", "--data", "records", "--key-dir", "site/arbiter"
         )
+
+    def start(self):
+        self.start_arbiter()
         self.a.start()
         self.b.start()
         await_protection(self.a, self.b)

@@ -1,6 +1,6 @@
 """drain and reload, and who may ask for them."""
 
-from rig import eventually
+from rig import await_protection, eventually
 
 
 def ids(associations):
@@ -78,3 +78,42 @@ def test_nothing_changes_without_the_pairs_key(site):
     for command in ("switchover", "drain", "reload"):
         assert "key" in site.a.ask(command, expect=1)["error"]
     assert site.a.status()["epoch"] == 1
+
+
+def test_pairs_key_changes_in_three_steps_and_none_can_be_skipped(site):
+    site.start_peer([2905])
+    before = site.await_associations(1)
+    old, new = (site.a.config.parent / "pair.key").read_text(), "the next key, which is long enough"
+    for gateway in (site.a, site.b):
+        gateway.config.write_text('spare_key_file = "spare.key"\n' + gateway.config.read_text())
+
+    def reload(gateway, key, spare, expect=0):
+        (gateway.config.parent / "pair.key").write_text(key)
+        (gateway.config.parent / "spare.key").write_text(spare)
+        return gateway.ask("reload", expect=expect)
+
+    reload(site.a, old, new)
+    assert "split" in reload(site.a, new, old, expect=1)["error"]
+    reload(site.b, old, new)
+    reload(site.a, new, old)
+    assert "split" in reload(site.a, new, new, expect=1)["error"]
+
+    # Half way, a new link must open between machines that use different keys.
+    site.b.process.terminate()
+    site.b.process.wait()
+    site.b.start()
+    await_protection(site.a, site.b)
+
+    reload(site.b, new, old)
+    assert "arbiter" in reload(site.a, new, new, expect=1)["error"]
+    (site.folder / "site/arbiter/site.key").write_text(new)
+    site.arbiter.terminate()
+    site.arbiter.wait()
+    site.start_arbiter()
+    reload(site.a, new, new)
+    reload(site.b, new, new)
+
+    await_protection(site.a, site.b)
+    assert site.a.ask("switchover")["epoch"] == 2
+    assert ids(site.a.ask("associations")) == ids(before)
+    assert "key" in reload(site.b, old, old, expect=1)["error"]

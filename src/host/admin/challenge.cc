@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
+
 #include "host/authenticator.h"
 #include "host/system/secure_random.h"
 
@@ -20,6 +22,11 @@ std::string SignCommand(const Key& pair_key, std::string_view challenge, std::st
   return fmt::format("{:02x}", fmt::join(Authenticator(pair_key.Derive("admin")).Sign(AsBytes(message)), ""));
 }
 
+void Challenger::SetKeys(std::vector<Key> accepted) {
+  const std::lock_guard lock(mutex_);
+  keys_ = std::move(accepted);
+}
+
 std::string Challenger::Current(Instant now) {
   const std::lock_guard lock(mutex_);
   if (now - issued_ > kReplacedAfter) {
@@ -33,9 +40,12 @@ std::string Challenger::Current(Instant now) {
 bool Challenger::Admit(Instant now, std::string_view signature, std::string_view path, std::string_view body) {
   const std::lock_guard lock(mutex_);
   if (now - issued_ > kExpiresAfter) return false;
-  const std::string expected = SignCommand(key_, challenge_, path, body);
-  if (signature.size() != expected.size() || CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) != 0)
-    return false;
+  const auto signed_it = [&](const Key& key) {
+    const std::string expected = SignCommand(key, challenge_, path, body);
+    return signature.size() == expected.size() &&
+           CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
+  };
+  if (std::none_of(keys_.begin(), keys_.end(), signed_it)) return false;
   issued_ = kLongAgo;
   return true;
 }

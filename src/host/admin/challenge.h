@@ -16,14 +16,15 @@ std::string SignCommand(const Key& pair_key, std::string_view challenge, std::st
 // The gateway's half. For any thread.
 class Challenger {
  public:
-  explicit Challenger(const Key& pair_key) : key_(pair_key) {}
+  explicit Challenger(const Key& pair_key) : keys_{pair_key} {}
 
+  void SetKeys(std::vector<Key> accepted);
   std::string Current(Instant now);
   bool Admit(Instant now, std::string_view signature, std::string_view path, std::string_view body);
 
  private:
-  const Key key_;
   std::mutex mutex_;
+  std::vector<Key> keys_;
   std::string challenge_;
   Instant issued_ = kLongAgo;
 };

@@ -33,6 +33,7 @@ class AdminServer {
 
   void AddQuery(const std::string& path, Handler handler);    // GET, for anyone
   void AddCommand(const std::string& path, Handler handler);  // POST, signed; see challenge.h
+  void SetKeys(std::vector<Key> accepted) { challenger_.SetKeys(std::move(accepted)); }  // for any thread
   // After the routes have been added. The run_dir must be ours.
   absl::Status Start(const Config& config);
 

@@ -25,7 +25,7 @@ struct Config {
   // Embedded: one "host:port", UDP. etcd: "https://host:port" or "http://host:port" for each member.
   std::vector<std::string> endpoints;
 
-  Bytes key;  // embedded only: the pair's key
+  std::vector<Bytes> keys;  // embedded only: the pair's, of which the arbiter must have one
 
   // etcd only; each may be empty.
   std::string ca_file;

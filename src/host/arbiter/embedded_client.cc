@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 
@@ -34,7 +35,7 @@ class EmbeddedClient : public Store {
 
  private:
   struct Waiting {
-    Bytes datagram;
+    Question question;
     Done done;
     Instant give_up_at;
     Instant send_at = kLongAgo;
@@ -44,7 +45,7 @@ class EmbeddedClient : public Store {
   void Ask(Question question, Done done) {
     question.nonce = RandomNumber();
     question.pair = config_.pair;
-    Waiting waiting{Seal(question, config_.key), std::move(done), Now() + kGiveUpAfter};
+    Waiting waiting{question, std::move(done), Now() + kGiveUpAfter};
     const std::lock_guard lock(mutex_);
     SendIfDue(waiting, Now());
     waiting_.emplace(question.nonce, std::move(waiting));
@@ -53,7 +54,10 @@ class EmbeddedClient : public Store {
 
   void SendIfDue(Waiting& waiting, Instant now) {
     if (now < waiting.send_at) return;
-    sendto(socket_.get(), waiting.datagram.data(), waiting.datagram.size(), 0, server_.get(), server_.size);
+    for (const Bytes& key : config_.keys) {
+      const Bytes datagram = Seal(waiting.question, key);
+      sendto(socket_.get(), datagram.data(), datagram.size(), 0, server_.get(), server_.size);
+    }
     waiting.send_at = now + waiting.backoff;
     waiting.backoff = std::min(2 * waiting.backoff, kSlowestResend);
   }
@@ -70,7 +74,8 @@ class EmbeddedClient : public Store {
     const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
     if (size <= 0) return;
     const ByteView datagram(buffer.data(), size);
-    if (!IsSignedWith(datagram, config_.key)) return;
+    const auto signed_it = [&](const Bytes& key) { return IsSignedWith(datagram, key); };
+    if (std::none_of(config_.keys.begin(), config_.keys.end(), signed_it)) return;
     if (auto answer = Peek<Answer>(datagram)) Finish(answer->nonce, std::move(answer->stored));
   }
 

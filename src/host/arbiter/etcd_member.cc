@@ -40,17 +40,19 @@ void EtcdMember::Transact(std::string transaction, Done done) {
   PostLoggedIn({url_ + kTransactPath, std::move(transaction)}, std::move(done));
 }
 
-void EtcdMember::TransactKnowingCluster(std::function<std::string(uint64_t)> make, std::string read, Done done) {
-  const auto post = [this, make](Done then) {
-    PostLoggedIn({.url = url_ + kTransactPath, .body = make(*cluster_id_), .warm_only = true}, std::move(then));
+void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, int reads_left) {
+  // It may take more than one read, since another request can be quicker to the connection that a read has opened.
+  const auto read_and_retry = [this, make, read, done, reads_left] {
+    if (reads_left == 0) return done(absl::UnavailableError(url_ + ": it keeps no connection open"));
+    Transact(read, [this, make, read, done, reads_left](absl::StatusOr<Json> result) {
+      result.ok() ? TransactKnowingCluster(make, read, done, reads_left - 1) : done(result);
+    });
   };
-  const auto read_then_post = [this, post, read, done] {
-    Transact(read, [post, done](absl::StatusOr<Json> result) { result.ok() ? post(done) : done(result); });
-  };
-  if (!cluster_id_) return read_then_post();
-  post([read_then_post, done](absl::StatusOr<Json> result) {
-    absl::IsAborted(result.status()) ? read_then_post() : done(std::move(result));
-  });
+  if (!cluster_id_) return read_and_retry();
+  PostLoggedIn({.url = url_ + kTransactPath, .body = make(*cluster_id_), .warm_only = true},
+               [read_and_retry, done](absl::StatusOr<Json> result) {
+                 absl::IsAborted(result.status()) ? read_and_retry() : done(std::move(result));
+               });
 }
 
 void EtcdMember::PostLoggedIn(HttpRequest request, Done done) {

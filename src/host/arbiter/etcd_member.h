@@ -25,7 +25,8 @@ class EtcdMember {
 
   // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that has
   // answered before, so if there is none, `read` goes first and opens one.
-  void TransactKnowingCluster(std::function<std::string(uint64_t cluster_id)> make, std::string read, Done done);
+  using Make = std::function<std::string(uint64_t cluster_id)>;
+  void TransactKnowingCluster(Make make, std::string read, Done done, int reads_left = 4);
 
  private:
   void PostLoggedIn(HttpRequest request, Done done);

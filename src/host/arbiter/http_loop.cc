@@ -9,7 +9,8 @@
 namespace hitless::host::arbiter {
 namespace {
 
-constexpr long kMaxIdleConnections = 32;
+// More than can be under way. Busy connections count too, so under a lower limit stuck requests close the warm ones.
+constexpr long kMaxConnections = 1024;
 constexpr size_t kMaxResponse = 64 * kMiB;
 
 long WholeMilliseconds(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
@@ -83,7 +84,7 @@ HttpLoop::HttpLoop(const Config& tls) : tls_(tls) {
   HITLESS_ASSERT(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
   multi_ = curl_multi_init();
   HITLESS_ASSERT(multi_);
-  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxIdleConnections);
+  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxConnections);
   thread_ = std::thread([this] { Run(); });
 }
 

@@ -25,6 +25,7 @@ void ReadProcess(Section& file, Config& config) {
   file.ReadName("pair", config.pair);
   file.Require("key_file", R"("/etc/hitless/pair.key")");
   file.Read("key_file", config.key);
+  if (Key spare; file.Read("spare_key_file", spare)) config.spare_key = spare;
   file.Read("state_dir", config.state_dir);
   if (file.Read("run_dir", config.run_dir) &&
       config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {

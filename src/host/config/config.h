@@ -67,6 +67,7 @@ struct Config {
   std::filesystem::path file;  // where it was read from
   std::string pair;
   Key key;
+  std::optional<Key> spare_key;  // accepted too, while the key is being changed
   std::filesystem::path state_dir = "/var/lib/hitless";
   std::filesystem::path run_dir = "/run/hitless";
   unsigned shards = 1;
@@ -81,6 +82,7 @@ struct Config {
   Certificates application_tls;
   node::Config node;
 
+  std::vector<Key> accepted_keys() const { return spare_key ? std::vector{key, *spare_key} : std::vector{key}; }
   const Machine& self() const { return machines.at(Index(node.pair.side)); }
   const Machine& mate() const { return machines.at(Index(Other(node.pair.side))); }
   std::filesystem::path application_socket() const { return run_dir / "application.sock"; }

@@ -11,7 +11,6 @@ arbiter::Config ArbiterPart(const Config& config) {
   arbiter::Config part = {.kind = arbiter.kind,
                           .pair = config.pair,
                           .endpoints = arbiter.endpoints,
-                          .key = ArbiterKey(config.key),
                           .ca_file = arbiter.certificates.ca_file,
                           .certificate_file = arbiter.certificates.certificate_file,
                           .private_key_file = arbiter.certificates.private_key_file,
@@ -20,6 +19,7 @@ arbiter::Config ArbiterPart(const Config& config) {
     const Machine& machine = config.machines[side];
     part.machines[side] = {machine.name, SocketAddress(machine.management, config.ports.admin).ToString()};
   }
+  for (const Key& key : config.accepted_keys()) part.keys.push_back(ArbiterKey(key));
   std::getline(std::ifstream(arbiter.password_file), part.password);
   return part;
 }

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kReloadable = {"application", "application_tls", "listener", "dial",
                                                          "limits"};
+constexpr std::array<std::string_view, 3> kCredentials = {"key_file", "spare_key_file", "arbiter login"};
 constexpr std::array<std::string_view, 5> kOwn = {"process", "kernel", "journal", "application_tls", "arbiter login"};
 
 // A digest of whatever it is given, in order.
@@ -47,6 +48,8 @@ uint32_t DigestOf(const auto&... values) {
 
 }  // namespace
 
+uint32_t DigestOfKey(const Key& key) { return DigestOf(key); }
+
 Settings SettingsOf(const Config& config) {
   const pair::Config& pair = config.node.pair;
   const sctp::Config& sctp = config.node.sctp;
@@ -56,7 +59,8 @@ Settings SettingsOf(const Config& config) {
   std::sort(endpoints.begin(), endpoints.end());
   return {
       {"pair", DigestOf(config.pair)},
-      {"key_file", DigestOf(config.key)},
+      {"key_file", DigestOfKey(config.key)},
+      {"spare_key_file", DigestOfKey(config.spare_key.value_or(Key{}))},
       {"process", DigestOf(pair.side, config.self().interface, config.state_dir, config.run_dir, config.shards,
                            config.realtime_priority, config.log_format)},
       {"nodes", DigestOf(config.machines)},
@@ -84,7 +88,11 @@ std::vector<std::string> Differences(const Settings& one, const Settings& other)
   return parts;
 }
 
-bool IsReloadable(const std::string& part) { return std::count(kReloadable.begin(), kReloadable.end(), part) != 0; }
+bool IsCredential(const std::string& part) { return std::count(kCredentials.begin(), kCredentials.end(), part) != 0; }
+
+bool IsReloadable(const std::string& part) {
+  return IsCredential(part) || std::count(kReloadable.begin(), kReloadable.end(), part) != 0;
+}
 
 bool MustMatchMate(const std::string& part) { return std::count(kOwn.begin(), kOwn.end(), part) == 0; }
 

@@ -11,9 +11,11 @@ namespace hitless::host {
 using Settings = std::map<std::string, uint32_t>;
 
 Settings SettingsOf(const Config& config);
+uint32_t DigestOfKey(const Key& key);
 // The parts that both have, and that differ. A version that knows more parts can so be compared with this one.
 std::vector<std::string> Differences(const Settings& one, const Settings& other);
 
+bool IsCredential(const std::string& part);  // towards the mate or the arbiter
 bool IsReloadable(const std::string& part);
 bool MustMatchMate(const std::string& part);
 

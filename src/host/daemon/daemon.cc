@@ -19,6 +19,7 @@ constexpr Duration kLingerAfterSwitchover = 200ms;
 
 Daemon::Daemon(Config config, EventLog& log)
     : config_(std::move(config)), log_(log), gateway_(config_, loop_, log), admin_(config_.key, log) {
+  admin_.SetKeys(config_.accepted_keys());
   AddRoutes(admin_, *this);
 }
 
@@ -46,10 +47,9 @@ absl::Status Daemon::Run(int stop_signals) {
 }
 
 void Daemon::Adopt(const Config& reloaded) {
-  config_.applications = reloaded.applications;
-  config_.application_tls = reloaded.application_tls;
-  config_.node.sctp = reloaded.node.sctp;
-  gateway_.node().Reconfigure(Now(), config_.node.sctp);
+  config_ = reloaded;
+  admin_.SetKeys(config_.accepted_keys());
+  gateway_.OnReconfigured();
   log_.Write(Severity::kInfo, "reloaded", "Read the configuration again.");
 }
 

@@ -29,7 +29,7 @@ class Daemon {
   }
 
   // These are for the loop's thread.
-  void Adopt(const Config& reloaded);  // its applications, listeners, dials and limits
+  void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable
   std::chrono::system_clock::time_point started() const { return started_; }
   const Config& config() const { return config_; }
   Gateway& gateway() { return gateway_; }

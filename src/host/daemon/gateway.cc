@@ -57,6 +57,11 @@ absl::Status Gateway::MeetMateAndArbiter() {
   return arbiter.status();
 }
 
+void Gateway::OnReconfigured() {
+  for (const auto& socket : heartbeats_) socket->SetKeys(config_);
+  node_.Reconfigure(Now(), config_.node.sctp);
+}
+
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
   if (heed() != Urgency::kLoad) node_.OnInputDeferred(now);

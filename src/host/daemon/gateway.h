@@ -25,6 +25,12 @@ class Gateway final : private node::Environment, private Connections::Observer {
   // What the next Wait should heed.
   Urgency heed() const;
 
+  void OnReconfigured();
+  // What the old one was asked is never answered, which the node allows for.
+  void ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter) {
+    Dispose(std::exchange(arbiter_, std::move(arbiter)));
+  }
+
   node::Node& node() { return node_; }
   PeerNetwork& peers() { return peers_; }
   Doorkeeper& doorkeeper() { return connections_.doorkeeper(); }  // for any thread
@@ -64,7 +70,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   Instant heard_until_ = kLongAgo;
-  std::unique_ptr<arbiter::Arbiter> arbiter_;
+  std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;
   node::Node node_;
 };

@@ -22,6 +22,18 @@ std::string LinkIdentity(const Config& config, const Machine& dialler) {
   return fmt::format("hitless link, pair {}, node {}", config.pair, dialler.name);
 }
 
+// To the mate, and from it. While the key is being changed, the dialler's identity also says which one it uses.
+auto LinkContexts(const Config& config) {
+  const auto naming = [](const std::string& identity, const Key& key) {
+    return fmt::format("{}, key {:08x}", identity, Crc32c(key.Derive("name").bytes));
+  };
+  const std::string own = LinkIdentity(config, config.self()), mate = LinkIdentity(config, config.mate());
+  TlsContext::Identities accepted = {{mate, config.key.Derive(mate)}};
+  for (const Key& key : config.accepted_keys()) accepted[naming(mate, key)] = key.Derive(mate);
+  return std::pair(TlsContext::ForClient(config.spare_key ? naming(own, config.key) : own, config.key.Derive(own)),
+                   TlsContext::ForServer(std::move(accepted)).value());
+}
+
 void Tune(int socket, Party party) {
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // The protocols above notice silence first. This only frees the connections that they have no reason to watch.
@@ -60,9 +72,7 @@ absl::Status Doorkeeper::Start(const Config& config) {
   status.Update(
       Listen(Party::kApplication, BindSocket({config.self().management, config.ports.application}, SOCK_STREAM)));
   if (!config.node.pair.single) {
-    const std::string own = LinkIdentity(config, config.self()), mate = LinkIdentity(config, config.mate());
-    to_mate_ = TlsContext::ForClient(own, config.key.Derive(own));
-    from_mate_ = TlsContext::ForServer({{mate, config.key.Derive(mate)}}).value();
+    std::tie(to_mate_, from_mate_) = LinkContexts(config);
     for (const pair::Network network : {pair::Network::kLink, pair::Network::kManagement}) {
       own_addresses_[static_cast<size_t>(network)] = {config.self().On(network), 0};
       mate_addresses_[static_cast<size_t>(network)] = {config.mate().On(network), config.ports.link};
@@ -75,6 +85,10 @@ absl::Status Doorkeeper::Start(const Config& config) {
 
 void Doorkeeper::Dial(ConnectionId id, pair::Network network) {
   loop_.Post([this, id, network] { Connect(id, network); });
+}
+
+void Doorkeeper::SetLinkKeys(const Config& config) {
+  loop_.Post([this, contexts = LinkContexts(config)] { std::tie(to_mate_, from_mate_) = contexts; });
 }
 
 absl::Status Doorkeeper::SetApplications(const Config& config) {

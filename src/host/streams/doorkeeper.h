@@ -34,10 +34,11 @@ class Doorkeeper {
   // Listens, and starts the thread. The run_dir must be ours.
   absl::Status Start(const Config& config);
 
-  // These two are for any thread.
+  // These three are for any thread.
   void Dial(ConnectionId id, pair::Network network);
   // Later handshakes go by these applications and their credentials.
   absl::Status SetApplications(const Config& config);
+  void SetLinkKeys(const Config& config);
 
  private:
   struct Listener {

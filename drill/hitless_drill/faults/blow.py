@@ -1,9 +1,13 @@
 """A fault aimed at a particular host, and what it does for as long as it lasts."""
 
+import math
 from dataclasses import dataclass, field
 
+from ..site.addresses import MACHINES
 from ..site.host import Host
 from ..workload.workload import Fault
+
+_NOTICE_NS = 1_500_000_000
 
 
 @dataclass(eq=False)
@@ -20,6 +24,11 @@ class Blow:
     def __str__(self):
         where = f" ({self.host.name})" if self.host and self.host.name != self.fault.target else ""
         return f"{self.fault}{where}"
+
+    def hinders_switchover_at(self, time_ns):
+        """Whether it struck the pair or its arbiter, and had not ended by then. The pair needs a moment to notice."""
+        hits_pair = self.fault.do == "cut-link" or (self.host and self.host.name in (*MACHINES, "arbiter"))
+        return hits_pair and self.fault.do != "switchover" and (self.end_ns or math.inf) > time_ns - _NOTICE_NS
 
     def describe(self):
         return {

@@ -71,7 +71,7 @@ class Injector:
     async def _see_out(self, blow):
         fault = blow.fault
         if fault.do == "switchover":
-            await self._subject.switch_over(blow.host)
+            await self._switch_over(blow)
         for program in blow.kills:
             await program.exited()
         if fault.for_s is not None:
@@ -82,6 +82,14 @@ class Injector:
             blow.host.programs[0].order("open", "open")
         if fault.for_s is not None:
             await self._undo(blow)
+
+    async def _switch_over(self, blow):
+        """A refusal is the right answer to a switchover that could not be hitless, and only to that."""
+        subject = self._subject
+        was_redundant = subject.is_in("redundant")
+        if complaint := await subject.switch_over(blow.host):
+            hindered = any(other.hinders_switchover_at(blow.begin_ns) for other in self.blows)
+            (subject.failures.append if was_redundant and not hindered else subject.setting.note)(complaint)
 
     async def _undo(self, blow):
         self._in_force.remove(blow)

@@ -65,13 +65,10 @@ class Pair(SingleGateway):
         return (self.topology.arbiter, self.arbiter.host.programs) if target == "arbiter" else super().locate(target)
 
     async def switch_over(self, host):
-        """A refusal is the right answer to a switchover that could not be hitless, and only to that."""
-        was_redundant = self.is_in("redundant")
+        """Returns the command's complaint, if it has one."""
         command = self.servers[host.name].command[0], "switchover", "--config", self.configurations[host.name]
         status, output = await asyncio.to_thread(host.run, *command)
-        if status != 0:
-            sentence = f"`hitless switchover` on {host.name} ended with status {status}: {output}"
-            (self.failures.append if was_redundant else self.setting.note)(sentence)
+        return f"`hitless switchover` on {host.name} ended with status {status}: {output}" if status else None
 
     def _runs(self, name):
         return self.servers[name].running and not self.topology.machines[name].frozen

@@ -52,7 +52,9 @@ disk beneath, so a lone primary looks a little worse here than it would on that 
 the cost of the journal altogether.
 
 Rather than list what a reboot forgets, the drill moves the host's interfaces to a new namespace. With the remount that
-takes 90 to 170 ms, in the background, which is the shortest power cut that it can stage.
+takes 90 to 170 ms, which is the shortest power cut that it can stage. At first this was done at once. But it takes the
+kernel's RTNL lock, which all namespaces share and which the survivor needs to adopt an address, so now it is done just
+before the power returns.
 
 ## Impairments without netem
 

@@ -51,4 +51,8 @@ class Progress:
         self._last = now, tally
 
     def _clock(self, at_ns, digits):
-        return "   set-up" if self.origin_ns is None else f"{(at_ns - self.origin_ns) / 1e9:7.{digits}f} s"
+        return (
+            time.strftime(" %H:%M:%S", time.localtime(at_ns / 1e9))
+            if self.origin_ns is None
+            else f"{(at_ns - self.origin_ns) / 1e9:7.{digits}f} s"
+        )

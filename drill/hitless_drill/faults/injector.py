@@ -10,6 +10,10 @@ import time
 
 from ..waiting import sleep_until
 
+# A host is made ready this long before its power returns, and no sooner: that takes the kernel's one lock on all
+# networks, which the survivor needs during the takeover to adopt an address.
+_BOOT_NS = 300_000_000
+
 
 class Injector:
     def __init__(self, subject, peers):
@@ -20,7 +24,6 @@ class Injector:
         self._announce = subject.announce
         self._in_force = []
         self._killed = {}  # The programs that are to be started again, with their hosts.
-        self._power_cycles = {}  # The latest of each host.
         self.blows = []
 
     def strike(self, faults):
@@ -55,29 +58,25 @@ class Injector:
         for program in blow.kills:
             program.kill()
             self._killed[program] = host
-        if blow.cuts_power:
-            self._power_cycles[host] = asyncio.ensure_future(self._power_cycle(blow, self._power_cycles.get(host)))
-        elif blow.fault.do == "abort":
+        if blow.fault.do == "abort":
             host.programs[0].order("open", "abort")
         elif blow.fault.do == "withhold":
             self._topology.wires["peers"].tell("withhold")
-
-    @staticmethod
-    async def _power_cycle(blow, earlier):
-        if earlier:
-            await earlier
-        await blow.host.power_cycle(wipe=blow.fault.do == "wipe")
 
     async def _see_out(self, blow):
         fault = blow.fault
         if fault.do == "switchover":
             await self._switch_over(blow)
+        if blow.cuts_power:
+            await blow.host.lose_power()
         for program in blow.kills:
             await program.exited()
         if fault.for_s is not None:
-            await sleep_until(blow.begin_ns + fault.for_s * 1e9)
-        if blow.cuts_power:
-            await self._power_cycles[blow.host]
+            end_ns = blow.begin_ns + fault.for_s * 1e9
+            if blow.cuts_power:
+                await sleep_until(end_ns - _BOOT_NS)
+                await blow.host.boot(wipe=fault.do == "wipe")
+            await sleep_until(end_ns)
         if fault.do == "abort":
             blow.host.programs[0].order("open", "open")
         if fault.for_s is not None:

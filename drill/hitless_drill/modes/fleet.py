@@ -93,6 +93,21 @@ def _judge(drill):
     return status, json.loads(path.read_text())
 
 
+def _show(summary, failures, progress):
+    lines = [
+        "{messages:,} messages: {lost} lost, {duplicated} duplicated, {reordered} reordered; {restarts} restarts",
+        "{takeovers} takeovers after faults within {faults_spread_ms} ms of each other: "
+        "median {median_takeover_ms} ms, worst {max_takeover_ms} ms",
+        "worst stall {max_stall_ms} ms, and {spared_max_stall_ms} ms among the spared pairs",
+    ]
+    for line in lines:
+        progress.say("  " + line.format_map(summary))
+    for moment, load in summary["etcd"].items():
+        progress.say("  etcd, {}: {cores} cores, {writes_per_s} writes/s, {rss_mb} MB".format(moment, **load))
+    for failure in failures[:_FAILURES_SHOWN]:
+        progress.say(f"  failure: {failure}")
+
+
 def _report(drills, etcd_load, progress, options):
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         statuses, reports = zip(*pool.map(_judge, drills))
@@ -112,8 +127,7 @@ def _report(drills, etcd_load, progress, options):
     }
     failures = [f"pair{member}: {each}" for member, report in enumerate(reports) for each in report["failures"]]
     progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(drills)} pairs passed")
-    for name, value in (*summary.items(), *(("failure", each) for each in failures[:_FAILURES_SHOWN])):
-        progress.say(f"  {name}: {value}")
+    _show(summary, failures, progress)
     if options.json:
         details = {"takeover_ms": takeovers, "notes": drills[0].setting.notes}
         options.json.write_text(

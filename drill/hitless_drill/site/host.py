@@ -37,6 +37,7 @@ class Host:
     programs: list = field(default_factory=list)
     namespace: int = field(default_factory=lambda: _new_namespace())
     frozen: bool = False
+    _switching: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def port(self, network):
         return next((port for port in self.ports if port.network == network), None)
@@ -76,15 +77,18 @@ class Host:
             program.signal(number)
         self._signal_guests(number)
 
-    async def power_cycle(self, wipe):
-        """Leaves the host as it is after a boot, with nothing running. It must be silenced and killed first."""
-        if self.disk:
-            await asyncio.to_thread(self.disk.lose_power)
-        for program in self.programs:
-            await program.exited()
-        await asyncio.to_thread(self._renew_namespace)
-        if self.disk:
-            await asyncio.to_thread(self.disk.restore_power, wipe)
+    async def lose_power(self):
+        """The host must have been silenced, and its programs killed."""
+        async with self._switching:
+            if self.disk:
+                await asyncio.to_thread(self.disk.lose_power)
+
+    async def boot(self, wipe):
+        """Leaves the host as it is after a boot, with nothing running yet."""
+        async with self._switching:
+            await asyncio.to_thread(self._renew_namespace)
+            if self.disk:
+                await asyncio.to_thread(self.disk.restore_power, wipe)
 
     def _signal_guests(self, number):
         """A guest's kernel is outside its program's process group. The guest's own processes stop when it does."""

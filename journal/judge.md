@@ -55,6 +55,9 @@ that are not empty, which in ordinary running is none.
 - With twins, wiping both machines, or letting one start afresh, broke the chain of checkpoints, and the judge struck out all that
   came before: 5,241 "forgotten" commits in a run that had kept its promises. Where restarts are allowed a chain may now begin anew, and
   the checkpoint of state that comes back later settles its last commits.
+- At 100,000 messages/s each way on a busy machine, the application reported itself up to 170 ms late. Timing its calls showed
+  that most of the long gaps were inside the client library's `Commit`. The library is part of the product, so that could have
+  turned a failure into "inconclusive". Time lost in a slow call to it no longer counts as the generator's.
 
 ## Left strict on purpose
 usrsctp aborts a graceful close that takes longer than 5 × RTO.max, which is 0.6 s for `carrier`. Two random workloads met

@@ -37,7 +37,9 @@ void Application::Run() {
 
 // An instance that must not consume still has to hear that the mailbox is now its own, and nothing more.
 void Application::ReceiveEvents() {
+  const int64_t began_ns = NowNs();
   if (!client_.Receive(events_, {}, orders_.reading ? 1024 : 1)) return;
+  if (tenure_) tenure_->AfterLibraryCall(began_ns);
   int64_t now_ns = NowNs();
   for (const client::Event& event : events_) {
     if (const auto* resumed = event.As<client::Resumed>()) {

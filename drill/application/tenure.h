@@ -45,6 +45,8 @@ class Tenure {
   void OnEvent(const client::Event& event, int64_t now_ns);
   // Sends what is due and commits what was received. Returns when to call again, or nothing if it has been deposed.
   std::optional<int64_t> Work();
+  // A call to the library has returned. If it was slow, the messages that it delayed are not late by our own doing.
+  void AfterLibraryCall(int64_t began_ns);
   void End() { record_.Flush(); }
 
   const Counts& counts() const { return checkpoint_.counts; }

@@ -20,6 +20,7 @@ constexpr int64_t kRestPerQueueNs = 2'000;
 // While the events are left unread, so are those that tell of confirmations and of room.
 constexpr int64_t kConfirmationPollNs = 1'000'000;
 constexpr int64_t kRoomPollNs = 100'000'000;
+constexpr int64_t kSlowCallNs = 1'000'000;
 
 }  // namespace
 
@@ -44,7 +45,12 @@ std::optional<int64_t> Tenure::Work() {
   return deposed ? std::nullopt : std::optional(NextWork(now_ns));
 }
 
+void Tenure::AfterLibraryCall(int64_t began_ns) {
+  if (const int64_t now_ns = NowNs(); now_ns - began_ns > kSlowCallNs) held_until_ns_ = now_ns;
+}
+
 bool Tenure::CollectConfirmations() {
+  const int64_t began_ns = NowNs();
   Status status = Status::kOk;
   uint64_t confirmed = 0;
   while (!unconfirmed_.empty() && (status = client_.AwaitAcceptance(unconfirmed_.front().ticket, {})) == Status::kOk) {
@@ -52,6 +58,7 @@ bool Tenure::CollectConfirmations() {
     unconfirmed_bytes_ -= unconfirmed_.front().bytes;
     unconfirmed_.pop_front();
   }
+  AfterLibraryCall(began_ns);
   if (confirmed != 0) {
     record_.Add(NowNs(), {.id = confirmed, .association = peer::kEveryAssociation, .kind = kCommitConfirmed});
   }
@@ -92,7 +99,9 @@ Status Tenure::Commit() {
   record_.Add(now_ns, {.id = checkpoint_.commit, .association = peer::kEveryAssociation, .kind = kCommitAsked});
   record_.Flush();
 
+  const int64_t began_ns = NowNs();
   const client::Result result = client_.Commit(sends_, checkpoint_bytes_);
+  AfterLibraryCall(began_ns);
   if (result) {
     unconfirmed_.push_back({result.ticket, checkpoint_.commit, bytes + checkpoint_bytes_.size()});
     unconfirmed_bytes_ += unconfirmed_.back().bytes;

@@ -1,0 +1,150 @@
+# Alert rules for Prometheus. The runbook has an entry under each alert's name.
+groups:
+  # Whether the pair serves, and would go on serving.
+  - name: hitless-pair
+    rules:
+      - alert: HitlessNoPrimary
+        expr: |
+          count by (pair) (last_over_time(hitless_build_info[1h]))
+            unless count by (pair) (hitless_role{role="primary"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No machine of {{ $labels.pair }} is serving."
+
+      - alert: HitlessUnprotected
+        expr: max by (pair) (hitless_protected == 0 and on (pair, node) hitless_role{role="primary"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }} would not survive the failure of its primary."
+
+      - alert: HitlessNodeDown
+        expr: up{job="hitless"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} does not answer."
+
+      - alert: HitlessArbiterUnreachable
+        expr: hitless_arbiter_reachable == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} has lost the arbiter."
+
+      - alert: HitlessMateNetworkDown
+        expr: hitless_mate_heard == 0 and on (pair, node) hitless_mate_heard == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} does not hear its mate on the {{ $labels.network }} network."
+
+      - alert: HitlessJournalFailed
+        expr: hitless_journal_state{state="failed"} == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its journal."
+
+      - alert: HitlessUnfenced
+        expr: hitless_fenced == 0 and on (pair, node) hitless_protected
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} runs without the kernel's fence."
+
+      - alert: HitlessExposedAssociations
+        expr: max by (pair) (hitless_exposed_associations and on (pair, node) hitless_protected) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A failure could stall {{ $value }} associations of {{ $labels.pair }} for more than 3 s."
+
+  # What has happened to it.
+  - name: hitless-takeovers
+    rules:
+      - alert: HitlessTakeover
+        expr: sum by (pair) (increase(hitless_takeover_seconds_count[10m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.pair }} has changed its primary."
+
+      - alert: HitlessSlowTakeover
+        expr: |
+          sum by (pair) (increase(hitless_takeover_seconds_bucket{le="+Inf"}[10m]))
+            > sum by (pair) (increase(hitless_takeover_seconds_bucket{le="0.5"}[10m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "A takeover of {{ $labels.pair }} took more than 500 ms."
+
+      - alert: HitlessFlapping
+        expr: sum by (pair) (increase(hitless_catch_ups_total[15m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} keeps losing its standby."
+
+  # Whether it keeps up.
+  - name: hitless-load
+    rules:
+      - alert: HitlessSlowCommits
+        expr: histogram_quantile(0.99, rate(hitless_commit_seconds_bucket[1m])) > 0.05
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Output of {{ $labels.pair }}/{{ $labels.node }} waits more than 50 ms for its follower."
+
+      - alert: HitlessLoopStalls
+        expr: increase(hitless_loop_stalls_total[5m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} is held up often enough to risk a false takeover."
+
+      - alert: HitlessLoopBusy
+        expr: rate(hitless_loop_busy_seconds_total[1m]) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} is near the most that it can carry."
+
+      - alert: HitlessDroppingPackets
+        expr: rate(hitless_packets_shed_total[1m]) + rate(hitless_packets_not_sent_total[1m]) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} drops packets."
+
+  # Its applications and its peers.
+  - name: hitless-traffic
+    rules:
+      - alert: HitlessApplicationDetached
+        expr: |
+          max by (pair, application) (hitless_application_attached and on (pair, node) hitless_role{role="primary"} == 1)
+            == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No instance of {{ $labels.application }} is attached to {{ $labels.pair }}."
+
+      - alert: HitlessApplicationBehind
+        expr: max by (pair, application) (hitless_application_uncommitted) > 50000
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.application }} is far behind the messages of {{ $labels.pair }}."
+
+      - alert: HitlessAssociationsFailing
+        expr: |
+          sum by (pair) (increase(hitless_sctp_associations_failed_total[5m]))
+            > 5 + 0.05 * max by (pair) (max_over_time(hitless_associations[5m]))
+        labels: {severity: warning}
+        annotations:
+          summary: "Many associations of {{ $labels.pair }} have failed."
+
+      - alert: HitlessRetransmitting
+        expr: |
+          rate(hitless_sctp_retransmitted_chunks_total[1m]) > 1 + 0.05 * rate(hitless_sctp_messages_sent_total[1m])
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} sends more than one chunk in twenty again."

@@ -1,0 +1,61 @@
+"""The rules and the dashboard are tested on what a real pair exports, so a renamed metric cannot silence them."""
+
+import contextlib
+import os
+import subprocess
+import time
+from pathlib import Path
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+
+_MANAGEMENT = {"a": "127.0.3.1", "b": "127.0.3.2"}
+_CONFIGURATION = """
+pair = "site"
+node = "{node}"
+key_file = "pair.key"
+state_dir = "{node}"
+run_dir = "{node}"
+realtime_priority = 0
+failover.suspect_after_ms = 5000
+nodes.a = {{ service = "127.0.1.1/8", link = "127.0.2.1", management = "127.0.3.1" }}
+nodes.b = {{ service = "127.0.1.2/8", link = "127.0.2.2", management = "127.0.3.2" }}
+arbiter.endpoints = ["127.0.3.3:7413"]
+application = [{{ name = "echo" }}]
+listener = [{{ port = 2905, application = "echo" }}]
+"""
+
+
+@pytest.fixture(scope="session")
+def scrapes(tmp_path_factory):
+    """The /metrics of each node of an idle, protected pair, in which `a` is primary."""
+    folder = tmp_path_factory.mktemp("pair")
+    programs = Path(os.environ["HITLESS_BIN"])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    (folder / "pair.key").write_text(os.urandom(16).hex())
+    for node in _MANAGEMENT:
+        (folder / f"{node}.toml").write_text(_CONFIGURATION.format(node=node))
+
+    with contextlib.ExitStack() as running:
+
+        def start(program, arguments):
+            process = running.enter_context(subprocess.Popen([programs / program, *arguments.split()], cwd=folder))
+            running.callback(process.kill)
+
+        start("hitless", "arbiter --listen 127.0.3.3:7413 --data arbiter --key-file pair.key")
+        start("hitless", "run --config a.toml")
+        start("hitless-echo", "echo pair.key a/application.sock")
+        _scrape_when("a", "hitless_application_attached")
+        start("hitless", "run --config b.toml")
+        return {node: _scrape_when(node, "hitless_protected") for node in ("b", "a")}
+
+
+def _scrape_when(node, gauge):
+    text = ""
+    for _ in range(600):
+        with contextlib.suppress(OSError):
+            text = build_opener(ProxyHandler({})).open(f"http://{_MANAGEMENT[node]}:7412/metrics").read().decode()
+        if any(line.startswith(gauge) and line.endswith(" 1") for line in text.splitlines()):
+            return text
+        time.sleep(0.05)
+    pytest.fail(f"{gauge} did not become 1 on {node}:\n{text}")

@@ -1,0 +1,87 @@
+import re
+import subprocess
+
+import pytest
+
+import promtool
+import shipped
+from promtool import later, rising, steady
+
+_GONE = later(1, "stale")
+
+# For each alert, a trouble that must fire it and no other.
+_TROUBLES = {
+    "HitlessNoPrimary": {'a hitless_role.*"primary"': later(1, 0)},
+    "HitlessUnprotected": {". hitless_protected": later(1, 0)},
+    "HitlessNodeDown": {"b up": later(1, 0)},
+    "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
+    "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},
+    "HitlessJournalFailed": {'a hitless_journal_state.*"failed"': later(0, 1)},
+    "HitlessUnfenced": {"b hitless_fenced": steady(0)},
+    "HitlessExposedAssociations": {"a hitless_exposed_associations": steady(3)},
+    "HitlessTakeover": {"b hitless_takeover_seconds_(count|bucket)": later(0, 1)},
+    "HitlessSlowTakeover": {r'b hitless_takeover_seconds_bucket.*le="(1|\+Inf)"': later(0, 1)},
+    "HitlessFlapping": {"a hitless_catch_ups_total": later(1, 6)},
+    "HitlessSlowCommits": {r'a hitless_commit_seconds_bucket.*le="(0\.25|0\.5|1|\+Inf)"': rising(100)},
+    "HitlessLoopStalls": {"b hitless_loop_stalls_total": later(0, 6)},
+    "HitlessLoopBusy": {"a hitless_loop_busy_seconds_total": rising(0.9)},
+    "HitlessDroppingPackets": {"b hitless_packets_shed_total": rising(20)},
+    "HitlessApplicationDetached": {"a hitless_application_attached": later(1, 0)},
+    "HitlessApplicationBehind": {"a hitless_application_uncommitted": later(0, 60000)},
+    "HitlessAssociationsFailing": {"a hitless_sctp_associations_failed_total": later(0, 10)},
+    "HitlessRetransmitting": {
+        "a hitless_sctp_messages_sent_total": rising(1000),
+        "a hitless_sctp_retransmitted_chunks_total": rising(100),
+    },
+}
+
+_HARMLESS = {
+    "an idle pair": {},
+    "a standby that restarts": {
+        "b up": later(1, 0, for_seconds=20),
+        "a hitless_(protected|mate_heard)": later(1, 0, for_seconds=20),
+        "a hitless_catch_ups_total": later(1, 2),
+    },
+    "an election in etcd": {". hitless_(arbiter_reachable|protected)": later(1, 0, for_seconds=5)},
+    "a busy pair with a little loss and one peer gone": {
+        ". hitless_associations": steady(2000),
+        "a hitless_sctp_associations_failed_total": later(0, 34),
+        "a hitless_sctp_messages_sent_total": rising(30000),
+        "a hitless_sctp_retransmitted_chunks_total": rising(300),
+        "a hitless_commit_seconds_bucket": rising(5000),
+        "a hitless_loop_busy_seconds_total": rising(0.6),
+    },
+}
+
+
+def _expect_firing(folder, series, alerts):
+    firing = 'group by (alertname) (ALERTS{alertstate="firing"})'
+    promtool.expect(folder, series, {firing: [f'{{alertname="{alert}"}}' for alert in alerts]})
+
+
+@pytest.mark.parametrize("alert", shipped.alerts())
+def test_alert_fires_alone_on_its_trouble(alert, scrapes, tmp_path):
+    _expect_firing(tmp_path, promtool.series_of(scrapes, _TROUBLES[alert]), [alert])
+
+
+@pytest.mark.parametrize("case", _HARMLESS)
+def test_nothing_fires_on(case, scrapes, tmp_path):
+    _expect_firing(tmp_path, promtool.series_of(scrapes, _HARMLESS[case]), [])
+
+
+def test_a_pair_that_has_vanished_is_still_missed(scrapes, tmp_path):
+    series = promtool.series_of(scrapes, {". hitless_": _GONE, ". up": later(1, 0)})
+    _expect_firing(tmp_path, series, ["HitlessNoPrimary", "HitlessNodeDown"])
+
+
+def test_configuration_and_rules_pass_promtool():
+    subprocess.run(["promtool", "check", "config", "--lint-fatal", shipped.FOLDER / "prometheus.yml"], check=True)
+
+
+def test_exposition_passes_promtool(scrapes):
+    subprocess.run(["promtool", "check", "metrics"], input=scrapes["a"], text=True, check=True)
+
+
+def test_runbook_has_an_entry_for_each_alert_and_no_other():
+    runbook = (shipped.ROOT / "docs/runbook.md").read_text()
+    assert re.findall(r"^### (Hitless\w+)$", runbook, re.MULTILINE) == list(shipped.alerts())

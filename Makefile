@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo test format lint clean
+.PHONY: all setup demo test package format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -20,6 +20,10 @@ demo: all
 
 test: all
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
+
+package:
+	@tools/setup.sh tools/packages.txt packaging/packages.txt
+	packaging/build.sh build/package
 
 format: setup
 	clang-format -i $(SOURCES)

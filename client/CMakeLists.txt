@@ -9,7 +9,7 @@ file(GLOB library_sources CONFIGURE_DEPENDS posix/*.cc c/*.cc)
 add_library(hitless_client SHARED ${library_sources})
 set_target_properties(hitless_client PROPERTIES OUTPUT_NAME hitless SOVERSION 1
                                                 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_include_directories(hitless_client PUBLIC include)
+target_include_directories(hitless_client PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
 target_link_libraries(hitless_client PRIVATE hitless_client_core OpenSSL::SSL Threads::Threads)
 target_link_options(hitless_client PRIVATE LINKER:--as-needed
                                            LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

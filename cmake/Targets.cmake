@@ -11,6 +11,12 @@ function(hitless_layer name)
   add_library(hitless_${name} STATIC ${sources})
   target_include_directories(hitless_${name} PUBLIC ${include})
   target_link_libraries(hitless_${name} PUBLIC ${ARGN})
+  set_target_properties(hitless_${name} PROPERTIES UNITY_BUILD_MODE GROUP)
+  foreach(source ${sources})
+    cmake_path(GET source PARENT_PATH parent)
+    cmake_path(GET parent FILENAME group)
+    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
+  endforeach()
 endfunction()
 
 # hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder.

@@ -1,5 +1,10 @@
+option(HITLESS_TESTS "Build the tests and their instruments: the reference peer, the drill and the judge" ON)
 option(HITLESS_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(HITLESS_FUZZ "Instrument for libFuzzer and build the fuzz targets (needs clang)" OFF)
+# Most of a small file's time goes on the headers that its neighbours share, so they are compiled together. Two files
+# of one folder must therefore not define the same name, even in unnamed namespaces.
+option(CMAKE_UNITY_BUILD "Compile the files of a folder as one" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -4,3 +4,4 @@ target_link_libraries(drill_wire PUBLIC PkgConfig::isal)
 
 add_executable(hitless-wire main.cc)
 target_link_libraries(hitless-wire PRIVATE drill_wire CLI11::CLI11 Threads::Threads)
+set_source_files_properties(main.cc PROPERTIES COMPILE_OPTIONS -O0)

@@ -44,7 +44,7 @@ Json Describe(const FleetMember& member, const Summary& summary) {
   return json;
 }
 
-void Print(const Json& pairs) {
+void PrintFleet(const Json& pairs) {
   Table table = {{"PAIR", "HEALTH", "PRIMARY", "STANDBY", "EPOCH", "ASSOCIATIONS", "EXPOSED", "VERSIONS", "WHY"}};
   for (const Json& pair : pairs) {
     std::vector<std::string>& row = table.emplace_back();
@@ -80,7 +80,7 @@ Outcome FleetStatus(const FleetOptions& options, Format format) {
 
   Json pairs = Json::array();
   for (const auto& [health, row] : rows) pairs.push_back(row);
-  format == Format::kJson ? PrintJson(pairs) : Print(pairs);
+  format == Format::kJson ? PrintJson(pairs) : PrintFleet(pairs);
   return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
 }
 

@@ -10,7 +10,7 @@ namespace hitless::cli {
 namespace {
 
 constexpr Duration kSwitchoverPatience = 5s;
-constexpr Duration kPollInterval = 5ms;
+constexpr Duration kSwitchoverPoll = 5ms;
 
 // The fleet's commands look into the statuses of hundreds of gateways, and one odd answer must not end them.
 bool IsStatus(const Json& json) {
@@ -106,7 +106,7 @@ absl::StatusOr<Json> Pair::SwitchOver() {
   if (const auto begun = predecessor.client.Command("/switchover"); !begun.ok()) return begun.status();
 
   for (const Instant give_up = host::Now() + kSwitchoverPatience; host::Now() < give_up;
-       std::this_thread::sleep_for(kPollInterval)) {
+       std::this_thread::sleep_for(kSwitchoverPoll)) {
     Refresh();
     if (successor.Is("primary") && successor.status->at("epoch") > old_epoch) return successor.status;
     // The successor is out of our reach, but a standby that has a link to it can vouch for it.

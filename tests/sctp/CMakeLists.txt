@@ -4,4 +4,3 @@ target_include_directories(sctp_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(sctp_test_support PUBLIC hitless_sctp)
 
 hitless_unit_tests(sctp sctp_test_support)
-target_precompile_headers(sctp_tests PRIVATE support/engine_test.h)

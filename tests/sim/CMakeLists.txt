@@ -2,9 +2,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(hitless-sim ${sources})
 target_include_directories(hitless-sim PRIVATE .)
 target_link_libraries(hitless-sim PRIVATE hitless_node hitless_client_core CLI11::CLI11)
-# Most of the time that it takes to build a file goes on headers that they all share.
-set_target_properties(hitless-sim PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 8)
-set_source_files_properties(main.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON COMPILE_OPTIONS -O0)
+set_source_files_properties(main.cc PROPERTIES COMPILE_OPTIONS -O0)
 
 # Calls to OutputGate::Hold and Barrier::Hold pass through site/defects.cc, which can plant a way round them.
 set(gate_hold _ZN7hitless11replication10OutputGate4HoldERKSt7variantIJNS0_6ToPeerENS0_13ToApplicationEEE)

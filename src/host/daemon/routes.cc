@@ -13,7 +13,7 @@
 namespace hitless::host {
 namespace {
 
-using Json = nlohmann::json;
+using Json = nlohmann::ordered_json;
 
 AdminReply Unresponsive() {
   return AdminReply::Error(503, "the gateway's loop does not respond, or is changing roles");

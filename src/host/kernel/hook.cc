@@ -8,7 +8,7 @@ namespace hitless::host::kernel {
 namespace {
 
 constexpr Duration kTimeLimit = 5s;
-constexpr Duration kRetry = 1s;
+constexpr Duration kHookRetry = 1s;
 
 }  // namespace
 
@@ -27,7 +27,7 @@ Instant Hook::CatchUp() {
     told = status.ok() ? std::optional(take) : std::nullopt;
     if (status.ok()) continue;
     log_.Write(Severity::kAlarm, "hook_failed", std::string(status.message()));
-    next = Now() + kRetry;
+    next = Now() + kHookRetry;
   }
   return next;
 }

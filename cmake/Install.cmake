@@ -1,0 +1,21 @@
+# What `cmake --install` puts on a machine. packaging/debian/ divides it among the packages.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+install(TARGETS hitless hitless-echo)
+install(FILES packaging/hitless.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
+install(FILES packaging/hitless-echo.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES packaging/completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME hitless)
+install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/hitless)
+
+set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/hitless)
+set_target_properties(hitless_client PROPERTIES EXPORT_NAME client)
+target_compile_features(hitless_client INTERFACE cxx_std_20)
+install(TARGETS hitless_client EXPORT hitless INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY client/include/hitless TYPE INCLUDE)
+install(EXPORT hitless NAMESPACE hitless:: FILE hitless-config.cmake DESTINATION ${cmake_folder})
+write_basic_package_version_file(hitless-config-version.cmake COMPATIBILITY SameMajorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/hitless-config-version.cmake DESTINATION ${cmake_folder})
+configure_file(packaging/hitless.pc.in hitless.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/hitless.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+install(DIRECTORY client/python/hitless DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)

@@ -1,0 +1,86 @@
+"""Types the documents' commands into fresh machines, and checks what the documents say of them.
+
+    follow_documents.py TREE
+"""
+
+import json
+import re
+import sys
+import time
+from pathlib import Path
+
+import machines
+
+_DOCS = Path(__file__).resolve().parents[2] / "docs"
+_UNTIL_PROTECTED = "until hitless status; do sleep 0.2; done"
+_READ_EMBEDDED = "journalctl --unit hitless-arbiter --output cat | grep ^{ | tail -n 1 | jq .record"
+_READ_ETCD = "etcdctl --user root:$(cat etcd-root.password) get --print-value-only /hitless/pairs/site-1/record"
+
+
+def blocks(document, heading):
+    """The blocks of commands under a heading, each with the names of the machines that it is for."""
+    section = (_DOCS / document).read_text().split(f"# {heading}\n")[1].split("\n##")[0]
+    found = re.findall(r"^```sh\n# on (.*?)\n(.*?)^```", section, re.MULTILINE | re.DOTALL)
+    assert found, f"{document} has no commands under {heading}"
+    return [(re.split(", | and ", names), script) for names, script in found]
+
+
+def follow(site, some_blocks):
+    for names, script in some_blocks:
+        for name in names:
+            print(f"\n--- on {name}\n{script}---\n{site[name].run(script)[-2000:]}", flush=True)
+
+
+def check_privileges(gateway):
+    """The unit grants the five capabilities that it lists, and they are enough."""
+    process = gateway.run("systemctl show --property MainPID --value hitless").strip()
+    status = dict(re.findall(r"(\w+):\s+(\S+)", gateway.run(f"cat /proc/{process}/status")))
+    assert status["Uid"] != "0" and int(status["CapBnd"], 16).bit_count() == 5, status
+    assert int(status["VmLck"]) > 8192, "its code is not all in memory"
+    assert "SCHED_FIFO" in gateway.run(f"chrt --pid {process}")
+    assert "bpf" in gateway.run("tc filter show dev peers0 egress")
+    assert not re.search("unfenced|not_realtime|small_buffers", gateway.run("journalctl --unit hitless"))
+    for unit, most in {"hitless": 30, "hitless-arbiter": 15}.items():
+        exposure = gateway.run(f"systemd-analyze security --offline=true --threshold={most} {unit}.service")
+        print(exposure.splitlines()[-1])
+
+
+def check_restore(site, restore, read_record):
+    """After the restore the arbiter has another identity, and the same lineage is protected again under it."""
+
+    def record():
+        site["a"].run(_UNTIL_PROTECTED)
+        return json.loads(site["c"].run(read_record))
+
+    site["a"].run("hitless switchover")  # So that any copy is out of date.
+    before = record()
+    follow(site, restore)
+    give_up = time.monotonic() + 60
+    while (after := record())["arbiter"] == before["arbiter"]:
+        assert time.monotonic() < give_up, "the arbiter has kept its identity"
+    assert (after["lineage"], after["primary"]) == (before["lineage"], before["primary"]), (before, after)
+    site["a"].run("hitless switchover")
+
+
+def main(tree):
+    with machines.booted(tree) as site:
+        began = time.monotonic()
+        for heading in ("1. Install", "2. Configure", "3. Start"):
+            follow(site, blocks("deployment.md", heading))
+        print(f"Protected {time.monotonic() - began:.0f} s after the first command.")
+        for gateway in "ab":
+            check_privileges(site[gateway])
+        follow(site, blocks("deployment.md", "4. Try it"))
+        assert "takeover" in site["a"].run("hitless history")
+        for heading in ("Monitoring", "Upgrading"):
+            follow(site, blocks("deployment.md", heading))
+        check_restore(site, blocks("runbook.md", "The embedded arbiter"), _READ_EMBEDDED)
+
+        follow(site, blocks("deployment.md", "With etcd"))
+        back_up, *restore = blocks("runbook.md", "etcd")
+        follow(site, [back_up])
+        check_restore(site, restore, _READ_ETCD)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

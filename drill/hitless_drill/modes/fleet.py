@@ -23,11 +23,23 @@ _LEADER_DIES_AT = 0.7  # Of the duration.
 _SET_UP_AT_ONCE = 12
 _FAILURES_SHOWN = 10
 
+# An idle gateway's heartbeats take a tenth of a core, which is nothing on a machine of its own. Here hundreds share
+# one, so they beat more slowly, and none may shut out the others with a real-time priority.
+_CROWDED = (
+    ("failover.heartbeat_interval_ms", 75),
+    ("failover.suspect_after_ms", 400),
+    ("failover.slow_standby_ms", 600),
+    ("realtime_priority", 0),
+    ("shards", 1),
+)
+
 
 async def run(setting, progress, options):
     if any(fault.target == "arbiter" for fault in setting.workload.fault):
         raise CannotRun(f"{options.file}: a fleet shares its arbiter, so the workload may not strike it")
     progress.say(judged.introduce(setting, f"each of {options.fleet} pairs"))
+    setting.overrides = tuple(dict(_CROWDED + setting.overrides).items())
+    progress.say("with " + ", ".join(f"{name}={value}" for name, value in setting.overrides))
     etcd = EtcdArbiter(setting)
     drills = [Drill(_setting_of(setting, member), etcd, announce=lambda *_: None) for member in range(options.fleet)]
     await etcd.bring_up()
@@ -129,7 +141,7 @@ def _report(drills, etcd_load, progress, options):
     progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(drills)} pairs passed")
     _show(summary, failures, progress)
     if options.json:
-        details = {"takeover_ms": takeovers, "notes": drills[0].setting.notes}
+        details = {"takeover_ms": takeovers, "notes": drills[0].setting.notes, "set": dict(drills[0].setting.overrides)}
         options.json.write_text(
             json.dumps({"passed": status == 0, "failures": failures, **summary, **details}, indent=2)
         )

@@ -21,6 +21,7 @@ from .workload import profiles, schedule
 _SETUP_PATIENCE_S = 30
 _DRAIN_PATIENCE_S = 4
 _POLL_S = 0.25
+_FLEET_POLL_S = 1
 _HASTY_POLL_S = 0.03  # While the drill is waiting for the answers.
 
 
@@ -158,7 +159,7 @@ class Drill:
         """Waits until all is delivered, or until nothing has moved for longer than a retransmission can take."""
         began_ns, self._hasty = time.time_ns(), True
         live = [player for player in self._players if player.running]
-        await until(lambda: all(player.status_asked_ns > began_ns for player in live), 1)
+        await until(lambda: all(player.status_asked_ns > began_ns for player in live), 2)
         while not (now := self.tally()).balanced:
             if not await until(lambda: self.tally() != now, self._drain_patience_s(now)):
                 break
@@ -182,7 +183,9 @@ class Drill:
                 player.ask_status()
             for server in self.subject.servers.values():
                 server.measure()
-            await asyncio.sleep(_HASTY_POLL_S if self._hasty else _POLL_S)
+            await asyncio.sleep(
+                _HASTY_POLL_S if self._hasty else _POLL_S if self.setting.member is None else _FLEET_POLL_S
+            )
 
     async def _tear_down(self):
         """The capture ends first, so that it does not record the farewells."""

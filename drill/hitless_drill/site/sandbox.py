@@ -4,6 +4,7 @@ There is no clean-up code: when that process ends, however it ends, the kernel k
 sandbox and takes away its networks, mounts, loop devices and scratch files. Drills cannot see each other either.
 """
 
+import contextlib
 import os
 import resource
 import select
@@ -93,6 +94,9 @@ def _furnish():
     linux.mount("proc", "/proc", "proc")
     linux.mount("tmpfs", PRIVATE_MOUNT, "tmpfs", options="mode=755,size=90%")
     SCRATCH.mkdir()
+    with contextlib.suppress(PermissionError):  # So that faults strike on time on a busy machine.
+        os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, 0, -10)
     os.environ["TMPDIR"] = str(SCRATCH)
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -69,7 +69,8 @@ class EtcdArbiter(_Arbiter):
         self.members = [
             Program(f"etcd {name}", self._member(name), setting.log(f"etcd-{name}")) for name in self._MEMBERS
         ]
-        watch = self._etcdctl("watch", "--rev", "1", "--prefix", "/hitless/pairs/")
+        again_and_again = ["sh", "-c", 'while :; do "$@"; sleep 0.05; done', "watch"]  # It gives up in an election.
+        watch = again_and_again + self._etcdctl("watch", "--rev", "1", "--prefix", "/hitless/pairs/")
         self.host.programs += [
             *self.members,
             _Watch("watch on etcd", watch, setting.log("etcd-watch"), self._on_changes),

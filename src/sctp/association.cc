@@ -56,8 +56,8 @@ Outcome Association::Flush() {
 
 Instant Association::deadline() const {
   if (more_to_send_) return context_.now;
-  return std::min({sender_.deadline(), closer_.deadline(), repeat_at_, steers() ? steerer_.deadline() : kNever,
-                   sends_heartbeats() ? heartbeats_.deadline() : kNever});
+  return std::min({sender_.deadline(), closer_.deadline(), repeat_at_, takes_data() ? receiver_.deadline() : kNever,
+                   steers() ? steerer_.deadline() : kNever, sends_heartbeats() ? heartbeats_.deadline() : kNever});
 }
 
 }  // namespace hitless::sctp

@@ -28,6 +28,7 @@ struct Counters {
   uint64_t duplicate_chunks = 0;
   uint64_t refused_chunks = 0;
   uint64_t window_probes_accepted = 0;
+  uint64_t neglected_holes = 0;
   uint64_t retransmitted_chunks = 0;
   uint64_t fast_retransmits = 0;
   uint64_t retransmission_timeouts = 0;
@@ -60,6 +61,8 @@ struct Counters {
     visit("refused_chunks", "DATA chunks dropped for want of room", self.refused_chunks);
     visit("window_probes_accepted", "Packets of DATA taken into the reserve behind a closed window",
           self.window_probes_accepted);
+    visit("neglected_holes", "SACKs sent to make a peer retransmit what it seemed to have forgotten",
+          self.neglected_holes);
     visit("retransmitted_chunks", "DATA chunks sent again", self.retransmitted_chunks);
     visit("fast_retransmits", "Losses found from SACKs", self.fast_retransmits);
     visit("retransmission_timeouts", "Losses found by the retransmission timer", self.retransmission_timeouts);

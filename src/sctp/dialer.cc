@@ -1,7 +1,5 @@
 #include "sctp/dialer.h"
 
-#include "base/codec.h"
-
 namespace hitless::sctp {
 namespace {
 
@@ -10,14 +8,6 @@ constexpr size_t kVisitsPerRound = 32;
 constexpr Duration kRound = 1ms;
 
 }  // namespace
-
-uint16_t LocalPortOf(const Dial& dial) {
-  constexpr uint32_t kFirstDynamicPort = 49152;
-  if (dial.local_port != 0) return dial.local_port;
-  Bytes description;
-  Encoder{description}(dial.addresses, dial.port, dial.application);
-  return static_cast<uint16_t>(kFirstDynamicPort + Crc32c(description) % (65536 - kFirstDynamicPort));
-}
 
 void Dialer::OnReconfigured() {
   first_unvisited_ = 0;
@@ -50,16 +40,15 @@ Instant Dialer::Flush() {
 
 void Dialer::Visit(size_t index) {
   const Dial& dial = context_.config.dials[index];
-  const uint16_t local_port = LocalPortOf(dial);
   const TcbTable& table = context_.store.table();
   for (const IpAddress& address : dial.addresses) {
-    if (const Tcb* const tcb = table.FindByEndpoint({address, dial.port, local_port, dial.transport})) {
+    if (const Tcb* const tcb = table.FindByEndpoint({address, dial.port, dial.local_port, dial.transport})) {
       open_.emplace(tcb->id, index);
       return;
     }
   }
   if (table.size() < context_.config.max_associations) {
-    open_.emplace(initiator_.Open(dial, local_port), index);
+    open_.emplace(initiator_.Open(dial), index);
   } else {
     redials_.emplace(context_.now + dial.redial_after + kRound, index);
   }

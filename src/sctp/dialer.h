@@ -26,7 +26,4 @@ class Dialer {
   Instant next_round_ = kLongAgo;
 };
 
-// The configured port, or else one from the dynamic range on which both machines agree.
-uint16_t LocalPortOf(const Dial& dial);
-
 }  // namespace hitless::sctp

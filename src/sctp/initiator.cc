@@ -26,8 +26,8 @@ const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t tran
 
 }  // namespace
 
-AssociationId Initiator::Open(const Dial& dial, uint16_t local_port) {
-  const PeerEndpoint endpoint{dial.addresses.front(), dial.port, local_port, dial.transport};
+AssociationId Initiator::Open(const Dial& dial) {
+  const PeerEndpoint endpoint{dial.addresses.front(), dial.port, dial.local_port, dial.transport};
   Image image = Propose(Proposal::Draw(context_, endpoint, dial.group), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
   PeerAddresses& addresses = image.control.addresses;

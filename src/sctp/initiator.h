@@ -10,7 +10,7 @@ class Initiator {
  public:
   Initiator(Context& context, Roster& roster) : context_(context), roster_(roster) {}
 
-  AssociationId Open(const Dial& dial, uint16_t local_port);
+  AssociationId Open(const Dial& dial);
   // Takes up a predecessor's handshake, unless that has been done.
   void Resume(const Tcb& tcb);
 

@@ -18,6 +18,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   last_source_ = incoming.route.remote;
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
+  if (tsn <= received.highest()) hole_watch_.OnRetransmission();
 
   if (received.Contains(tsn)) {
     if (incoming.replayed()) return std::nullopt;  // The peer sent it only once.
@@ -58,6 +59,7 @@ Outcome Receiver::TakeKeptProbe() {
   const Tsn next = tcb_.inbound.received.cumulative().next();
   if (probe->data.tsn != Wrap(next)) return std::nullopt;
   sack_due_ = true;
+  hole_watch_.OnRetransmission();
   return Take(next, probe->data);
 }
 
@@ -72,6 +74,10 @@ void Receiver::OnPacketEnd(Bundler& bundler) {
 
 void Receiver::Flush(Bundler& bundler) {
   gap_sacks_this_turn_ = 0;
+  if (hole_watch_.Check(tcb_.inbound.received, context_.now)) {
+    ++context_.counters.neglected_holes;
+    sack_due_ = true;
+  }
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
 }
 
@@ -81,7 +87,7 @@ void Receiver::WriteSack(Bundler& bundler) {
   const auto has_room = [&] { return sack.size() + wire::Sack::kEntrySize <= tcb_.max_fragment_size(); };
   const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - received.cumulative()); };
   for (const ReceivedTsns::Range& range : received.ranges()) {
-    if (has_room()) sack.gaps.push_back({offset(range.first), offset(range.last)});
+    if (has_room() && !hole_watch_.hides_gaps()) sack.gaps.push_back({offset(range.first), offset(range.last)});
   }
   for (const wire::Tsn duplicate : duplicates_) {
     if (has_room()) sack.duplicates.push_back(duplicate);

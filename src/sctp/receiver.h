@@ -2,6 +2,7 @@
 
 #include "sctp/bundler.h"
 #include "sctp/ending.h"
+#include "sctp/hole_watch.h"
 #include "sctp/paths.h"
 #include "sctp/receive_window.h"
 #include "wire/sack.h"
@@ -24,6 +25,7 @@ class Receiver {
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
   void Flush(Bundler& bundler);
+  Instant deadline() const { return hole_watch_.deadline(); }
 
  private:
   struct KeptProbe {
@@ -38,6 +40,7 @@ class Receiver {
   const Tcb& tcb_;
   const Paths& paths_;
   ReceiveWindow window_;
+  HoleWatch hole_watch_;
   IpAddress last_source_;
   std::vector<wire::Tsn> duplicates_;
   std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us

@@ -57,7 +57,7 @@ void Roster::Close(const Tcb& tcb, const Ending& ending) {
   }
   Report(tcb, ending);
   entries_.erase(id);
-  context_.recorder.Record(Closed{.id = id, .reason = ending.reason, .inbound_may_be_missing = !tcb.held.empty()});
+  RecordClose(tcb, context_.recorder, ending.reason);
   on_closed_(id);
 }
 

@@ -136,16 +136,4 @@ bool operator==(const Store& a, const Store& b) {
   return true;
 }
 
-bool CloseSome(Store& store, Recorder& recorder, size_t limit, bool salvaged) {
-  for (size_t closed = 0; closed < limit; ++closed) {
-    const Tcb* const tcb = store.table().After({});
-    if (!tcb) break;
-    recorder.Record(Closed{.id = tcb->id,
-                           .reason = CloseReason::kGatewayFailed,
-                           .inbound_may_be_missing = salvaged || !tcb->held.empty(),
-                           .horizon_unknown = salvaged});
-  }
-  return store.table().size() == 0;
-}
-
 }  // namespace hitless::sctp

@@ -85,6 +85,10 @@ class Store {
   size_t outbound_bytes_ = 0;
 };
 
+// Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,
+// because the peer has been told that we have it.
+void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool salvaged = false);
+
 // Closes up to `limit` associations as kGatewayFailed, sending nothing, and returns whether none is left.
 // `salvaged` says that the state is stale or incomplete: any send may have left, and inbound messages may be missing.
 bool CloseSome(Store& store, Recorder& recorder, size_t limit, bool salvaged);

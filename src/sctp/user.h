@@ -73,7 +73,7 @@ class User {
   virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
   // Once for each unconfirmed send, in order, before OnDown.
   virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
-  // `inbound_may_be_missing` if data that we had SACKed goes undelivered.
+  // `inbound_may_be_missing` if data that we had SACKed goes undelivered, or the last messages skipped a lost one.
   virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason,
                       bool inbound_may_be_missing) = 0;
 };

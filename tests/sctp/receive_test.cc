@@ -46,6 +46,22 @@ TEST_P(Receive, HoleIsReportedOftenEnoughForFastRetransmitWithinOneTurn) {
   EXPECT_EQ(peer.Take(), (Lines{"SACK 0 2-2", "SACK 0 2-3", "SACK 0 2-4", "SACK 0 2-9"}));
 }
 
+TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
+  Connect();
+  peer.Send(peer.Data(3, "c"));
+  MaybeHandOver();
+  peer.Take();
+  gateway.Advance(2s);
+  peer.Send(peer.Data(4, "d"));
+  EXPECT_EQ(peer.Take(), Lines(2, "SACK 0"));
+  peer.Send(peer.Data(1, "a"));
+  EXPECT_EQ(peer.Take(), Lines{"SACK 1 3-4"});
+  peer.Send(peer.Data(2, "b"));
+  gateway.Advance(10s);
+  EXPECT_EQ(peer.Take(), Lines{"SACK 4"});
+  EXPECT_EQ(inbox().texts(), (Lines{"a", "b", "c", "d"}));
+}
+
 TEST_P(Receive, DuplicatesAreReportedAndNotDelivered) {
   Connect();
   const Script both = peer.Data(1, "a") + peer.Data(3, "c", {.stream = 1});
@@ -117,6 +133,16 @@ TEST_P(Receive, FragmentsThatDisagreeAbortAndAreReportedMissing) {
   MaybeHandOver();
   peer.Send(peer.Data(2, "b", {.stream = 1, .beginning = false, .unordered = true}));
   EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kProtocolViolation, true}}));
+}
+
+TEST_P(Receive, AcknowledgedMessagesBehindAHoleAreDeliveredWhenThePeerAborts) {
+  Connect();
+  peer.Send(peer.Data(2, "second") + peer.Data(4, "fou", {.ssn = {3}, .ending = false}) +
+            peer.Data(5, "rth", {.ssn = {3}, .beginning = false}) + peer.Data(6, "fif", {.ssn = {4}, .ending = false}));
+  MaybeHandOver();
+  peer.Send(peer.Plain(kAbort));
+  EXPECT_EQ(inbox().texts(), (Lines{"second", "fourth"}));
+  EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kPeerAborted, true}}));
 }
 
 TEST_P(Receive, GapsAndDistanceAreBoundedAndAllGapsFitOneSack) {

@@ -19,8 +19,11 @@ TEST_F(Takeover, SurvivorSacksUnpromptedAndRepeatsItself) {
   TakeOver();
   EXPECT_EQ(peer.Take(), Lines{"SACK 1 3-3"});
   EXPECT_EQ(peer.taken[0].route.local, kSideB);
-  gateway.Advance(20s);
+  gateway.Advance(1500ms);
   EXPECT_EQ(peer.Take(), Lines(2, "SACK 1 3-3"));
+  peer.Send(peer.Data(2, "x"));
+  gateway.Advance(20s);
+  EXPECT_EQ(peer.Take(), Lines{"SACK 3"});
 }
 
 TEST_F(Takeover, SurvivorResendsSameBytesUnderSameTsn) {

@@ -108,7 +108,7 @@ enum class CloseReason {
 struct Down {
   Association association = 0;
   CloseReason reason = CloseReason::kShutdown;
-  bool inbound_may_be_missing = false;  // the peer may have seen messages acknowledged that were not delivered
+  bool inbound_may_be_missing = false;  // acknowledged data was not delivered, or the last messages skipped one
   bool sends_may_be_missing = false;    // an earlier instance's sends may have failed, and cannot be listed
 };
 

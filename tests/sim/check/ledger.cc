@@ -120,8 +120,14 @@ void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occa
   entry.arrived = true;
   run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
                "promise 1: letter {} was consumed twice", number);
-  run_.Require(entry.previous == 0 || entries_[entry.previous].arrived || circumstances_.state_destroyed,
-               "promise 1: letter {} overtook {}", number, entry.previous);
+  if (circumstances_.state_destroyed) return;
+  // An association that fails hands over what it has acknowledged, skipping only what it never got.
+  run_.Require(!entry.skipped, "promise 1: letter {} came after a later one", number);
+  for (uint32_t earlier = entry.previous; earlier != 0 && !entries_[earlier].arrived;
+       earlier = entries_[earlier].previous) {
+    run_.Require(!entries_[earlier].acknowledged, "promise 1: letter {} overtook {}", number, earlier);
+    entries_[earlier].skipped = true;
+  }
 }
 
 void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion) {
@@ -147,15 +153,9 @@ void Ledger::CheckStall(const Entry& entry) {
 }
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
-  if (entry.arrived || !entry.acknowledged) return true;
-  // It cannot be delivered in order if an earlier one never came.
-  bool behind_a_hole = false;
-  for (uint32_t earlier = entry.previous; earlier != 0 && !entries_[earlier].arrived;
-       earlier = entries_[earlier].previous) {
-    behind_a_hole |= !entries_[earlier].acknowledged;
-  }
+  if (entry.arrived || (!entry.acknowledged && !entry.skipped)) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  return told && (behind_a_hole || circumstances_.state_destroyed);
+  return told && (!entry.acknowledged || circumstances_.state_destroyed);
 }
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
@@ -169,7 +169,7 @@ bool Ledger::IsOutboundSettled(const Entry& entry) const {
 std::optional<std::string> Ledger::Outstanding() const {
   for (const Entry& entry : entries_) {
     if (entry.conversation != 0 && !IsInboundSettled(entry)) {
-      return fmt::format("promise 1: letter {} was acknowledged but is not delivered", entry.letter.number);
+      return fmt::format("promise 1: letter {} was acknowledged or skipped but is not delivered", entry.letter.number);
     }
     if (entry.association != 0 && !IsOutboundSettled(entry)) {
       return fmt::format("promise 2: letter {} has neither arrived nor failed", entry.letter.number);

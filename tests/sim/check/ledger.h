@@ -47,6 +47,7 @@ class Ledger : public Witness {
     bool seen_unflagged = false;
     bool acknowledged = false;
     bool arrived = false;  // at the peer, or in a real transaction
+    bool skipped = false;  // a later one of its stream has arrived
     bool failure_seen = false;
     TransactionNumber consumed_in = 0;  // as a message, or as a failure notice
     std::optional<client::SendOutcome> failure;

@@ -12,6 +12,7 @@ static_assert(kMaxMessageSize == sctp::kMaxMessageSize);
 constexpr size_t kLineagesRemembered = 16;
 // Time for a node that serves to be heard, before we settle for one that has retired.
 constexpr Duration kWaitForServingNode = 250ms;
+constexpr Duration kDeadlockPatience = 5s;
 
 bool HasValidSize(const Outgoing& message) {
   return !message.payload.empty() && message.payload.size() <= kMaxMessageSize;
@@ -79,6 +80,7 @@ void Core::OnFrame(Instant now, size_t endpoint, const RawRecord& record) {
 
 Instant Core::Flush(Instant now) {
   FollowLineages(now);
+  if (current_) BreakDeadlock(now);
   if (current_) current_->Flush(now, links_, instance_);
   for (const auto& session : abandoned_) session->Flush(now, links_, instance_);
   Instant deadline = kNever;
@@ -113,6 +115,23 @@ void Core::FollowLineages(Instant now) {
   for (; abandoned_.size() > kLineagesRemembered; abandoned_.pop_front()) abandoned_.front()->Leave(now);
 }
 
+// After several failures, the nodes and this instance can each be left waiting for the other.
+void Core::BreakDeadlock(Instant now) {
+  const Lineage& lineage = current_->lineage();
+  const auto has_retired = [&](const Link& link) {
+    return link.IsAlive(now) && link.role().standing == Standing::kRetired;
+  };
+  const bool served = IsOffered(now, lineage, Standing::kServing);
+  // A retired node starts afresh only after our commit, which waits for a lineage whose only node may be gone for good.
+  const bool stranded =
+      !served && !IsOffered(now, lineage, Standing::kRetired) && std::any_of(links_.begin(), links_.end(), has_retired);
+  // A stale copy has told us that the lineage is lost, and then the arbiter has forgotten so.
+  const bool misled = served && current_->abandoned();
+  waiting_since_ = stranded || misled ? std::min(waiting_since_, now) : kNever;
+  if (waiting_since_ > now - kDeadlockPatience) return;
+  stranded ? inbox_.Commit(last_commit_) : StepDown(now);
+}
+
 // Epochs order the lineages of one realm. Between realms there is only what we have seen, and what their nodes say.
 bool Core::Supersedes(Instant now, const Lineage& lineage) const {
   if (!current_) return true;
@@ -139,6 +158,9 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
     current_ = std::make_unique<Session>(lineage, Session::Origin::kCandidate, options_, inbox_);
     return;
   }
+  // There may have been another lineage in between, lost without our ever seeing it.
+  const bool follows = lineage == Lineage{current_->lineage().realm, current_->epoch().next()};
+  if (current_->abandoned() && current_->introduced() && !follows) inbox_.PushOwn({Lost{}});
   current_->Abandon();
   // If we took two realms in the wrong order, we have given up on this one, and can only begin again.
   if (IsPast(lineage) && current_->introduced()) StepDown(now);
@@ -147,7 +169,9 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   if (past_.size() > kLineagesRemembered) past_.pop_front();
 
   if (!current_->introduced()) {
+    // Our candidacy may yet succeed, and must not be taken for an ownership that we can resume.
     current_->Leave(now);
+    instance_ = DrawInstance(random_);
     current_ = std::make_unique<Session>(lineage, Session::Origin::kSuccessor, options_, inbox_);
     return;
   }
@@ -199,7 +223,8 @@ Result Core::Commit(std::span<const Outgoing> sends, std::optional<ByteView> che
   }
   if (const Status status = current_->HasRoom(!sends.empty()); status != Status::kOk) return {status};
   const Result result = Issue();
-  current_->Commit(result.ticket, inbox_.taken(), sends, checkpoint);
+  last_commit_ = inbox_.taken();
+  current_->Commit(result.ticket, last_commit_, sends, checkpoint);
   return result;
 }
 

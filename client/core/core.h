@@ -34,6 +34,7 @@ class Core {
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void Refuse(size_t endpoint, const std::string& reason);
   void FollowLineages(Instant now);
+  void BreakDeadlock(Instant now);
   bool Supersedes(Instant now, const Lineage& lineage) const;
   bool IsPast(const Lineage& lineage) const;
   bool IsOffered(Instant now, const Lineage& lineage, frame::Standing standing) const;
@@ -50,6 +51,8 @@ class Core {
   std::deque<std::unique_ptr<Session>> abandoned_;
   std::deque<Lineage> past_;
   Instant only_retired_since_ = kNever;
+  Instant waiting_since_ = kNever;
+  Place last_commit_;  // asked for, whether or not it has been accepted
   Ticket last_ticket_ = 0;
   Ticket last_ticket_before_deposition_ = 0;
 };

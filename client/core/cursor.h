@@ -30,8 +30,10 @@ class Cursor {
     }
   }
 
-  // Forwards past what another instance has committed, or back to where a salvaged store ends.
-  void MoveTo(DeliveryNumber number) {
+  // Back to where a salvaged store ends; or forwards, past what another instance has committed or another store has
+  // delivered, which counts as committed once the event at `place` does.
+  void MoveTo(DeliveryNumber number, Place place) {
+    if (number > received_) waiting_.push_back({place, number, 0});
     if (std::exchange(received_, number) <= number) return;
     for (Mark& mark : waiting_) mark.number = std::min(mark.number, number);
     for (Mark& mark : uncommitted_) mark.number = std::min(mark.number, number);

@@ -15,6 +15,7 @@ void Inbox::Push(Event event) {
 void Inbox::PushOwn(Event event) {
   Push(std::move(event));
   entries_.back().own = true;
+  last_own_ = pushed_;
 }
 
 void Inbox::NoteRefused(Refused refused) {
@@ -25,10 +26,12 @@ void Inbox::NoteRefused(Refused refused) {
 void Inbox::Take(std::vector<Event>& events, size_t limit) {
   const size_t start = events.size();
   const auto has_room = [&] { return events.size() - start < limit; };
-  if (report_acceptance_ && accepted_ > accepted_reported_ && has_room()) {
+  const auto report_acceptance = [&] {
+    if (!report_acceptance_ || accepted_ == accepted_reported_ || has_own_waiting() || !has_room()) return;
     accepted_reported_ = accepted_;
     events.push_back({Accepted{accepted_}});
-  }
+  };
+  report_acceptance();
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
   for (; !writable_.empty() && has_room(); writable_.pop_front()) events.push_back({Writable{writable_.front()}});
   for (size_t bytes = 0; !entries_.empty() && has_room(); entries_.pop_front()) {
@@ -38,13 +41,16 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
     owner_ = owner_ || entry.event.As<Resumed>();
     taken_ = entry.place;
     events.push_back(std::move(entry.event));
+    report_acceptance();
   }
 }
 
 void Inbox::Depose() {
   std::erase_if(entries_, [](const Entry& entry) { return !entry.own; });
   writable_.clear();
-  if (std::exchange(owner_, false)) PushOwn({Deposed{}});
+  if (!std::exchange(owner_, false)) return;
+  Push({Deposed{}});
+  entries_.back().own = true;
 }
 
 bool Inbox::readable() const {

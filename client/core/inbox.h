@@ -28,6 +28,8 @@ class Inbox {
   void Depose();
 
   bool readable() const;
+  // The application has yet to take some of the library's own notices, which would die with it.
+  bool has_own_waiting() const { return taken_ < last_own_; }
   bool owner() const { return owner_; }  // the application has received Resumed, and it still holds
   Ticket accepted() const { return accepted_; }
   Place pushed() const { return pushed_; }
@@ -47,6 +49,7 @@ class Inbox {
   std::deque<Refused> refused_;
   Place pushed_;
   Place taken_;
+  Place last_own_;
   Place committed_;
   Ticket accepted_ = 0;
   Ticket accepted_reported_ = 0;

@@ -37,8 +37,10 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
   }
   // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
   if (!attached_ && (!introduced_ || abandoned_)) return;
-  Append(link->output(), backlog_.TakeUnwritten());
-  if (cursor_.committed() > committed_there_) {
+  // A successor that found a checkpoint here would never learn of a loss that this instance has not yet heard of.
+  const bool held = !abandoned_ && inbox_.has_own_waiting();
+  if (!held) Append(link->output(), backlog_.TakeUnwritten());
+  if (!held && cursor_.committed() > committed_there_) {
     committed_there_ = cursor_.committed();
     AppendRecord(link->output(), frame::Consumed{committed_there_});
   }
@@ -77,7 +79,8 @@ void Session::Attach(Link& link, mailbox::InstanceId instance) {
     last_genuine_received_ = last_certain_;
     rewound_ = true;
   }
-  cursor_.MoveTo(std::min(last_genuine_received_, link.role().last_genuine.value_or(last_genuine_received_)));
+  cursor_.MoveTo(std::min(last_genuine_received_, link.role().last_genuine.value_or(last_genuine_received_)),
+                 inbox_.pushed());
   credit_ = 0;
   credit_ = std::max<int64_t>(SpareCredit(), 0);
   AppendRecord(link.output(), frame::Attach{.term = link.role().term,
@@ -142,7 +145,7 @@ void Session::OnAttached(const frame::Attached& attached) {
   const bool overtaken = introduced_ && abandoned_ && attached.new_owner &&
                          (attached.last_request > last_known || attached.committed > cursor_.received());
   if (attached.committed > cursor_.received() && (!introduced_ || abandoned_)) {
-    cursor_.MoveTo(attached.committed);
+    cursor_.MoveTo(attached.committed, inbox_.pushed());
     const DeliveryNumber genuine =
         std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));
     if (genuine > last_genuine_received_) NoteGenuine(genuine);
@@ -202,7 +205,9 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
   // never replicated. No peer saw that acknowledged, and the successor may have delivered it under other numbers.
   const bool genuine = !role.last_genuine || (delivery.number <= *role.last_genuine && role.epoch >= latest_received_);
   if (genuine) NoteGenuine(delivery.number);
-  if (genuine && delivery.number > role.last_inherited) latest_received_ = role.epoch;
+  const bool retired = role.standing == frame::Standing::kRetired;
+  const bool last_of_retiree = retired && delivery.number == role.last_genuine.value_or(role.last_inherited);
+  if (genuine && (delivery.number > role.last_inherited || last_of_retiree)) latest_received_ = role.epoch;
   if (std::optional<Event> event = ToEvent(delivery.content, genuine)) {
     // An earlier instance that outlived the lineage had these notices from its own library.
     const bool issued_elsewhere = joined_late_ && (event->As<Down>() || event->As<SendFailed>());

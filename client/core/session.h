@@ -38,6 +38,7 @@ class Session {
   void Close(Ticket ticket, AssociationId id, bool abort);
 
   const Lineage& lineage() const { return lineage_; }
+  Epoch epoch() const { return epoch_; }
   bool introduced() const { return introduced_; }  // the mailbox has been ours
   bool abandoned() const { return abandoned_; }
   bool IsUp(AssociationId id) const { return ledger_.IsUp(id); }

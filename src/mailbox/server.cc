@@ -129,7 +129,7 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
     saw_later_state_ = true;
     log_.Write(Severity::kAlarm, "stale_state",
                fmt::format("Application '{}' has seen later state than this node holds.", connection.application));
-  } else if (position.owner == attach.instance || (attach.resuming && position.owner == InstanceId{})) {
+  } else if (position.owner == attach.instance || (attach.resuming && IsUnused(connection.application))) {
     // The second is the owner of an earlier lineage, which goes on in this one ahead of any twin.
     Admit(connection, attach);
   } else if (attach.resuming) {
@@ -138,6 +138,12 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
     connection.candidacy = attach;
   }
   return std::nullopt;
+}
+
+bool Server::IsUnused(const std::string& application) const {
+  const Position& position = service_->store.PositionOf(application);
+  return position.last_request == RequestNumber{} && position.committed == DeliveryNumber{} &&
+         !FindAttached(application);
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {

@@ -15,7 +15,7 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   const pair::JournalMark begins_after{header.name.id, header.after.value};
   if (!latest_ || damaged_ || latest_->remains.mark != begins_after || !latest_->replica->whole) {
     if (latest_ && latest_->replica->whole) fallback_ = std::move(latest_);
-    latest_.emplace();
+    latest_ = Found{};
     damaged_ = false;
   }
   latest_->remains = {.lineage = header.name.lineage, .epoch = header.name.epoch, .mark = begins_after};

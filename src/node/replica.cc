@@ -24,7 +24,7 @@ bool Replica::Apply(ByteView facts) {
       return false;
     }
   }
-  return facts.empty();
+  return facts.empty() && !(whole && (!associations.founded() || associations.lacks_sends()));
 }
 
 }  // namespace hitless::node

@@ -34,6 +34,10 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
 }  // namespace
 
 bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
+  // One that has retired with the remains of some other lineage has nothing of this one.
+  const bool retired =
+      mate.alive() && mate.stance().role == Role::kRetired && mate.stance().reading == arbiter.reading();
+  if (retired && !arbiter.lost()) return true;
   return !arbiter.lost() && std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
 }
 

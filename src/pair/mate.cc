@@ -18,7 +18,9 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
 
   const bool answers_us = AnswersUs(heartbeat);
   if (heartbeat.sent.process != latest_.sent.process) {
-    if (!answers_us && alive()) return true;  // It may be a straggler from before a restart.
+    // It is, or may be, a straggler from before a restart.
+    if (alive() && (!answers_us || heartbeat.sent.process == former_process_)) return true;
+    former_process_ = latest_.sent.process;
     latest_ = {};
     sequences_ = {};
     heard_at_ = {kLongAgo, kLongAgo};

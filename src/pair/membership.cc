@@ -46,11 +46,7 @@ bool Membership::Step(const Progress& progress) {
       StepPrimary(progress);
       break;
     case Role::kRetired:
-      if (progress.proven_stale && !salvaging_) {
-        Retire(/*salvaging=*/true);
-      } else if (progress.drained) {
-        Rejoin();
-      }
+      StepRetired(progress);
       break;
   }
   ConsiderPromise();
@@ -61,7 +57,8 @@ bool Membership::Step(const Progress& progress) {
 void Membership::WeighArbiter() {
   const Stance& mate = mate_.stance();
   const bool given_up = mate.reading.record && mate.reading.record->lineage.realm == realm_given_up_;
-  if (!given_up || (mate_.alive() && mate.role == Role::kPrimary)) arbiter_.Learn(mate.reading);
+  const bool handed_over = !record() && mate.reading.record && mate.reading.record->lineage == retired_from_;
+  if (!handed_over && (!given_up || (mate_.alive() && mate.role == Role::kPrimary))) arbiter_.Learn(mate.reading);
   const std::optional<Reading> stray = arbiter_.stray();
   if (stray && !stray_reported_) {
     log_.Write(Severity::kAlarm, "arbiter_strayed",
@@ -70,11 +67,15 @@ void Membership::WeighArbiter() {
   stray_reported_ = stray.has_value();
   if (!stray) return;
 
-  // The mate may have begun another realm on the new store. If that store is gone too, one of us must still give way.
-  const bool other_realm =
-      mate_.alive() && mate.reading.record && mate.reading.record->lineage.realm != record()->lineage.realm;
-  const bool gives_way = mate.role == Role::kPrimary && (role_ != Role::kPrimary || config_.side == Side::kB);
-  if (other_realm && (mate.reading == *stray || (mate.arbiter_strayed && gives_way))) {
+  // The mate may have given up on our realm and begun another. If that store is gone too, one of us must still yield.
+  const auto is_other_realm = [&](const Reading& reading) {
+    return reading.record && reading.record->lineage.realm != record()->lineage.realm;
+  };
+  const bool yields = mate_.alive() && mate.role == Role::kPrimary && mate.arbiter_strayed &&
+                      (role_ != Role::kPrimary || config_.side == Side::kB);
+  if (is_other_realm(*stray)) {
+    arbiter_.Accept(*stray);
+  } else if (is_other_realm(mate.reading) && yields) {
     arbiter_.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
     realm_given_up_ = record()->lineage.realm;
@@ -154,9 +155,8 @@ void Membership::StepStandby() {
 
 void Membership::StepPrimary(const Progress& progress) {
   if (progress.proven_stale) {
-    log_.Write(Severity::kAlarm, "state_stale",
-               "An application has seen more than this node holds: its journal is old.");
-    return Retire(/*salvaging=*/true);
+    log_.Write(Severity::kAlarm, "state_stale", "An application has seen more than this node holds: its state is old.");
+    return StepAside();
   }
   if (is_named_primary()) return primary_->Step(progress);
 
@@ -164,6 +164,13 @@ void Membership::StepPrimary(const Progress& progress) {
   if (is_named_standby()) return Become(Role::kStandby);
   const bool last_of_lineage = record() && record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
   last_of_lineage ? Retire(/*salvaging=*/false) : StepAside();
+}
+
+void Membership::StepRetired(const Progress& progress) {
+  if (progress.proven_stale && !salvaging_) return Retire(/*salvaging=*/true);
+  if (progress.drained) return Rejoin();
+  // The arbiter has forgotten that the lineage has ended, and its primary may only have been paused.
+  if (!record() && arbiter_.known() && !arbiter_.lost()) arbiter_.Swap(Successor(Reason::kEnded));
 }
 
 void Membership::OnHandedOver(const Reading& reading) {
@@ -195,6 +202,7 @@ void Membership::StepAside() {
 void Membership::Retire(bool salvaging) {
   incarnation_ = {random_.Next()};
   salvaging_ = salvaging;
+  retired_from_ = term_.lineage;
   Become(Role::kRetired);
 }
 

@@ -59,6 +59,7 @@ class Membership {
   void StepCatchingUp();
   void StepStandby();
   void StepPrimary(const Progress& progress);
+  void StepRetired(const Progress& progress);
 
   void Become(Role role);
   void Rejoin();
@@ -90,6 +91,7 @@ class Membership {
 
   uint64_t promise_ = 0;
   std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
+  std::optional<Lineage> retired_from_;     // nobody can
   Instant quiet_until_ = kLongAgo;
   bool handed_over_ = false;
   bool dismissed_ = false;

@@ -199,7 +199,8 @@ bool PrimaryRules::MateStraysWithUs() const {
 
 // The lost store alone knew whether the standby took over, unless the standby is still there to ask.
 bool PrimaryRules::cannot_restore() const {
-  return MateStraysWithUs() && !MateCannotPromote() && gating_ != mate_.stance().member.incarnation;
+  if (MateCannotPromote()) return false;
+  return MateStraysWithUs() ? gating_ != mate_.stance().member.incarnation : mate_.silence() >= config_.afresh_after;
 }
 
 bool PrimaryRules::stuck() const { return watch_.AwakeSince(unhindered_at_) >= config_.arbiter_timeout; }

@@ -57,6 +57,7 @@ class SendQueue {
   const OutboundPosition& position() const { return position_; }
   const Ring<QueuedSend>& sends() const { return sends_; }
   bool all_acknowledged() const { return position_.acknowledged.next() == position_.next; }
+  bool lacks_sends() const { return !all_acknowledged() && !SendAt(position_.acknowledged.next()); }
   size_t bytes() const { return bytes_; }  // in Charge() units
 
   friend bool operator==(const SendQueue&, const SendQueue&) = default;

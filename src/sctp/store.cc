@@ -18,7 +18,10 @@ const Tcb* Store::Put(const Image& image) {
   if (!founded() || !image.IsValid() || !table_.IsFree(control.id, control.identity, control.addresses)) return nullptr;
   next_id_ = std::max(next_id_, control.id.next());
   if (control.is_up()) ++associations_up_;
-  return &table_.Put(image);
+  if (const Tcb* const earlier = table_.Find(control.id)) queues_lacking_ -= earlier->outbound.lacks_sends();
+  const Tcb& tcb = table_.Put(image);
+  queues_lacking_ += tcb.outbound.lacks_sends();
+  return &tcb;
 }
 
 bool Store::On(const Opened& fact) {
@@ -57,6 +60,7 @@ bool Store::On(const Closed& fact) {
   tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, fact.reason == CloseReason::kShutdown});
   held_bytes_ -= tcb->held.bytes();
   outbound_bytes_ -= tcb->outbound.bytes();
+  queues_lacking_ -= tcb->outbound.lacks_sends();
   table_.Erase(fact.id);
   return true;
 }

@@ -34,6 +34,8 @@ class Store {
   AssociationInfo InfoOf(AssociationId id) const;
   std::optional<AssociationId> NextAfter(AssociationId id) const;
 
+  // Some send queue is still to be restated, so no engine may run on this store.
+  bool lacks_sends() const { return queues_lacking_ > 0; }
   size_t associations() const { return associations_up_; }
   size_t inbound_bytes() const { return unread_bytes_ + held_bytes_; }
   size_t outbound_bytes() const { return outbound_bytes_; }
@@ -83,6 +85,7 @@ class Store {
   size_t unread_bytes_ = 0;
   size_t held_bytes_ = 0;
   size_t outbound_bytes_ = 0;
+  size_t queues_lacking_ = 0;
 };
 
 // Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,

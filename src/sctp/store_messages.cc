@@ -76,7 +76,9 @@ bool Store::On(const ChunkDiscarded& fact) {
 bool Store::ChangeSendQueue(Tcb* tcb, auto&& change) {
   if (!tcb || !tcb->is_up()) return false;
   outbound_bytes_ -= tcb->outbound.bytes();
+  const bool lacked = queues_lacking_ > 0 && tcb->outbound.lacks_sends();
   const bool fits = change(tcb->outbound);
+  if (lacked && !tcb->outbound.lacks_sends()) --queues_lacking_;
   outbound_bytes_ += tcb->outbound.bytes();
   return fits;
 }

@@ -62,9 +62,21 @@ TEST_F(Lineages, OwnerGoesOnAheadOfItsTwinAndCarriesTheCheckpointOver) {
   StartAfresh();
   Run(1s);
   EXPECT_THAT(twin.Receive(), IsEmpty());
+  application->Receive();
+  Run();
   Kill(*application);
   Run();
   EXPECT_THAT(twin.Receive(), ElementsAre("resumed 'state'", "lost"));
+}
+
+TEST_F(Lineages, CheckpointIsNotCarriedOverBeforeTheOwnerHasHeardOfTheLoss) {
+  Begin();
+  StartAfresh();
+  Run(1s);
+  Kill(*application);
+  Application& successor = Start();
+  Run(1s);
+  EXPECT_THAT(successor.Receive(), ElementsAre("resumed ''"));
 }
 
 TEST_F(Lineages, SuccessorSaysThatItCannotListItsPredecessorsSends) {

@@ -5,18 +5,33 @@
 
 namespace hitless::sim {
 
+// Each run has a few kinds of fault that it favours, so that unlikely combinations of them come up.
+Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), mostly_long_(dice_.Percent(30)) {
+  repertoire_ = {&Faults::Crash,
+                 &Faults::Crash,
+                 &Faults::PowerOff,
+                 &Faults::PowerOff,
+                 &Faults::Pause,
+                 &Faults::Pause,
+                 &Faults::Pause,
+                 &Faults::Cut,
+                 &Faults::Cut,
+                 &Faults::Isolate,
+                 &Faults::Storm,
+                 &Faults::ResetConnections,
+                 &Faults::Switchover,
+                 &Faults::LoseArbiter,
+                 &Faults::ResetArbiter,
+                 &Faults::HamperDisk,
+                 &Faults::KillApplication};
+  const size_t kinds = repertoire_.size();
+  for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
+    repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
+  }
+}
+
 void Faults::Inject() {
-  using Fault = void (Faults::*)(Machine&);
-  const Fault fault = dice_.OneOf<Fault>({
-      &Faults::Crash,        &Faults::Crash,       &Faults::Crash,
-      &Faults::PowerOff,     &Faults::PowerOff,    &Faults::PowerOff,  //
-      &Faults::Pause,        &Faults::Pause,       &Faults::Pause,
-      &Faults::Pause,        &Faults::Cut,         &Faults::Cut,
-      &Faults::Cut,          &Faults::Isolate,     &Faults::ResetConnections,
-      &Faults::Storm,        &Faults::Storm,       &Faults::Switchover,
-      &Faults::Switchover,   &Faults::LoseArbiter, &Faults::LoseArbiter,
-      &Faults::ResetArbiter, &Faults::HamperDisk,  &Faults::KillApplication,
-  });
+  const Fault fault = repertoire_[dice_.Below(repertoire_.size())];
   Machine* primary = site_.primary();
   Machine& machine = primary && dice_.Percent(40) ? *primary : *site_.machines[dice_.Below(site_.machines.size())];
   if (!machine.disk.files().empty() && dice_.Percent(50)) backups_[Index(machine.side())] = machine.disk.files();
@@ -184,6 +199,9 @@ void Faults::Announce(std::string_view fault, const Machine* machine) {
                                            : ": B ",
              gateway ? ToString(gateway->role()) : "");
   run_.Count(fmt::format("fault: {}", fault));
+  if (!gateway) return;
+  run_.Count(fmt::format("fault: struck a node that was {}", ToString(gateway->role())));
+  if (gateway->status().journal == node::JournalState::kFilling) run_.Count("fault: struck a journal that was filling");
 }
 
 void Faults::Ambush(Machine& machine, Action strike) {
@@ -207,6 +225,8 @@ void Faults::MendAfter(Duration length, Action mend) {
 }
 
 // Most last about as long as some timeout of the pair's, and a few outlast the promise.
-Duration Faults::DrawLength() { return dice_.Percent(70) ? dice_.Spread(5ms, 2s) : dice_.Between(1s, 5s); }
+Duration Faults::DrawLength() {
+  return dice_.Percent(mostly_long_ ? 25 : 80) ? dice_.Spread(5ms, 2s) : dice_.Between(1s, 5s);
+}
 
 }  // namespace hitless::sim

@@ -7,13 +7,15 @@ namespace hitless::sim {
 // Everything that can be done to a site. Each fault mends itself after a while.
 class Faults {
  public:
-  explicit Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice) {}
+  explicit Faults(Site& site);
 
   // Draws one that the run's class allows.
   void Inject();
   bool all_mended() const { return unmended_ == 0; }
 
  private:
+  using Fault = void (Faults::*)(Machine&);
+
   void Crash(Machine& machine);
   void PowerOff(Machine& machine);
   void Pause(Machine& machine);
@@ -41,6 +43,8 @@ class Faults {
   Site& site_;
   Run& run_;
   Dice& dice_;
+  bool mostly_long_;
+  std::vector<Fault> repertoire_;
   size_t unmended_ = 0;
   bool storming_ = false;
   std::array<Disk::Files, 2> backups_;  // by Side

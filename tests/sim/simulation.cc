@@ -31,6 +31,14 @@ void AwaitProtection(Site& site) {
   });
 }
 
+// The moments just after one are the most delicate.
+void AwaitChangeOfRole(Site& site) {
+  const auto changes = [&] { return site.run.times("event: role_changed"); };
+  const uint64_t before = changes();
+  const Instant limit = site.run.now() + 4s;
+  while (changes() == before && site.run.now() < limit) site.run.Until(site.run.now() + 500us);
+}
+
 void InjectSingly(Site& site, Faults& faults) {
   Run& run = site.run;
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
@@ -48,10 +56,25 @@ void InjectTogether(Site& site, Faults& faults) {
   Run& run = site.run;
   run.Until(run.now() + run.dice.Between(0ms, 1s));
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
-    faults.Inject();
-    run.Until(run.now() + (run.dice.Percent(50) ? run.dice.Spread(1ms, 1s) : run.dice.Between(0ms, 1500ms)));
+    site.plan.loses_a_machine&& injected == site.plan.faults / 2 ? site.LoseMachine() : faults.Inject();
+    if (run.dice.Percent(35)) {
+      AwaitChangeOfRole(site);
+      run.Until(run.now() + run.dice.Spread(50us, 20ms));
+    } else {
+      run.Until(run.now() + (run.dice.Percent(50) ? run.dice.Spread(1ms, 1s) : run.dice.Between(0ms, 2s)));
+    }
   }
   AwaitMending(run, faults);
+}
+
+// Whatever the faults have left it with, the machine that remains must come to serve by itself.
+void AwaitServiceFromLastMachine(Site& site) {
+  Await(site.run, [&]() -> std::optional<std::string> {
+    if (site.IsServing()) return std::nullopt;
+    return "the last machine does not serve";
+  });
+  site.run.Count("runs that ended on one machine");
+  site.Replace();
 }
 
 void Play(Site& site, Traffic& traffic, Faults& faults) {
@@ -61,6 +84,7 @@ void Play(Site& site, Traffic& traffic, Faults& faults) {
   run.Until(run.now() + run.dice.Between(0ms, 500ms));
   traffic.Stop();
   site.fabric.weather(Wire::kPeers) = {.latency = 1ms};
+  if (site.plan.loses_a_machine) AwaitServiceFromLastMachine(site);
   Await(run, [&] { return site.Unsettled(); });
   run.Trace("run", "all is settled");
   traffic.Greet();

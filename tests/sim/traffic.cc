@@ -7,6 +7,7 @@ constexpr size_t kPeerQueueLimit = 64;  // fragments
 Traffic::Traffic(Site& site) : site_(site), run_(site.run) {
   Repeat(site.plan.between_bursts, &Traffic::Burst);
   if (site.plan.between_upsets > 0s) Repeat(site.plan.between_upsets, &Traffic::Upset);
+  if (site.plan.hoards) Repeat(1s, &Traffic::StopAllReading);
 }
 
 void Traffic::Repeat(Duration mean_gap, void (Traffic::*deed)()) {
@@ -55,9 +56,16 @@ void Traffic::Upset() {
   }
 }
 
+Duration Traffic::DrawRest() { return site_.plan.hoards ? run_.dice.Between(1s, 3s) : run_.dice.Spread(100ms, 3s); }
+
+void Traffic::StopAllReading() {
+  StopApplicationReading();
+  for (Peer& peer : site_.peers) StopPeerReading(peer);
+}
+
 void Traffic::StopPeerReading(Peer& peer) {
   peer.Act([](PeerAssociation& association) { association.SetReading(false); });
-  run_.After(run_.dice.Spread(100ms, 3s), [&peer, restart_clock = site_.StopClock()] {
+  run_.After(DrawRest(), [&peer, restart_clock = site_.StopClock()] {
     peer.Act([](PeerAssociation& association) { association.SetReading(true); });
     restart_clock();
   });
@@ -66,7 +74,7 @@ void Traffic::StopPeerReading(Peer& peer) {
 void Traffic::StopApplicationReading() {
   const std::vector<Application*> applications = site_.applications();
   for (Application* application : applications) application->SetReading(false);
-  run_.After(run_.dice.Spread(100ms, 3s), [applications, restart_clock = site_.StopClock()] {
+  run_.After(DrawRest(), [applications, restart_clock = site_.StopClock()] {
     for (Application* application : applications) application->SetReading(true);
     restart_clock();
   });

@@ -18,6 +18,8 @@ class Traffic {
   void Burst();
   void Upset();
   void Write(Peer& peer, size_t messages);
+  Duration DrawRest();
+  void StopAllReading();
   void StopPeerReading(Peer& peer);
   void StopApplicationReading();
 

@@ -1,12 +1,14 @@
 #include "check/association_book.h"
 
+#include <fmt/format.h>
+
 namespace hitless::sim {
 namespace {
 
 using client::CloseReason;
 
 std::string_view Describe(Ending ending) {
-  constexpr std::array kNames = {"the peer's choice", "shutdown", "ABORT", "restart", "timeout"};
+  constexpr std::array kNames = {"the peer's choice", "shutdown", "refusal", "ABORT", "restart", "timeout"};
   return kNames.at(static_cast<size_t>(ending));
 }
 
@@ -88,6 +90,7 @@ bool AssociationBook::AnyMatch(Conversation conversation,
 bool AssociationBook::IsExplained(Conversation conversation) const {
   const Ending ending = *conversations_[conversation].ending;
   if (ending == Ending::kByChoice || ending == Ending::kShutdown) return true;
+  if (ending == Ending::kRefused && circumstances_.short_of_memory) return true;
   if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.broken())) return true;
   return AnyMatch(conversation, [](const ApplicationAccount& account) {
     return account.abort_asked || (account.down && IsFailure(account.down->reason));
@@ -117,12 +120,12 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
       return fmt::format("the application does not have conversation {} up", conversation);
     }
   }
-  size_t up = 0;
+  std::vector<client::Association> up;
   for (const auto& [id, account] : associations_) {
     const bool forgotten = account.up && circumstances_.state_destroyed && ToldOfLossSince(*account.up);
-    up += account.up && !account.down && !forgotten;
+    if (account.up && !account.down && !forgotten) up.push_back(id);
   }
-  if (up > established.size()) return "an association has ended without a Down";
+  if (up.size() > established.size()) return fmt::format("one of {:x} has ended without a Down", fmt::join(up, ", "));
   return std::nullopt;
 }
 

@@ -10,6 +10,8 @@ struct Circumstances {
   bool single_faults = false;
   // The peers' network is good enough for the promise of 3 s.
   bool timed = false;
+  // The gateway may rightly refuse new associations.
+  bool short_of_memory = false;
 
   // The last good copy of some lineage's state was destroyed. Nothing else excuses a lost message.
   bool state_destroyed = false;

@@ -52,7 +52,10 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   book_.Bind(conversation, entry.association);
 
   uint32_t previous = entry.previous;
-  while (previous != 0 && !IsSent(entries_[previous])) previous = entries_[previous].previous;
+  const auto precedes = [&](const Entry& other) {
+    return IsSent(other) && Remembers(entry.transaction, other.transaction);
+  };
+  while (previous != 0 && !precedes(entries_[previous])) previous = entries_[previous].previous;
   run_.Require(previous == 0 || entries_[previous].arrived, "promise 2: letter {} overtook {}", number, previous);
   CheckStall(entry);
 }

@@ -62,7 +62,7 @@ bool Peer::Verifies(const Packet& packet, const Terms& terms) const {
 
 void Peer::OnHandshakePacket(const IpAddress& from, const Packet& packet) {
   if (!Verifies(packet, handshake_->terms)) return;
-  if (packet.Has(ChunkType::kAbort)) return End(Ending::kAborted);
+  if (packet.Has(ChunkType::kAbort)) return End(Ending::kRefused);
   if (handshake_->cookie.empty() && packet.Has(ChunkType::kInitAck)) {
     handshake_->cookie = ReadInit(from, packet, handshake_->terms);
     run_.Require(!handshake_->cookie.empty(), "an INIT ACK has no cookie");

@@ -10,7 +10,8 @@ using Conversation = size_t;
 enum class Ending {
   kByChoice,  // the peer aborted or restarted, or its handshake got no answer
   kShutdown,
-  kAborted,  // by the gateway
+  kRefused,  // by an ABORT during the handshake
+  kAborted,
   kRestarted,
   kTimedOut,
 };

@@ -120,7 +120,7 @@ void Application::Handle(client::Event event) {
                    return event.As<client::Recovered>() || event.As<client::Lost>();
                  }},
       event.what);
-  if (to_commit) consumed_.push_back(std::move(event));
+  if (to_commit && owner_) consumed_.push_back(std::move(event));
 }
 
 void Application::HandleNews(const client::Event& event) {

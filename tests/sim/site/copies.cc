@@ -18,9 +18,11 @@ void Copies::BeforeKill(const Machine& machine) {
     return;
   }
   if (status.role != node::Role::kJoining) journal.of_retiree = false;
+  const bool stepped_aside = status.role == node::Role::kJoining && status.associations + status.inbound_bytes > 0;
   if (whole) journal.id = status.reading.record->journal.id;
   for (const pair::Record& record : LastRecords()) {
-    if (HasInMemory(machine, record)) Audit(record, &machine);
+    const pair::Member member{machine.side(), status.incarnation};
+    if (record.primary == member || record.standby == member || stepped_aside) Audit(record, &machine);
   }
 }
 

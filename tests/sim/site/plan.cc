@@ -119,7 +119,14 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
                          .answer_percent = dice.OneOf({0u, 50u, 100u})};
   plan.between_bursts = dice.Spread(plan.correspondence.largest > 5000 ? 80ms : 15ms, 500ms);
   plan.between_upsets = dice.OneOf({0ms, 300ms, 1500ms});
+  plan.hoards = plan.kind != Class::kSingle && dice.Percent(6);
+  if (plan.hoards) {
+    plan.correspondence.largest = 200'000;
+    plan.between_bursts = 60ms;
+  }
+  if (dice.Percent(10)) plan.config.sctp.receive_memory = 4 * plan.correspondence.largest + 32 * kKiB;
   plan.faults = plan.kind == Class::kMultiple ? dice.Between(2, 9) : dice.Between(1, 3);
+  plan.loses_a_machine = plan.kind == Class::kMultiple && !plan.config.pair.single && dice.Percent(20);
   return plan;
 }
 

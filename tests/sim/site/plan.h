@@ -36,7 +36,9 @@ struct Plan {
   Correspondence correspondence;
   Duration between_bursts{};
   Duration between_upsets{};  // closes, restarts and readers that stop; zero for none
+  bool hoards = false;        // readers mostly do not, so that a snapshot takes many batches
   size_t faults = 0;
+  bool loses_a_machine = false;  // until the other has been seen to serve alone
 };
 
 }  // namespace hitless::sim

@@ -7,6 +7,7 @@ namespace hitless::sim {
 Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
   circumstances.single_faults = plan.kind != Class::kMultiple;
   circumstances.timed = plan.kind == Class::kSingle;
+  circumstances.short_of_memory = plan.config.sctp.receive_memory < sctp::Config{}.receive_memory;
   for (size_t wire = 0; wire < kWires; ++wire) fabric.weather(Wire(wire)) = plan.weather[wire];
   segment.SetFirstLoss(plan.first_loss);
 
@@ -48,7 +49,16 @@ void Site::PowerOff(Machine& machine) {
   if (Application* twin = application(PlaceOf(machine.side()))) twin->Kill(/*with_machine=*/true);
 }
 
+void Site::LoseMachine() {
+  lost_ = machines[run.dice.Below(machines.size())];
+  run.Trace("fault", "{} is lost", "AB"[Index(lost_->side())]);
+  PowerOff(*lost_);
+}
+
+void Site::Replace() { Start(*std::exchange(lost_, nullptr)); }
+
 void Site::Start(Machine& machine) {
+  if (&machine == lost_) return;
   machine.PowerOn();
   machine.StartGateway();
   if (plan.style == Style::kTwins) StartApplication(PlaceOf(machine.side()));
@@ -89,6 +99,14 @@ bool Site::IsProtected() const {
     const node::Status status = machine->gateway()->status();
     return status.is_protected && !status.promised && status.reading == arbiter.reading();
   });
+}
+
+bool Site::IsServing() const {
+  const std::vector<Application*> running = applications();
+  const auto is_served = [](const Application* one) { return one->owner() && one->idle(); };
+  const auto is_answered = [](const Peer& peer) { return peer.association() && peer.association()->queued() == 0; };
+  return primary() && std::any_of(running.begin(), running.end(), is_served) &&
+         std::all_of(peers.begin(), peers.end(), is_answered);
 }
 
 std::optional<std::string> Site::Unsettled() const {

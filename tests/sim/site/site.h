@@ -16,11 +16,15 @@ class Site {
   // Starts whatever is not running there.
   void Start(Machine& machine);
   void StartApplication(Place place);
+  // Powers one off, and nothing starts there until it is replaced.
+  void LoseMachine();
+  void Replace();
 
   Application* application(Place place) const;  // null unless one is running there
   std::vector<Application*> applications() const;
   Machine* primary() const;  // one that believes so, if any
   bool IsProtected() const;
+  bool IsServing() const;
   // What keeps it from being at rest with every promise kept, if anything does.
   std::optional<std::string> Unsettled() const;
 
@@ -40,6 +44,7 @@ class Site {
 
  private:
   std::deque<Machine> machines_;
+  Machine* lost_ = nullptr;
   std::vector<std::unique_ptr<Application>> applications_;  // the dead too
 };
 

@@ -36,6 +36,11 @@ void Run::Count(std::string_view event, uint64_t times) {
   found->second += times;
 }
 
+uint64_t Run::times(std::string_view event) const {
+  const auto found = coverage_.find(event);
+  return found == coverage_.end() ? 0 : found->second;
+}
+
 void Run::Print(std::string_view who, std::string_view text) const {
   fmt::print("{:10.3f} {:<8} {}\n", Milliseconds(now_.time_since_epoch()), who, text);
   std::fflush(stdout);  // An assertion may be next.

@@ -38,6 +38,7 @@ class Run {
 
   // Notes that something worth reaching was reached.
   void Count(std::string_view event, uint64_t times = 1);
+  uint64_t times(std::string_view event) const;
   const Coverage& coverage() const { return coverage_; }
   // Differs between two runs unless they took the same steps at the same times.
   uint64_t fingerprint() const { return fingerprint_; }

@@ -1,0 +1,195 @@
+#include "small_pair.h"
+
+namespace hitless::fuzz {
+namespace {
+
+namespace frame = mailbox::frame;
+
+constexpr Duration kTick = 8ms;
+constexpr uint16_t kPeerPort = 5000;
+constexpr uint16_t kServicePort = 2905;
+constexpr ConnectionId kApplication{uint64_t{1} << 32};
+
+IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10.0.0.1" : "10.0.0.2"); }
+
+node::Config ConfigOf(Side side) {
+  return {.pair = {.side = side, .heartbeat_interval = kTick, .afresh_after = 100ms},
+          .sctp = {.side = side,
+                   .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
+                   .listeners = {{.port = kServicePort, .application = "echo"}}},
+          .journal_slack = 256};
+}
+
+}  // namespace
+
+void Tamper(Bytes& bytes, FuzzedDataProvider& input) {
+  const auto anywhere = [&] { return input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1); };
+  while (!bytes.empty() && input.ConsumeIntegral<uint8_t>() >= 192) {
+    const size_t offset = anywhere();
+    const Bytes others = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(1, 16));
+    switch (input.ConsumeIntegralInRange(0, 7)) {
+      case 0:
+        bytes.resize(offset);
+        break;
+      case 1:
+        bytes.insert(bytes.begin() + offset, others.begin(), others.end());
+        break;
+      default:
+        std::copy_n(others.begin(), std::min(others.size(), bytes.size() - offset), bytes.begin() + offset);
+    }
+  }
+}
+
+class SmallPair::Host final : public node::Environment {
+ public:
+  Host(SmallPair& pair, Side side) : pair_(pair), side_(side) {}
+
+  void Write(Severity, std::string_view, std::string_view) override {}
+  uint64_t Next() override { return ++pair_.last_random_ * 0x9e3779b97f4a7c15; }
+  void SetFence(Instant) override {}
+  void HoldAddresses(Side, bool) override {}
+  void ProbeSegment() override {}
+  size_t Backlog(ConnectionId) override { return 0; }
+  void Dispose(std::shared_ptr<void>) override {}
+  void RemoveJournalBefore(uint64_t segment) override { journal.erase(journal.begin(), journal.lower_bound(segment)); }
+
+  void SendPacket(const sctp::Datagram& datagram) override {
+    const auto packet = sim::Packet::Parse(datagram.packet);
+    if (packet && packet->Has(sim::ChunkType::kInitAck)) pair_.last_init_ack_ = *packet;
+  }
+  void SendHeartbeat(pair::Network network, ByteView heartbeat) override {
+    Bytes bytes(heartbeat.begin(), heartbeat.end());
+    pair_.on_heartbeat(bytes);
+    Tell(Other(side_), [=](node::Node& mate, Instant now) { mate.OnHeartbeat(now, network, bytes); });
+  }
+  ConnectionId OpenLink(pair::Network) override {
+    const ConnectionId id = pair_.last_connection_ = pair_.last_connection_.next();
+    for (const Side end : {Other(side_), side_})
+      Tell(end, [=](node::Node& node, Instant now) { node.OnLinkOpened(now, id); });
+    return id;
+  }
+  void Send(ConnectionId id, ByteView sent) override {
+    if (id == kApplication) return NoteTerm(sent);
+    Bytes bytes(sent.begin(), sent.end());
+    pair_.on_link(bytes);
+    Tell(Other(side_), [=](node::Node& mate, Instant now) { mate.OnLinkBytes(now, id, bytes); });
+  }
+  void Close(ConnectionId id) override {
+    Tell(Other(side_), [=](node::Node& mate, Instant now) { mate.OnLinkClosed(now, id); });
+  }
+  void AskArbiter(const pair::ArbiterRequest& request) override {
+    pair::Reading& store = pair_.arbiter_;
+    if (request.replacement && request.expected.arbiter == store.arbiter &&
+        request.expected.revision == store.revision) {
+      store = {store.arbiter, store.revision + 1, request.replacement};
+    }
+    const pair::ArbiterReply reply{request.id, store};
+    Tell(side_, [=](node::Node& node, Instant now) { node.OnArbiterReply(now, reply); });
+  }
+  void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override {
+    Append(journal[segment], bytes);
+    Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalSynced(now, ticket); });
+  }
+
+  std::unique_ptr<node::Node> node;
+  Journal journal;
+
+ private:
+  void Tell(Side side, std::function<void(node::Node&, Instant)> news) {
+    pair_.in_flight_.push_back([&pair = pair_, side, news = std::move(news)] {
+      if (const auto& node = pair.hosts_[Index(side)]->node) news(*node, pair.now_);
+    });
+  }
+  void NoteTerm(ByteView frames) {
+    while (const auto raw = TakeRecord(frames)) {
+      if (const auto role = DecodeRecord<std::variant<frame::Role>>(*raw)) pair_.last_term_ = std::get<0>(*role).term;
+    }
+  }
+
+  SmallPair& pair_;
+  Side side_;
+};
+
+SmallPair::SmallPair() : hosts_{std::make_unique<Host>(*this, Side::kA), std::make_unique<Host>(*this, Side::kB)} {}
+
+SmallPair::~SmallPair() = default;
+
+SmallPair::Journal& SmallPair::journal(Side side) { return hosts_[Index(side)]->journal; }
+
+void SmallPair::Start(Side side) {
+  Host& host = *hosts_[Index(side)];
+  host.node = std::make_unique<node::Node>(ConfigOf(side), host, now_);
+  for (const auto& [segment, bytes] : host.journal) {
+    host.node->Recover(segment, ByteView(bytes).first(bytes.size() / 2));
+    host.node->Recover(segment, ByteView(bytes).subspan(bytes.size() / 2));
+  }
+}
+
+void SmallPair::Kill(Side side) {
+  hosts_[Index(side)]->node.reset();
+  in_flight_.clear();
+}
+
+void SmallPair::RunFor(Duration duration) {
+  for (const Instant end = now_ + duration; now_ < end; now_ += kTick) {
+    for (const auto& arrive : std::exchange(in_flight_, {})) arrive();
+    for (const auto& host : hosts_) {
+      if (host->node) host->node->Turn(now_);
+    }
+  }
+}
+
+void SmallPair::Converse(Side side) {
+  using sim::ChunkType;
+  last_init_ack_ = {};
+  FromPeer(side, 0, {ChunkType::kInit, 0, sim::Writer{}.U32(Index(side) + 1).U32(65536).U16(2).U16(2).U32(1).bytes});
+  RunFor(3 * kTick);
+  if (last_init_ack_.chunks.empty()) return;
+
+  sim::Reader init_ack(last_init_ack_.chunks.front().value);
+  const uint32_t tag = init_ack.U32();
+  init_ack.Take(12);
+  const auto parameters = sim::ParseParameters(init_ack.rest());
+  for (const auto& [type, value] : *parameters) {
+    constexpr uint16_t kStateCookie = 7;
+    if (type == kStateCookie) FromPeer(side, tag, {ChunkType::kCookieEcho, 0, Bytes(value.begin(), value.end())});
+  }
+  SendData(side, tag, 1, 0, sim::kFirstFragment | sim::kLastFragment);
+  SendData(side, tag, 2, 1, sim::kFirstFragment);
+  SendData(side, tag, 5, 3, sim::kFirstFragment | sim::kLastFragment);
+  Attach(side);
+  SendData(side, tag, 3, 1, sim::kLastFragment);
+  RunFor(2 * kTick);
+}
+
+void SmallPair::FromPeer(Side side, uint32_t tag, sim::Chunk chunk) {
+  const Bytes packet = sim::Packet{kPeerPort, kServicePort, tag, {std::move(chunk)}}.Build();
+  hosts_[Index(side)]->node->OnPacket(now_, {{AddressOf(side), *IpAddress::Parse("10.0.1.1"), 9899}, packet});
+}
+
+void SmallPair::SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequence, uint8_t flags) {
+  FromPeer(side, tag,
+           {sim::ChunkType::kData, flags, sim::Writer{}.U32(tsn).U16(0).U16(sequence).U32(3).U32(tsn).bytes});
+  RunFor(kTick);
+}
+
+void SmallPair::Attach(Side side) {
+  node::Node& node = *hosts_[Index(side)]->node;
+  const auto say = [&](const frame::FromLibrary& frame) {
+    Bytes bytes;
+    AppendRecord(bytes, frame);
+    node.OnApplicationBytes(now_, kApplication, bytes);
+    RunFor(kTick);
+  };
+  node.OnApplicationOpened(now_, kApplication, "echo");
+  say(frame::Hello{.application = "echo"});
+  say(frame::Attach{.term = last_term_, .instance = {1}, .resuming = true, .credit = 65536});
+  frame::Commit commit{.first = {1}, .through = {1}, .checkpoint = Bytes(4)};
+  for (const sctp::AssociationStatus& association : node.Describe({}, 1)) {
+    commit.sends.push_back({association.id, 0, {Payload(AsBytes("answer"))}});
+  }
+  commit.sends.push_back({AssociationId{1}, 0, {Payload(AsBytes("to nobody"))}});
+  say(commit);
+}
+
+}  // namespace hitless::fuzz

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include <deque>
+#include <functional>
+
+#include "node/node.h"
+#include "peer/packet.h"
+
+namespace hitless::fuzz {
+
+// Leaves most bytes as they are, so that what is changed is read in a state that makes sense.
+void Tamper(Bytes& bytes, FuzzedDataProvider& input);
+
+// Two real nodes in lockstep, with one peer and one application whose traffic makes most kinds of fact.
+// Whatever goes from node to node passes through a hook first.
+class SmallPair {
+ public:
+  using Hook = std::function<void(Bytes&)>;
+  using Journal = std::map<uint64_t, Bytes>;  // by segment
+
+  SmallPair();
+  ~SmallPair();
+
+  void Start(Side side);
+  void Kill(Side side);
+  void RunFor(Duration duration);
+  // Opens an association and leaves data in every queue that it has.
+  void Converse(Side side);
+
+  Journal& journal(Side side);
+
+  Hook on_link = [](Bytes&) {};
+  Hook on_heartbeat = [](Bytes&) {};
+
+ private:
+  class Host;
+
+  void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);
+  void SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequence, uint8_t flags);
+  void Attach(Side side);
+
+  Instant now_;
+  std::array<std::unique_ptr<Host>, 2> hosts_;
+  std::deque<std::function<void()>> in_flight_;
+  pair::Reading arbiter_{.arbiter = 1};
+  uint64_t last_random_ = 0;
+  ConnectionId last_connection_;
+  sim::Packet last_init_ack_;
+  uint32_t last_term_ = 0;
+};
+
+}  // namespace hitless::fuzz

@@ -24,6 +24,7 @@ struct Context {
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   uint64_t next_segment = 1;  // of the journal
+  bool packets_backlogged = false;
 };
 
 }  // namespace hitless::node

@@ -49,6 +49,8 @@ class Node final : private mailbox::Outbox {
   Instant Turn(Instant now);
   // While this is false, the host leaves peers' packets and applications' bytes in the kernel.
   bool WantsInput() const;
+  // While the host has many packets still to send, the engine makes no more than it must. The host keeps turning.
+  void SetPacketsBacklogged(bool backlogged) { context_.packets_backlogged = backlogged; }
   // A batch is in flight. A host may let input gather until it is acknowledged.
   bool AwaitingCommit() const;
 

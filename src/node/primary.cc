@@ -109,6 +109,7 @@ Instant Primary::ProcessQueued() {
 
 Instant Primary::FlushEngine() {
   Listen();
+  if (context_.packets_backlogged) return kNever;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now()) : kNever;
 }

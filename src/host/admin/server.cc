@@ -4,17 +4,17 @@
 #include <httplib.h>
 
 #include <nlohmann/json.hpp>
-#include <semaphore>
 
 #include "host/system/clock.h"
 #include "host/system/errors.h"
+#include "host/system/semaphore.h"
 #include "host/system/socket.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr size_t kThreads = 2;
-constexpr ptrdiff_t kMaxConnections = 16;
+constexpr unsigned kMaxConnections = 16;
 constexpr size_t kMaxBodySize = 64 * kKiB;
 constexpr Duration kPatience = 1s;
 
@@ -22,16 +22,16 @@ constexpr Duration kPatience = 1s;
 class BoundedPool : public httplib::TaskQueue {
  public:
   void enqueue(std::function<void()> task) override {
-    room_.acquire();
+    room_.Acquire();
     pool_.enqueue([this, task] {
       task();
-      room_.release();
+      room_.Release();
     });
   }
   void shutdown() override { pool_.shutdown(); }
 
  private:
-  std::counting_semaphore<kMaxConnections> room_{kMaxConnections};
+  Semaphore room_{kMaxConnections};
   httplib::ThreadPool pool_{kThreads};
 };
 

@@ -10,6 +10,9 @@
 namespace hitless::host {
 namespace {
 
+// Peers' packets and applications' bytes are taken at most this often. Each round of them wakes the mate, an application
+// and a helper, which costs as much as ten messages do. What comes after a quiet spell does not wait.
+constexpr Duration kGatherFor = 250us;
 constexpr Duration kInputPerTurn = 500us;
 constexpr Duration kSwitchoverPatience = 3s;
 // The successor needs us while it takes up its role: we relay for it, and it gates on us.
@@ -32,14 +35,14 @@ absl::Status Daemon::Run(int stop_signals) {
   log_.Write(Severity::kInfo, "started",
              fmt::format("Running as process {}, with {} shards.", getpid(), config_.shards));
 
-  for (Instant deadline = gateway_.Turn(), now = Now(); !MayStop(now);) {
+  Instant loaded_at = kLongAgo;
+  for (Instant deadline = gateway_.Turn(); !MayStop(Now());) {
     const Instant due = std::min(deadline, stop_at_);
-    loop_.Wait(due, gateway_.heed());
+    Wait(due, loaded_at + kGatherFor);
     const Instant woke = Now();
-    loop_.Dispatch(woke + kInputPerTurn);
+    if (loop_.Dispatch(woke + kInputPerTurn)) loaded_at = woke;
     deadline = gateway_.Turn();
     duty_cycle_->EndTurn(due, woke);
-    now = Now();
   }
   duty_cycle_.reset();  // Freeing everything is no work for a real-time thread.
   log_.Write(Severity::kInfo, "stopped", "Stopping, as asked.");
@@ -51,6 +54,12 @@ void Daemon::Adopt(const Config& reloaded) {
   admin_.SetKeys(config_.accepted_keys());
   gateway_.OnReconfigured();
   log_.Write(Severity::kInfo, "reloaded", "Read the configuration again.");
+}
+
+void Daemon::Wait(Instant due, Instant load_due) {
+  const Instant gather_until = std::min(due, load_due);
+  if (Now() < gather_until && loop_.Wait(gather_until, Urgency::kControl)) return;
+  loop_.Wait(due, gateway_.heed());
 }
 
 void Daemon::OnStopSignal(int stop_signals) {

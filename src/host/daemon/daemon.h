@@ -38,6 +38,7 @@ class Daemon {
  private:
   static constexpr Duration kLoopPatience = 2s;
 
+  void Wait(Instant due, Instant load_due);
   void OnStopSignal(int stop_signals);
   bool MayStop(Instant now);
 

@@ -8,7 +8,13 @@ namespace {
 
 constexpr Duration kHeartbeatSlack = 1ms;
 constexpr int kMaxHeartbeatRounds = 3;
-constexpr Duration kCongestionPoll = 200us;
+
+// With this many packets waiting to be sent, the engine makes no more. What it has to say meanwhile shares packets, so
+// the busier the machine, the cheaper a message. Input goes on: unread SACKs would only cause retransmissions.
+constexpr size_t kPauseEngineAt = 256;
+// Only a flood of packets that are answered at once gets this far.
+constexpr size_t kPauseInputAt = 8192;
+constexpr Duration kBacklogPoll = 200us;
 
 }  // namespace
 
@@ -65,16 +71,18 @@ void Gateway::OnReconfigured() {
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
   if (heed() != Urgency::kLoad) node_.OnInputDeferred(now);
+  const bool backlogged = peers_.sender().backlog() >= kPauseEngineAt;
+  node_.SetPacketsBacklogged(backlogged);
   const Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
   connections_.Flush(Party::kMate);
   connections_.Flush(Party::kApplication);
   if (peers_.sender().Flush()) return now;
-  return peers_.sender().congested() ? std::min(deadline, now + kCongestionPoll) : deadline;
+  return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }
 
 Urgency Gateway::heed() const {
-  return node_.WantsInput() && !peers_.sender().congested() ? Urgency::kLoad : Urgency::kControl;
+  return node_.WantsInput() && peers_.sender().backlog() < kPauseInputAt ? Urgency::kLoad : Urgency::kControl;
 }
 
 // Returns a moment by which every heartbeat, but for the last millisecond's, has been handed over. The process may be

@@ -13,11 +13,17 @@
 namespace hitless::host {
 namespace {
 
-constexpr int kWorkPerRest = 9;
+constexpr int kRestPercent = 7;
+constexpr Duration kReckonEvery = 2ms;
 constexpr Duration kRestOnCredit = 5ms;  // so a burst, or a takeover, runs at full speed
-constexpr Duration kShortestRest = 100us;
 constexpr Duration kLongestRest = 500us;
-constexpr Duration kCostOfWaiting = 5us;  // spent in the kernel, not asleep
+
+// Timing the turns would miss what the kernel spends on putting the thread to sleep and waking it.
+Duration ThreadCpuTime() {
+  timespec time;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 }  // namespace
 
@@ -25,7 +31,9 @@ DutyCycle::DutyCycle(int realtime_priority, Duration stall_threshold, EventLog& 
     : realtime_(realtime_priority > 0 && SetRealtimePriority(pthread_self(), realtime_priority)),
       stall_threshold_(stall_threshold),
       log_(log),
-      last_turn_(Now()) {
+      last_turn_(Now()),
+ reckoned_at_(last_turn_),
+ cpu_time_(ThreadCpuTime()) {
   prctl(PR_SET_TIMERSLACK, Duration(1us).count());
   if (realtime_priority > 0 && !realtime_) {
     log_.Write(Severity::kWarning, "not_realtime",
@@ -42,7 +50,7 @@ void DutyCycle::EndTurn(Instant due, Instant woke) {
   ++counters_.turns;
   counters_.busy += now - woke;
   NoteDelay(woke - std::clamp(due, previous, woke), now - woke);
-  if (realtime_) Rest(woke - previous - kCostOfWaiting, now - woke);
+  if (realtime_ && now - reckoned_at_ >= kReckonEvery) Rest(now);
 }
 
 void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
@@ -54,10 +62,13 @@ void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
                          Milliseconds(worked)));
 }
 
-// The rest is paid off as part of the next turn's sleep.
-void DutyCycle::Rest(Duration slept, Duration worked) {
-  rest_owed_ = std::clamp(rest_owed_ + worked / kWorkPerRest - slept, 0ns, kRestOnCredit + kLongestRest);
-  if (rest_owed_ >= kRestOnCredit + kShortestRest) std::this_thread::sleep_for(rest_owed_ - kRestOnCredit);
+// The next reckoning sees this rest, and takes it off the debt.
+void DutyCycle::Rest(Instant now) {
+  const Duration passed = now - std::exchange(reckoned_at_, now);
+  const Duration before = std::exchange(cpu_time_, ThreadCpuTime());
+  const Duration rested = passed - (cpu_time_ - before);
+  rest_owed_ = std::clamp(rest_owed_ + passed * kRestPercent / 100 - rested, 0ns, kRestOnCredit + kLongestRest);
+  std::this_thread::sleep_for(rest_owed_ - kRestOnCredit);
 }
 
 }  // namespace hitless::host

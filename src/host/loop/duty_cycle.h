@@ -8,7 +8,7 @@ namespace hitless::host {
 // Runs the loop's thread in real time, so that busy neighbours cannot make it look dead, and reports its stalls.
 //
 // A real-time thread that never sleeps starves the kernel's own workers, and is then throttled for 50 ms in every
-// second: the very stall that it was to avoid. So under overload this one rests for a tenth of its time, in pieces
+// second: the very stall that it was to avoid. So under overload this one rests for 7% of its time, in pieces
 // too short to notice.
 class DutyCycle {
  public:
@@ -30,12 +30,14 @@ class DutyCycle {
 
  private:
   void NoteDelay(Duration overslept, Duration worked);
-  void Rest(Duration slept, Duration worked);
+  void Rest(Instant now);
 
   const bool realtime_;
   const Duration stall_threshold_;
   EventLog& log_;
   Instant last_turn_;
+  Instant reckoned_at_;
+  Duration cpu_time_{};  // by then
   Duration rest_owed_{};
   Counters counters_;
 };

@@ -11,7 +11,7 @@ EventLoop::EventLoop() : control_set_(epoll_create1(EPOLL_CLOEXEC)), whole_set_(
 
 EventLoop::~EventLoop() = default;
 
-void EventLoop::Wait(Instant deadline, Urgency heed) {
+bool EventLoop::Wait(Instant deadline, Urgency heed) {
   const Instant now = Now();
   const Duration left = std::max(deadline, now) - now;
   const timespec timeout = {.tv_sec = left / 1s, .tv_nsec = (left % 1s).count()};
@@ -19,9 +19,10 @@ void EventLoop::Wait(Instant deadline, Urgency heed) {
                                  static_cast<int>(ready_.size()), deadline == kNever ? nullptr : &timeout, nullptr);
   HITLESS_ASSERT(count >= 0 || errno == EINTR);
   ready_count_ = static_cast<size_t>(std::max(count, 0));
+  return ready_count_ > 0;
 }
 
-void EventLoop::Dispatch(Instant until) {
+bool EventLoop::Dispatch(Instant until) {
   until_ = until;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[i].data.ptr);
@@ -29,13 +30,16 @@ void EventLoop::Dispatch(Instant until) {
   }
   // The first source of load is always served, and each takes its turn at being first.
   ++rotation_;
+  bool loaded = false;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[(i + rotation_) % ready_count_].data.ptr);
     if (!watch || watch->urgency_ != Urgency::kLoad) continue;
     watch->handler_();
+    loaded = true;
     if (!has_time()) break;
   }
   ready_count_ = 0;
+  return loaded;
 }
 
 void EventLoop::Control(int operation, Watch& watch, uint32_t events) {

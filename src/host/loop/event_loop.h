@@ -23,10 +23,11 @@ class EventLoop {
   ~EventLoop();
 
   // Sleeps until `deadline`, or until something at least as urgent as `heed` is ready.
-  void Wait(Instant deadline, Urgency heed);
+  // Returns false in the first case.
+  bool Wait(Instant deadline, Urgency heed);
   // Calls the handlers of what Wait found: all control, then the load until `until`. Each works in small slices, at
-  // least one, and is called again after the next Wait if it has left something.
-  void Dispatch(Instant until = kNever);
+  // least one, and is called again after the next Wait if it has left something. Returns true if there was load.
+  bool Dispatch(Instant until = kNever);
   // Whether a handler may begin another slice. Time is the measure, because on a crowded host any count is too many.
   bool has_time() const { return Now() < until_; }
 

@@ -10,67 +10,34 @@ namespace hitless::host {
 namespace {
 
 constexpr Duration kSendingPerTurn = 1ms;
-constexpr size_t kWorthHandingOver = 24;
-constexpr size_t kCongestedAt = 1024;
-constexpr size_t kMaxWaiting = 128 * 1024;
+constexpr size_t kWorthHandingOver = 8;
+constexpr size_t kMaxBacklog = 256 * 1024;
 
 }  // namespace
 
-PacketSender::PacketSender(unsigned helpers, EventLog& log) : log_(log), backlogs_(helpers) {
-  for (unsigned index = 0; index < helpers; ++index) {
-    helpers_.emplace_back("send", [this, share = Share{index, helpers}](std::span<SharedBatch> batches) {
-      for (const SharedBatch& batch : batches) {
-        Note(batch->Send(share));
-        backlogs_[share.index] -= batch->size();
-      }
-    });
-  }
-}
-
-void PacketSender::Queue(int socket, const sctp::Datagram& datagram, uint32_t mark) {
-  if (batches_.empty() || batches_.back()->full()) {
-    if (batches_.size() * OutgoingBatch::kCapacity + HelpersBacklog() >= kMaxWaiting) return Note({1, ENOBUFS});
-    batches_.push_back(std::make_shared<OutgoingBatch>());
-  }
-  batches_.back()->Add(socket, datagram, mark);
+void PacketSender::Queue(const OutgoingPacket& packet) {
+  if (backlog() >= kMaxBacklog) return Note({.lost = 1, .error = ENOBUFS});
+  unflushed_.Add(packet);
   ++queued_;
 }
 
 bool PacketSender::Flush() {
-  if (batches_.empty()) return false;
-  // While a helper has packets, any sent from here could overtake them.
-  if (helpers_.empty() || (batches_.front()->size() < kWorthHandingOver && HelpersBacklog() == 0)) {
-    for (const Instant until = Now() + kSendingPerTurn; !batches_.empty() && Now() < until; batches_.pop_front()) {
-      Note(batches_.front()->Send());
-    }
-    return !batches_.empty();
+  // Only one of the pool and this thread has packets at any time, or they could overtake each other.
+  const bool hand_over = unflushed_.size() >= kWorthHandingOver || (!unflushed_.empty() && pool_.backlog() > 0);
+  if (hand_over && pool_.has_threads() && under_way_.empty()) pool_.Submit(unflushed_);
+  if (under_way_.empty()) std::swap(under_way_, unflushed_);
+  for (const Instant until = Now() + kSendingPerTurn; !under_way_.empty();) {
+    Note(under_way_.SendSlice());
+    if (Now() >= until) break;
   }
-  for (const auto& batch : batches_) {
-    for (size_t index = 0; index < helpers_.size(); ++index) {
-      backlogs_[index] += batch->size();
-      helpers_[index].Push(batch);
-    }
-  }
-  batches_.clear();
-  return false;
+  return !under_way_.empty() || !unflushed_.empty();
 }
 
-bool PacketSender::congested() const {
-  return batches_.size() * OutgoingBatch::kCapacity + HelpersBacklog() >= kCongestedAt;
-}
-
-size_t PacketSender::HelpersBacklog() const {
-  size_t longest = 0;
-  for (const size_t backlog : backlogs_) longest = std::max(longest, backlog);
-  return longest;
-}
-
-void PacketSender::Note(OutgoingBatch::Losses losses) {
-  if (losses.packets == 0) return;
-  lost_ += losses.packets;
-  log_.Write(
-      Severity::kWarning, "packets_not_sent",
-      fmt::format("The kernel did not take {} of our packets: {}.", losses.packets, std::strerror(losses.error)));
+void PacketSender::Note(const PacketList::Outcome& outcome) {
+  if (outcome.lost == 0) return;
+  lost_ += outcome.lost;
+  log_.Write(Severity::kWarning, "packet_not_sent",
+             fmt::format("The kernel refused a packet to a peer: {}.", std::strerror(outcome.error)));
 }
 
 }  // namespace hitless::host

@@ -1,41 +1,34 @@
 #pragma once
 
-#include <deque>
-
 #include "base/event_log.h"
-#include "host/packets/outgoing_batch.h"
-#include "host/system/worker.h"
+#include "host/packets/send_pool.h"
 
 namespace hitless::host {
 
-// Sends the packets of each turn. That costs the kernel several times what making them cost us, so under load it is
-// shared out to helper threads. A few packets are cheaper to send at once than to wake a helper for.
+// Sends the packets of each turn. That costs the kernel several times what making them cost us, so all but a few at a
+// time go to helper threads, if there are any.
 class PacketSender {
  public:
-  PacketSender(unsigned helpers, EventLog& log);
+  PacketSender(unsigned helpers, EventLog& log)
+      : log_(log), pool_(helpers, [this](const PacketList::Outcome& outcome) { Note(outcome); }) {}
 
-  void Queue(int socket, const sctp::Datagram& datagram, uint32_t mark);
+  void Queue(const OutgoingPacket& packet);
   // Works for a millisecond at most. Returns true if it should be called again without sleeping.
   bool Flush();
 
-  // More is waiting than will leave in a few milliseconds, so no more input should be taken.
-  bool congested() const;
+  size_t backlog() const { return unflushed_.size() + under_way_.size() + pool_.backlog(); }
   uint64_t packets_queued() const { return queued_; }
   uint64_t packets_lost() const { return lost_; }
 
  private:
-  using SharedBatch = std::shared_ptr<const OutgoingBatch>;
-
-  size_t HelpersBacklog() const;
-  void Note(OutgoingBatch::Losses losses);
+  void Note(const PacketList::Outcome& outcome);
 
   EventLog& log_;
   uint64_t queued_ = 0;
   std::atomic<uint64_t> lost_ = 0;
-  std::deque<std::shared_ptr<OutgoingBatch>> batches_;
-  // By helper: the packets in the batches that it has yet to go through.
-  std::vector<std::atomic<size_t>> backlogs_;
-  std::deque<Worker<SharedBatch>> helpers_;
+  PacketList unflushed_;
+  PacketList under_way_;  // from this thread; a list is only emptied or only filled, so that it cannot grow for ever
+  SendPool pool_;
 };
 
 }  // namespace hitless::host

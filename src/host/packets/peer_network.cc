@@ -55,7 +55,8 @@ void PeerNetwork::Receive(const PeerSocket& socket) {
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
-    sender_.Queue(socket->descriptor(), datagram, mark);
+    const uint16_t port = datagram.route.transport == sctp::Transport::kUdp ? datagram.route.remote_udp_port : 0;
+    sender_.Queue({socket->descriptor(), mark, {datagram.route.remote, port}, datagram.packet});
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +

@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "base/assert.h"
-#include "host/packets/outgoing_batch.h"
+#include "host/packets/packet_list.h"
 
 namespace hitless::host {
 namespace {
@@ -15,7 +15,7 @@ constexpr size_t kBufferSize = 64 * kKiB + 448;
 
 struct SendRing {
   SendRing() {
-    HITLESS_ASSERT(io_uring_queue_init(OutgoingBatch::kCapacity, &ring, kSetupFlags) == 0);
+    HITLESS_ASSERT(io_uring_queue_init(PacketList::kSlice, &ring, kSetupFlags) == 0);
     io_uring_register_ring_fd(&ring);
   }
   ~SendRing() { io_uring_queue_exit(&ring); }

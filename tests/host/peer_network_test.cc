@@ -49,6 +49,20 @@ TEST_P(PeerNetworkTest, PacketThatTheKernelRefusesHoldsUpNoOther) {
   EXPECT_EQ(a_.sender().packets_lost(), 1);
 }
 
+TEST_P(PeerNetworkTest, LivePacketDoesNotQueueBehindInits) {
+  Bytes init(16), data(16);
+  init[12] = 1;
+  for (int i = 0; i < 100; ++i) a_.Send({a_to_b_, init}, 0);
+  a_.Send({a_to_b_, data}, 0);
+  while (a_.sender().backlog() > 0) a_.sender().Flush();
+  ASSERT_TRUE(RunUntil([&] { return received_.size() == 101; }));
+  EXPECT_LT(std::find(received_.begin(), received_.end(), data) - received_.begin(), 50);
+}
+
+TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {
+  EXPECT_FALSE(PeerNetwork(1, loop_, log_, nullptr).Open(ConfigOf(Side::kA)).ok());
+}
+
 INSTANTIATE_TEST_SUITE_P(Shards, PeerNetworkTest, testing::Values(1, 2, 4));
 
 }  // namespace

@@ -14,6 +14,7 @@ constexpr int kMaxHeartbeatRounds = 3;
 constexpr size_t kPauseEngineAt = 256;
 // Only a flood of packets that are answered at once gets this far.
 constexpr size_t kPauseInputAt = 8192;
+constexpr Duration kLongestEnginePause = 20ms;
 constexpr Duration kBacklogPoll = 200us;
 
 }  // namespace
@@ -71,7 +72,7 @@ void Gateway::OnReconfigured() {
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
   if (heed() != Urgency::kLoad) node_.OnInputDeferred(now);
-  const bool backlogged = peers_.sender().backlog() >= kPauseEngineAt;
+  const bool backlogged = PausesEngine(now);
   node_.SetPacketsBacklogged(backlogged);
   const Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
@@ -79,6 +80,15 @@ Instant Gateway::Turn() {
   connections_.Flush(Party::kApplication);
   if (peers_.sender().Flush()) return now;
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
+}
+
+bool Gateway::PausesEngine(Instant now) {
+  const size_t backlog = peers_.sender().backlog();
+  // A flood may keep the backlog up for ever, and live associations must get their share even then.
+  const bool starved = now - engine_ran_at_ > kLongestEnginePause && backlog < 2 * kPauseInputAt;
+  if (backlog >= kPauseEngineAt && !starved) return true;
+  engine_ran_at_ = now;
+  return false;
 }
 
 Urgency Gateway::heed() const {

@@ -39,6 +39,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
  private:
   absl::Status MeetMateAndArbiter();
   Instant HearMateUntilNow();
+  bool PausesEngine(Instant now);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
   uint64_t Next() override { return random_.Next(); }
@@ -70,6 +71,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   Instant heard_until_ = kLongAgo;
+  Instant engine_ran_at_ = kLongAgo;
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;
   node::Node node_;

@@ -5,6 +5,9 @@
 namespace hitless::host {
 namespace {
 
+constexpr size_t kRationHandshakesAt = 128;
+constexpr Duration kHandshakeRationEvery = 4ms;
+
 // Raw sockets need a privilege, so they are opened only if they are wanted.
 bool UsesBareIp(const sctp::Config& config) {
   const auto bare = [](const auto& service) { return service.transport == sctp::Transport::kIp; };
@@ -41,6 +44,8 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
     watches_.emplace_back(loop_, socket->descriptor(), Urgency::kLoad,
                           [this, index = sockets_.size()] { Receive(sockets_[index]); });
   }
+  watches_.emplace_back(loop_, socket->descriptor(PeerSocket::Queue::kHandshakes), Urgency::kLoad,
+                        [this, index = sockets_.size()] { ReceiveHandshakes(sockets_[index]); });
   sockets_.push_back(*std::move(socket));
   return absl::OkStatus();
 }
@@ -48,9 +53,17 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
 void PeerNetwork::Receive(const PeerSocket& socket) {
   size_t count = 0;
   do {
-    count = socket.Receive(space_, handler_);
+    count = socket.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
     received_ += count;
   } while (count == ReceiveSpace::kSlots && loop_.has_time());
+}
+
+// Each is answered at once, so while sending is behind they are rationed, or they would have all of it.
+void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket) {
+  const Instant now = Now();
+  if (sender_.backlog() >= kRationHandshakesAt && now < handshakes_taken_at_ + kHandshakeRationEvery) return;
+  handshakes_taken_at_ = now;
+  received_ += socket.Receive(PeerSocket::Queue::kHandshakes, space_, handler_);
 }
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {

@@ -29,12 +29,14 @@ class PeerNetwork {
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
   void Receive(const PeerSocket& socket);
+  void ReceiveHandshakes(const PeerSocket& socket);
 
   EventLoop& loop_;
   EventLog& log_;
   PacketHandler handler_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
+  Instant handshakes_taken_at_ = kLongAgo;
   std::vector<PeerSocket> sockets_;
   std::list<RingReceiver> rings_;
   std::deque<Watch> watches_;

@@ -1,6 +1,10 @@
 #include "host/packets/peer_socket.h"
 
 #include <fmt/format.h>
+#include <linux/filter.h>
+
+#include "host/system/errors.h"
+#include "wire/packet.h"
 
 namespace hitless::host {
 namespace {
@@ -9,6 +13,7 @@ namespace {
 constexpr size_t kSlotSize = 64 * kKiB + 448;
 
 constexpr int kReceiveBuffer = 16 * kMiB;
+constexpr int kHandshakeBuffer = 96 * kMiB;  // 150,000 INITs
 // Packets that wait for a dead peer's ARP count against the socket: by default up to 208 KiB for each of 1,024
 // neighbours. With room for them all, the living are never refused.
 constexpr int kSendBuffer = 256 * kMiB;
@@ -20,6 +25,26 @@ bool GrowBuffer(int socket, int forced_option, int option, int size) {
   int granted = 0;
   socklen_t granted_size = sizeof granted;
   return getsockopt(socket, SOL_SOCKET, option, &granted, &granted_size) == 0 && granted >= size;
+}
+
+struct Verdicts {
+  uint32_t handshake;
+  uint32_t other;
+};
+
+// Attaches a classic BPF program, which needs no privilege, that looks at the type of the packet's first chunk.
+bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
+  const sock_filter ip_header_size = BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0), zero = BPF_STMT(BPF_LDX | BPF_IMM, 0);
+  std::array<sock_filter, 6> code = {{
+      has_ip_header ? ip_header_size : zero,
+      BPF_STMT(BPF_LD | BPF_B | BPF_IND, wire::CommonHeader::kSize),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kInit), 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kCookieEcho), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, verdicts.handshake),
+      BPF_STMT(BPF_RET | BPF_K, verdicts.other),
+  }};
+  const sock_fprog program = {code.size(), code.data()};
+  return setsockopt(socket, SOL_SOCKET, option, &program, sizeof program) == 0;
 }
 
 // A raw IPv4 socket delivers the IP header too (RFC 791, 3.1).
@@ -45,40 +70,65 @@ size_t ReceiveSpace::Fill(int socket) {
 
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                             EventLog& log) {
-  absl::StatusOr<FileDescriptor> socket = transport == sctp::Transport::kUdp
-                                              ? BindSocket({local, udp_port}, SOCK_DGRAM)
-                                              : BindSocket({local, 0}, SOCK_RAW, IPPROTO_SCTP);
-  if (!socket.ok()) return socket.status();
-  const int descriptor = socket->get();
+  PeerSocket socket(local, transport);
+  absl::Status status = socket.Bind(Queue::kEstablished, udp_port);
+  if (status.ok()) status = socket.Bind(Queue::kHandshakes, udp_port);
+  if (status.ok()) status = socket.Sort();
+  if (!status.ok()) return status;
+
   // Transparent: a survivor sends from an adopted address in the very turn in which it asks for it.
   // Fragments: a chunk keeps its size once it has a TSN, whatever becomes of the path's MTU (RFC 9260, 7.3).
+  const int sender = socket.descriptor();
   if (local.family() == Family::kIpv4) {
-    SetOption(descriptor, IPPROTO_IP, IP_TRANSPARENT, 1);
-    SetOption(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+    SetOption(sender, IPPROTO_IP, IP_TRANSPARENT, 1);
+    SetOption(sender, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
   } else {
-    SetOption(descriptor, IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
+    SetOption(sender, IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
   }
-  const bool receives_enough = GrowBuffer(descriptor, SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBuffer);
-  const bool sends_enough = GrowBuffer(descriptor, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
-  if (!receives_enough || !sends_enough) {
+  bool roomy = GrowBuffer(sender, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
+  roomy &= GrowBuffer(sender, SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBuffer);
+  roomy &= GrowBuffer(socket.descriptor(Queue::kHandshakes), SO_RCVBUFFORCE, SO_RCVBUF, kHandshakeBuffer);
+  if (!roomy) {
     log.Write(Severity::kWarning, "small_buffers",
               fmt::format("Bursts on {} may be dropped; grant CAP_NET_ADMIN, or raise net.core.rmem_max to {} and "
                           "net.core.wmem_max to {}.",
-                          local.ToString(), kReceiveBuffer, kSendBuffer));
+                          local.ToString(), kHandshakeBuffer, kSendBuffer));
   }
-  return PeerSocket(*std::move(socket), local, transport);
+  return socket;
 }
 
-size_t PeerSocket::Receive(ReceiveSpace& space, const PacketHandler& handler) const {
-  const size_t filled = space.Fill(socket_.get());
+absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
+  // The first shares the port only once it has it, so that it fails if another process is there already.
+  const bool second = queue == Queue::kHandshakes;
+  if (second) SetOption(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  absl::StatusOr<FileDescriptor> socket = transport_ == sctp::Transport::kUdp
+                                              ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, second)
+                                              : BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  if (socket.ok()) sockets_[static_cast<size_t>(queue)] = *std::move(socket);
+  return socket.status();
+}
+
+// Of UDP sockets, the program names the one that gets the packet. Raw sockets each get it, unless their program says 0.
+absl::Status PeerSocket::Sort() {
+  constexpr uint32_t kWhole = UINT32_MAX;
+  const bool attached =
+      transport_ == sctp::Transport::kUdp
+          ? AttachSorter(descriptor(), SO_ATTACH_REUSEPORT_CBPF, false, {.handshake = 1, .other = 0})
+          : AttachSorter(descriptor(), SO_ATTACH_FILTER, has_ip_header(), {.handshake = 0, .other = kWhole}) &&
+                AttachSorter(descriptor(Queue::kHandshakes), SO_ATTACH_FILTER, has_ip_header(),
+                             {.handshake = kWhole, .other = 0});
+  return attached ? absl::OkStatus() : SystemError("attach a filter to the socket of " + local_.ToString());
+}
+
+size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const {
+  const size_t filled = space.Fill(descriptor(queue));
   for (size_t slot = 0; slot < filled; ++slot) handler(Unwrap(space.sender(slot), space.content(slot)));
   return filled;
 }
 
 sctp::Datagram PeerSocket::Unwrap(const SocketAddress& sender, ByteView content) const {
-  if (transport_ == sctp::Transport::kUdp) return {{local_, sender.address(), sender.port(), transport_}, content};
-  return {{local_, sender.address(), 0, transport_},
-          local_.family() == Family::kIpv4 ? AfterIpv4Header(content) : content};
+  const uint16_t port = transport_ == sctp::Transport::kUdp ? sender.port() : 0;
+  return {{local_, sender.address(), port, transport_}, has_ip_header() ? AfterIpv4Header(content) : content};
 }
 
 }  // namespace hitless::host

@@ -31,27 +31,35 @@ class ReceiveSpace {
   std::array<mmsghdr, kSlots> messages_;
 };
 
-// SCTP packets on one service address, over one transport. The socket is bound whether or not the host has the
-// address, so that nothing needs to be opened during a takeover.
+// SCTP packets on one service address, over one transport. It is bound whether or not the host has the address, so that
+// nothing needs to be opened during a takeover.
+//
+// The kernel sorts INITs and COOKIE ECHOs into a queue of their own. There they survive an avalanche of peers that all
+// connect at once, and a flood of them crowds out no live association.
 class PeerSocket {
  public:
+  enum class Queue { kEstablished, kHandshakes };
+
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                          EventLog& log);
 
   // Hands over what has arrived, as much as fits the space, and returns the number of packets.
-  size_t Receive(ReceiveSpace& space, const PacketHandler& handler) const;
+  size_t Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const;
   sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
 
   bool Serves(const IpAddress& local, sctp::Transport transport) const {
     return local == local_ && transport == transport_;
   }
-  int descriptor() const { return socket_.get(); }
+  int descriptor(Queue queue = Queue::kEstablished) const { return sockets_[static_cast<size_t>(queue)].get(); }
 
  private:
-  PeerSocket(FileDescriptor socket, const IpAddress& local, sctp::Transport transport)
-      : socket_(std::move(socket)), local_(local), transport_(transport) {}
+  PeerSocket(const IpAddress& local, sctp::Transport transport) : local_(local), transport_(transport) {}
 
-  FileDescriptor socket_;
+  absl::Status Bind(Queue queue, uint16_t udp_port);
+  absl::Status Sort();
+  bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
+
+  std::array<FileDescriptor, 2> sockets_;  // by Queue
   IpAddress local_;
   sctp::Transport transport_;
 };

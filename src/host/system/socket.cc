@@ -33,7 +33,7 @@ bool SetOption(int socket, int level, int option, int value) {
   return setsockopt(socket, level, option, &value, sizeof value) == 0;
 }
 
-absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol) {
+absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol, bool share_port) {
   const std::string name = local.ToString();
   FileDescriptor bound(socket(local.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
   if (!bound.valid()) return SystemError("open a socket for " + name);
@@ -44,6 +44,7 @@ absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, 
   }
   // A restarted process must not wait for its predecessor's connections to time out.
   if (type == SOCK_STREAM) SetOption(bound.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (share_port) SetOption(bound.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (bind(bound.get(), local.raw(), local.size()) != 0) return SystemError("bind to " + name);
   return bound;
 }

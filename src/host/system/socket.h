@@ -34,6 +34,7 @@ class SocketAddress {
 bool SetOption(int socket, int level, int option, int value);
 
 // A non-blocking socket on `local`, an address that the host may not have yet, and may lose and regain.
-absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol = 0);
+absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol = 0,
+                                          bool share_port = false);
 
 }  // namespace hitless::host

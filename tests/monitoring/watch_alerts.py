@@ -25,6 +25,7 @@ _MUST_FIRE_AND_END = {
     "HitlessArbiterUnreachable",
 }
 _MUST_FIRE = _MUST_FIRE_AND_END | {"HitlessTakeover", "HitlessApplicationDetached", "HitlessApplicationBehind"}
+_MUST_FIRE |= {"HitlessExposedAssociations"}  # Steering is plain, and the gateway is not told the peers' timers.
 _MAY_FIRE = {"HitlessLoopStalls"}  # That depends on what else the machine is doing.
 
 

@@ -88,6 +88,24 @@ TEST(Etcd, OnePairsUserDoesNotChangeAnothersRecord) {
   EXPECT_EQ(Must(TrySwap(*owner, reading, RecordOfEpoch(3))).record, RecordOfEpoch(3));
 }
 
+TEST(Etcd, TokenFromBeforeARestoreIsReplaced) {
+  Etcd etcd;
+  etcd.Start();
+  Config config = etcd.ConfigFor("pair");
+  const auto early = Must(Connect(config));
+  pair::Reading before = Must(early->Read());
+  for (uint32_t epoch = 1; epoch <= 100; ++epoch) before = Must(TrySwap(*early, before, RecordOfEpoch(epoch)));
+  etcd.Run(fmt::format("{0} user add root:root; {0} auth enable", etcd.Etcdctl()));
+  config.user = config.password = "root";
+  const auto arbiter = Must(Connect(config));
+  Must(arbiter->Read());
+
+  etcd.RestoreFromCopy();
+  absl::StatusOr<pair::Reading> after = arbiter->Read();
+  for (const Instant deadline = Now() + 15s; !after.ok() && Now() < deadline;) after = arbiter->Read();
+  EXPECT_NE(Must(std::move(after)).arbiter, before.arbiter);
+}
+
 TEST(Etcd, ListsEveryPairEvenIfOneRecordIsGarbage) {
   Etcd etcd;
   etcd.Start();

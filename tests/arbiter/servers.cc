@@ -126,7 +126,7 @@ std::string Etcd::Etcdctl() const {
 }
 
 void Etcd::RestoreFromCopy() {
-  Run(Etcdctl() + "snapshot save copy");
+  Run(fmt::format("{0} snapshot save copy || {0} --user root:root snapshot save copy", Etcdctl()));
   Kill();
   Wipe();
   token_ += "-restored";

@@ -5,12 +5,16 @@
 
 #include <nlohmann/json.hpp>
 
+#include "host/system/clock.h"
+
 namespace hitless::host::arbiter {
 namespace {
 
 using Json = nlohmann::json;
 
 constexpr char kTransactPath[] = "/v3/kv/txn";
+// Longer than an election, after which a whole fleet logging in at once would swamp etcd.
+constexpr Duration kDoubtTokenAfter = 4s;
 
 absl::StatusOr<Json> Interpret(const absl::StatusOr<HttpResponse>& response) {
   if (!response.ok()) return response.status();
@@ -65,9 +69,19 @@ void EtcdMember::PostLoggedIn(HttpRequest request, Done done) {
   };
   if (login_.token.empty()) return log_in_then_post();
   request.authorization = login_.token;
-  Post(std::move(request), [log_in_then_post, done](absl::StatusOr<Json> result) {
-    absl::IsUnauthenticated(result.status()) ? log_in_then_post() : done(std::move(result));
+  Post(std::move(request), [this, log_in_then_post, done](absl::StatusOr<Json> result) {
+    if (absl::IsUnauthenticated(result.status())) return log_in_then_post();
+    if (!result.ok()) DoubtToken();
+    done(std::move(result));
   });
+}
+
+// A token names a place in etcd's log. A restored cluster, whose log starts again, does not refuse one from before: it
+// waits to reach that place. The old token stays in use until there is another, so no swap waits for this.
+void EtcdMember::DoubtToken() {
+  if (Now() < std::max(login_.answered_at, doubted_at_) + kDoubtTokenAfter) return;
+  doubted_at_ = Now();
+  LogIn([](absl::Status) {});
 }
 
 void EtcdMember::LogIn(std::function<void(absl::Status)> done) {
@@ -85,6 +99,7 @@ void EtcdMember::Post(HttpRequest request, Done done) {
   loop_.Post(std::move(request), [this, done = std::move(done)](absl::StatusOr<HttpResponse> response) {
     absl::StatusOr<Json> result = Interpret(response);
     if (result.ok()) {
+      login_.answered_at = Now();
       cluster_id_ = NumberAt(*result, "/header/cluster_id");
       return done(std::move(result));
     }

@@ -12,6 +12,7 @@ struct EtcdLogin {
   std::string user;  // empty for none
   std::string password;
   std::string token;
+  Instant answered_at = kLongAgo;  // by any member
 };
 
 // Transactions with one member of etcd, through its JSON gateway. It lives on the HttpLoop's thread.
@@ -30,6 +31,7 @@ class EtcdMember {
 
  private:
   void PostLoggedIn(HttpRequest request, Done done);
+  void DoubtToken();
   void LogIn(std::function<void(absl::Status)> done);
   void Post(HttpRequest request, Done done);
 
@@ -38,6 +40,7 @@ class EtcdMember {
   HttpLoop& loop_;
   std::optional<uint64_t> cluster_id_;  // from the latest response, if that was a success
   std::vector<std::function<void(absl::Status)>> awaiting_login_;
+  Instant doubted_at_ = kLongAgo;
 };
 
 // The gateway writes a 64-bit number as a string, and leaves it out if it is zero.

@@ -84,8 +84,10 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
 }
 
 Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
+  // Each can cost a walk over all that is outstanding, and no honest packet holds many.
+  constexpr uint8_t kMaxSacksPerPacket = 4;
   const auto sack = wire::Sack::Parse(chunk);
-  if (!sack) return DropMalformed(reading);
+  if (!sack || ++reading.sacks > kMaxSacksPerPacket) return DropMalformed(reading);
   return reading.incoming.replayed() ? sender_.OnCumulativeAck(sack->cumulative) : sender_.OnSack(*sack);
 }
 

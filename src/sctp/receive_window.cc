@@ -23,12 +23,14 @@ size_t ReceiveWindow::Room() const {
 // Between the window and the ceiling lies the reserve, for chunks that fill holes and for window probes.
 size_t ReceiveWindow::Ceiling() const { return 2 * (tcb_.group.receive_window + kReassemblyAllowance); }
 
-bool ReceiveWindow::IsAtCeiling() const {
+// The node has a reserve beyond its budget too. Half of it is kept for filling holes, which is what frees memory.
+bool ReceiveWindow::IsAtCeiling(bool fills_hole) const {
   const size_t holding = tcb_.unread + tcb_.held.bytes();
   if (holding < kGuaranteedRoom) return false;
   const size_t budget = context_.config.receive_memory;
   const size_t over_budget = Remainder(context_.store.inbound_bytes(), budget);
-  return holding >= Ceiling() || over_budget >= std::max(budget / 4, 2 * kReassemblyAllowance);
+  const size_t half_reserve = std::max(budget / 8, kReassemblyAllowance);
+  return holding >= Ceiling() || over_budget >= (fills_hole ? 2 : 1) * half_reserve;
 }
 
 bool ReceiveWindow::IsClogged() const {
@@ -49,9 +51,10 @@ bool ReceiveWindow::DeservesUpdate() const {
 }
 
 bool ReceiveWindow::Admit(Tsn tsn, size_t size) {
-  if (IsAtCeiling()) return false;
   const ReceivedTsns& received = tcb_.inbound.received;
-  if (credit_ == 0 && tsn > received.highest() && Room() == 0) {
+  const bool fills_hole = tsn < received.highest();
+  if (IsAtCeiling(fills_hole)) return false;
+  if (credit_ == 0 && !fills_hole && Room() == 0) {
     // Of each refused packet, one chunk is the next in line. Now and then, that whole packet is let in.
     if (tsn != received.highest().next() || ++refusals_ < kRefusalsPerProbe) return false;
     ++context_.counters.window_probes_accepted;

@@ -25,7 +25,7 @@ class ReceiveWindow {
 
   size_t Room() const;
   size_t Ceiling() const;
-  bool IsAtCeiling() const;
+  bool IsAtCeiling(bool fills_hole = false) const;
 
   Context& context_;
   const Tcb& tcb_;

@@ -4,3 +4,7 @@ target_include_directories(sctp_test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(sctp_test_support PUBLIC hitless_sctp)
 
 hitless_unit_tests(sctp sctp_test_support)
+
+add_executable(engine_speed speed/engine_speed.cc)
+set_target_properties(engine_speed PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(engine_speed PRIVATE hitless_sctp)

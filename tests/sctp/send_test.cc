@@ -141,6 +141,16 @@ TEST_P(Sending, OldSackIsIgnoredAndOneForTheFutureAborts) {
   EXPECT_EQ(peer.Take(), Lines{"ABORT cause 13"});
 }
 
+TEST_P(Sending, PacketFullOfSacksIsCutShort) {
+  Connect();
+  Send(9);
+  MaybeHandOver(0s);
+  Script sacks = peer.Sack(1);
+  for (uint32_t number = 2; number <= 9; ++number) sacks = sacks + peer.Sack(number);
+  peer.Send(sacks);
+  EXPECT_EQ(inbox().confirmed, RequestNumber{4});
+}
+
 TEST_P(Sending, SilentPeerFailsAndEverySendComesBack) {
   Connect();
   Send(5, 1400);

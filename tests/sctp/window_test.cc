@@ -82,6 +82,17 @@ TEST_P(Window, LargestMessagePassesASmallWindowWithoutClosingIt) {
   EXPECT_EQ(inbox().messages[0].payload.size(), kMaxMessageSize);
 }
 
+TEST_P(Window, HoleIsFilledThoughWhatWaitsBehindItHasTakenTheNodesMemory) {
+  group().receive_window = 2 * kMiB;
+  Connect();
+  gateway.config.receive_memory = 32 * kKiB;
+  const uint32_t refused = Fill(2);
+  EXPECT_LT(gateway.store().inbound_bytes(), 3 * kMiB / 2);
+  MaybeHandOver();
+  EXPECT_TRUE(Offer(1));
+  EXPECT_EQ(inbox().messages.size(), refused - 1);
+}
+
 TEST_P(Window, NodeBudgetClosesWindowsButLeavesOthersALittle) {
   gateway.config.receive_memory = 32 * kKiB;
   ScriptedPeer other(gateway);

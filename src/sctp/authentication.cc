@@ -61,6 +61,8 @@ Authentication AgreeOnAuthentication(const Offer& offer, const Secret& secret, V
 
   Authentication agreed{.key = std::move(first), .algorithm = *algorithm};
   if (!offer.chunk_list.empty()) Append(agreed.peer_demands, wire::Parameter{offer.chunk_list}.value());
+  // These go without saying, which usually leaves no list to search for each chunk that we send.
+  for (const uint8_t type : kOurDemands) std::erase(agreed.peer_demands, type);
   return agreed;
 }
 

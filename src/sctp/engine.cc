@@ -5,6 +5,7 @@
 #include "sctp/addresses.h"
 #include "sctp/dialer.h"
 #include "sctp/dispatcher.h"
+#include "sctp/prefetch.h"
 #include "sctp/takeover_sweep.h"
 
 namespace hitless::sctp {
@@ -12,6 +13,7 @@ namespace hitless::sctp {
 struct Engine::Parts {
   const Tcb* FindIfUp(AssociationId id) const {
     const Tcb* const tcb = context.store.table().Find(id);
+    if (tcb) Prefetch(*tcb);
     return tcb && tcb->is_up() ? tcb : nullptr;
   }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "sctp/prefetch.h"
+
 namespace hitless::sctp {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;
 
 }  // namespace
+
+Roster::Entry* Roster::FindEntry(AssociationId id) const {
+  const auto* const found = entries_.Find(id);
+  return found ? found->get() : nullptr;
+}
 
 Roster::Entry& Roster::Add(const Tcb& tcb) { return *(entries_[tcb.id] = std::make_unique<Entry>(context_, tcb)); }
 
@@ -28,17 +35,19 @@ const Tcb& Roster::Establish(Image image) {
 }
 
 Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
-  const auto found = entries_.find(tcb.id);
-  const bool inherited = found == entries_.end();
-  Entry& entry = inherited ? Add(tcb) : *found->second;
-  if (inherited) entry.association.Resume(repeats_if_resumed);
-  Enqueue(entry);
-  return entry.association;
+  Entry* entry = FindEntry(tcb.id);
+  if (!entry) {
+    entry = &Add(tcb);
+    entry->association.Resume(repeats_if_resumed);
+  }
+  Prefetch(*entry);
+  Enqueue(*entry);
+  return entry->association;
 }
 
 const Association* Roster::Find(AssociationId id) const {
-  const auto found = entries_.find(id);
-  return found == entries_.end() ? nullptr : &found->second->association;
+  const Entry* const entry = FindEntry(id);
+  return entry ? &entry->association : nullptr;
 }
 
 void Roster::Enqueue(Entry& entry) {
@@ -56,7 +65,7 @@ void Roster::Close(const Tcb& tcb, const Ending& ending) {
         .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
   }
   Report(tcb, ending);
-  entries_.erase(id);
+  entries_.Erase(id);
   RecordClose(tcb, context_.recorder, ending.reason);
   on_closed_(id);
 }
@@ -81,7 +90,7 @@ Instant Roster::Flush() {
   for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
-    Enqueue(*entries_.at({*owner}));
+    Enqueue(*FindEntry({*owner}));
   }
 
   const Counters& counters = context_.counters;
@@ -91,9 +100,9 @@ Instant Roster::Flush() {
   bool closed = false;
   for (size_t left = std::min(queue_.size(), kAssociationsPerTurn);
        left > 0 && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn; --left) {
-    const auto found = entries_.find(queue_.PopFront());
-    if (found == entries_.end()) continue;
-    Entry& entry = *found->second;
+    Entry* const found = FindEntry(queue_.PopFront());
+    if (!found) continue;
+    Entry& entry = *found;
     entry.queued = false;
     if (const Outcome outcome = entry.association.Flush()) {
       closed = true;

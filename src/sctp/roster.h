@@ -34,6 +34,7 @@ class Roster {
     bool queued = false;
   };
 
+  Entry* FindEntry(AssociationId id) const;
   Entry& Add(const Tcb& tcb);
   void Enqueue(Entry& entry);
   void Schedule(Entry& entry);
@@ -42,7 +43,7 @@ class Roster {
   Context& context_;
   std::function<void(AssociationId)> on_closed_;
   TimerWheel wheel_;
-  absl::flat_hash_map<AssociationId, std::unique_ptr<Entry>> entries_;
+  SplitMap<AssociationId, std::unique_ptr<Entry>> entries_;
   Ring<AssociationId> queue_;
 };
 

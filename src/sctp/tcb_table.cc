@@ -3,20 +3,20 @@
 namespace hitless::sctp {
 
 const Tcb* TcbTable::Find(AssociationId id) const {
-  const auto found = by_id_.find(id);
-  return found == by_id_.end() ? nullptr : &*found->second;
+  const auto* const found = by_id_.Find(id);
+  return found ? &**found : nullptr;
 }
 
 Tcb* TcbTable::Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
 
 const Tcb* TcbTable::FindByKey(uint64_t identity_key) const {
-  const auto found = by_key_.find(identity_key);
-  return found == by_key_.end() ? nullptr : found->second;
+  const auto* const found = by_key_.Find(identity_key);
+  return found ? *found : nullptr;
 }
 
 const Tcb* TcbTable::FindByEndpoint(const PeerEndpoint& endpoint) const {
-  const auto found = by_endpoint_.find(endpoint);
-  return found == by_endpoint_.end() ? nullptr : found->second;
+  const auto* const found = by_endpoint_.Find(endpoint);
+  return found ? *found : nullptr;
 }
 
 const Tcb* TcbTable::After(AssociationId id) const {
@@ -39,7 +39,7 @@ Tcb& TcbTable::Put(const Image& image) {
     *tcb = Tcb(image);
   } else {
     tcb = &by_recency_.emplace_back(image);
-    by_id_.emplace(tcb->id, std::prev(by_recency_.end()));
+    by_id_[tcb->id] = std::prev(by_recency_.end());
     ids_.insert(tcb->id);
   }
   Index(*tcb);
@@ -53,17 +53,18 @@ void TcbTable::SetAddresses(Tcb& tcb, const PeerAddresses& addresses) {
 }
 
 void TcbTable::Erase(AssociationId id) {
-  const auto tcb = by_id_.extract(id).mapped();
+  const auto tcb = by_id_[id];
+  by_id_.Erase(id);
   Unindex(*tcb);
   ids_.erase(id);
   by_recency_.erase(tcb);
 }
 
 Tcb* TcbTable::Touch(AssociationId id) {
-  const auto found = by_id_.find(id);
-  if (found == by_id_.end()) return nullptr;
-  by_recency_.splice(by_recency_.begin(), by_recency_, found->second);
-  return &*found->second;
+  const auto* const found = by_id_.Find(id);
+  if (!found) return nullptr;
+  by_recency_.splice(by_recency_.begin(), by_recency_, *found);
+  return &**found;
 }
 
 std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
@@ -78,8 +79,8 @@ void TcbTable::Index(const Tcb& tcb) {
 }
 
 void TcbTable::Unindex(const Tcb& tcb) {
-  by_key_.erase(tcb.identity.key());
-  for (const PeerAddress& address : tcb.addresses.list) by_endpoint_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
+  by_key_.Erase(tcb.identity.key());
+  for (const PeerAddress& address : tcb.addresses.list) by_endpoint_.Erase(PeerEndpoint::Of(tcb.identity, address.ip));
 }
 
 }  // namespace hitless::sctp

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <list>
 
+#include "sctp/split_map.h"
 #include "sctp/tcb.h"
 
 namespace hitless::sctp {
@@ -35,7 +35,7 @@ class TcbTable {
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint) const;
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
-  size_t size() const { return by_id_.size(); }
+  size_t size() const { return ids_.size(); }
 
   // Whether association `id` could have this identity and these addresses without taking any from another.
   bool IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const;
@@ -53,10 +53,10 @@ class TcbTable {
   void Unindex(const Tcb& tcb);
 
   std::list<Tcb> by_recency_;
-  absl::flat_hash_map<AssociationId, std::list<Tcb>::iterator> by_id_;
+  SplitMap<AssociationId, std::list<Tcb>::iterator> by_id_;
   absl::btree_set<AssociationId> ids_;
-  absl::flat_hash_map<uint64_t, const Tcb*> by_key_;
-  absl::flat_hash_map<PeerEndpoint, const Tcb*> by_endpoint_;
+  SplitMap<uint64_t, const Tcb*> by_key_;
+  SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
 };
 
 }  // namespace hitless::sctp

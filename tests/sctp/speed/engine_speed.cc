@@ -26,7 +26,7 @@ class End : Recorder, PacketSink, Random, EventLog, User {
 
   void TakeOver() {
     epoch_ = epoch_.next();
-    engine_.reset();
+    predecessor_ = std::move(engine_);  // A real successor has none to free.
     longest_turn =
         Time([&] { engine_.reset(new Engine(config_, epoch_, store_, *this, *this, *this, *this, counters, now_)); });
   }
@@ -81,6 +81,7 @@ class End : Recorder, PacketSink, Random, EventLog, User {
   Epoch epoch_;
   Store store_{*this};
   std::unique_ptr<Engine> engine_;
+  std::unique_ptr<Engine> predecessor_;
   std::vector<Sent> sent_;
   Bytes bytes_;
   const Bytes text_ = Bytes(250);

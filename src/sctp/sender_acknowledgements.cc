@@ -45,7 +45,7 @@ void Sender::OnWindow(uint32_t window, bool progressed) {
   peer_window_ = window;
   // What is in flight met a closed window, so it need not wait for the timer.
   if (reopened && !IsPeerWindowClosed()) outstanding_.MarkLost();
-  // usrsctp also refuses DATA, while it shows an open window, once 512 messages are unread.
+  // A peer may also refuse DATA while it shows an open window, as usrsctp does with 512 chunks queued.
   refused_ = IsPeerWindowClosed() || (timed_out_ && !progressed && !reopened);
   if (!refused_ && !reopened) return;
   for (size_t index = 0; index < paths_.size(); ++index) {

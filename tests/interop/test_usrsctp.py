@@ -1,5 +1,6 @@
-"""usrsctp's own example programs, unmodified, against a single gateway with the echo application."""
+"""usrsctp's own example programs, and the reference peer's ASCONF, against a single gateway with the echo application."""
 
+import json
 import os
 import subprocess
 import time
@@ -11,7 +12,7 @@ from wireshark import chunks_in_sound_capture
 
 BIN = Path(os.environ["HITLESS_BIN"])
 EXAMPLES = Path("/usr/lib/usrsctp")
-GATEWAY, PEER = "192.0.2.2", "192.0.2.1"
+GATEWAY, PEER, PEER_SECOND = "192.0.2.2", "192.0.2.1", "192.0.2.3"
 GATEWAY_UDP_PORT, PEER_UDP_PORT = "9899", "9900"
 
 CONFIGURATION = f"""
@@ -66,6 +67,11 @@ class Site:
         lines = direct.open("http://127.0.0.1:7412/metrics").read().decode().splitlines()
         return next(float(line.split()[-1]) for line in lines if line.startswith(f"hitless_sctp_{name}_total"))
 
+    def paths(self):
+        command = [BIN / "hitless", "associations", "--json", "--config", "a.toml"]
+        listed = json.loads(subprocess.check_output(command, cwd=self.folder))
+        return [(path["address"], path["state"], path["primary"]) for each in listed for path in each["paths"]]
+
     def chunks_up_to(self, last):
         """The capture lags, so this waits until it shows the chunk that is expected last."""
         until(lambda: last in self.chunks_so_far())
@@ -83,6 +89,7 @@ def network():
         link add peer up type veth
         link set veth0 up
         address add {PEER}/24 dev peer
+        address add {PEER_SECOND}/24 dev peer
         route add local {GATEWAY} dev lo src {PEER}
     """
     subprocess.run("ip -batch -".split(), input=commands.strip(), text=True, check=True)
@@ -114,3 +121,22 @@ def test_gateway_dials_the_daytime_server_again_and_again(site):
     site.dial("daytime_server", port=13)
     until(lambda: site.counter("messages_received") >= 3)
     assert {"INIT", "COOKIE ECHO"} <= site.chunks_up_to("DATA")
+
+
+def test_peer_adds_prefers_and_removes_an_address(site):
+    site.start_gateway()
+    (site.folder / "table").write_text(f"0 5000 7 {GATEWAY} dial\n")
+    ports = ["--udp-port", PEER_UDP_PORT, "--remote-udp-port", GATEWAY_UDP_PORT]
+    files = ["--associations", "table", "--record", "record"]
+    peer = site.start("peer", BIN / "hitless-peer", "--address", PEER, "--asconf", "on", *ports, *files)
+
+    def expect(command, *paths):
+        peer.stdin.write(f"{command}\n".encode())
+        peer.stdin.flush()
+        until(lambda: site.paths() == list(paths))
+
+    expect("open", (PEER, "active", True))
+    expect(f"add-address {PEER_SECOND}", (PEER, "active", True), (PEER_SECOND, "active", False))
+    expect(f"ask-primary {PEER_SECOND}", (PEER, "active", False), (PEER_SECOND, "active", True))
+    expect(f"remove-address {PEER_SECOND}", (PEER, "active", True))
+    assert "ERROR" not in site.chunks_up_to("ASCONF ACK")

@@ -1,6 +1,6 @@
-// Both ends of the application protocol. The input is a script: bytes for a connection, something that a peer does,
-// the passing of time, or a change of role. Whatever the bytes, the gateway's log must replay to an equal store, and
-// the client library's core must survive being told them as a gateway's.
+// Both ends of the application protocol. The input is a script: forged frames or noise for either end, something that a
+// peer or the application does, the passing of time, or a change of role. Whatever the bytes, neither end may crash,
+// and the gateway's log must replay to an equal store.
 
 #include <fuzzer/FuzzedDataProvider.h>
 
@@ -10,8 +10,6 @@
 
 namespace hitless::mailbox::testing {
 namespace {
-
-constexpr Lineage kLineage{1, {1}};
 
 // Decodes as a frame's fields do, but small numbers are likely, so that frames often fit the state.
 class Improviser {
@@ -79,80 +77,100 @@ void PlayPeer(FuzzedDataProvider& input, Replica& replica) {
   }
 }
 
-void AttackGateway(FuzzedDataProvider& input) {
-  Instant now{1s};
-  Gateway gateway;
-  gateway.Serve(now, kLineage, {1});
-  std::array<ConnectionId, 3> connections{gateway.Accept(now), gateway.Accept(now), gateway.Accept(now, "other")};
-  for (int steps = 0; steps < 400 && input.remaining_bytes() > 0; ++steps) {
-    const uint8_t choice = input.ConsumeIntegral<uint8_t>();
-    ConnectionId& connection = connections[choice % connections.size()];
-    if (choice < 150) {
-      gateway.server.OnBytes(now, connection, Improvise<frame::FromLibrary>(input));
-    } else if (choice < 190) {
-      PlayPeer(input, *gateway.replica);
-    } else if (choice < 240) {
-      gateway.Turn(now += (choice - 190) * 5ms);
-    } else if (choice < 250) {
-      gateway.server.OnClosed(now, std::exchange(connection, gateway.Accept(now)));
-    } else if (choice < 254) {
-      gateway.Serve(now, kLineage, {2}, gateway.replica->log);
-    } else {
-      gateway.Retire(now, kLineage, {2}, gateway.replica->log, /*salvaged=*/choice == 255);
-    }
-  }
-  Replica follower;
-  follower.Replay(gateway.replica->log);
-  HITLESS_ASSERT(follower.mailboxes == gateway.replica->mailboxes);
-}
-
-class EagerTransport : public client::Transport {
+// A real library and a real gateway, with a vandal between them. Left to find the handshake by chance, the fuzzer
+// reached no delivery in ten minutes.
+class Scene : client::Transport {
  public:
-  void Dial(size_t endpoint) override { dialled[endpoint] = true; }
-  void Write(size_t endpoint, ByteView) override { HITLESS_ASSERT(open[endpoint]); }
-  void HangUp(size_t endpoint) override { dialled[endpoint] = open[endpoint] = false; }
-
-  std::array<bool, 2> dialled{};
-  std::array<bool, 2> open{};
-};
-
-void AttackLibrary(FuzzedDataProvider& input) {
-  Instant now{1s};
-  EagerTransport transport;
-  SeededRandom random(1);
-  client::Core core({.application = "app", .endpoints = {"a", "b"}, .auto_commit = input.ConsumeBool()}, transport,
-                    random);
-  for (std::vector<client::Event> events; input.remaining_bytes() > 0; events.clear()) {
-    const uint8_t choice = input.ConsumeIntegral<uint8_t>();
-    const size_t endpoint = choice % 2;
-    const client::Outgoing outgoing{1'010'000u + choice % 8, AsBytes("message")};
-    if (std::exchange(transport.dialled[endpoint], false)) {
-      transport.open[endpoint] = true;
-      core.OnConnected(now, endpoint);
-    } else if (choice < 128 && transport.open[endpoint]) {
-      core.OnBytes(now, endpoint, Improvise<frame::FromGateway>(input));
-    } else if (choice < 176) {
-      core.Flush(now += choice % 16 * 15ms);
-    } else if (choice < 200) {
-      core.Receive(events, choice % 8);
-    } else if (choice < 224) {
-      std::ignore = core.Send(outgoing);
-    } else if (choice < 240) {
-      std::ignore = core.Commit({&outgoing, choice / 8 % 2u}, outgoing.payload);
-    } else if (choice < 248) {
-      std::ignore = core.Close(outgoing.association, /*abort=*/true);
-    } else if (std::exchange(transport.open[endpoint], false)) {
-      core.OnClosed(now, endpoint);
-    }
+  explicit Scene(FuzzedDataProvider& input)
+      : input_(input),
+        core_({.application = "app", .endpoints = {"gateway"}, .auto_commit = input.ConsumeBool()}, *this, random_) {
+    gateway_.Serve(now_, lineage_, epoch_);
+    gateway_.replica->Arrive(gateway_.replica->Open(), "message");
+    stranger_ = gateway_.Accept(now_);
+    for (int round = 0; round < 5; ++round) Pass(100ms);
+    core_.Receive(events_, 1);
+    HITLESS_ASSERT(events_.at(0).As<client::Resumed>());
   }
-}
+
+  void Step() {
+    const uint8_t choice = input_.ConsumeIntegral<uint8_t>();
+    if (choice < 40) return Pass(choice % 8 * 15ms);
+    if (choice < 80) return PlayPeer(input_, *gateway_.replica);
+    if (choice < 130) return PlayApplication(choice);
+    if (choice < 160) return gateway_.server.OnBytes(now_, stranger_, Improvise<frame::FromLibrary>(input_));
+    if (choice < 164) return gateway_.server.OnClosed(now_, std::exchange(stranger_, gateway_.Accept(now_)));
+    if (choice < 172) return ChangeRole(choice);
+    if (!connection_) return;
+    if (choice < 214) return gateway_.server.OnBytes(now_, *connection_, Improvise<frame::FromLibrary>(input_));
+    core_.OnBytes(now_, 0, Improvise<frame::FromGateway>(input_));
+  }
+
+  void CheckLog() const {
+    Replica follower;
+    follower.Replay(gateway_.replica->log);
+    HITLESS_ASSERT(follower.mailboxes == gateway_.replica->mailboxes);
+  }
+
+ private:
+  void Dial(size_t) override { dialling_ = true; }
+  void Write(size_t, ByteView bytes) override { gateway_.server.OnBytes(now_, connection_.value(), bytes); }
+  void HangUp(size_t) override {
+    dialling_ = false;
+    if (connection_) gateway_.server.OnClosed(now_, *std::exchange(connection_, std::nullopt));
+  }
+
+  void Pass(Duration time) {
+    core_.Flush(now_ += time);
+    gateway_.Turn(now_);
+    if (std::exchange(dialling_, false)) {
+      connection_ = gateway_.Accept(now_);
+      core_.OnConnected(now_, 0);
+    }
+    if (connection_) core_.OnBytes(now_, 0, std::exchange(gateway_.pipes[*connection_].to_client, {}));
+    if (!connection_ || !gateway_.pipes[*connection_].closed) return;
+    connection_.reset();
+    core_.OnClosed(now_, 0);
+  }
+
+  void PlayApplication(uint8_t choice) {
+    const client::Outgoing outgoing{1'010'001u + choice / 5 % 3, AsBytes("message")};
+    if (choice % 5 == 0) core_.Receive(events_, choice % 8);
+    if (choice % 5 == 1) std::ignore = core_.Send(outgoing);
+    if (choice % 5 == 2) std::ignore = core_.Commit({&outgoing, 1}, outgoing.payload);
+    if (choice % 5 == 3) std::ignore = core_.Commit({}, std::nullopt);
+    if (choice % 5 == 4) std::ignore = core_.Close(outgoing.association, /*abort=*/choice % 2 == 0);
+  }
+
+  void ChangeRole(uint8_t choice) {
+    constexpr Epoch kLastEpoch{4};  // Each replays the log, which is slow.
+    if (epoch_ == kLastEpoch) return;
+    epoch_ = epoch_.next();
+    const Bytes log = gateway_.replica->log;
+    if (choice % 4 == 0) return gateway_.Serve(now_, lineage_, epoch_, log);
+    if (choice % 4 == 1) return gateway_.Serve(now_, lineage_ = {lineage_.realm, epoch_}, epoch_);
+    gateway_.Retire(now_, lineage_, epoch_, log, /*salvaged=*/choice % 4 == 2);
+  }
+
+  FuzzedDataProvider& input_;
+  Instant now_{1s};
+  Epoch epoch_{1};
+  Lineage lineage_{1, epoch_};
+  Gateway gateway_;
+  SeededRandom random_{1};
+  client::Core core_;
+  std::vector<client::Event> events_;
+  bool dialling_ = false;
+  std::optional<ConnectionId> connection_;
+  ConnectionId stranger_;
+};
 
 }  // namespace
 }  // namespace hitless::mailbox::testing
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
-  input.ConsumeBool() ? hitless::mailbox::testing::AttackGateway(input)
-                      : hitless::mailbox::testing::AttackLibrary(input);
+  hitless::mailbox::testing::Scene scene(input);
+  for (int steps = 0; steps < 200 && input.remaining_bytes() > 0; ++steps) scene.Step();
+  scene.CheckLog();
   return 0;
 }

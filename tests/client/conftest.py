@@ -20,7 +20,8 @@ def folder(tmp_path_factory):
 
 @pytest.fixture
 def near(folder):
-    gateway = Gateway(folder, "near", "127.0.0.1", 'listener = [{ port = 7, application = "app" }]')
+    settings = 'listener = [{ port = 7, application = "app" }]\njournal.always = true'
+    gateway = Gateway(folder, "near", "127.0.0.1", settings)
     yield gateway
     gateway.kill()
 

@@ -16,11 +16,10 @@ key_file = "app.key"
 state_dir = "{name}-state"
 run_dir = "{name}"
 realtime_priority = 0
-journal.always = true
 nodes.a = {{ service = "{address}/8", management = "{address}" }}
 application = [{{ name = "app", key_file = "app.key" }}]
 application_tls = {{ certificate_file = "gateway.pem", private_key_file = "gateway.key.pem", ca_file = "authority.pem" }}
-{associations}
+{settings}
 """
 
 
@@ -40,11 +39,11 @@ def make_credentials(folder):
 
 
 class Gateway:
-    def __init__(self, folder, name, address, associations):
+    def __init__(self, folder, name, address, settings):
         self.address = address
         self.socket = folder / name / "application.sock"
         self._configuration = folder / f"{name}.toml"
-        self._configuration.write_text(_CONFIGURATION.format(name=name, address=address, associations=associations))
+        self._configuration.write_text(_CONFIGURATION.format(name=name, address=address, settings=settings))
         self.start()
 
     def start(self):

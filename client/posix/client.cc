@@ -56,12 +56,13 @@ class ThreadedClient : public Client {
   bool Receive(std::vector<Event>& events, Duration timeout, size_t limit) override {
     events.clear();
     const auto deadline = After(timeout);
-    std::unique_lock lock(mutex_);
-    do {
+    for (std::unique_lock lock(mutex_);;) {
       core_.Receive(events, std::max<size_t>(limit, 1));
-      Flush();
-    } while (events.empty() && timeout > 0s && readable_.wait_until(lock, deadline, [&] { return core_.readable(); }));
-    return !events.empty();
+      Flush(lock);
+      if (!events.empty() || timeout <= 0s) return !events.empty();
+      lock.lock();
+      if (!readable_.wait_until(lock, deadline, [&] { return core_.readable(); })) return false;
+    }
   }
 
   int descriptor() const override {
@@ -87,7 +88,8 @@ class ThreadedClient : public Client {
   Status AwaitAcceptance(Ticket ticket, Duration timeout) override {
     std::unique_lock lock(mutex_);
     if (timeout > 0s) {
-      Flush();
+      Flush(lock);
+      lock.lock();
       progress_.wait_until(lock, After(timeout), [&] { return core_.Acceptance(ticket) != Status::kTimedOut; });
     }
     return core_.Acceptance(ticket);
@@ -107,37 +109,45 @@ class ThreadedClient : public Client {
       progress_.wait_until(lock, After(timeout), [&] { return (result = attempt()).status != Status::kQueueFull; });
     }
     if (!result) return result;
-    if (const Instant now = Now(); now - std::exchange(last_request_, now) < kBurst) {
+    if (const Instant now = Now(); now - last_request_.exchange(now) < kBurst) {
       sockets_->Wake();
     } else {
-      Flush();
+      Flush(lock);
       last_request_ = Now();
     }
     return result;
   }
 
-  void Flush() {
+  // Gives up the lock before it writes.
+  void Flush(std::unique_lock<std::mutex>& lock) {
+    if (FlushCore() < wakes_at_) sockets_->Wake();
+    const Sockets::Streams streams = sockets_->streams();
+    lock.unlock();
+    Sockets::Push(streams);
+  }
+
+  Instant FlushCore() {
     const Instant deadline = core_.Flush(Now());
-    if (deadline < wakes_at_) sockets_->Wake();
-    deadline_ = deadline;
-    if (!bell_wanted_ || bell_rings_ == core_.readable()) return;
-    bell_rings_ = !bell_rings_;
-    eventfd_t count = 0;
-    bell_rings_ ? eventfd_write(bell_.get(), 1) : eventfd_read(bell_.get(), &count);
+    if (bell_wanted_ && bell_rings_ != core_.readable()) {
+      bell_rings_ = !bell_rings_;
+      eventfd_t count = 0;
+      bell_rings_ ? eventfd_write(bell_.get(), 1) : eventfd_read(bell_.get(), &count);
+    }
+    return deadline;
   }
 
   void Run() {
     pthread_setname_np(pthread_self(), "hitless-client");
     for (std::unique_lock lock(mutex_); !stopping_; lock.lock()) {
-      wakes_at_ = kLongAgo;
       sockets_->Serve(Now(), core_);
-      Flush();
-      const Instant deadline = wakes_at_ = deadline_;
+      const Instant deadline = wakes_at_ = FlushCore();
       const bool readable = core_.readable();
+      const Sockets::Streams streams = sockets_->streams();
       lock.unlock();
       if (readable) readable_.notify_one();
       progress_.notify_all();
-      sockets_->Wait(deadline - Now());
+      Sockets::Push(streams);
+      sockets_->Wait(streams, deadline - Now());
     }
   }
 
@@ -147,9 +157,8 @@ class ThreadedClient : public Client {
   SystemRandom random_;
   std::unique_ptr<Sockets> sockets_;
   Core core_;
-  Instant deadline_ = kLongAgo;  // the core's
   Instant wakes_at_ = kLongAgo;  // the thread's
-  Instant last_request_ = kLongAgo;
+  std::atomic<Instant> last_request_ = kLongAgo;
   Descriptor bell_;  // costs two calls a batch, so it rings only once someone has asked for it
   mutable bool bell_wanted_ = false;
   bool bell_rings_ = false;

@@ -19,7 +19,7 @@ std::unique_ptr<Sockets> Sockets::Open(const Options& options, std::string& erro
   }
   const size_t count = options.endpoints.size();
   sockets->streams_.resize(count);
-  sockets->ready_.resize(count + 1);
+  sockets->readings_.resize(count);
   sockets->epoll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
   sockets->alarm_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   // Each write to the alarm is an edge, so it need never be read.
@@ -30,15 +30,17 @@ std::unique_ptr<Sockets> Sockets::Open(const Options& options, std::string& erro
 }
 
 void Sockets::Dial(size_t endpoint) {
-  if (streams_[endpoint].emplace(endpoints_[endpoint], credential_.get(), epoll_.get(), endpoint).ended()) Wake();
+  streams_[endpoint] = std::make_shared<Stream>(endpoints_[endpoint], credential_.get(), epoll_.get(), endpoint);
+  Wake();
 }
 
-void Sockets::Write(size_t endpoint, ByteView bytes) {
-  streams_[endpoint]->Write(bytes);
-  if (streams_[endpoint]->ended()) Wake();
+void Sockets::Push(const Streams& streams) {
+  for (const auto& stream : streams) {
+    if (stream && stream->has_queued()) stream->Push();
+  }
 }
 
-void Sockets::Wait(Duration timeout) {
+void Sockets::Wait(const Streams& streams, Duration timeout) {
   const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(timeout, 0s, 1s));
   std::array<epoll_event, 8> events;
   int count = 0;
@@ -46,7 +48,14 @@ void Sockets::Wait(Duration timeout) {
   do {
     count = epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(milliseconds.count()));
   } while (count < 0 && errno == EINTR);
-  for (int i = 0; i < count; ++i) ready_[events[i].data.u64] = true;
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    if (event.data.u64 == streams.size() || !streams[event.data.u64]) continue;
+    Reading& reading = readings_[event.data.u64];
+    reading.stream = streams[event.data.u64];
+    reading.just_connected = reading.stream->FinishConnecting();
+    reading.bytes = reading.stream->Read(reading.buffer, reading.plain);
+    reading.stream->Push();
+  }
 }
 
 void Sockets::Wake() {
@@ -56,16 +65,15 @@ void Sockets::Wake() {
 void Sockets::Serve(Instant now, Core& core) {
   woken_ = false;
   for (size_t endpoint = 0; endpoint < streams_.size(); ++endpoint) {
-    std::optional<Stream>& stream = streams_[endpoint];
-    if (stream && ready_[endpoint]) {
-      if (stream->FinishConnecting()) core.OnConnected(now, endpoint);
-      const ByteView bytes = stream->Read(buffer_, plain_);
-      stream->Push();
-      if (!bytes.empty()) core.OnBytes(now, endpoint, bytes);  // which may hang up
+    std::shared_ptr<Stream>& stream = streams_[endpoint];
+    Reading& reading = readings_[endpoint];
+    if (const auto source = std::move(reading.stream); source && source == stream) {
+      if (reading.just_connected) core.OnConnected(now, endpoint);
+      if (!reading.bytes.empty()) core.OnBytes(now, endpoint, reading.bytes);  // which may hang up
     }
-    ready_[endpoint] = false;
     if (!stream || !stream->ended()) continue;
-    stream->refusal().empty() ? core.OnClosed(now, endpoint) : core.OnRefused(now, endpoint, stream->refusal());
+    const std::string refusal = stream->refusal();
+    refusal.empty() ? core.OnClosed(now, endpoint) : core.OnRefused(now, endpoint, refusal);
     stream.reset();
   }
 }

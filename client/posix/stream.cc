@@ -33,6 +33,7 @@ bool Stream::FinishConnecting() {
   int error = 0;
   socklen_t size = sizeof error;
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  const std::lock_guard lock(mutex_);
   if (error != 0) Fail(error);
   return connected_ = error == 0;
 }
@@ -41,29 +42,34 @@ ByteView Stream::Read(std::span<uint8_t> buffer, Bytes& plain) {
   if (!connected_ || ended_) return {};
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size <= 0) {
-    ended_ = size == 0 || (errno != EAGAIN && errno != EINTR);
+    if (size == 0 || (errno != EAGAIN && errno != EINTR)) ended_ = true;
     return {};
   }
   if (!tls_) return buffer.first(size);
   plain.clear();
-  ended_ = !tls_->Decrypt(buffer.first(size), plain, unsent_);
-  refusal_ = tls_->error();
+  const std::lock_guard lock(mutex_);
+  if (!tls_->Decrypt(buffer.first(size), plain, unsent_)) End(tls_->error());
   return plain;
 }
 
-void Stream::Write(ByteView bytes) {
-  if (ended_) return;
-  if (tls_) {
-    ended_ = !tls_->Encrypt(bytes, unsent_);
-    refusal_ = tls_->error();
-  } else {
-    Append(unsent_, bytes);
-  }
-  if (!watching_writable_) Push();
+void Stream::Queue(ByteView bytes) {
+  const std::lock_guard lock(queue_mutex_);
+  Append(queued_, bytes);
+  has_queued_ = true;
 }
 
 void Stream::Push() {
+  const std::lock_guard lock(mutex_);
   if (!connected_ || ended_) return;
+  taken_.clear();
+  {
+    const std::lock_guard queue_lock(queue_mutex_);
+    taken_.swap(queued_);
+    has_queued_ = false;
+  }
+  if (!tls_) Append(unsent_, taken_);
+  if (tls_ && !taken_.empty() && !tls_->Encrypt(taken_, unsent_)) return End(tls_->error());
+
   if (sent_ < unsent_.size()) {
     const ssize_t size = send(socket_.get(), unsent_.data() + sent_, unsent_.size() - sent_, MSG_NOSIGNAL);
     if (size < 0 && errno != EAGAIN && errno != EINTR) {
@@ -79,11 +85,18 @@ void Stream::Push() {
   if (watching_writable_ == unsent_.empty()) Watch(EPOLL_CTL_MOD, !unsent_.empty());
 }
 
-void Stream::Fail(int error) {
-  ended_ = true;
-  // A gateway that is down is nothing to report: that is what the other one is for.
-  if (error == EACCES || error == EPERM || error == EMFILE) refusal_ = std::strerror(error);
+std::string Stream::refusal() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_;
 }
+
+void Stream::End(std::string refusal) {
+  refusal_ = std::move(refusal);
+  ended_ = true;
+}
+
+// A gateway that is down is nothing to report: that is what the other one is for.
+void Stream::Fail(int error) { End(error == EACCES || error == EPERM || error == EMFILE ? std::strerror(error) : ""); }
 
 void Stream::Watch(int operation, bool writable) {
   watching_writable_ = writable;

@@ -1,40 +1,54 @@
 #pragma once
 
+#include <atomic>
+#include <mutex>
+
 #include "posix/descriptor.h"
 #include "posix/endpoint.h"
 #include "posix/tls.h"
 
 namespace hitless::client {
 
-// One connection to a gateway, which never blocks. A failure shows only in ended(), so that the caller can report it
-// at a time of its own choosing.
+// One connection to a gateway, which never waits for the network. It has locks of its own, so that encryption and
+// system calls need not hold up the core. A failure shows only in ended().
 class Stream {
  public:
   // Starts to connect, and has `epoll` watch the socket under `tag`. Only TCP needs the credential.
   Stream(const Endpoint& endpoint, const Credential* credential, int epoll, uint64_t tag);
 
+  // For the library's thread.
   bool FinishConnecting();  // true just once
   // Returns what has arrived, in one of the two buffers.
   ByteView Read(std::span<uint8_t> buffer, Bytes& plain);
-  void Write(ByteView bytes);
-  void Push();  // what could not be written before
 
+  // For any thread.
+  void Queue(ByteView bytes);
+  bool has_queued() const { return has_queued_; }
+  void Push();  // writes what the kernel will take
   bool ended() const { return ended_; }
-  const std::string& refusal() const { return refusal_; }  // why it ended, if that needs an operator
+  std::string refusal() const;  // why it ended, if that needs an operator
 
  private:
+  void End(std::string refusal);
   void Fail(int error);
   void Watch(int operation, bool writable);
 
   Descriptor socket_;
   int epoll_;
   uint64_t tag_;
+  std::atomic<bool> connected_ = false;
+  std::atomic<bool> ended_ = false;
+
+  std::mutex queue_mutex_;
+  Bytes queued_;
+  std::atomic<bool> has_queued_ = false;
+
+  mutable std::mutex mutex_;  // for all the rest
   std::optional<Tls> tls_;
+  Bytes taken_;
   Bytes unsent_;  // the core's backlog bounds it
   size_t sent_ = 0;
   bool watching_writable_ = false;
-  bool connected_ = false;
-  bool ended_ = false;
   std::string refusal_;
 };
 

@@ -63,13 +63,14 @@ Bytes Improvise(FuzzedDataProvider& input) {
   return bytes;
 }
 
-void PlayPeer(FuzzedDataProvider& input, Replica& replica) {
+void PlayPeer(FuzzedDataProvider& input, Gateway& gateway) {
+  Replica& replica = *gateway.replica;
   const uint8_t choice = input.ConsumeIntegral<uint8_t>();
   const auto id = replica.associations.NextAfter({1'010'000u + choice / 8 % 8});
   if (!id || choice % 8 == 0) {
     replica.Open(choice < 200 ? "app" : "other", 100);
   } else if (choice % 8 == 1) {
-    replica.Close(*id);
+    gateway.End(*id);
   } else if (choice % 8 == 2) {
     replica.Confirm(*id);
   } else {
@@ -95,7 +96,7 @@ class Scene : client::Transport {
   void Step() {
     const uint8_t choice = input_.ConsumeIntegral<uint8_t>();
     if (choice < 40) return Pass(choice % 8 * 15ms);
-    if (choice < 80) return PlayPeer(input_, *gateway_.replica);
+    if (choice < 80) return gateway_.serving() ? PlayPeer(input_, gateway_) : void();
     if (choice < 130) return PlayApplication(choice);
     if (choice < 160) return gateway_.server.OnBytes(now_, stranger_, Improvise<frame::FromLibrary>(input_));
     if (choice < 164) return gateway_.server.OnClosed(now_, std::exchange(stranger_, gateway_.Accept(now_)));

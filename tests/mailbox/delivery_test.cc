@@ -12,7 +12,7 @@ TEST_F(Deliveries, MessagesComeInOrderBetweenUpAndDown) {
   const AssociationId id = a().replica->Open();
   a().replica->Arrive(id, "one");
   a().replica->Arrive(id, "two");
-  a().replica->Close(id);
+  a().End(id);
   Run();
   EXPECT_THAT(application.Receive(), ElementsAre("up 1", "one", "two", "down 1"));
 }
@@ -126,7 +126,7 @@ TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   application.Send(id, "queued");
   Run();
   application.Send(id, "too late");
-  a().replica->Close(id);
+  a().End(id);
   Run();
   EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("unknown in flight", "never sent queued", "down 1",
                                                                      "never sent too late"));

@@ -158,7 +158,7 @@ TEST_F(Lineages, OldJournalRepeatsNothingAndCallsNothingNeverSent) {
   const AssociationId ended = a().replica->Open();
   const Bytes old_journal = a().replica->log;
   a().replica->Arrive(id, "not in the journal");
-  a().replica->Close(ended);
+  a().End(ended);
   application->Send(id, "forgotten");
   Run();
   a().replica->Transmit(id);

@@ -83,7 +83,7 @@ TEST_F(Twins, RestartedApplicationGoesOnFromItsLastCommitAtOnce) {
   const AssociationId kept = a().replica->Open();
   const AssociationId gone = a().replica->Open();
   const AssociationId closing = a().replica->Open();
-  a().replica->Close(gone);
+  a().End(gone);
   a().replica->Arrive(kept, "committed");
   Application& first = StartOwner({.auto_commit = false});
   first.Receive();
@@ -91,7 +91,7 @@ TEST_F(Twins, RestartedApplicationGoesOnFromItsLastCommitAtOnce) {
   a().replica->Arrive(kept, "seen");
   Run();
   Kill(first);
-  a().replica->Close(closing);
+  a().End(closing);
   a().replica->Open();
   Application& second = Start();
   Run();
@@ -108,7 +108,7 @@ TEST_F(Twins, SuccessorIsToldOfEveryAssociationHoweverMany) {
   Kill(first);
   Application& second = Start();
   for (uint64_t i = 0; i < 10; ++i, Run(1ms))
-    a().replica->Close(a().replica->associations.NextAfter({1'010'000 + 300 * i}).value());
+    a().End(a().replica->associations.NextAfter({1'010'000 + 300 * i}).value());
   Run();
   std::vector<client::Event> events;
   second.core.Receive(events, SIZE_MAX);

@@ -33,6 +33,10 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   void Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool salvaged);
   void Withdraw(Instant now);
 
+  bool serving() const { return engine_.has_value(); }
+  // Not Replica::Close: the engine would go on referring to the association.
+  void End(AssociationId id) { engine_->Abort(id); }
+
   ConnectionId Accept(Instant now, std::string authenticated = "");
   // Ends a turn. Unless `gate_shut`, the follower has its facts at once and its output leaves.
   void Turn(Instant now);

@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo test package format lint clean
+.PHONY: all setup demo test bench stalls held acceptance package format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -20,6 +20,12 @@ demo: all
 
 test: all
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
+
+# These measure what docs/results/ lacks for this commit, and rewrite the tables. BENCH holds options of hitless-bench.
+bench stalls held acceptance: all
+	@tools/setup.sh drill/hitless_bench/packages.txt
+	$(BUILD)/bin/hitless-bench run $(subst bench,speed,$@) $(BENCH); status=$$?; \
+	  $(BUILD)/bin/hitless-bench render && exit $$status
 
 package:
 	@tools/setup.sh tools/packages.txt packaging/packages.txt

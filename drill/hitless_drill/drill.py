@@ -9,6 +9,7 @@ from .errors import CannotRun, DrillFailed
 from .faults import timeline
 from .faults.injector import Injector
 from .players import peers, tally
+from .site import cores
 from .site.instruments import Capture
 from .site.topology import Topology
 from .subjects import configuration
@@ -93,6 +94,8 @@ class Drill:
                 "records": self.subject.application_records,
             },
             "scheduled": self._scheduled,
+            "hot_association": schedule.hot_association(self.setting.workload),
+            "generator_cores_busy": self._cores_busy,
             "captures": [Capture.FILE],
             "expect": {
                 name: value
@@ -145,9 +148,9 @@ class Drill:
     async def _measure(self):
         """Returns the processor time that each machine's gateway used under load."""
         await sleep_until(self.origin_ns)
-        before = self._cpu_s()
+        before, ticks = self._cpu_s(), cores.ticks()
         await sleep_until(self.load_end_ns)
-        after = self._cpu_s()
+        after, self._cores_busy = self._cpu_s(), cores.busy_since(ticks)
         return {name: after[name] - before[name] for name in after}
 
     def _cpu_s(self):

@@ -11,7 +11,7 @@ from . import options as command_line
 from .errors import CannotRun, DrillFailed
 from .progress import Progress
 from .setting import Setting
-from .site import sandbox
+from .site import cores, sandbox
 from .site.addresses import PeersNetwork
 from .workload import workload
 
@@ -20,7 +20,8 @@ def main(tools, arguments):
     options = command_line.parse(arguments)
     try:
         chosen = _choose_workload(options)
-        return sandbox.run_inside(lambda inside: _run(options, _setting(options, chosen, inside, tools)))
+        machine_cores = cores.reserve(options.cores) if options.cores else {}
+        return sandbox.run_inside(lambda inside: _run(options, _setting(options, chosen, inside, tools, machine_cores)))
     except CannotRun as error:
         return _complain(error)
 
@@ -51,7 +52,7 @@ def _heading(options):
     return {"workload": name, "description": description, "scale": options.scale}
 
 
-def _setting(options, chosen, inside, tools):
+def _setting(options, chosen, inside, tools, machine_cores):
     return Setting(
         workload=chosen,
         sandbox=inside,
@@ -65,6 +66,8 @@ def _setting(options, chosen, inside, tools):
         network=PeersNetwork(options.ipv6),
         overrides=tuple(options.set),
         pcap=options.pcap,
+        machine_cores=machine_cores,
+        via_standby=options.via_standby,
     )
 
 

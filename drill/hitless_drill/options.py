@@ -28,6 +28,7 @@ def parse(arguments):
     add(
         "--keep", type=_output, metavar="DIR", help="keeps the records, logs and configuration in a new or empty folder"
     )
+    add("--status", type=_output, metavar="OUT", help="writes the primary's own status, as a line of JSON a second")
     add("--ipv6", action="store_true", help="puts the peers' network on IPv6")
 
     subject = parser.add_argument_group("what to test")
@@ -36,7 +37,9 @@ def parse(arguments):
     kind("--baseline", dest="subject", action="store_const", const="baseline", help="a plain usrsctp endpoint")
     add = subject.add_argument
     add("--arbiter", choices=("embedded", "etcd"), default="embedded", help="etcd has three members and TLS")
-    add("--bin", type=Path, metavar="DIR", help="takes `hitless` from another build")
+    add("--bin", type=Path, metavar="DIR", help="takes `hitless` and the application from another build")
+    add("--cores", type=_checked(int, schema.integer(1, 1024)), metavar="N", help="reserves so many for each machine")
+    add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")
     add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")
 
     mode = (

@@ -25,6 +25,8 @@ class Setting:
     old_gateways: Path | None = None  # The build that an upgrade starts from.
     member: int | None = None  # Which pair of a fleet this is.
     pcap: Path | None = None
+    machine_cores: dict = field(default_factory=dict)  # For each machine that has cores of its own, which.
+    via_standby: bool = False
     notes: list = field(default_factory=list)  # For the report: what was left out, and why.
 
     def path(self, relative):
@@ -40,6 +42,11 @@ class Setting:
 
     def hitless(self, old=False):
         return _built((old and self.old_gateways or self.gateways) / "hitless")
+
+    def application(self):
+        """It contains the client library, which belongs to the build under test."""
+        theirs = self.gateways / "hitless-drill-application"
+        return theirs if theirs.exists() else self.tool(theirs.name)
 
     @property
     def pair(self):

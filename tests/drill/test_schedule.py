@@ -67,3 +67,9 @@ def test_churn_closes_and_at_once_opens(draw):
     assert len(closes) == pytest.approx(600, rel=0.15)
     assert (entries["kind"][closes + 1] == schedule.OPEN).all()
     assert (entries["association"][closes + 1] == entries["association"][closes]).all()
+
+
+def test_a_hot_association_takes_its_share(draw):
+    counts = np.sort(np.bincount(np.concatenate(draw("skew = 0\nhot_share = 0.8"))["association"]))
+    assert counts[-1] / counts.sum() == pytest.approx(0.8, abs=0.01)
+    assert counts[-2] < 2 * counts[0]

@@ -6,6 +6,7 @@ import time
 
 from ..drill import Drill
 from ..subjects.arbiters import ARBITERS
+from . import status_log
 
 
 async def run(setting, progress, options, play_faults):
@@ -16,7 +17,9 @@ async def run(setting, progress, options, play_faults):
         await arbiter.bring_up()
     await drill.set_up()
     progress.origin_ns = choose_origin(pairs=1)
+    asking = asyncio.ensure_future(status_log.keep(drill, progress.origin_ns, options.status))
     await play([drill], progress, play_faults)
+    asking.cancel()
     await drill.finish()
     status = judge(setting, options.json, options.html)
     if status != 0 and not options.keep:

@@ -94,7 +94,8 @@ def install(setting, hosts):
 def _install(setting, host, index, own):
     peers = setting.workload.peers
     profile, own_addresses = peers.profile_of(index), own[0].peer_addresses
-    gateway = ",".join(list(setting.network.service.values())[: 1 if setting.subject == "single" else 2])
+    service = list(setting.network.service.values())[: 1 if setting.subject == "single" else 2]
+    gateway = ",".join(reversed(service) if setting.via_standby else service)
     verb = "dial" if peers.initiator == "peer" else "listen"
     table, record = setting.path(f"peers/{index}.table"), f"peers/{index}.record"
     table.write_text("".join(f"{each.index} {each.peer_port} {addresses.SCTP_PORT} {gateway} {verb}\n" for each in own))

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from . import linux
+from .cores import running_on
 
 
 @dataclass(frozen=True)
@@ -36,6 +37,7 @@ class Host:
     disk: object = None
     programs: list = field(default_factory=list)
     namespace: int = field(default_factory=lambda: _new_namespace())
+    cores: list | None = None  # Those that its programs are kept on.
     frozen: bool = False
     _switching: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -59,7 +61,7 @@ class Host:
             linux.ip(*lines)
 
     def start(self, program):
-        with self.entered():
+        with self.entered(), running_on(self.cores):
             program.start()
 
     def run(self, *command):

@@ -17,6 +17,8 @@ class Topology:
         self.machines = {
             name: self._machine(name) for name in addresses.MACHINES[: 2 if setting.subject == "pair" else 1]
         }
+        for name, host in self.machines.items():
+            host.cores = setting.machine_cores.get(name)
         self.peers = [self._peer(index) for index in range(peer_count)]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
         self.arbiter = arbiter

@@ -43,7 +43,7 @@ def write(setting, topology, machine, arbiter, associations):
         *tables, name = dotted.split(".")
         _table(document, tables)[name] = value
     path = setting.path(f"{machine}.toml")
-    path.write_text("".join(f"{name} = {_toml(value)}\n" for name, value in document.items()))
+    path.write_text(toml_text(document))
     return path
 
 
@@ -73,6 +73,10 @@ def _table(document, names):
     for name in names:
         document = document.setdefault(name, {})
     return document
+
+
+def toml_text(document):
+    return "".join(f"{name} = {_toml(value)}\n" for name, value in document.items())
 
 
 def _toml(value):

@@ -39,7 +39,7 @@ class SingleGateway(Subject):
         records = setting.path("application")
         records.mkdir()
         self.application_records = [records.name]
-        command = [setting.tool("hitless-drill-application"), "--name", configuration.APPLICATION, "--record", records]
+        command = [setting.application(), "--name", configuration.APPLICATION, "--record", records]
         command += ["--key-file", configuration.key_file(setting, "application")]
         command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
         command += ["--schedule", peers.outbound_schedule(setting), *(["--twin"] if len(hosts) > 1 else [])]

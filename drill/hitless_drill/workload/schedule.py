@@ -48,6 +48,22 @@ def write_outbound(workload, path):
     return source.messages
 
 
+def hot_association(workload):
+    return int(_by_rank(workload)[0]) if workload.traffic.hot_share else None
+
+
+def _by_rank(workload):
+    return np.random.default_rng([workload.seed, _RANKS]).permutation(workload.peers.associations)
+
+
+def _weights(workload):
+    traffic = workload.traffic
+    weights = np.arange(1, workload.peers.associations + 1, dtype=float) ** -float(traffic.skew)
+    if traffic.hot_share and len(weights) > 1:
+        weights[0] = weights[1:].sum() * traffic.hot_share / (1 - traffic.hot_share)
+    return weights
+
+
 def _first_fault_s(workload):
     return min((fault.at_s for fault in workload.fault), default=math.inf)
 
@@ -74,8 +90,8 @@ class _Source:
         self._workload = workload
         self._per_s = per_s
         self._random = np.random.default_rng([workload.seed, stream])
-        self._by_rank = np.random.default_rng([workload.seed, _RANKS]).permutation(count)
-        self._weights = np.arange(1, count + 1, dtype=float) ** -float(workload.traffic.skew)
+        self._by_rank = _by_rank(workload)
+        self._weights = _weights(workload)
         self._never_idle = count - round(count * workload.traffic.idle_share)  # The idle ones have the last ranks.
         self._drawn = np.zeros(count, np.int64)
 

@@ -62,6 +62,7 @@ class Traffic:
     sizes: tuple = key(((250, 1.0),), rows(bytes=integer(32, 2**20), weight=number()))
     skew: float = key(1.0, number())
     idle_share: float = key(0.0, number(0, 1))
+    hot_share: float = key(0.0, number(0, 0.999))
     bursts: tuple = key((), rows(at_s=number(), for_s=positive, multiplier=number()))
 
 

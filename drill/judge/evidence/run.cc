@@ -134,7 +134,9 @@ Run ReadRun(const fs::path& folder) {
           .application_records = ReadPaths(manifest.at("application").at("records"), folder),
           .captures = ReadPaths(manifest.at("captures"), folder),
           .scheduled = {manifest.at("scheduled").at("inbound"), manifest.at("scheduled").at("outbound")},
-          .expect = ReadExpectations(manifest.at("expect"))};
+          .expect = ReadExpectations(manifest.at("expect")),
+          .hot_association = Optional<uint32_t>(manifest, "hot_association"),
+          .generator_cores_busy = Optional<double>(manifest, "generator_cores_busy")};
   if (run.end <= run.load_start) throw std::runtime_error("the run ends before it starts");
   for (const Json& address : manifest.at("addresses")) run.addresses.push_back(ReadAddress(address));
   for (const Json& machine : manifest.at("machines")) {

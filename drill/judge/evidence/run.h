@@ -94,6 +94,8 @@ struct Run {
   std::vector<Fault> faults;  // Those that struck, in that order.
   std::vector<ArbiterRecord> arbiter;
   std::vector<MachineUsage> machines;
+  std::optional<uint32_t> hot_association;
+  std::optional<double> generator_cores_busy;  // From 0 to 1.
 
   size_t associations() const { return peer_of.size(); }
   size_t ProfileOf(uint32_t association) const { return peers[peer_of[association]].profile; }

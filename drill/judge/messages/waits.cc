@@ -30,6 +30,8 @@ void Waits::Add(const peer::Entry& message, Time delivered) {
 
   by_profile_[run_.ProfileOf(message.association)].Add(wait);
   (behind_fault ? behind_faults_ : others_).Add(wait);
+  if (run_.hot_association.value_or(message.association) != message.association) beside_hot_.Add(wait);
+  if (delivered <= run_.load_end) ++delivered_under_load_;
   if (wait > longest_.wait) longest_ = {wait, message};
 
   ++series_[bins_.Of(delivered)].delivered;

@@ -27,6 +27,8 @@ class Waits {
   const std::vector<Histogram>& by_profile() const { return by_profile_; }
   const Histogram& behind_faults() const { return behind_faults_; }
   const Histogram& others() const { return others_; }
+  const Histogram& beside_hot() const { return beside_hot_; }
+  uint64_t delivered_under_load() const { return delivered_under_load_; }
   const Longest& longest() const { return longest_; }
   const std::vector<Bin>& series() const { return series_; }
   // For each fault, the longest wait that ended after it struck and before a later one did.
@@ -39,6 +41,8 @@ class Waits {
   std::vector<Histogram> by_profile_;
   Histogram behind_faults_;
   Histogram others_;
+  Histogram beside_hot_;  // Of every association but the hot one, if there is one.
+  uint64_t delivered_under_load_ = 0;
   Longest longest_;
   std::vector<Bin> series_;
   std::vector<Duration> after_fault_;

@@ -56,6 +56,9 @@ void AddBreakdowns(const Verdict& verdict, Json& report) {
     json["not_offered"] = verdict.sender(direction).not_offered();
     json["behind_faults"] = ToJson(verdict.receiver(direction).waits().behind_faults());
     json["not_behind_faults"] = ToJson(verdict.receiver(direction).waits().others());
+    if (verdict.run.hot_association) json["beside_hot"] = ToJson(verdict.receiver(direction).waits().beside_hot());
+    json["carried_per_s"] = Rounded(static_cast<double>(verdict.receiver(direction).waits().delivered_under_load()) /
+                                    verdict.run.SecondsInto(verdict.run.load_end));
     json["generator_lateness"] = ToJson(verdict.sender(direction).lateness());
   }
   for (size_t profile = 0; profile < verdict.run.profiles.size(); ++profile) {
@@ -128,6 +131,7 @@ Json Report(const Verdict& verdict) {
   AddCost(verdict, report);
   AddRecovery(verdict, report);
   report["generator_was_the_limit"] = verdict.generator_was_the_limit;
+  if (run.generator_cores_busy) report["generator_cores_busy"] = Rounded(*run.generator_cores_busy);
   report["capture"] = {{"packets", verdict.wire.packets}, {"dropped", verdict.findings.Count(Defect::kCaptureDropped)}};
   report["defects"] = Json::object();
   for (const auto& [defect, finding] : verdict.findings.all()) report["defects"][KeyOf(defect)] = finding.count;

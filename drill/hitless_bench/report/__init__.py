@@ -1,0 +1,1 @@
+"""From results to the tables and plots of the documents."""

@@ -1,0 +1,56 @@
+"""A takeover with gigabytes held: the queues are filled, the primary is wiped, and it rejoins before they drain."""
+
+import math
+from typing import NamedTuple
+
+from ..trial import Trial
+
+GIGABYTES = (0, 1, 2, 4)
+
+_WINDOW = 8 * 2**20  # So that chance does not close a window before the total is reached.
+
+
+class _Kind(NamedTuple):
+    blocked_by: str
+    filled: str
+    size: int
+    bytes_per_s: float
+    peers: dict = {}
+
+
+KINDS = {
+    "unread": _Kind("stop-reading", "inbound_per_s", 8000, 250e6),
+    # With one stream, all that follows the missing chunk must wait for it.
+    "out-of-order": _Kind("withhold", "inbound_per_s", 8000, 150e6, {"streams": 1}),
+    # An association has one hole, and so one message that is not whole. It takes many, and large ones.
+    "half-reassembled": _Kind("withhold", "inbound_per_s", 2**20, 150e6, {"streams": 1, "associations": 8000}),
+    "unacknowledged": _Kind("peers-stop-reading", "outbound_per_s", 8000, 250e6, {"receive_window": 16384}),
+}
+
+
+def measure(session, run):
+    trials = [_trial(name, gigabytes) for gigabytes in GIGABYTES for name in KINDS]
+    session.measure_all(trials, run)
+
+
+def _trial(name, gigabytes):
+    kind = KINDS[name]
+    fill_s = math.ceil(gigabytes * 2**30 / kind.bytes_per_s)
+    death_s = 1 + fill_s + 1.5
+    free_s = death_s + 3 + gigabytes
+    per_s = gigabytes * 2**30 / kind.size / fill_s if gigabytes else 0
+    traffic = {"inbound_per_s": 0, "outbound_per_s": 0, "sizes": [[kind.size, 1]], "skew": 0, kind.filled: per_s}
+    traffic["bursts"] = [[0, 1, 0], [1 + fill_s, free_s, 0]]
+    document = {
+        "duration_s": free_s,
+        "peers": {"profile": "quick", "receive_window": _WINDOW} | kind.peers,
+        "traffic": traffic,
+        "network": {"adoption": True},
+        "fault": [
+            {"at_s": 0.5, "do": kind.blocked_by, "for_s": free_s - 0.5},
+            {"at_s": death_s, "do": "wipe", "target": "primary", "for_s": 1},
+        ],
+        "expect": {"max_stall_ms": 120_000, "takeover_ms": 150, "takeovers": 1},
+    }
+    options = ("--set", f"group.default.send_buffer={_WINDOW}")
+    return Trial("held", f"{name}-{gigabytes}", "pair", document, options, patience_s=180, weighs_held=True)

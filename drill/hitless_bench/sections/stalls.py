@@ -1,0 +1,34 @@
+"""The worst stall when the primary loses power for good, for every kind of peer and every way of steering it."""
+
+import itertools
+
+from ..trial import Trial, power_off
+
+STACKS = ("usrsctp", "linux")
+PROFILES = ("carrier", "tuned", "quick", "asconf", "stock", "bare")
+STEERINGS = ("plain", "adoption", "shadowing")
+
+_LONGEST_S = 200
+
+
+def case(stack, profile, steering):
+    return f"{stack}-{profile}-{steering}"
+
+
+def measure(session, run):
+    # In this order the cells that take a minute begin first.
+    cells = itertools.product(STEERINGS, reversed(PROFILES), STACKS)
+    session.measure_all([_trial(stack, profile, steering) for steering, profile, stack in cells], run, cores_each=3)
+
+
+def _trial(stack, profile, steering):
+    transport = "ip" if stack == "linux" else "udp"
+    light = {
+        "duration_s": 8,
+        "peers": {"count": 2, "associations": 200, "stack": stack, "transport": transport, "profile": profile},
+        "traffic": {"inbound_per_s": 2000, "outbound_per_s": 2000},
+        "network": {} if steering == "plain" else {steering: True},
+        "fault": [power_off(5)],
+        "expect": {"max_stall_ms": _LONGEST_S * 1000, "takeovers": 1},
+    }
+    return Trial("stalls", case(stack, profile, steering), "pair", light, patience_s=_LONGEST_S)

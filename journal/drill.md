@@ -70,3 +70,11 @@ retransmission.
 - The baseline's source address was first rewritten in the switch when A was cut. A user namespace may not rewrite
   packets with nftables, so now the host's route changes instead.
 - Guests would not boot without root: `mount` is setuid, and in a user namespace its owner is nobody. They use busybox's.
+
+## Each machine has cores of its own
+
+At first every process of a drill shared all the cores. On a quiet 32-core machine `rated` then failed, with an outbound
+p99 of 11.5 ms, and passed at 2.4 ms with `realtime_priority = 0`. Our reading is that the kernel wakes a peer or the application on
+the core that sent it a packet, where it waits behind the gateway's `SCHED_FIFO` thread. Guests, which are pinned, starved too.
+Real peers do not share a core with the gateway. So, given 24 cores, the drill reserves six for each machine and keeps
+all else off them. The workloads and their limits are the same, and `--cores 0` gives the old arrangement.

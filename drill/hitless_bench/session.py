@@ -36,8 +36,7 @@ class Session:
 
     def pinned(self, cores=_CORES_PER_MACHINE):
         """The drill's options for machines with cores of their own. The load generator keeps at least half."""
-        allowed = min(cores, self.origin.cores // 4)
-        return ("--cores", allowed) if allowed else ()
+        return "--cores", min(cores, self.origin.cores // 4)
 
     def earlier(self, **wanted):
         return self._store.find(origin=self.origin, **wanted)

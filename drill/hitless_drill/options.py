@@ -8,6 +8,7 @@ from pathlib import Path
 from .site.sandbox import PRIVATE_MOUNT
 from .workload import schema
 
+_CORES_PER_MACHINE = 6
 _EPILOG = """Exits with 0 if the workload's expectations hold, with 1 if they do not, and with 2 for a bad file or a
 machine that cannot offer the load. docs/drill.md says more."""
 
@@ -38,7 +39,7 @@ def parse(arguments):
     add = subject.add_argument
     add("--arbiter", choices=("embedded", "etcd"), default="embedded", help="etcd has three members and TLS")
     add("--bin", type=Path, metavar="DIR", help="takes `hitless` and the application from another build")
-    add("--cores", type=_checked(int, schema.integer(1, 1024)), metavar="N", help="reserves so many for each machine")
+    add("--cores", type=_checked(int, schema.integer(0, 1024)), metavar="N", help="reserves so many for each machine")
     add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")
     add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")
 
@@ -61,6 +62,9 @@ def parse(arguments):
         parser.error(f"this kind of run needs the pair, not --{options.subject}")
     if options.keep and options.keep.exists() and (not options.keep.is_dir() or any(options.keep.iterdir())):
         parser.error(f"--keep: {options.keep} is not an empty folder")
+    if options.cores is None:
+        roomy = len(os.sched_getaffinity(0)) >= 4 * _CORES_PER_MACHINE
+        options.cores = _CORES_PER_MACHINE if roomy and options.scale == 1 and not options.fleet else 0
     return options
 
 

@@ -3,7 +3,8 @@
 # hitless_drill(NAME WORKLOAD [OPTION...])
 function(hitless_drill name workload)
   add_test(NAME drills/${name}
-    COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/hitless-drill ${CMAKE_CURRENT_SOURCE_DIR}/${workload}.toml ${ARGN})
+    COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/hitless-drill ${CMAKE_CURRENT_SOURCE_DIR}/${workload}.toml ${ARGN}
+            --cores 0)  # Several run at once, and would all reserve the same ones.
   set_tests_properties(drills/${name} PROPERTIES LABELS drills PROCESSORS 3 TIMEOUT 180)
 endfunction()
 

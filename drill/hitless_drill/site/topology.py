@@ -19,6 +19,8 @@ class Topology:
         }
         for name, host in self.machines.items():
             host.cores = setting.machine_cores.get(name)
+            if host.cores:
+                setting.note(f"Each machine had {len(host.cores)} cores of its own.")
         self.peers = [self._peer(index) for index in range(peer_count)]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
         self.arbiter = arbiter

@@ -45,7 +45,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its journal."
+          summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its journal."
 
       - alert: HitlessUnfenced
         expr: hitless_fenced == 0 and on (pair, node) hitless_protected

@@ -10,7 +10,7 @@ using replication::Position;
 // A ticket is a segment and a position, so that one from an earlier journal is recognised.
 constexpr int kPositionBits = 40;
 
-// Usually the journal is struck from the record long before this. Where it cannot be, output waits for the disk.
+// Unless the journal is struck from the record first, output waits until a new segment has been written.
 constexpr Duration kRetryAfter = 1s;
 
 }  // namespace

@@ -25,7 +25,8 @@ struct Config {
   bool shadowing = false;  // implies adoption
 
   bool journal_always = false;
-  Duration slow_journal = 400ms;  // a disk that holds up output this long is given up, and tried again later
+  bool journal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
+  Duration slow_journal = 400ms;  // a disk that holds up output this long is bad
 };
 
 }  // namespace hitless::pair

@@ -33,6 +33,7 @@ PrimaryRules::PrimaryRules(const Config& config, const Watch& watch, const Mate&
 
 void PrimaryRules::Step(const Progress& progress) {
   if (promised()) promised_on_ = record().sequence;
+  linked_ = progress.linked;
   if (!gating_) WatchCandidate(progress.follower);
   if (gating_) WatchGatingMate(progress.follower);
   WatchJournal(progress.journal);
@@ -120,7 +121,7 @@ void PrimaryRules::LengthenProbation() {
   behind_at_ = watch_.awake();
 }
 
-// Waiting for a bad disk would end every association. So it is struck from the record, as a bad standby is.
+// A bad disk that we can do without is struck from the record, as a bad standby is, and tried again later.
 void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
   if (record().journal.id != journal_id_) {
     journal_id_ = record().journal.id;
@@ -129,18 +130,22 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
       journal_rest_ = Doubled(journal_rest_);
       journal_rests_until_ = watch_.awake() + journal_rest_;
       log_.Write(Severity::kAlarm, "journal_given_up",
-                 fmt::format("The disk is full, failing or too slow. Going on without the journal for {:.0f} ms: while "
-                             "there is no standby, a crash of this machine would lose confirmed messages.",
+                 fmt::format("The disk is full, failing or too slow. Going on without the journal for {:.0f} ms.",
                              Milliseconds(journal_rest_)));
     }
   }
-  journal_troubled_ =
+  const bool bad =
       journal && journal->durable.id == journal_id_ && (journal->failed || journal->delay > config_.slow_journal);
+  journal_troubled_ = bad && can_spare_journal();
+  if (!std::exchange(awaiting_disk_, bad && !journal_troubled_) && awaiting_disk_) {
+    log_.Write(Severity::kAlarm, "journal_awaited",
+               "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
+  }
 }
 
 std::optional<uint64_t> PrimaryRules::journal() const {
   const bool needed = config_.journal_always || (!config_.single && !has_standby());
-  if (!needed || watch_.awake() < journal_rests_until_) return std::nullopt;
+  if (!needed || (can_spare_journal() && watch_.awake() < journal_rests_until_)) return std::nullopt;
   return record().journal.id;
 }
 
@@ -208,7 +213,7 @@ bool PrimaryRules::stuck() const { return watch_.AwakeSince(unhindered_at_) >= c
 std::optional<std::string> PrimaryRules::WhyUnprotected() const {
   if (config_.single) return "this is a single gateway";
   if (!mate_.alive()) return Describe(Trouble::kSilent);
-  if (!mate_.LogNetwork()) return Describe(Trouble::kNoLink);
+  if (!mate_.LogNetwork() || (has_standby() && !linked_)) return Describe(Trouble::kNoLink);
   if (arbiter_.stray()) return "the arbiter has lost the pair's record";
   if (arbiter_.lost()) return "the arbiter cannot be reached";
   if (mate_.stance().role == Role::kRetired) return "the mate is handing applications what it had left";

@@ -54,6 +54,7 @@ class PrimaryRules {
 
   const Record& record() const { return *arbiter_.record(); }
   bool has_standby() const { return gating_ && record().standby; }
+  bool can_spare_journal() const { return has_standby() || (config_.journal_optional && !config_.single); }
   bool promised() const { return mate_.stance().promise == record().sequence || promised_on_ == record().sequence; }
 
   const Config& config_;
@@ -66,6 +67,7 @@ class PrimaryRules {
   std::optional<Incarnation> gating_;
   std::optional<Incarnation> dismissed_;
   bool admitted_ = false;  // the record has been seen to name gating_
+  bool linked_ = false;
   Trouble trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;
 
@@ -77,7 +79,8 @@ class PrimaryRules {
 
   uint64_t journal_id_;
   uint64_t next_journal_id_;
-  bool journal_troubled_ = false;
+  bool journal_troubled_ = false;  // bad, and to be struck from the record
+  bool awaiting_disk_ = false;     // bad, and not to be spared
   Duration journal_rest_{};
   Instant journal_rests_until_ = kLongAgo;
 

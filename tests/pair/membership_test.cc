@@ -44,6 +44,7 @@ struct Machine {
   bool running = true;
   bool heard = true;
   bool reaches_arbiter = true;
+  bool disk_full = false;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
 };
 
@@ -65,6 +66,10 @@ class Pair : public testing::Test {
     Progress progress;
     if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
       progress.follower = {other.membership.self().incarnation, true, true, true};
+    }
+    progress.linked = progress.follower.has_value();
+    if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
+      progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full};
     }
     while (self.membership.Step(progress)) continue;
     while (const auto request = self.arbiter.PollRequest()) {
@@ -129,6 +134,20 @@ TEST_F(Pair, PrimaryWaitsForItsStandbyUntilItSeesTheDropLand) {
   a_->reaches_arbiter = true;
   Run(500ms);
   EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheJournalIsOptional) {
+  b_->running = false;
+  Run(100ms);
+  const uint64_t journal = world_.store.record->journal.id;
+  a_->disk_full = true;
+  Run(2s);
+  EXPECT_EQ(a_->membership.primary()->journal(), journal);
+
+  a_->config.journal_optional = true;
+  Run(10ms);
+  EXPECT_EQ(a_->membership.primary()->journal(), std::nullopt);
+  EXPECT_NE(world_.store.record->journal.id, journal);
 }
 
 TEST_F(Pair, PromiseLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {

@@ -160,6 +160,7 @@ void ReadPair(Section& file, Config& config) {
   });
   file.Table("journal", [&](Section& section) {
     section.Read("always", pair.journal_always);
+    section.Read("optional", pair.journal_optional);
     section.Read("slow_ms", pair.slow_journal, 10ms, 1h);
     section.Read("slack", config.node.journal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
   });

@@ -70,7 +70,7 @@ Settings SettingsOf(const Config& config) {
       {"failover", DigestOf(pair.heartbeat_interval, pair.suspect_after, pair.slow_standby, pair.afresh_after)},
       {"link", DigestOf(pair.link_fallback)},
       {"steering", DigestOf(pair.adoption, pair.shadowing)},
-      {"journal", DigestOf(pair.journal_always, pair.slow_journal, config.node.journal_slack)},
+      {"journal", DigestOf(pair.journal_always, pair.journal_optional, pair.slow_journal, config.node.journal_slack)},
       {"kernel", DigestOf(config.kernel.fence, config.kernel.hook)},
       {"application", DigestOf(config.applications)},
       {"application_tls", DigestOf(config.application_tls)},

@@ -24,6 +24,7 @@ pair::Config DrawPair(Dice& dice, Class kind) {
   pair.shadowing = !pair.single && dice.Percent(15);
   pair.adoption = !pair.single && (pair.shadowing || dice.Percent(25));
   pair.journal_always = dice.Percent(pair.single ? 80 : 25);
+  pair.journal_optional = dice.Percent(50);
   return pair;
 }
 

@@ -1,0 +1,14 @@
+# A lone primary with a bad disk waits
+
+**The problem.** With the mate gone, output gates on the journal. If the disk is then full, failing or very slow, one
+of two promises has to give: that associations stay up, or that what is confirmed is saved.
+
+**First choice, and why it was wrong.** The first version struck the journal from the record after 400 ms, erased it,
+raised an alarm and went on from memory, on the grounds that a dropped association drops calls. But a crash after that
+loses messages that peers have seen SACKed, including those that the erased journal had held safely. It would be
+reported, and it would still be loss that the gateway chose. A stall only costs time, and if it ends associations the
+peers know exactly which messages were not acknowledged.
+
+**Now.** A lone primary waits, says so (`journal_awaited`), and tries a new segment each second. The mate's return ends
+the wait too, since a catch-up needs no disk. With a standby in sync a bad journal is still struck from the record, as
+nothing depends on it. Operators who would rather keep the calls can set `journal.optional`. The simulator draws both.

@@ -52,7 +52,9 @@ void Closer::Flush(Bundler& bundler) {
 
   const size_t path = paths_.Best();
   if (tcb_.state == State::kShutdownSent) {
-    const wire::Shutdown shutdown{Wrap(tcb_.inbound.received.cumulative())};
+    Tsn cumulative = tcb_.inbound.received.cumulative();
+    if (!tcb_.withheld.empty()) cumulative = std::min(cumulative, Previous(tcb_.withheld.front().tsn));
+    const wire::Shutdown shutdown{Wrap(cumulative)};
     shutdown.Write(bundler.Add(paths_.RouteTo(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
   } else {
     bundler.AddChunk(paths_.RouteTo(path), wire::ChunkType::kShutdownAck);

@@ -221,7 +221,7 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
 }
 
 std::optional<Event> Session::ToEvent(const mailbox::Received& received, bool genuine) {
-  if (!genuine || received.message.payload.empty()) return std::nullopt;
+  if (!genuine) return std::nullopt;
   return Event{ToMessage(received.association, received.message)};
 }
 

@@ -100,10 +100,6 @@ void Attachment::Welcome(Bytes& out) {
 
 bool Attachment::CanDeliver() const {
   const Position& position = mailbox_.position();
-  if (delivered_ < position.last && delivered_ >= position.committed) {
-    const Delivery& next = mailbox_.at(delivered_.next());
-    if (next.hollow() && service_.associations.SendingOf(next.association())) return false;
-  }
   return credit_ > 0 && delivered_ < position.last && delivered_ - position.committed < frame::kMaxUncommitted;
 }
 

@@ -21,11 +21,9 @@ struct Received {
   static constexpr uint8_t kKind = 1;
   AssociationId association;
   sctp::Message message;
-  uint64_t tsn = 0;   // only of one that is not acknowledged until it is committed
-  uint32_t size = 0;  // of the same; its payload is empty until the peer sends it again to this node
 
   friend bool operator==(const Received&, const Received&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.association, self.message, self.tsn, self.size); }
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.message); }
 };
 
 struct SendFailed {
@@ -59,9 +57,6 @@ class Delivery {
   explicit Delivery(Received received) : received_(std::move(received)) {}
   explicit Delivery(Notice notice) : notice_(std::make_unique<const Notice>(std::move(notice))) {}
 
-  void Fill(Payload payload) { received_.message.payload = std::move(payload); }
-  bool hollow() const { return !notice_ && received_.message.payload.empty(); }
-  AssociationId association() const { return received_.association; }
   void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
 
   friend bool operator==(const Delivery& a, const Delivery& b) {
@@ -72,6 +67,6 @@ class Delivery {
   Received received_;
   std::unique_ptr<const Notice> notice_;
 };
-static_assert(sizeof(Delivery) == 48);
+static_assert(sizeof(Delivery) == 32);
 
 }  // namespace hitless::mailbox

@@ -13,9 +13,7 @@ struct Cost {
   size_t bytes = 0;
 };
 
-Cost CostOf(const Received& received) {
-  return {received.association, sctp::Charge(received.tsn != 0 ? received.size : received.message.payload.size())};
-}
+Cost CostOf(const Received& received) { return {received.association, sctp::Charge(received.message.payload.size())}; }
 Cost CostOf(const SendFailed& failed) { return {{}, sctp::Charge(failed.send.message.payload.size())}; }
 Cost CostOf(const auto&) { return {{}, sctp::Charge(sizeof(Notice))}; }
 
@@ -23,7 +21,7 @@ Cost CostOf(const auto&) { return {{}, sctp::Charge(sizeof(Notice))}; }
 
 void Mailbox::Append(Delivery delivery) {
   position_.last = position_.last.next();
-  Enter(position_.last, deliveries_.emplace_back(std::move(delivery)));
+  Enter(deliveries_.emplace_back(std::move(delivery)));
 }
 
 void Mailbox::Claim(InstanceId owner) {
@@ -61,7 +59,7 @@ bool Mailbox::Commit(DeliveryNumber through, const std::optional<Bytes>& checkpo
 bool Mailbox::Restate(DeliveryNumber number, Delivery delivery) {
   if (number <= position_.committed) return true;
   if (number < before_first() || number > position_.last) return false;
-  if (number == before_first()) Enter(number, deliveries_.emplace_front(std::move(delivery)));
+  if (number == before_first()) Enter(deliveries_.emplace_front(std::move(delivery)));
   return true;
 }
 
@@ -75,15 +73,11 @@ const Down* Mailbox::NextClosingAfter(AssociationId id) const {
   return next == closing_.end() ? nullptr : next->second;
 }
 
-void Mailbox::Enter(DeliveryNumber number, const Delivery& delivery) {
+void Mailbox::Enter(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
     const Cost cost = CostOf(content);
     associations_->ChargeUnread(cost.window, cost.bytes);
-    Overloaded{[&](const Received& received) {
-                 if (received.tsn != 0)
-                   associations_->Withhold(received.association, {{received.tsn}, number.value, delivery.hollow()});
-               },
-               [&](const Up& up) { opening_.insert(up.info.id); },
+    Overloaded{[](const Received&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
                [&](const SendFailed&) { failed_send_bytes_ += cost.bytes; },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
@@ -93,10 +87,7 @@ void Mailbox::Leave(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
     const Cost cost = CostOf(content);
     associations_->RefundUnread(cost.window, cost.bytes);
-    Overloaded{[&](const Received& received) {
-                 if (received.tsn != 0) associations_->Release(received.association, {received.tsn});
-               },
-               [&](const Up& up) { opening_.erase(up.info.id); },
+    Overloaded{[](const Received&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
                [&](const SendFailed&) { failed_send_bytes_ -= cost.bytes; },
                [&](const Down& down) { closing_.erase(down.info.id); }}(content);
   });

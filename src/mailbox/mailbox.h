@@ -23,9 +23,6 @@ class Mailbox {
       : associations_(&associations), position_(std::move(position)) {}
 
   void Append(Delivery delivery);
-  void Fill(DeliveryNumber number, Payload payload) {
-    deliveries_[number - before_first() - 1].Fill(std::move(payload));
-  }
   void Claim(InstanceId owner);
   void SkipMissing();
   void Distrust();  // it may be behind what its application has seen
@@ -49,7 +46,7 @@ class Mailbox {
 
  private:
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
-  void Enter(DeliveryNumber number, const Delivery& delivery);
+  void Enter(const Delivery& delivery);
   void Leave(const Delivery& delivery);
 
   sctp::Store* associations_;

@@ -31,13 +31,6 @@ class Store : public sctp::User {
 
   void OnUp(const std::string& application, const sctp::AssociationInfo& info) override;
   void OnMessage(const std::string& application, AssociationId id, sctp::Message message) override;
-  void OnNoted(const std::string& application, AssociationId id, uint64_t tsn, uint32_t size,
-               sctp::Message message) override {
-    Open(application).Append(Delivery(Received{id, std::move(message), tsn, size}));
-  }
-  void OnResent(const std::string& application, uint64_t token, Payload payload) override {
-    Open(application).Fill({token}, std::move(payload));
-  }
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send,
                     sctp::SendOutcome outcome) override;

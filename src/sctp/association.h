@@ -20,7 +20,6 @@ class Association {
 
   // The packet's verification tag is right.
   Outcome OnPacket(const Incoming& incoming);
-  void OnCommitted() { receiver_.OnCommitted(); }
   void Shutdown() { closer_.Begin(); }
   void RepeatShutdownAck() { closer_.Remind(); }
   void Probe(Side from) { heartbeats_.Probe(from); }

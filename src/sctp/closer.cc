@@ -52,9 +52,7 @@ void Closer::Flush(Bundler& bundler) {
 
   const size_t path = paths_.Best();
   if (tcb_.state == State::kShutdownSent) {
-    Tsn cumulative = tcb_.inbound.received.cumulative();
-    if (!tcb_.withheld.empty()) cumulative = std::min(cumulative, Previous(tcb_.withheld.front().tsn));
-    const wire::Shutdown shutdown{Wrap(cumulative)};
+    const wire::Shutdown shutdown{Wrap(tcb_.inbound.received.cumulative())};
     shutdown.Write(bundler.Add(paths_.RouteTo(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
   } else {
     bundler.AddChunk(paths_.RouteTo(path), wire::ChunkType::kShutdownAck);

@@ -64,9 +64,6 @@ struct Config {
   std::array<std::vector<IpAddress>, 2> addresses;
   std::vector<Listener> listeners;
   std::vector<Dial> dials;
-  // An experiment: whole messages are not replicated, and are acknowledged only once the application has committed
-  // them.
-  bool sack_after_commit = false;
   size_t max_associations = 200'000;
   size_t receive_memory = 8192 * kMiB;  // over all associations
   size_t send_memory = 8192 * kMiB;

@@ -57,10 +57,6 @@ void Engine::Abort(AssociationId id) {
 }
 
 void Engine::OnWindowOpened(AssociationId id) {
-  if (parts_->context.config.sack_after_commit) {
-    if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->roster.Attend(*tcb).OnCommitted();
-    return;
-  }
   // One that has not been resumed yet will tell its window when it is.
   const Association* const association = parts_->roster.Find(id);
   if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());

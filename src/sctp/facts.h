@@ -54,27 +54,6 @@ struct MessageReceived {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn, self.message); }
 };
 
-// As MessageReceived, but the payload stays on the primary: the peer still has it.
-struct MessageNoted {
-  static constexpr uint8_t kType = 20;
-  AssociationId id;
-  Tsn tsn;
-  uint32_t size = 0;
-  Message message;
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.id, self.tsn, self.size, self.message.stream, self.message.unordered, self.message.payload_protocol);
-  }
-};
-
-// The peer has sent again a message that this node had only noted.
-struct PayloadResent {
-  static constexpr uint8_t kType = 21;
-  AssociationId id;
-  Tsn tsn;
-  Payload payload;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn); }
-};
-
 struct ChunkHeld {
   static constexpr uint8_t kType = 6;
   AssociationId id;
@@ -174,10 +153,9 @@ struct SendRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.queued); }
 };
 
-using Fact =
-    std::variant<MessageReceived, MessageNoted, PayloadResent, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld,
-                 MessageAssembled, ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged,
-                 SteeringChanged, AsconfAnswered, TombstonesRestated, ImageRestated, ChunkRestated, SendRestated>;
+using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
+                          ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
+                          AsconfAnswered, TombstonesRestated, ImageRestated, ChunkRestated, SendRestated>;
 
 class Recorder {
  public:

@@ -10,12 +10,7 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
   }
 
   const bool its_turn = data.unordered || data.ssn == expected;
-  if (its_turn && data.beginning && data.ending && context_.config.sack_after_commit) {
-    ++context_.counters.messages_received;
-    const auto size = static_cast<uint32_t>(data.payload.size());
-    context_.recorder.Record(
-        MessageNoted{tcb_.id, tsn, size, {Payload(data.payload), data.payload_protocol, data.stream, data.unordered}});
-  } else if (its_turn && data.beginning && data.ending) {
+  if (its_turn && data.beginning && data.ending) {
     ++context_.counters.messages_received;
     context_.recorder.Record(
         MessageReceived{tcb_.id, tsn, {Payload(data.payload), data.payload_protocol, data.stream, data.unordered}});

@@ -14,20 +14,13 @@ constexpr size_t kBytesPerSack = 2000;
 }  // namespace
 
 Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler) {
-  const bool was_due = std::exchange(sack_due_, true);
+  sack_due_ = true;
   last_source_ = incoming.route.remote;
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
   if (tsn <= received.highest()) hole_watch_.OnRetransmission();
 
   if (received.Contains(tsn)) {
-    for (const Tcb::Withheld& withheld : tcb_.withheld) {
-      if (withheld.tsn != tsn) continue;
-      // The application is slow. A closed window tells the peer so, and that its retransmissions are only probes.
-      application_is_slow_ = application_is_slow_ || !withheld.hollow;
-      if (withheld.hollow) context_.recorder.Record(PayloadResent{tcb_.id, tsn, Payload(data.payload)});
-      return std::nullopt;
-    }
     if (incoming.replayed()) return std::nullopt;  // The peer sent it only once.
     ++context_.counters.duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
@@ -40,13 +33,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
                      wire::CauseCode::kInvalidStream, stream);
     return std::nullopt;
   }
-  const size_t withheld = tcb_.withheld.size();
-  const Outcome outcome = Take(tsn, data);
-  if (tcb_.withheld.size() > withheld && received.ranges().empty()) {  // There is nothing new to say yet.
-    sack_due_ = was_due;
-    bytes_since_sack_ = 0;
-  }
-  return outcome;
+  return Take(tsn, data);
 }
 
 Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
@@ -96,25 +83,10 @@ void Receiver::Flush(Bundler& bundler) {
 
 void Receiver::WriteSack(Bundler& bundler) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  std::vector<ReceivedTsns::Range> ranges;
-  auto withheld = tcb_.withheld.begin();
-  const auto add_all_but_withheld = [&](ReceivedTsns::Range range) {
-    for (; withheld != tcb_.withheld.end() && withheld->tsn <= range.last; range.first = withheld++->tsn.next()) {
-      if (range.first < withheld->tsn) ranges.push_back({range.first, Previous(withheld->tsn)});
-    }
-    if (range.first <= range.last) ranges.push_back(range);
-  };
-  Tsn cumulative = received.cumulative();
-  if (withheld != tcb_.withheld.end() && withheld->tsn <= cumulative) {
-    cumulative = Previous(withheld->tsn);
-    add_all_but_withheld({withheld->tsn, received.cumulative()});
-  }
-  for (const ReceivedTsns::Range& range : received.ranges()) add_all_but_withheld(range);
-  wire::Sack sack{.cumulative = Wrap(cumulative), .window = window_.Advertise()};
-  if (application_is_slow_) sack.window = 0;
+  wire::Sack sack{.cumulative = Wrap(received.cumulative()), .window = window_.Advertise()};
   const auto has_room = [&] { return sack.size() + wire::Sack::kEntrySize <= tcb_.max_fragment_size(); };
-  const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - cumulative); };
-  for (const ReceivedTsns::Range& range : ranges) {
+  const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - received.cumulative()); };
+  for (const ReceivedTsns::Range& range : received.ranges()) {
     if (has_room() && !hole_watch_.hides_gaps()) sack.gaps.push_back({offset(range.first), offset(range.last)});
   }
   for (const wire::Tsn duplicate : duplicates_) {

@@ -21,10 +21,6 @@ class Receiver {
   void OnPacketEnd(Bundler& bundler);
 
   void RequestSack() { sack_due_ = true; }
-  void OnCommitted() {
-    sack_due_ = true;
-    application_is_slow_ = false;
-  }
   bool window_update_due() const { return window_.DeservesUpdate(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
@@ -51,7 +47,6 @@ class Receiver {
   size_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
   bool sack_due_ = false;
-  bool application_is_slow_ = false;
 };
 
 }  // namespace hitless::sctp

@@ -19,9 +19,6 @@ class Store {
   void ChargeUnread(AssociationId id, size_t bytes);
   void RefundUnread(AssociationId id, size_t bytes);
 
-  void Withhold(AssociationId id, Tcb::Withheld withheld);
-  void Release(AssociationId id, Tsn tsn);
-
   struct Sending {
     std::string_view application;
     uint16_t streams = 0;
@@ -66,8 +63,6 @@ class Store {
 
   // store_messages.cc: messages pass through them.
   bool On(const MessageReceived& fact);
-  bool On(const MessageNoted& fact);
-  bool On(const PayloadResent& fact);
   bool On(const ChunkHeld& fact);
   bool On(const ChunkRestated& fact);
   bool On(const MessageAssembled& fact);

@@ -41,44 +41,6 @@ bool Store::On(const MessageReceived& fact) {
   return true;
 }
 
-bool Store::On(const MessageNoted& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
-  if (!tcb || fact.message.stream >= tcb->inbound.next_ssn.size() || !Receive(*tcb, fact.tsn)) return false;
-  if (!fact.message.unordered) {
-    Ssn& next_ssn = tcb->inbound.next_ssn[fact.message.stream];
-    next_ssn = next_ssn.next();
-  }
-  user_.OnNoted(tcb->application, fact.id, fact.tsn.value, fact.size, fact.message);
-  return true;
-}
-
-bool Store::On(const PayloadResent& fact) {
-  Tcb* const tcb = TouchIfUp(fact.id);
-  if (!tcb) return false;
-  for (Tcb::Withheld& withheld : tcb->withheld) {
-    if (withheld.tsn != fact.tsn || fact.payload.empty()) continue;
-    withheld.hollow = false;
-    user_.OnResent(tcb->application, withheld.token, fact.payload);
-  }
-  return true;
-}
-
-void Store::Withhold(AssociationId id, Tcb::Withheld withheld) {
-  Tcb* const tcb = table_.Find(id);
-  if (!tcb) return;
-  auto at = tcb->withheld.end();
-  while (at != tcb->withheld.begin() && at[-1].tsn > withheld.tsn) --at;
-  tcb->withheld.insert(at, withheld);
-}
-
-void Store::Release(AssociationId id, Tsn tsn) {
-  Tcb* const tcb = table_.Find(id);
-  if (!tcb) return;
-  const auto found = std::find_if(tcb->withheld.begin(), tcb->withheld.end(),
-                                  [&](const Tcb::Withheld& withheld) { return withheld.tsn == tsn; });
-  if (found != tcb->withheld.end()) tcb->withheld.erase(found);
-}
-
 bool Store::On(const ChunkHeld& fact) {
   Tcb* const tcb = TouchIfUp(fact.id);
   if (!tcb || !Fits(*tcb, fact.chunk.stream, fact.chunk.payload) || !Receive(*tcb, fact.tsn)) return false;

@@ -40,14 +40,7 @@ struct Tcb : Control {
   InboundPosition inbound;
   ReassemblyQueue held;
   SendQueue outbound;
-  struct Withheld {
-    Tsn tsn;
-    uint64_t token;  // the user's name for it
-    bool hollow;
-    friend bool operator==(const Withheld&, const Withheld&) = default;
-  };
-  std::vector<Withheld> withheld;  // received but not to be acknowledged yet, ascending
-  size_t unread = 0;               // delivered and not yet consumed, in Charge() units
+  size_t unread = 0;  // delivered and not yet consumed, in Charge() units
 };
 
 }  // namespace hitless::sctp

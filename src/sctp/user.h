@@ -69,9 +69,6 @@ class User {
   virtual ~User() = default;
   virtual void OnUp(const std::string& application, const AssociationInfo& info) = 0;
   virtual void OnMessage(const std::string& application, AssociationId id, Message message) = 0;
-  // The payload is empty on a follower. The user must call Store::Withhold and, once it is committed, Store::Release.
-  virtual void OnNoted(const std::string&, AssociationId, uint64_t /*tsn*/, uint32_t /*size*/, Message) {}
-  virtual void OnResent(const std::string&, uint64_t /*token*/, Payload) {}
   // The peer has cumulatively acknowledged every send of this association up to `number`.
   virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
   // Once for each unconfirmed send, in order, before OnDown.

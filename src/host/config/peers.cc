@@ -105,7 +105,6 @@ void ReadPeers(Section& file, Config& config) {
   ReadDials(file, groups, config);
   file.Table("limits", [&](Section& section) {
     constexpr int64_t kMaxMemory = int64_t{1} << 44;
-    section.Read("sack_after_commit", config.node.sctp.sack_after_commit);
     section.Read("max_associations", config.node.sctp.max_associations, 1, 10'000'000);
     section.Read("receive_memory", config.node.sctp.receive_memory, kMiB, kMaxMemory);
     section.Read("send_memory", config.node.sctp.send_memory, kMiB, kMaxMemory);

@@ -14,7 +14,7 @@ constexpr Tsn FirstLap(wire::Tsn initial) { return {(uint64_t{1} << 32) + initia
 
 constexpr wire::Tsn Wrap(Tsn tsn) { return {static_cast<uint32_t>(tsn.value)}; }
 
-// The TSN closest to `near` that looks like `wrapped` on the wire (RFC 9260, 1.6).
+// The TSN closest to `near` that looks like `wrapped` on the wire (RFC 9260, 2.6).
 constexpr Tsn Unwrap(wire::Tsn wrapped, Tsn near) { return {near.value + (wrapped - Wrap(near))}; }
 
 constexpr Tsn Previous(Tsn tsn) { return {tsn.value - 1}; }

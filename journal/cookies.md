@@ -1,0 +1,23 @@
+# Cookies that work on either machine, once
+
+**The problem.** A cookie made by one machine must be honoured by the other, whose clock is unrelated. And it must open
+at most one association: the standby replays old packets, and a COOKIE ECHO with DATA behind it, replayed after its
+association had closed, would deliver that DATA twice. RFC 9260 allows that within the cookie's lifetime; we cannot.
+
+| option | |
+| --- | --- |
+| Wall-clock time in the cookie | Safety would rest on two clocks agreeing |
+| A replicated clock that ticks by facts | Writes to the journal while nothing happens |
+| Tombstones for one cookie lifetime | Unbounded under churn; if bounded, unsafe exactly then |
+| **A stamp of (epoch, time since that primary began), 4,096 tombstones, and a floor** | |
+
+Only the last was built. Stamps are ordered without comparing clocks. When a tombstone is forgotten, the floor rises to
+its stamp, and every cookie at or under the floor is stale. So the bound costs at worst a repeated handshake, and only
+if 4,096 associations close, one of them opened since, between a cookie's making and its echo.
+
+**The cost.** A predecessor's cookie has no known age, so it lives for one lifetime from the takeover, however old it
+is. If it was ever used, the tombstones or the floor still stop it.
+
+**An INIT flood allocates nothing,** which `Footprint.InitFloodAllocatesNothing` checks by replacing `malloc`. OpenSSL 3's
+`HMAC()` makes 13 allocations and takes 2.0 µs for 200 bytes. The few lines of RFC 2104 over its older SHA-256 interface make
+none and take 0.35 µs, and a test compares them with OpenSSL's.

@@ -44,6 +44,9 @@ class Mailbox {
     return a.position_ == b.position_ && a.deliveries_ == b.deliveries_;
   }
 
+  // Some of the oldest are still to be restated.
+  bool lacks_deliveries() const { return before_first() > position_.committed; }
+
  private:
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
   void Enter(const Delivery& delivery);

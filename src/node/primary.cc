@@ -138,7 +138,7 @@ void Primary::Listen() {
 
 Instant Primary::EndTurn() {
   MatchFollowersToRules();
-  barrier_.Pass(context_.membership.confirmed_at(), gate_);
+  PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
@@ -149,6 +149,15 @@ Instant Primary::EndTurn() {
   const bool more = (mate_ && mate_->follower().wants_turn()) || (journal_ && journal_->follower().wants_turn()) ||
                     (!queued_.empty() && wants_input());
   return more ? context_.watch.now() : kNever;
+}
+
+void Primary::PassBarrier() {
+  const Instant confirmed_at = context_.membership.confirmed_at();
+  if (barrier_.oldest() >= confirmed_at) return;
+  // While the refusal of an INIT waited, the peer may have repeated it with success.
+  barrier_.DropIf(
+      [&](const sctp::Datagram& denial) { return sctp::ReachesAssociation(log_.replica().associations, denial); });
+  barrier_.Pass(confirmed_at, gate_);
 }
 
 void Primary::MatchFollowersToRules() {

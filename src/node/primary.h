@@ -54,6 +54,7 @@ class Primary final : private sctp::PacketSink {
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
   void Listen();
+  void PassBarrier();
   void MatchFollowersToRules();
   replication::LogIndex Committed() const;
   void Release();

@@ -9,7 +9,9 @@ Retiree::Retiree(Context& context, Replica& replica) : context_(context), log_(r
   context_.environment.Write(Severity::kAlarm, "salvaging",
                              "This node's state may be old or incomplete, so it resumes no association. Applications "
                              "get what it has, and are told that messages may be missing.");
-  mailbox::DeclareSalvaged(replica.mailboxes, log_);
+  // Closing releases the messages that wait behind a lost one, which a better copy may have. Applications ignore
+  // messages that come after this declaration, so only a copy that may be the last puts it off.
+  if (!context_.membership.may_be_last()) mailbox::DeclareSalvaged(replica.mailboxes, log_);
 }
 
 std::optional<mailbox::Service> Retiree::Prepare() {
@@ -19,6 +21,7 @@ std::optional<mailbox::Service> Retiree::Prepare() {
     return std::nullopt;
   }
   serving_ = true;
+  if (context_.membership.may_be_last()) mailbox::DeclareSalvaged(replica.mailboxes, log_);
   const pair::Record& term = context_.membership.term();
   journal_.emplace(context_, log_, replication::JournalName{pair::kUnnamedJournal, term.lineage, term.epoch},
                    replication::Position{});

@@ -91,12 +91,11 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
 bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
   if (!record()) return true;
   if (!reading.record) return request.known_sequence == 0;
-  const auto restored_by_us = [&](const Record& ours) {
-    return ours.sequence == reading.record->sequence && ours.primary == reading.record->primary;
-  };
-  if (stray_) return reading == trusted_ || std::any_of(unsettled_.begin(), unsettled_.end(), restored_by_us);
-  return reading.arbiter == trusted_.arbiter && reading.record->lineage.realm == record()->lineage.realm &&
-         reading.record->sequence >= request.known_sequence;
+  if (reading.record->lineage.realm != record()->lineage.realm) return false;
+  // Only a restore, to which both nodes have agreed, puts a later record of our realm into another store.
+  if (stray_)
+    return reading == trusted_ || (reading.arbiter == stray_->arbiter && reading.record->sequence > sequence());
+  return reading.arbiter == trusted_.arbiter && reading.record->sequence >= request.known_sequence;
 }
 
 void Arbiter::Learn(const Reading& reading) {

@@ -37,7 +37,7 @@ bool Membership::Step(const Progress& progress) {
       StepJoining();
       break;
     case Role::kCatchingUp:
-      StepCatchingUp();
+      StepCatchingUp(progress);
       break;
     case Role::kStandby:
       StepStandby();
@@ -125,15 +125,16 @@ void Membership::StepJoining() {
   if (is_named_primary()) Become(Role::kPrimary);
 }
 
-void Membership::StepCatchingUp() {
+void Membership::StepCatchingUp(const Progress& progress) {
+  const auto leave = [&] { progress.whole ? StepAside() : Rejoin(); };
   if (corrupt_) return Rejoin();
   if (is_named_standby()) return Become(Role::kStandby);
-  if (dismissed_ || !record() || record()->primary != term_.primary || record()->epoch != term_.epoch) return Rejoin();
+  if (dismissed_ || !record() || record()->primary != term_.primary || record()->epoch != term_.epoch) return leave();
   if (mate_.IsAliveAs(term_.primary.incarnation)) return;
   // The primary may have swapped us in with its last breath, so we keep what we have until that is beyond doubt.
   if (mate_.silence() < config_.arbiter_poll) arbiter_.ReadSoon();
   const bool read_since = arbiter_.confirmed_at() > mate_.lease_granted_until() + config_.arbiter_timeout;
-  if (read_since) Rejoin();
+  if (read_since) leave();
 }
 
 void Membership::StepStandby() {
@@ -195,15 +196,23 @@ void Membership::Rejoin() {
 
 // The record has gone on without us, but whoever it names may be dead, and our state the best that is left.
 void Membership::StepAside() {
+  const bool was_primary = role_ == Role::kPrimary;
   Rejoin();
-  remains_ = {.lineage = term_.lineage, .epoch = term_.epoch, .sound = false};
+  remains_ = {.lineage = term_.lineage, .epoch = term_.epoch, .mark = {kUnnamedJournal}, .sound = was_primary};
 }
 
 void Membership::Retire(bool salvaging) {
   incarnation_ = {random_.Next()};
   salvaging_ = salvaging;
+  may_be_last_ = remains_ && remains_->sound && !HadSuccessor();
   retired_from_ = term_.lineage;
   Become(Role::kRetired);
+}
+
+// Whether the record shows that another epoch of our lineage came after ours.
+bool Membership::HadSuccessor() const {
+  return record() && record()->lineage.realm == term_.lineage.realm &&
+         record()->lineage.first_epoch != term_.epoch.next();
 }
 
 Record Membership::Successor(Reason reason) {

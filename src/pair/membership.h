@@ -37,6 +37,8 @@ class Membership {
   const Record& term() const { return term_; }
   // Of a retired node: its state may be incomplete, or not the last of its lineage.
   bool salvaging() const { return salvaging_; }
+  // Of one that is salvaging: no better copy of its state is known of.
+  bool may_be_last() const { return may_be_last_; }
   // Of a joining node: it keeps what it has until it finds a primary to follow.
   bool has_remains() const { return remains_.has_value(); }
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
@@ -56,7 +58,7 @@ class Membership {
   bool NobodyCanRestore() const;
   void ConsiderPromise();
   void StepJoining();
-  void StepCatchingUp();
+  void StepCatchingUp(const Progress& progress);
   void StepStandby();
   void StepPrimary(const Progress& progress);
   void StepRetired(const Progress& progress);
@@ -66,6 +68,7 @@ class Membership {
   void StepAside();
   void Retire(bool salvaging);
   Record Successor(Reason reason);
+  bool HadSuccessor() const;
   bool SuspectsPrimary() const;
   bool GrantsLease() const;
 
@@ -97,6 +100,7 @@ class Membership {
   bool dismissed_ = false;
   bool corrupt_ = false;
   bool salvaging_ = false;
+  bool may_be_last_ = false;
   bool stray_reported_ = false;
 };
 

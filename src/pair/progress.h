@@ -25,16 +25,17 @@ struct Progress {
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<JournalProgress> journal;    // of a primary
   bool linked = false;                       // of a follower
+  bool whole = false;                        // of a follower: it has had the whole snapshot
   bool drained = false;                      // of a retired node: applications have taken everything
   bool proven_stale = false;                 // an application has seen more than this state holds
 };
 
-// What a starting node found in its journal.
+// What a starting node found in its journal, or a node that has lost its say still has in memory.
 struct Remains {
   Lineage lineage;
   Epoch epoch;
   JournalMark mark;
-  bool sound = false;  // a whole snapshot, and no damage after it
+  bool sound = false;  // all that its epoch's primary revealed, as far as the node can tell
 };
 
 }  // namespace hitless::pair

@@ -18,6 +18,13 @@ class Barrier {
   // the association's end may itself be a fact that is not yet committed.
   void Pass(Instant confirmed_at, OutputGate& gate);
 
+  // Forgets the packets for which `is_overtaken` holds.
+  void DropIf(auto&& is_overtaken) {
+    std::erase_if(waiting_, [&](const Waiting& waiting) {
+      return is_overtaken(sctp::Datagram{waiting.route, waiting.packet});
+    });
+  }
+
   // When the oldest waiting packet was made; kNever if there is none.
   Instant oldest() const { return waiting_.empty() ? kNever : waiting_.front().made_at; }
 

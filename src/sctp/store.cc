@@ -1,5 +1,7 @@
 #include "sctp/store.h"
 
+#include "wire/packet.h"
+
 namespace hitless::sctp {
 
 bool Store::Apply(const Fact& fact) {
@@ -125,6 +127,13 @@ std::optional<AssociationId> Store::NextAfter(AssociationId id) const {
     if (tcb->is_up()) return tcb->id;
   }
   return std::nullopt;
+}
+
+bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
+  const wire::CommonHeader header = wire::Packet::Parse(outgoing.packet).value().header;
+  const Tcb* const tcb = store.table().FindByEndpoint(
+      {outgoing.route.remote, header.destination_port, header.source_port, outgoing.route.transport});
+  return tcb && tcb->is_up() && tcb->identity.peer_tag == header.tag;
 }
 
 bool operator==(const Store& a, const Store& b) {

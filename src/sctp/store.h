@@ -88,6 +88,9 @@ class Store {
   size_t queues_lacking_ = 0;
 };
 
+// Whether a packet of ours bears the peer's tag of an association that is up, so that the peer would act on it.
+bool ReachesAssociation(const Store& store, const Datagram& outgoing);
+
 // Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,
 // because the peer has been told that we have it.
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool salvaged = false);

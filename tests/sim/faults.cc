@@ -165,6 +165,7 @@ void Faults::LoseArbiter(Machine&) {
 void Faults::ResetArbiter(Machine&) {
   const bool wipe = dice_.Percent(50);
   Announce(wipe ? "arbiter wiped" : "arbiter restored");
+  ++site_.circumstances.arbiter_resets;
   wipe ? site_.arbiter.Wipe() : site_.arbiter.RestoreBackup();
 }
 

@@ -122,7 +122,8 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
   }
   std::vector<client::Association> up;
   for (const auto& [id, account] : associations_) {
-    const bool forgotten = account.up && circumstances_.state_destroyed && ToldOfLossSince(*account.up);
+    const bool forgotten =
+        account.up && (circumstances_.state_destroyed || circumstances_.retired_unseen) && ToldOfLossSince(*account.up);
     if (account.up && !account.down && !forgotten) up.push_back(id);
   }
   if (up.size() > established.size()) return fmt::format("one of {:x} has ended without a Down", fmt::join(up, ", "));

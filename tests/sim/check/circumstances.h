@@ -18,6 +18,10 @@ struct Circumstances {
   // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
   bool lineage_ended = false;
 
+  // A node retired with nothing left to hand over, so nobody learnt which commit had been its last.
+  bool retired_unseen = false;
+  size_t arbiter_resets = 0;
+
   // A reader that has stopped, or an application that is down, stops the clock.
   int stopped_readers = 0;
   Instant flowing_since;

@@ -157,6 +157,7 @@ void Ledger::CheckStall(const Entry& entry) {
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && !entry.skipped)) return true;
+  if (entry.seen && circumstances_.retired_unseen) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed);
 }

@@ -28,6 +28,7 @@ class Ledger : public Witness {
   TransactionNumber next_transaction() const { return transactions_.size(); }
   TransactionNumber Propose(TransactionNumber parent, std::vector<client::Event> events, std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
+  const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }
   const AssociationBook& book() const { return book_; }
 

@@ -50,8 +50,7 @@ void PeerAssociation::OnChunk(size_t path, const Chunk& chunk) {
     case ChunkType::kCookieEcho:
       return Send(path, {{ChunkType::kCookieAck}});
     case ChunkType::kAbort:
-      // A gateway that has sent SHUTDOWN COMPLETE rightly takes what still comes to be out of the blue.
-      ending_ = state_ == State::kShutdownAckSent ? Ending::kShutdown : Ending::kAborted;
+      ending_ = MeaningOfAbort(chunk);
       break;
     case ChunkType::kShutdown:
       return OnShutdown(chunk);
@@ -66,6 +65,14 @@ void PeerAssociation::OnChunk(size_t path, const Chunk& chunk) {
     default:
       break;
   }
+}
+
+Ending PeerAssociation::MeaningOfAbort(const Chunk& chunk) const {
+  // A gateway that has sent SHUTDOWN COMPLETE rightly takes what still comes to be out of the blue.
+  if (state_ == State::kShutdownAckSent) return Ending::kShutdown;
+  // The refusal of an earlier INIT can be overtaken by the handshake that followed it.
+  constexpr uint16_t kOutOfResource = 4;
+  return Reader(chunk.value).U16() == kOutOfResource ? Ending::kRefused : Ending::kAborted;
 }
 
 void PeerAssociation::OnHeartbeatAck(const Chunk& chunk) {

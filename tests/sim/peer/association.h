@@ -44,6 +44,7 @@ class PeerAssociation {
   enum class State { kEstablished, kShutdownPending, kShutdownSent, kShutdownReceived, kShutdownAckSent };
 
   void OnChunk(size_t path, const Chunk& chunk);
+  Ending MeaningOfAbort(const Chunk& chunk) const;
   void OnHeartbeatAck(const Chunk& chunk);
   void OnShutdown(const Chunk& chunk);
   void SendData();

@@ -10,7 +10,7 @@ using Conversation = size_t;
 enum class Ending {
   kByChoice,  // the peer aborted or restarted, or its handshake got no answer
   kShutdown,
-  kRefused,  // by an ABORT during the handshake
+  kRefused,  // by an ABORT in answer to the handshake
   kAborted,
   kRestarted,
   kTimedOut,

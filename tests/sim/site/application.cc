@@ -139,7 +139,8 @@ void Application::HandleNews(const client::Event& event) {
   if (event.As<client::Deposed>()) {
     run_.Trace(name_, "is deposed");
     run_.Count("application: deposed");
-    run_.Require(commits_, "the only instance was deposed");
+    // After two resets nothing orders the lineages, and the library may have to return to one that it had given up.
+    run_.Require(commits_ || ledger_.circumstances().arbiter_resets >= 2, "the only instance was deposed");
     Forget();
   }
   if (const auto* refused = event.As<client::Refused>()) throw Violation{"refused: " + refused->reason};

@@ -55,7 +55,9 @@ void Gateway::ReportCounters() const {
 
 Instant Gateway::Turn() {
   const Instant deadline = node_->Turn(machine_.now());
-  if (role() == node::Role::kRetired) machine_.around.circumstances.lineage_ended = true;
+  if (std::exchange(has_just_retired_, false) && role() != node::Role::kRetired) {
+    machine_.around.circumstances.retired_unseen = true;
+  }
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
     SpringTrap();
@@ -185,6 +187,9 @@ void Gateway::Close(ConnectionId connection) {
 void Gateway::Write(Severity, std::string_view event, std::string_view message) {
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
+  if (event == "role_changed" && role() == node::Role::kRetired) {
+    has_just_retired_ = machine_.around.circumstances.lineage_ended = true;
+  }
   Do(Effect::kEvent, [] {});
 }
 

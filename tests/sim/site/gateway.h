@@ -76,6 +76,7 @@ class Gateway final : public Program, private node::Environment {
   std::string name_;
   std::optional<Trap> trap_;
   bool holding_ = false;
+  bool has_just_retired_ = false;
   std::vector<Action> held_;
   ConnectionId last_connection_;
   std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;

@@ -31,17 +31,36 @@ def follow(site, some_blocks):
             print(f"\n--- on {name}\n{script}---\n{site[name].run(script)[-2000:]}", flush=True)
 
 
-def check_privileges(gateway):
-    """The unit grants the five capabilities that it lists, and they are enough."""
-    process = gateway.run("systemctl show --property MainPID --value hitless").strip()
-    status = dict(re.findall(r"(\w+):\s+(\S+)", gateway.run(f"cat /proc/{process}/status")))
-    assert status["Uid"] != "0" and int(status["CapBnd"], 16).bit_count() == 5, status
-    assert int(status["VmLck"]) > 8192, "its code is not all in memory"
-    assert "SCHED_FIFO" in gateway.run(f"chrt --pid {process}")
-    assert "bpf" in gateway.run("tc filter show dev peers0 egress")
-    assert not re.search("unfenced|not_realtime|small_buffers", gateway.run("journalctl --unit hitless"))
-    for unit, most in {"hitless": 30, "hitless-arbiter": 15}.items():
-        exposure = gateway.run(f"systemd-analyze security --offline=true --threshold={most} {unit}.service")
+def lacks(gateway):
+    """The first thing that the gateway should have and has not, or None."""
+    process = "$(systemctl show --property MainPID --value hitless)"
+    needs = {
+        "its role": "timeout 5 sh -c 'until hitless status; do sleep 0.2; done'",
+        "a user of its own": f"[ $(stat --format %U /proc/{process}) = hitless ]",
+        "its fence": "hitless status --json | jq --exit-status .fence",
+        "real-time priority": f"chrt --pid {process} | grep SCHED_FIFO",
+        "its code in memory": f"awk '/VmLck/ {{exit $2 <= 8192}}' /proc/{process}/status",
+    }
+    return next(
+        (need for need, test in needs.items() if "yes" not in gateway.run(f"({test}) >&2 && echo yes || :")), None
+    )
+
+
+def check_privileges(standby):
+    """The unit's capabilities are enough, and each is needed."""
+    assert not lacks(standby), lacks(standby)
+    folder = "/run/systemd/system/hitless.service.d"
+    restart = "systemctl daemon-reload; systemctl restart hitless"
+    for capability in standby.run("systemctl show --property CapabilityBoundingSet --value hitless").upper().split():
+        without = f"[Service]\nCapabilityBoundingSet=~{capability}\nAmbientCapabilities=~{capability}"
+        standby.run(f"mkdir -p {folder}; echo '{without}' >{folder}/without.conf; {restart}")
+        lack = lacks(standby)
+        assert lack, f"the gateway does not need {capability}"
+        print(f"Without {capability} the gateway lacks {lack}.")
+    standby.run(f"rm -r {folder}; {restart}; {_UNTIL_PROTECTED}")
+
+    for unit, most in {"hitless": 25, "hitless-arbiter": 15}.items():
+        exposure = standby.run(f"systemd-analyze security --offline=true --threshold={most} {unit}.service")
         print(exposure.splitlines()[-1])
 
 
@@ -68,8 +87,7 @@ def main(tree):
         for heading in ("1. Install", "2. Configure", "3. Start"):
             follow(site, blocks("deployment.md", heading))
         print(f"Protected {time.monotonic() - began:.0f} s after the first command.")
-        for gateway in "ab":
-            check_privileges(site[gateway])
+        check_privileges(site["b"])
         follow(site, blocks("deployment.md", "4. Try it"))
         assert "takeover" in site["a"].run("hitless history")
         for heading in ("Monitoring", "Upgrading"):

@@ -3,6 +3,7 @@
 PRESET ?= release
 BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
+SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
 .PHONY: all setup demo test bench stalls held acceptance package format lint clean
@@ -33,11 +34,12 @@ package:
 
 format: setup
 	clang-format -i $(SOURCES)
-	black --quiet drill tests/drill
+	black --quiet $(SCRIPTS)
 
 lint: all
+	black --check --quiet --diff $(SCRIPTS)
 	clang-format --dry-run --Werror $(SOURCES)
-	run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) '$(CURDIR)/(src|client)/'
+	run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) '$(CURDIR)/($(BUILD)/)?(src|client)/'
 
 clean:
 	rm -rf build

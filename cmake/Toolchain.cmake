@@ -21,6 +21,7 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-s
 if(HITLESS_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # The instrumentation misleads it.
 endif()
 if(HITLESS_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

@@ -13,6 +13,7 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb) {
   }
   std::stable_sort(by_turn.begin(), by_turn.end(), [](const auto& a, const auto& b) { return a.first < b.first; });
   std::vector<Extent> extents;
+  extents.reserve(by_turn.size());
   for (const auto& [turn, extent] : by_turn) extents.push_back(extent);
   return extents;
 }

@@ -60,7 +60,7 @@ absl::Status Gateway::MeetMateAndArbiter() {
     heartbeats_.push_back(*std::move(socket));
   }
   auto arbiter = arbiter::Connect(ArbiterPart(config_));
-  if (arbiter.ok()) arbiter_ = *std::move(arbiter);
+  if (arbiter.ok()) arbiter_ = std::move(*arbiter);
   return arbiter.status();
 }
 

@@ -104,7 +104,7 @@ absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
   absl::StatusOr<FileDescriptor> socket = transport_ == sctp::Transport::kUdp
                                               ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, second)
                                               : BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
-  if (socket.ok()) sockets_[static_cast<size_t>(queue)] = *std::move(socket);
+  if (socket.ok()) sockets_[static_cast<size_t>(queue)] = std::move(*socket);
   return socket.status();
 }
 

@@ -102,7 +102,9 @@ absl::Status Doorkeeper::SetApplications(const Config& config) {
 absl::Status Doorkeeper::Listen(Party party, absl::StatusOr<FileDescriptor> socket) {
   if (!socket.ok()) return socket.status();
   if (listen(socket->get(), SOMAXCONN) != 0) return SystemError("listen");
-  Listener& listener = listeners_.emplace_back(party, *std::move(socket));
+  Listener& listener = listeners_.emplace_back();
+  listener.party = party;
+  listener.socket = *std::move(socket);
   listener.watch.emplace(loop_, listener.socket.get(), Urgency::kLoad, [this, &listener] { Accept(listener); });
   return absl::OkStatus();
 }

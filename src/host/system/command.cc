@@ -18,6 +18,7 @@ namespace {
 // In a process group of its own, with none of our signal settings and none of our sockets.
 absl::Status Spawn(std::vector<std::string>& command, pid_t& child) {
   std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
 

@@ -84,7 +84,7 @@ def _figures(report):
 
 def _held_mb(report, status):
     """What the primary last said that it held before it died, in the unit of the peak memory."""
-    death_s = min(fault["at_s"] for fault in report["faults"] if fault["target"] == "primary")
+    death_s = min((fault["at_s"] for fault in report["faults"] if fault["target"] == "primary"), default=0)
     before = [each for each in map(json.loads, status.read_text().splitlines()) if each["at_s"] < death_s]
     return (before[-1]["inbound_bytes"] + before[-1]["outbound_bytes"]) / 2**20 if before else None
 

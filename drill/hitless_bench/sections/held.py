@@ -8,6 +8,8 @@ from ..trial import Trial
 GIGABYTES = (0, 1, 2, 4)
 
 _WINDOW = 8 * 2**20  # So that chance does not close a window before the total is reached.
+_DIRECT_PER_S = 150e6  # Bytes.
+_THROUGH_WIRE_PER_S = 25e6  # The wire that withholds is one thread, and behind a hole every packet is SACKed.
 
 
 class _Kind(NamedTuple):
@@ -19,18 +21,20 @@ class _Kind(NamedTuple):
 
 
 KINDS = {
-    "unread": _Kind("stop-reading", "inbound_per_s", 8000, 250e6),
+    "unread": _Kind("stop-reading", "inbound_per_s", 8000, _DIRECT_PER_S),
     # With one stream, all that follows the missing chunk must wait for it.
-    "out-of-order": _Kind("withhold", "inbound_per_s", 8000, 150e6, {"streams": 1}),
+    "out-of-order": _Kind("withhold", "inbound_per_s", 8000, _THROUGH_WIRE_PER_S, {"streams": 1}),
     # An association has one hole, and so one message that is not whole. It takes many, and large ones.
-    "half-reassembled": _Kind("withhold", "inbound_per_s", 2**20, 150e6, {"streams": 1, "associations": 8000}),
-    "unacknowledged": _Kind("peers-stop-reading", "outbound_per_s", 8000, 250e6, {"receive_window": 16384}),
+    "half-reassembled": _Kind(
+        "withhold", "inbound_per_s", 2**20, _THROUGH_WIRE_PER_S, {"streams": 1, "associations": 16000}
+    ),
+    "unacknowledged": _Kind("peers-stop-reading", "outbound_per_s", 8000, _DIRECT_PER_S, {"receive_window": 16384}),
 }
 
 
 def measure(session, run):
-    trials = [_trial(name, gigabytes) for gigabytes in GIGABYTES for name in KINDS]
-    session.measure_all(trials, run)
+    trials = [_trial(name, gigabytes) for gigabytes in reversed(GIGABYTES) for name in KINDS]
+    session.measure_all(trials, run, cores_each=5)
 
 
 def _trial(name, gigabytes):
@@ -48,7 +52,7 @@ def _trial(name, gigabytes):
         "network": {"adoption": True},
         "fault": [
             {"at_s": 0.5, "do": kind.blocked_by, "for_s": free_s - 0.5},
-            {"at_s": death_s, "do": "wipe", "target": "primary", "for_s": 1},
+            {"at_s": death_s, "when": "redundant", "do": "wipe", "target": "primary", "for_s": 1},
         ],
         "expect": {"max_stall_ms": 120_000, "takeover_ms": 150, "takeovers": 1},
     }

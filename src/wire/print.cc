@@ -76,7 +76,7 @@ std::string Bracketed(const auto& parsed) { return "(" + (parsed ? Details(*pars
 }  // namespace
 
 std::string PrintChunk(const Chunk& chunk) {
-  const std::string name = Name(chunk.type());
+  std::string name = Name(chunk.type());
   switch (chunk.type()) {
     case ChunkType::kData:
       return name + Bracketed(Data::Parse(chunk));

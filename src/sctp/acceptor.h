@@ -11,7 +11,8 @@ class Acceptor {
  public:
   Acceptor(Context& context, Roster& roster) : context_(context), roster_(roster) {}
 
-  void OnInit(const Incoming& incoming);
+  // Returns the association that is in the way, if it lacks only its SHUTDOWN COMPLETE.
+  const Tcb* OnInit(const Incoming& incoming);
   // Returns the association that the rest of the packet is for, if there is one.
   const Tcb* OnCookieEcho(const Incoming& incoming);
 
@@ -28,8 +29,8 @@ class Acceptor {
 
   // acceptor_init.cc
   void Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const PeerGroup& group);
-  void Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
-              std::optional<Objection> objection = std::nullopt);
+  std::nullptr_t Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
+                        std::optional<Objection> objection = std::nullopt);
   bool RefuseIfAddressesAreNew(const Incoming& incoming, const Offer& offer, const Tcb& existing);
 
   // acceptor_cookie.cc

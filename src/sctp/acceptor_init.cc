@@ -36,13 +36,14 @@ bool Acceptor::HasRoom() const {
          context_.store.inbound_bytes() <= context_.config.receive_memory;
 }
 
-void Acceptor::OnInit(const Incoming& incoming) {
+const Tcb* Acceptor::OnInit(const Incoming& incoming) {
   const auto init = wire::Init::Parse(incoming.chunks.front());
   // RFC 9260, 3.3.2, 6.10 and 8.5.1 A.
   if (!init || init->initiate_tag == VerificationTag{} || incoming.header.tag != VerificationTag{} ||
       !incoming.chunks.without_front().empty()) {
     ++context_.counters.malformed_packets;
-    return context_.Complain("malformed_packet", "a malformed INIT", incoming.route);
+    context_.Complain("malformed_packet", "a malformed INIT", incoming.route);
+    return nullptr;
   }
   const auto read = Offer::Read(*init, incoming.route.remote, context_.config);
   if (const auto* const objection = std::get_if<Objection>(&read)) {
@@ -58,11 +59,15 @@ void Acceptor::OnInit(const Incoming& incoming) {
     return Refuse(incoming, offer.tag, "an INIT when the gateway was full", Objection{CauseCode::kOutOfResource});
   }
   if (existing && existing->state != State::kCookieWait) {
-    if (existing->is_up() && incoming.replayed() && offer.tag == existing->identity.peer_tag) return;
-    if (existing->state == State::kShutdownAckSent) return roster_.Attend(*existing).RepeatShutdownAck();  // 9.2
-    if (RefuseIfAddressesAreNew(incoming, offer, *existing)) return;
+    if (existing->is_up() && incoming.replayed() && offer.tag == existing->identity.peer_tag) return nullptr;
+    if (existing->state == State::kShutdownAckSent) {  // RFC 9260, 9.2
+      roster_.Attend(*existing).RepeatShutdownAck();
+      return existing;
+    }
+    if (RefuseIfAddressesAreNew(incoming, offer, *existing)) return nullptr;
   }
   Answer(incoming, offer, existing, owner->group);
+  return nullptr;
 }
 
 // RFC 9260, 5.2.1 and 5.2.2: otherwise anyone could take over an association by naming one of its addresses.
@@ -100,9 +105,9 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
   });
 }
 
-void Acceptor::Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
-                      std::optional<Objection> objection) {
-  if (incoming.replayed()) return;  // The old primary may have accepted it.
+std::nullptr_t Acceptor::Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
+                                std::optional<Objection> objection) {
+  if (incoming.replayed()) return nullptr;  // The old primary may have accepted it.
   ++context_.counters.inits_refused;
   context_.Complain("init_refused", what, incoming.route);
   context_.ReplyAfterBarrier(incoming, peer_tag, [&](wire::Writer& writer) {
@@ -110,6 +115,7 @@ void Acceptor::Refuse(const Incoming& incoming, VerificationTag peer_tag, std::s
       if (objection) writer.PutCause(objection->code, objection->information);
     });
   });
+  return nullptr;
 }
 
 }  // namespace hitless::sctp

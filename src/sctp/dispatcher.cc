@@ -21,12 +21,24 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
     return context_.Complain("malformed_packet", "a malformed packet", datagram.route);
   }
   Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
+  const ChunkType first = incoming.chunks.front().type();
+  if (first == ChunkType::kInit) {
+    const Tcb* const closing = acceptor_.OnInit(incoming);
+    if (closing && !incoming.replayed()) early_inits_.Keep(closing->id, datagram, context_.now);
+    return;
+  }
   Dispatch(incoming);
+  if (first == ChunkType::kShutdownComplete) RetryEarlyInits();
+}
+
+void Dispatcher::RetryEarlyInits() {
+  early_inits_.Release(
+      context_.now, [this](AssociationId id) { return !context_.store.table().Find(id); },
+      [this](const Datagram& init) { OnPacket(init, Arrival::kDirect); });
 }
 
 void Dispatcher::Dispatch(Incoming& incoming) {
   const ChunkType first = incoming.chunks.front().type();
-  if (first == ChunkType::kInit) return acceptor_.OnInit(incoming);
   if (first == ChunkType::kCookieEcho) {
     const Tcb* const tcb = acceptor_.OnCookieEcho(incoming);
     incoming.chunks = incoming.chunks.without_front();

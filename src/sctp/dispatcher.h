@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sctp/acceptor.h"
+#include "sctp/early_inits.h"
 #include "sctp/initiator.h"
 
 namespace hitless::sctp {
@@ -15,6 +16,7 @@ class Dispatcher {
 
  private:
   void Dispatch(Incoming& incoming);
+  void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);
   void Deliver(const Tcb& tcb, const Incoming& incoming);
   void LearnFrom(const Tcb& tcb, const Incoming& incoming);
@@ -23,6 +25,7 @@ class Dispatcher {
   Roster& roster_;
   Initiator& initiator_;
   Acceptor acceptor_;
+  EarlyInits early_inits_;
 };
 
 }  // namespace hitless::sctp

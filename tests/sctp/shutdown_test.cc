@@ -86,6 +86,18 @@ TEST_P(Closing, NoRestartWhileTheShutdownAckIsUnanswered) {
   EXPECT_EQ(peer.Take(), (Lines{"ERROR cause 10", "SHUTDOWN-ACK", "SHUTDOWN-ACK"}));
 }
 
+TEST_P(Closing, InitThatOvertookTheShutdownCompleteIsAnsweredWithoutBeingRepeated) {
+  Connect();
+  peer.Send(peer.Shutdown(0));
+  MaybeHandOver();
+  ScriptedPeer again(gateway);
+  again.tag = {0x22222222};
+  again.SendWithTag({}, again.Init());
+  peer.Take();
+  peer.Send(peer.Plain(kShutdownComplete));
+  EXPECT_EQ(again.Take(), Lines{"INIT-ACK"});
+}
+
 TEST_P(Closing, LatePacketAfterAGracefulCloseDrawsNoAbort) {
   Connect();
   gateway.engine().Shutdown(id);

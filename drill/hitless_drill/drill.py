@@ -1,7 +1,6 @@
 """One run, from an empty sandbox to a run folder that the judge can read."""
 
 import asyncio
-import dataclasses
 import json
 import time
 
@@ -43,7 +42,11 @@ class Drill:
             self.subject.install_application()
         self._peers, self._peer_descriptions = peers.install(setting, self.topology.peers)
         self._players = [*self._peers, *self.subject.applications.values()]
-        self._capture = Capture(setting, self.topology.machines.values(), self.topology.peers)
+        self._capture = Capture(
+            setting,
+            {name: host.port("peers").switch_side for name, host in self.topology.machines.items()},
+            ["--peers", ",".join(host.port("peers").switch_side for host in self.topology.peers)],
+        )
         self._instruments = [self._capture, *self.topology.wires.values()]
         self.injector = Injector(self.subject, self._peers)
         self.origin_ns = self.load_end_ns = None
@@ -97,11 +100,7 @@ class Drill:
             "hot_association": schedule.hot_association(self.setting.workload),
             "generator_cores_busy": self._cores_busy,
             "captures": [Capture.FILE],
-            "expect": {
-                name: value
-                for name, value in dataclasses.asdict(self.setting.workload.expect).items()
-                if value is not None
-            },
+            "expect": self.setting.workload.expect.given(),
             "faults": [blow.describe() for blow in self.injector.blows],
             "arbiter": self.subject.history,
             "machines": {

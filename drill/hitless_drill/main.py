@@ -21,7 +21,10 @@ def main(tools, arguments):
     try:
         chosen = _choose_workload(options)
         machine_cores = cores.reserve(options.cores) if options.cores else {}
-        return sandbox.run_inside(lambda inside: _run(options, _setting(options, chosen, inside, tools, machine_cores)))
+        return sandbox.run_inside(
+            lambda inside: _run(options, _setting(options, chosen, inside, tools, machine_cores)),
+            own_network=not options.plan,
+        )
     except CannotRun as error:
         return _complain(error)
 
@@ -53,10 +56,12 @@ def _heading(options):
 
 
 def _setting(options, chosen, inside, tools, machine_cores):
+    folder = options.keep or sandbox.SCRATCH / "records"
     return Setting(
         workload=chosen,
         sandbox=inside,
-        folder=options.keep or sandbox.SCRATCH / "records",
+        folder=folder,
+        keys=options.plan / "keys" if options.plan else folder / "keys",
         tools=tools,
         gateways=(options.bin or tools).resolve(),
         old_gateways=options.upgrade_from and options.upgrade_from.resolve(),
@@ -73,6 +78,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
 
 def _run(options, setting):
     try:
+        setting.keys.mkdir(parents=True, exist_ok=True)
         for stale in filter(None, (options.json, options.html)):
             stale.unlink(missing_ok=True)  # An earlier run's verdict must not pass for this one's.
         return asyncio.run(_run_mode(options, setting))
@@ -88,8 +94,11 @@ def _run(options, setting):
 async def _run_mode(options, setting):
     # Imported only now: numpy starts threads, and a process with threads cannot enter a user namespace.
     from .modes import fleet, hold, judged, soak, upgrade
+    from .spread import gather, roles
     from .faults import timeline
 
+    if options.plan:
+        return await (gather.run if options.gather else roles.run)(setting, Progress(), options)
     if options.hold:
         return await hold.run(setting, Progress())
     if options.fleet:

@@ -53,6 +53,15 @@ def parse(arguments):
     mode("--fleet", type=_checked(int, schema.integer(2, 2000)), metavar="PAIRS", help="many pairs on one etcd")
     mode("--hold", action="store_true", help="leaves a pair with an echo running, to try by hand")
 
+    spread = parser.add_argument_group("on separate machines")
+    spread.add_argument(
+        "--plan", type=_output, metavar="DIR", help="holds plan.toml, and the keys that all roles share"
+    )
+    step = spread.add_mutually_exclusive_group().add_argument
+    step("--as", dest="address", metavar="ADDRESS", help="runs the plan's roles for this address, into --keep")
+    step("--gather", type=Path, metavar="FAULTS", help="judges --keep, into which every machine's has been copied")
+    spread.add_argument("--disk", type=_output, metavar="DIR", help="for the journals and the arbiter's data")
+
     parser.set_defaults(subject="pair")
     options = parser.parse_args(arguments)
     special = options.soak or options.upgrade_from or options.fleet or options.hold
@@ -60,7 +69,14 @@ def parse(arguments):
         parser.error("name a workload, such as workloads/card-failure.toml")
     if special and options.subject != "pair":
         parser.error(f"this kind of run needs the pair, not --{options.subject}")
-    if options.keep and options.keep.exists() and (not options.keep.is_dir() or any(options.keep.iterdir())):
+    if (options.address or options.gather) and not (options.plan and options.keep):
+        parser.error("--as and --gather need --plan and --keep")
+    if (
+        not options.plan
+        and options.keep
+        and options.keep.exists()
+        and (not options.keep.is_dir() or any(options.keep.iterdir()))
+    ):
         parser.error(f"--keep: {options.keep} is not an empty folder")
     if options.cores is None:
         roomy = len(os.sched_getaffinity(0)) >= 4 * _CORES_PER_MACHINE

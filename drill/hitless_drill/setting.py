@@ -1,6 +1,6 @@
 """What one run is to be: the workload, and what the command line adds to it."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .errors import CannotRun
@@ -17,6 +17,7 @@ class Setting:
     folder: Path  # The run folder of docs/judge.md.
     tools: Path  # The instruments: the peer, the application, the capture, the judge and the wire.
     gateways: Path  # The build under test.
+    keys: Path  # A folder for keys and certificates. Those that are missing are made.
     heading: dict = field(default_factory=dict)  # For the report: the name, description and scale of the workload.
     subject: str = "pair"
     arbiter: str = "embedded"
@@ -51,6 +52,12 @@ class Setting:
     @property
     def pair(self):
         return "drill" if self.member is None else f"pair{self.member}"
+
+    def of_member(self, member):
+        workload = replace(self.workload, seed=self.workload.seed + member)
+        return replace(
+            self, workload=workload, member=member, folder=self.folder / f"pair{member}", pcap=None, notes=[]
+        )
 
     def scratch(self, name):
         return SCRATCH / self.pair / name

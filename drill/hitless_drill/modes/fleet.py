@@ -38,7 +38,7 @@ async def run(setting, progress, options):
     if any(fault.target == "arbiter" for fault in setting.workload.fault):
         raise CannotRun(f"{options.file}: a fleet shares its arbiter, so the workload may not strike it")
     progress.say(judged.introduce(setting, f"each of {options.fleet} pairs"))
-    setting.overrides = tuple(dict(_CROWDED + setting.overrides).items())
+    crowd(setting)
     progress.say("with " + ", ".join(f"{name}={value}" for name, value in setting.overrides))
     etcd = EtcdArbiter(setting)
     drills = [Drill(_setting_of(setting, member), etcd, announce=lambda *_: None) for member in range(options.fleet)]
@@ -51,15 +51,21 @@ async def run(setting, progress, options):
         _kill_leader(etcd, setting.workload, progress),
     )
     await asyncio.gather(*(drill.finish() for drill in drills))
-    return _report(drills, load, progress, options)
+    struck_ns = [drill.injector.blows[0].begin_ns for drill in drills if drill.injector.blows]
+    if struck_ns and all(struck_ns):
+        progress.say(f"The first faults struck within {(max(struck_ns) - min(struck_ns)) / 1e6:.0f} ms of each other.")
+    return report([drill.setting for drill in drills], load, progress, options)
+
+
+def crowd(setting):
+    setting.overrides = tuple(dict(_CROWDED + setting.overrides).items())
 
 
 def _setting_of(setting, member):
-    workload = dataclasses.replace(setting.workload, seed=setting.workload.seed + member)
+    own = setting.of_member(member)
     if member % 2:
-        workload = dataclasses.replace(workload, fault=(), expect=_SPARED)
-    folder = setting.folder / f"pair{member}"
-    return dataclasses.replace(setting, workload=workload, member=member, folder=folder, pcap=None, notes=[])
+        own.workload = dataclasses.replace(own.workload, fault=(), expect=_SPARED)
+    return own
 
 
 async def _set_up(drills):
@@ -97,20 +103,20 @@ async def _measure(etcd, workload, progress):
     }
 
 
-def _judge(drill):
-    path = drill.setting.path("report.json")
-    status = judged.judge(drill.setting, path, None, quietly=True)
+def _judge(setting):
+    path = setting.path("report.json")
+    status = judged.judge(setting, path, None, quietly=True)
     if not path.exists():
-        raise CannotRun(f"{drill.setting.pair} could not be judged")
+        raise CannotRun(f"{setting.pair} could not be judged")
     return status, json.loads(path.read_text())
 
 
 def _show(summary, failures, progress):
     lines = [
         "{messages:,} messages: {lost} lost, {duplicated} duplicated, {reordered} reordered; {restarts} restarts",
-        "{takeovers} takeovers after faults within {faults_spread_ms} ms of each other: "
-        "median {median_takeover_ms} ms, worst {max_takeover_ms} ms",
-        "worst stall {max_stall_ms} ms, and {spared_max_stall_ms} ms among the spared pairs",
+        "{takeovers} takeovers: median {median_takeover_ms} ms, worst {max_takeover_ms} ms",
+        "worst stall {max_stall_ms} ms"
+        + (", and {spared_max_stall_ms} ms among the spared pairs" if summary["spared_max_stall_ms"] else ""),
     ]
     for line in lines:
         progress.say("  " + line.format_map(summary))
@@ -120,32 +126,32 @@ def _show(summary, failures, progress):
         progress.say(f"  failure: {failure}")
 
 
-def _report(drills, etcd_load, progress, options):
+def report(settings, etcd_load, progress, options):
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        statuses, reports = zip(*pool.map(_judge, drills))
+        statuses, reports = zip(*pool.map(_judge, settings))
     status = 1 if 1 in statuses else max(statuses)
-    struck_ns = [drill.injector.blows[0].begin_ns for drill in drills if drill.injector.blows]
     takeovers = sorted(ms for report in reports for ms in report["takeover_ms"])
     summed = ("messages", "lost", "duplicated", "reordered", "corrupted", "restarts", "takeovers")
     summary = {
-        "pairs": len(drills),
+        "pairs": len(settings),
         **{name: sum(report[name] for report in reports) for name in summed},
-        "faults_spread_ms": round((max(struck_ns) - min(struck_ns)) / 1e6, 1) if all(struck_ns or [None]) else None,
         "median_takeover_ms": takeovers[len(takeovers) // 2] if takeovers else None,
         "max_takeover_ms": max(takeovers, default=None),
         "max_stall_ms": max(report["max_stall_ms"] for report in reports),
-        "spared_max_stall_ms": max(report["max_stall_ms"] for report in reports[1::2]),
+        "spared_max_stall_ms": max(
+            (report["max_stall_ms"] for report in reports if not report["faults"]), default=None
+        ),
         "etcd": etcd_load,
     }
     failures = [f"pair{member}: {each}" for member, report in enumerate(reports) for each in report["failures"]]
-    progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(drills)} pairs passed")
+    progress.say(f"{('PASSED', 'FAILED', 'INCONCLUSIVE')[status]}: {statuses.count(0)} of {len(settings)} pairs passed")
     _show(summary, failures, progress)
     if options.json:
-        details = {"takeover_ms": takeovers, "notes": drills[0].setting.notes, "set": dict(drills[0].setting.overrides)}
+        details = {"takeover_ms": takeovers, "notes": settings[0].notes, "set": dict(settings[0].overrides)}
         options.json.write_text(
             json.dumps({"passed": status == 0, "failures": failures, **summary, **details}, indent=2)
         )
     if options.html:
-        worst = max(range(len(drills)), key=lambda member: (statuses[member] == 1, reports[member]["max_stall_ms"]))
-        judged.judge(drills[worst].setting, None, options.html, quietly=True)
+        worst = max(range(len(settings)), key=lambda member: (statuses[member] == 1, reports[member]["max_stall_ms"]))
+        judged.judge(settings[worst], None, options.html, quietly=True)
     return status

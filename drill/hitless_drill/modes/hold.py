@@ -75,7 +75,7 @@ def _instructions(setting, topology, pair):
     a, b = setting.network.service.values()
     return f"""
 The pair is running, with an echo on SCTP port {addresses.SCTP_PORT} of {a} and {b},
-over UDP port {addresses.UDP_PORT} and directly over IP. Ctrl-C ends it. In another terminal:
+over UDP port {setting.network.udp_port} and directly over IP. Ctrl-C ends it. In another terminal:
 
 Run a client of your own, on a host with the address {setting.network.visitor}:
   {enter} --net={outside}/fd/{topology.visitor.namespace} COMMAND

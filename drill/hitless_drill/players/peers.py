@@ -28,9 +28,7 @@ def associations(setting):
     peers = setting.workload.peers
     own = [setting.network.peer(peer, peers.addresses) for peer in range(peers.count)]
     return [
-        Association(
-            index, index % peers.count, addresses.FIRST_PEER_PORT + index // peers.count, own[index % peers.count]
-        )
+        Association(index, index % peers.count, setting.network.peer_port(index, peers.count), own[index % peers.count])
         for index in range(peers.associations)
     ]
 
@@ -53,12 +51,12 @@ def outbound_schedule(setting):
     return setting.path("application.schedule")
 
 
-def stack_options(setting, stack, own_addresses):
+def stack_options(setting, stack, own_addresses, udp_port):
     workload = setting.workload
     options = ["--stack", stack, "--address", ",".join(own_addresses), *_DIALING]
     options += ["--streams", workload.peers.streams, "--receive-window", workload.peers.receive_window]
     if workload.peers.transport == "udp":
-        options += ["--udp-port", addresses.UDP_PORT]
+        options += ["--udp-port", udp_port, "--remote-udp-port", setting.network.udp_port]
     if workload.has("withhold"):
         options.append("--unlimited-chunk-sends")
     return options
@@ -99,7 +97,10 @@ def _install(setting, host, index, own):
     verb = "dial" if peers.initiator == "peer" else "listen"
     table, record = setting.path(f"peers/{index}.table"), f"peers/{index}.record"
     table.write_text("".join(f"{each.index} {each.peer_port} {addresses.SCTP_PORT} {gateway} {verb}\n" for each in own))
-    command = [setting.tool("hitless-peer"), *stack_options(setting, peers.stack, own_addresses)]
+    command = [
+        setting.tool("hitless-peer"),
+        *stack_options(setting, peers.stack, own_addresses, setting.network.peer_udp_port(index)),
+    ]
     command += [*profiles.options(profile), "--associations", table]
     command += ["--schedule", inbound_schedule(setting, index), "--record", setting.path(record)]
     if peers.stack == "linux":
@@ -124,15 +125,5 @@ def _in_guest(setting, host, index, own, command):
     core = cores[(setting.sandbox.outer_pid + index) % len(cores)]  # Two drills at once choose differently.
     own_addresses = ",".join(map(setting.network.with_prefix, own[0].peer_addresses))
     guest = [_GUEST, host.port("peers").interface, own_addresses]
-    return [
-        "env",
-        "GUEST_MEMORY=1G",
-        f"GUEST_WRITABLE={setting.folder}",
-        "taskset",
-        "-c",
-        core,
-        *guest,
-        *command,
-        "--flush-ms",
-        20,
-    ]
+    launcher = ["env", "GUEST_MEMORY=1G", f"GUEST_WRITABLE={setting.folder}", "taskset", "-c", core]
+    return [*launcher, *guest, *command, "--flush-ms", 20]

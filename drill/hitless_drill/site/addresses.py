@@ -4,7 +4,6 @@ import ipaddress
 
 MACHINES = ("a", "b")
 SCTP_PORT = 2905
-UDP_PORT = 9899  # RFC 6951
 FIRST_PEER_PORT = 10000
 
 LINK = {"a": "10.2.0.1", "b": "10.2.0.2"}
@@ -27,6 +26,8 @@ def mate_of(machine):
 class PeersNetwork:
     """One segment, shared by the peers and the machines' service addresses."""
 
+    udp_port = 9899  # RFC 6951
+
     def __init__(self, ipv6):
         self.ipv6 = ipv6
         self.prefix = ipaddress.ip_network("fd00:1::/64" if ipv6 else "10.1.0.0/16")
@@ -35,6 +36,12 @@ class PeersNetwork:
 
     def peer(self, index, count):
         return tuple(str(self.prefix[(1 + 128 * path) * 256 + index]) for path in range(count))
+
+    def peer_udp_port(self, peer):
+        return self.udp_port
+
+    def peer_port(self, association, peers):
+        return FIRST_PEER_PORT + association // peers
 
     def with_prefix(self, address):
         return f"{address}/{self.prefix.prefixlen}"

@@ -18,11 +18,11 @@ class Instrument(Program):
 class Capture(Instrument):
     FILE = "capture.bin"
 
-    def __init__(self, setting, machines, peers):
-        command = [setting.tool("hitless-capture"), "--out", setting.path(self.FILE)]
-        for machine in machines:
-            command += ["--machine", f"{machine.name}={machine.port('peers').switch_side}"]
-        command += ["--peers", ",".join(peer.port("peers").switch_side for peer in peers)]
+    def __init__(self, setting, machines, vantage):
+        """`machines` has the port, or the address, by which each machine is known from that vantage."""
+        command = [setting.tool("hitless-capture"), "--out", setting.path(self.FILE), *vantage]
+        for name, mark in machines.items():
+            command += ["--machine", f"{name}={mark}"]
         command += ["--ring-mib", _ring_mebibytes(setting.workload.traffic)]
         if setting.pcap:
             command += ["--pcap", setting.pcap]
@@ -34,7 +34,7 @@ def _ring_mebibytes(traffic):
     mean_size = sum(size * weight for size, weight in traffic.sizes) / sum(weight for _, weight in traffic.sizes)
     peak = math.prod(max(1, times) for _, _, times in traffic.bursts)
     per_s = (traffic.inbound_per_s + traffic.outbound_per_s) * peak * (mean_size + 300)
-    return min(512, 32 + round(8 * per_s / 2**20))
+    return min(512, 16 + round(8 * per_s / 2**20))
 
 
 class Wire(Instrument):

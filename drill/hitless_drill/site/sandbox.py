@@ -28,9 +28,9 @@ class Sandbox:
     outer_pid: int  # The sandbox's first process, as the rest of the machine knows it.
 
 
-def run_inside(body):
+def run_inside(body, own_network=True):
     """Returns the exit status of `body(sandbox)`, once nothing that it started is left."""
-    privileged = _unshare()
+    privileged = _unshare(own_network)
     alive_read, alive_write = os.pipe()
     child = os.fork()
     if child == 0:
@@ -53,8 +53,8 @@ def run_inside(body):
     return status
 
 
-def _unshare():
-    flags = linux.CLONE_NEWNS | linux.CLONE_NEWPID | linux.CLONE_NEWNET
+def _unshare(own_network):
+    flags = linux.CLONE_NEWNS | linux.CLONE_NEWPID | (linux.CLONE_NEWNET if own_network else 0)
     try:
         linux.unshare(flags)
         return Path("/proc/self/uid_map").read_text().split() == ["0", "0", "4294967295"]

@@ -11,8 +11,6 @@ from ..site.program import Program
 from ..waiting import require
 from . import configuration
 
-_ADDRESS = addresses.ARBITER
-
 
 class _Watch(Program):
     """Hands each line of JSON that the program prints to `on_object`."""
@@ -29,8 +27,10 @@ class _Watch(Program):
 
 
 class _Arbiter:
-    def __init__(self, setting):
-        self.host = Host("arbiter", ports=[], disk=make_disk(setting, "arbiter"))
+    """Runs on `host` if that is given, and on a new host of the sandbox if not."""
+
+    def __init__(self, setting, host):
+        self.host = host or Host("arbiter", ports=[], disk=make_disk(setting, "arbiter"))
         self.watchers = {}  # For each pair's name, a function that takes a record and its time.
 
     async def bring_up(self):
@@ -39,51 +39,60 @@ class _Arbiter:
 
 
 class EmbeddedArbiter(_Arbiter):
-    _ENDPOINT = f"{_ADDRESS}:7413"
-
-    def __init__(self, setting):
-        super().__init__(setting)
-        command = [setting.hitless(), "arbiter", "--listen", self._ENDPOINT, "--data", self.host.disk.path]
-        command += ["--key-file", configuration.key_file(setting, "pair")]
+    def __init__(self, setting, host=None, address=addresses.ARBITER):
+        super().__init__(setting, host)
+        self._address = address
+        command = [setting.hitless(), "arbiter", "--listen", *embedded_settings(address)["endpoints"]]
+        command += ["--data", self.host.disk.path, "--key-file", configuration.key_file(setting, "pair")]
         self.host.programs.append(_Watch("arbiter", command, setting.log("arbiter"), self._on_swap))
 
     def client_settings(self):
-        return {"kind": "embedded", "endpoints": [self._ENDPOINT]}
+        return embedded_settings(self._address)
 
     def _on_swap(self, swap):
         self.watchers[swap["pair"]](swap["record"], swap["time_ns"])
 
 
-class EtcdArbiter(_Arbiter):
-    """Three members with TLS and client certificates. They share a host, so a fault on the arbiter hits them all."""
+def embedded_settings(address):
+    return {"kind": "embedded", "endpoints": [f"{address}:7413"]}
 
-    _MEMBERS = {
-        f"member{index}": (f"https://{_ADDRESS}:{2379 + 10 * index}", f"https://{_ADDRESS}:{2380 + 10 * index}")
-        for index in range(3)
+
+def etcd_settings(members, keys):
+    authority, _, certificate, key = _pem_files(keys)
+    return {
+        "kind": "etcd",
+        "endpoints": [f"https://{address}:{2379 + 10 * index}" for index, address in enumerate(members)],
+        "ca_file": authority,
+        "certificate_file": certificate,
+        "private_key_file": key,
     }
 
-    def __init__(self, setting):
-        super().__init__(setting)
-        self._authority, self._certificate, self._key = _make_certificates(setting.path("keys/etcd"))
+
+class EtcdArbiter(_Arbiter):
+    """Three members with TLS and client certificates, of which those at the address `here` run on this host.
+
+    In the sandbox that is all three, so a fault on the arbiter hits them all.
+    """
+
+    def __init__(self, setting, host=None, members=(addresses.ARBITER,) * 3, here=addresses.ARBITER):
+        super().__init__(setting, host)
+        keys = setting.keys
+        make_certificates(members, keys)
+        self._settings = etcd_settings(members, keys)
+        self._peer_urls = [f"https://{address}:{2380 + 10 * index}" for index, address in enumerate(members)]
         self._seen = set()
         self.members = [
-            Program(f"etcd {name}", self._member(name), setting.log(f"etcd-{name}")) for name in self._MEMBERS
+            Program(f"etcd member{index}", self._member(index), setting.log(f"etcd-member{index}"))
+            for index, address in enumerate(members)
+            if address == here
         ]
         again_and_again = ["sh", "-c", 'while :; do "$@"; sleep 0.05; done', "watch"]  # It gives up in an election.
         watch = again_and_again + self._etcdctl("watch", "--rev", "1", "--prefix", "/hitless/pairs/")
-        self.host.programs += [
-            *self.members,
-            _Watch("watch on etcd", watch, setting.log("etcd-watch"), self._on_changes),
-        ]
+        self.host.programs += self.members
+        self.host.programs.append(_Watch("watch on etcd", watch, setting.log("etcd-watch"), self._on_changes))
 
     def client_settings(self):
-        return {
-            "kind": "etcd",
-            "endpoints": [client for client, _ in self._MEMBERS.values()],
-            "ca_file": self._authority,
-            "certificate_file": self._certificate,
-            "private_key_file": self._key,
-        }
+        return self._settings
 
     async def bring_up(self):
         await super().bring_up()
@@ -100,27 +109,30 @@ class EtcdArbiter(_Arbiter):
     def leader(self):
         with self.host.entered():
             statuses = [each["Status"] for each in json.loads(linux.run(*self._etcdctl("endpoint", "status")))]
-        return next(
-            member
-            for member, status in zip(self.members, statuses)
-            if status["header"]["member_id"] == status["leader"]
-        )
+        return self.members[[status["header"]["member_id"] == status["leader"] for status in statuses].index(True)]
 
-    def _member(self, name):
-        client, peer = self._MEMBERS[name]
+    def _member(self, index):
+        settings, name = self._settings, f"member{index}"
+        client, peer = settings["endpoints"][index], self._peer_urls[index]
         command = ["etcd", "--name", name, "--data-dir", self.host.disk.path / name, "--logger", "zap"]
         command += ["--listen-client-urls", client, "--advertise-client-urls", client]
         command += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
-        command += ["--initial-cluster", ",".join(f"{each}={urls[1]}" for each, urls in self._MEMBERS.items())]
+        command += ["--initial-cluster", ",".join(f"member{each}={url}" for each, url in enumerate(self._peer_urls))]
         for side in ("--", "--peer-"):
-            command += [f"{side}cert-file", self._certificate, f"{side}key-file", self._key]
-            command += [f"{side}trusted-ca-file", self._authority, f"{side}client-cert-auth"]
+            command += [
+                f"{side}cert-file",
+                settings["certificate_file"],
+                f"{side}key-file",
+                settings["private_key_file"],
+            ]
+            command += [f"{side}trusted-ca-file", settings["ca_file"], f"{side}client-cert-auth"]
         return command
 
     def _etcdctl(self, *words):
-        command = ["etcdctl", "--endpoints", ",".join(self.client_settings()["endpoints"]), "--dial-timeout", "60s"]
-        command += ["--cacert", self._authority, "--cert", self._certificate, "--key", self._key, "--write-out", "json"]
-        return [*command, *words]
+        settings = self._settings
+        command = ["etcdctl", "--endpoints", ",".join(settings["endpoints"]), "--dial-timeout", "60s"]
+        command += ["--cacert", settings["ca_file"], "--cert", settings["certificate_file"]]
+        return [*command, "--key", settings["private_key_file"], "--write-out", "json", *words]
 
     def _on_changes(self, response):
         for entry in (event["kv"] for event in response["Events"] or ()):
@@ -131,17 +143,23 @@ class EtcdArbiter(_Arbiter):
                 self.watchers[pair](json.loads(base64.b64decode(entry["value"])), time.time_ns())
 
 
-def _make_certificates(stem):
-    """Returns an authority, and one certificate with its key that serves every member and client."""
-    authority, authority_key, certificate, key = (f"{stem}-{name}.pem" for name in ("ca", "ca-key", "member", "key"))
+def _pem_files(keys):
+    return [keys / f"etcd-{name}.pem" for name in ("ca", "ca-key", "member", "key")]
+
+
+def make_certificates(members, keys):
+    """Makes an authority, and one certificate that serves every member and client, unless they exist."""
+    authority, authority_key, certificate, key = _pem_files(keys)
+    if authority.exists():
+        return
+    names = ",".join(f"IP:{address}" for address in set(members))
     request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 30".split()
     linux.run(*request, "-subj", "/CN=drill authority", "-keyout", authority_key, "-out", authority)
     linux.run(
         *request,
         *("-CA", authority, "-CAkey", authority_key, "-keyout", key, "-out", certificate),
-        *("-subj", "/O=drill", "-addext", f"subjectAltName=IP:{_ADDRESS}", "-addext", "basicConstraints=CA:FALSE"),
+        *("-subj", "/O=drill", "-addext", f"subjectAltName={names}", "-addext", "basicConstraints=CA:FALSE"),
     )
-    return authority, certificate, key
 
 
 ARBITERS = {"embedded": EmbeddedArbiter, "etcd": EtcdArbiter}

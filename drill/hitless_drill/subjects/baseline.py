@@ -16,7 +16,7 @@ class Baseline(Subject):
         verb = "listen" if workload.peers.initiator == "peer" else "dial"
         command = [
             setting.tool("hitless-peer"),
-            *peers.stack_options(setting, "usrsctp", setting.network.service.values()),
+            *peers.stack_options(setting, "usrsctp", setting.network.service.values(), setting.network.udp_port),
         ]
         command += ["--associations", peers.write_gateway_table(setting, setting.path("baseline.table"), verb)]
         command += ["--schedule", peers.outbound_schedule(setting), "--record", setting.path(record)]

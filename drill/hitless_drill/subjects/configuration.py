@@ -11,29 +11,26 @@ APPLICATION_PORT = 7411
 
 
 def key_file(setting, name):
-    path = setting.path(f"keys/{name}.key")
+    path = setting.keys / f"{name}.key"
     if not path.exists():
         path.touch(0o600)
         path.write_text(secrets.token_hex(32))
     return path
 
 
-def write(setting, topology, machine, arbiter, associations):
-    """`associations` holds the [[listener]] and [[dial]] tables."""
+def write(setting, machine, tables):
+    """`tables` holds what depends on where the machine stands: its disk, nodes, arbiter, listeners and dials."""
     workload, network = setting.workload, setting.workload.network
     document = {
         "pair": setting.pair,
         "node": machine,
         "key_file": key_file(setting, "pair"),
-        "state_dir": topology.machines[machine].disk.path,
         "run_dir": setting.scratch(machine),
-        "nodes": {name: _node(setting, host) for name, host in topology.machines.items()},
         "group": {"default": {"streams": workload.peers.streams, "receive_window": workload.peers.receive_window}},
         "application": [{"name": APPLICATION, "key_file": key_file(setting, "application")}],
-        **associations,
+        **tables,
     }
-    if arbiter:
-        document["arbiter"] = arbiter.client_settings()
+    if "arbiter" in tables:
         document["link"] = {"fallback": network.link_fallback}
         document["steering"] = {"adoption": network.adoption or network.shadowing, "shadowing": network.shadowing}
     if not setting.sandbox.privileged:
@@ -60,7 +57,7 @@ def associations_of(setting):
     }
 
 
-def _node(setting, host):
+def node_on(setting, host):
     node = {
         "service": setting.network.with_prefix(setting.network.service[host.name]),
         "interface": host.port("peers").interface,

@@ -7,6 +7,18 @@ from ..waiting import require
 from . import configuration
 from .subject import Subject
 
+APPLICATION_RECORDS = "application"
+
+
+def application_command(setting):
+    """All but the gateway's endpoints."""
+    records = setting.path(APPLICATION_RECORDS)
+    records.mkdir(exist_ok=True)
+    command = [setting.application(), "--name", configuration.APPLICATION, "--record", records]
+    command += ["--key-file", configuration.key_file(setting, "application")]
+    command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
+    return command + ["--schedule", peers.outbound_schedule(setting)]
+
 
 class SingleGateway(Subject):
     arbiter = None
@@ -14,9 +26,15 @@ class SingleGateway(Subject):
     def install(self, associations):
         """`associations` holds the configuration's [[listener]] and [[dial]] tables."""
         self.configurations = {}
+        nodes = {name: configuration.node_on(self.setting, host) for name, host in self.topology.machines.items()}
+        tables = {
+            "nodes": nodes,
+            **associations,
+            **({"arbiter": self.arbiter.client_settings()} if self.arbiter else {}),
+        }
         for name, host in self.topology.machines.items():
             self.setting.scratch(name).mkdir(parents=True)
-            path = configuration.write(self.setting, self.topology, name, self.arbiter, associations)
+            path = configuration.write(self.setting, name, tables | {"state_dir": host.disk.path})
             command = [self.setting.hitless(old=True), "run", "--config", path]
             self.configurations[name] = path
             self.servers[name] = Program(f"gateway on {name}", command, self.setting.log(name))
@@ -36,13 +54,8 @@ class SingleGateway(Subject):
 
     def install_application(self):
         setting, hosts = self.setting, self.application_hosts()
-        records = setting.path("application")
-        records.mkdir()
-        self.application_records = [records.name]
-        command = [setting.application(), "--name", configuration.APPLICATION, "--record", records]
-        command += ["--key-file", configuration.key_file(setting, "application")]
-        command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
-        command += ["--schedule", peers.outbound_schedule(setting), *(["--twin"] if len(hosts) > 1 else [])]
+        self.application_records = [APPLICATION_RECORDS]
+        command = application_command(setting) + (["--twin"] if len(hosts) > 1 else [])
         for host in hosts:
             gateways = [word for endpoint in self.endpoints(host) for word in ("--gateway", endpoint)]
             name = "application" if host is self.topology.application else f"application on {host.name}"

@@ -80,10 +80,15 @@ class Pair(SingleGateway):
     def _on_record(self, record, at_ns):
         for member in filter(None, (record["primary"], record["standby"])):
             self._life_of.setdefault((member["node"], member["incarnation"]), self.servers[member["node"]].lives)
-        if self.history and all(record[key] == self._record[key] for key in ("epoch", "lineage", "primary", "standby")):
-            return  # A lone primary's sign of life.
+        if self.history and says_the_same(record, self._record):
+            return
         self.history.append({"at_ns": at_ns, "record": record})
         self.announce(f"arbiter: {_describe(record)} ({record.get('reason')})", at_ns)
+
+
+def says_the_same(record, other):
+    """A lone primary rewrites the record as a sign of life."""
+    return all(record[key] == other[key] for key in ("epoch", "lineage", "primary", "standby"))
 
 
 def _describe(record):

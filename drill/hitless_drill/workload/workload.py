@@ -116,6 +116,9 @@ class Expect:
     redundant_s: float | None = key(None, positive)
     takeovers: int | None = key(None, integer(0, 1_000_000))
 
+    def given(self):
+        return {name: value for name, value in vars(self).items() if value is not None}
+
 
 @dataclass(frozen=True)
 class Workload:

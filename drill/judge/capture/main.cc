@@ -1,5 +1,4 @@
 // hitless-capture: records what enters the peers' network, for the judge. See docs/judge.md.
-#include <net/if.h>
 #include <pcap/pcap.h>
 
 #include <CLI/CLI.hpp>
@@ -18,6 +17,7 @@ struct Options {
   std::string pcap;
   std::vector<std::string> machines;
   std::vector<std::string> peers;
+  uint16_t udp_port = 0;
   size_t ring_mebibytes = 256;
 };
 
@@ -44,30 +44,15 @@ class PcapFile {
   std::unique_ptr<pcap_dumper_t, decltype(&pcap_dump_close)> dumper_{nullptr, pcap_dump_close};
 };
 
-std::map<int, Origin> FindPorts(const Options& options) {
-  std::map<int, Origin> ports;
-  const auto add = [&](const std::string& name, Origin origin) {
-    const unsigned index = if_nametoindex(name.c_str());
-    if (index == 0) throw std::runtime_error("there is no interface " + name);
-    ports[static_cast<int>(index)] = origin;
-  };
-  for (const std::string& machine : options.machines) {
-    if (!machine.starts_with("a=") && !machine.starts_with("b=")) {
-      throw std::runtime_error("--machine takes a=PORT or b=PORT");
-    }
-    add(machine.substr(2), machine[0] == 'a' ? Origin::kMachineA : Origin::kMachineB);
-  }
-  for (const std::string& name : options.peers) add(name, Origin::kPeers);
-  return ports;
-}
-
 int64_t NowNs() { return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 void Capture(const Options& options) {
   std::ofstream out(options.out, std::ios::binary);
   std::optional<PcapFile> pcap;
   if (!options.pcap.empty()) pcap.emplace(options.pcap);
-  Ring ring(FindPorts(options), options.ring_mebibytes);
+  Ring ring(
+      options.udp_port != 0 ? AtPeers(options.machines, options.udp_port) : InSwitch(options.machines, options.peers),
+      options.ring_mebibytes);
   Digester digester;
   std::vector<Sighting>& sightings = digester.sightings();
   const auto write = [&] {
@@ -106,7 +91,10 @@ int main(int argc, char** argv) {
   CLI::App app("Records the SCTP chunks that enter a switch, and through which port, for hitless-judge.");
   app.add_option("--out", options.out, "The file for the judge")->required();
   app.add_option("--machine", options.machines, "A machine's port, as a=PORT or b=PORT")->required();
-  app.add_option("--peers", options.peers, "The peers' ports")->delimiter(',')->required();
+  CLI::App* const vantage = app.add_option_group("vantage")->require_option(1);
+  vantage->add_option("--peers", options.peers, "The peers' ports")->delimiter(',');
+  vantage->add_option("--at-peers", options.udp_port,
+                      "Stand on the peers' machine: the gateway's UDP port. --machine then takes addresses");
   app.add_option("--pcap", options.pcap, "Also write every frame to this pcap file");
   app.add_option("--ring-mib", options.ring_mebibytes, "The size of the ring")->capture_default_str();
   CLI11_PARSE(app, argc, argv);

@@ -39,11 +39,12 @@ void SetOption(int socket, int level, int name, const Value& value) {
 
 }  // namespace
 
-Ring::Ring(std::map<int, Origin> ports, size_t mebibytes)
-    : ports_(std::move(ports)), blocks_(mebibytes), socket_(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)) {
+Ring::Ring(Vantage vantage, size_t mebibytes)
+    : vantage_(std::move(vantage)), blocks_(mebibytes), socket_(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)) {
   Require(socket_ >= 0, "cannot open a packet socket");
-  AttachFilter();
-  SetOption(socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
+  SetOption(socket_, SOL_SOCKET, SO_ATTACH_FILTER,
+            sock_fprog{static_cast<uint16_t>(vantage_.filter.size()), vantage_.filter.data()});
+  SetOption(socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, int{!vantage_.takes_outgoing});
   SetOption(socket_, SOL_PACKET, PACKET_VNET_HDR, 1);
   SetOption(socket_, SOL_PACKET, PACKET_VERSION, int{TPACKET_V3});
   SetOption(socket_, SOL_PACKET, PACKET_RX_RING,
@@ -65,22 +66,6 @@ Ring::~Ring() {
   close(socket_);
 }
 
-// Interfaces that were made one after the other have consecutive indices, and cost the filter one test together.
-void Ring::AttachFilter() {
-  std::vector<sock_filter> program{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_IFINDEX))};
-  for (auto port = ports_.begin(); port != ports_.end();) {
-    const uint32_t first = port->first;
-    uint32_t last = first;
-    while (++port != ports_.end() && static_cast<uint32_t>(port->first) == last + 1) ++last;
-    program.push_back(BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, first, 0, 2));
-    program.push_back(BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, last, 1, 0));
-    program.push_back(BPF_STMT(BPF_RET | BPF_K, kBlockSize));
-  }
-  program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
-  SetOption(socket_, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{static_cast<uint16_t>(program.size()), program.data()});
-}
-
 bool Ring::ReadBlock(const std::function<void(const Frame&)>& take) {
   uint8_t* const start = memory_ + next_block_ * kBlockSize;
   tpacket_hdr_v1& block = reinterpret_cast<tpacket_block_desc*>(start)->hdr.bh1;
@@ -97,9 +82,10 @@ bool Ring::ReadBlock(const std::function<void(const Frame&)>& take) {
     const auto& link = *reinterpret_cast<const sockaddr_ll*>(at + TPACKET_ALIGN(sizeof header));
     OffloadHeader offload;
     std::memcpy(&offload, at + header.tp_mac - sizeof offload, sizeof offload);
+    const std::span<const uint8_t> bytes(at + header.tp_mac, header.tp_snaplen);
     take({.time_ns = header.tp_sec * int64_t{std::nano::den} + header.tp_nsec,
-          .origin = ports_.at(link.sll_ifindex),
-          .bytes = {at + header.tp_mac, header.tp_snaplen},
+          .origin = vantage_.origin_of(link.sll_ifindex, bytes),
+          .bytes = bytes,
           .segment_size = offload.segment_size});
     at += header.tp_next_offset;
   }

@@ -2,9 +2,9 @@
 
 #include <chrono>
 #include <functional>
-#include <map>
 
 #include "judge/capture/digester.h"
+#include "judge/capture/vantage.h"
 
 namespace hitless::judge {
 
@@ -15,8 +15,7 @@ class Ring {
   // How long a frame may stay in a block that the kernel has not handed over.
   static constexpr std::chrono::milliseconds kBlockTimeout{50};
 
-  // `ports` has the origin for each interface index.
-  Ring(std::map<int, Origin> ports, size_t mebibytes);
+  Ring(Vantage vantage, size_t mebibytes);
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
   ~Ring();
@@ -28,9 +27,7 @@ class Ring {
   uint32_t TakeDropCount();
 
  private:
-  void AttachFilter();
-
-  std::map<int, Origin> ports_;
+  Vantage vantage_;
   size_t blocks_;
   size_t next_block_ = 0;
   int socket_;

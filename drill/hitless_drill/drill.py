@@ -165,7 +165,12 @@ class Drill:
         while not (now := self.tally()).balanced:
             if not await until(lambda: self.tally() != now, self._drain_patience_s(now)):
                 break
-        limit_s = self.setting.workload.expect.redundant_s
+        workload = self.setting.workload
+        if workload.peers.churn_per_s:  # The counts do not show a close that has only its handshake left to do.
+            await asyncio.sleep(
+                _DRAIN_PATIENCE_S if workload.network.loss_percent else 0.2 + workload.network.delay_ms / 200
+            )
+        limit_s = workload.expect.redundant_s
         if limit_s and self.setting.subject == "pair":  # A machine that came back late has its full time too.
             await until(lambda: not self.subject.is_in("resyncing"), limit_s)
 

@@ -1,9 +1,27 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "judge/report/figures.h"
 #include "judge/report/report.h"
 
 namespace hitless::judge {
+namespace {
+
+constexpr size_t kMostListed = 8;
+
+// A few values are listed; of a soak's hundreds, the distribution says more.
+std::string ListOrSpread(std::vector<double> values, int digits) {
+  if (values.size() <= kMostListed) return fmt::format("{:.{}f}", fmt::join(values, ", "), digits);
+  std::sort(values.begin(), values.end());
+  const auto at = [&](size_t percent) {
+    return fmt::format("{:.{}f}", values[(values.size() - 1) * percent / 100], digits);
+  };
+  return fmt::format("({} times) least {}, median {}, p90 {}, p99 {}, worst {}", values.size(), at(0), at(50), at(90),
+                     at(99), at(100));
+}
+
+}  // namespace
 
 std::string Summary(const Verdict& verdict) {
   constexpr std::array kOutcomes{"PASSED", "FAILED", "INCONCLUSIVE"};
@@ -25,8 +43,14 @@ std::string Summary(const Verdict& verdict) {
   for (const Rejoin& rejoin : verdict.rejoins) {
     if (rejoin.redundant != kNever) redundant_s.push_back(Seconds(rejoin.redundant - rejoin.fault->end));
   }
-  if (!takeover_ms.empty()) text += fmt::format("  takeover in {:.1f} ms\n", fmt::join(takeover_ms, ", "));
-  if (!redundant_s.empty()) text += fmt::format("  redundant again in {:.2f} s\n", fmt::join(redundant_s, ", "));
+  if (!takeover_ms.empty()) text += fmt::format("  takeover in {} ms\n", ListOrSpread(takeover_ms, 1));
+  if (!redundant_s.empty()) text += fmt::format("  redundant again in {} s\n", ListOrSpread(redundant_s, 2));
+  std::vector<double> stall_ms;
+  for (size_t fault = 0; fault < run.faults.size(); ++fault) {
+    stall_ms.push_back(Milliseconds(
+        std::max(verdict.peers.waits().after_fault()[fault], verdict.application.waits().after_fault()[fault])));
+  }
+  if (stall_ms.size() > 1) text += fmt::format("  worst stall after each fault {} ms\n", ListOrSpread(stall_ms, 1));
   for (const std::string& failure : verdict.failures) text += fmt::format("  failure: {}\n", failure);
   for (const std::string& note : verdict.notes) text += fmt::format("  note: {}\n", note);
   return text;

@@ -3,6 +3,7 @@
 import json
 import operator
 
+from ..errors import DrillFailed
 from ..modes import fleet, judged
 from ..site import addresses
 from ..site.instruments import Capture
@@ -20,7 +21,10 @@ async def run(setting, progress, options):
     plan, members = plans.load(options.plan, setting)
     faults = json.loads(options.gather.read_text())
     for member in members:
-        member.path("manifest.json").write_text(json.dumps(_manifest(plan, member, faults), indent=1))
+        manifest = _manifest(plan, member, faults)
+        if not manifest["arbiter"]:
+            raise DrillFailed(" ".join([f"The arbiter has no record of {member.pair}.", *manifest["failures"]]))
+        member.path("manifest.json").write_text(json.dumps(manifest, indent=1))
     if len(members) == 1:
         return judged.judge(members[0], options.json, options.html)
     return fleet.report(members, {}, progress, options)

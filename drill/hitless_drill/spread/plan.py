@@ -29,6 +29,10 @@ class Plan:
     pairs: int = key(1, integer(1, 500))  # Dealt in turn to the addresses of each role.
     a: tuple = key((), _addresses)
     b: tuple = key((), _addresses)
+    a_link: tuple = key((), _addresses)  # The same machines, on the other two networks.
+    b_link: tuple = key((), _addresses)
+    a_management: tuple = key((), _addresses)
+    b_management: tuple = key((), _addresses)
     peers: tuple = key((), _addresses)
     application: tuple = key((), _addresses)
     arbiter: tuple = key((), _addresses)  # One for the embedded arbiter, three for etcd.

@@ -84,7 +84,8 @@ def _until(plan, after_start_s):
 
 async def _gateway(name, disk, plan, setting):
     nodes = {
-        each: {"service": f"{address}/32", "link": address, "management": address}
+        each: {"service": f"{address}/32"}
+        | {network: plan.address(f"{each}_{network}", setting.member) for network in ("link", "management")}
         for each, address in setting.network.service.items()
     }
     tables = {"nodes": nodes, "ports": setting.network.gateway_ports, "state_dir": disk / setting.pair / name}
@@ -125,7 +126,8 @@ async def _peers(plan, setting):
 async def _application(plan, setting):
     notes, port = Notes(setting, "application"), setting.network.gateway_ports["application"]
     notes.add(scheduled={"outbound": schedule.write_outbound(setting.workload, peers.outbound_schedule(setting))})
-    gateways = [word for address in setting.network.service.values() for word in ("--gateway", f"{address}:{port}")]
+    machines = (plan.address(f"{name}_management", setting.member) for name in addresses.MACHINES)
+    gateways = [word for address in machines for word in ("--gateway", f"{address}:{port}")]
     application = Player("application", application_command(setting) + gateways, setting.log("application"))
     application.start()
     await _play(plan, setting, [application], notes)

@@ -57,8 +57,9 @@ Sighting::Data DigestData(Bytes chunk) {
 }  // namespace
 
 void Digester::Digest(const Frame& frame) {
-  if (frame.bytes.size() < ETHER_HDR_LEN) return;
   frame_ = Sighting{.time_ns = frame.time_ns, .origin = frame.origin};
+  if (frame.from_tunnel) return DigestIpv4(frame.bytes, frame.segment_size);
+  if (frame.bytes.size() < ETHER_HDR_LEN) return;
   const uint16_t type = Read16(frame.bytes, 2 * ETHER_ADDR_LEN);
   if (type == ETHERTYPE_IP) DigestIpv4(frame.bytes.subspan(ETHER_HDR_LEN), frame.segment_size);
   if (type == ETHERTYPE_IPV6) DigestIpv6(frame.bytes.subspan(ETHER_HDR_LEN), frame.segment_size);

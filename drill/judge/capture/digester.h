@@ -14,6 +14,7 @@ struct Frame {
   Origin origin;
   std::span<const uint8_t> bytes;  // From the Ethernet header on.
   uint16_t segment_size;           // If not 0, the UDP payload is many packets of this size that travel as one.
+  bool from_tunnel = false;        // Then `bytes` has no Ethernet header, and is an IPv4 packet.
 };
 
 // Boils frames down to sightings. Anything that is not SCTP, UDP or an ICMP unreachable is of no interest.

@@ -84,9 +84,10 @@ bool Ring::ReadBlock(const std::function<void(const Frame&)>& take) {
     std::memcpy(&offload, at + header.tp_mac - sizeof offload, sizeof offload);
     const std::span<const uint8_t> bytes(at + header.tp_mac, header.tp_snaplen);
     take({.time_ns = header.tp_sec * int64_t{std::nano::den} + header.tp_nsec,
-          .origin = vantage_.origin_of(link.sll_ifindex, bytes),
+          .origin = vantage_.origin_of(link.sll_ifindex, bytes.subspan(header.tp_net - header.tp_mac)),
           .bytes = bytes,
-          .segment_size = offload.segment_size});
+          .segment_size = offload.segment_size,
+          .from_tunnel = header.tp_net == header.tp_mac});
     at += header.tp_next_offset;
   }
   status.store(TP_STATUS_KERNEL, std::memory_order_release);

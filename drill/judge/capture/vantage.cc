@@ -13,7 +13,7 @@ namespace hitless::judge {
 namespace {
 
 constexpr int kWholeFrame = 1 << 18;
-constexpr size_t kIpv4SourceAt = 14 + 12;
+constexpr size_t kIpv4SourceAt = 12;
 
 Origin MachineNamed(const std::string& option) {
   if (!option.starts_with("a=") && !option.starts_with("b=")) throw std::runtime_error("--machine takes a= or b=");
@@ -42,15 +42,19 @@ std::vector<sock_filter> FilterFor(const std::map<int, Origin>& ports) {
   return program;
 }
 
+// The filter counts from the IP header, so that it serves on Ethernet and in a tunnel alike.
 std::vector<sock_filter> Compile(const std::string& expression) {
-  const std::unique_ptr<pcap_t, decltype(&pcap_close)> format(pcap_open_dead(DLT_EN10MB, kWholeFrame), pcap_close);
+  const std::unique_ptr<pcap_t, decltype(&pcap_close)> format(pcap_open_dead(DLT_IPV4, kWholeFrame), pcap_close);
   bpf_program compiled;
   if (pcap_compile(format.get(), &compiled, expression.c_str(), 1, PCAP_NETMASK_UNKNOWN) != 0) {
     throw std::runtime_error(pcap_geterr(format.get()));
   }
   std::vector<sock_filter> program;
   for (const bpf_insn& step : std::span(compiled.bf_insns, compiled.bf_len)) {
-    program.push_back({step.code, step.jt, step.jf, step.k});
+    const int mode = BPF_MODE(step.code);
+    const bool loads = BPF_CLASS(step.code) == BPF_LD || BPF_CLASS(step.code) == BPF_LDX;
+    const bool reads_packet = loads && (mode == BPF_ABS || mode == BPF_IND || mode == BPF_MSH);
+    program.push_back({step.code, step.jt, step.jf, step.k + (reads_packet ? SKF_NET_OFF : 0)});
   }
   pcap_freecode(&compiled);
   return program;
@@ -80,9 +84,9 @@ Vantage AtPeers(const std::vector<std::string>& machines, uint16_t udp_port) {
     expression += "(ip dst " + address + " and udp dst port " + port + ") or ";
     expression += "(ip src " + address + " and (udp src port " + port + " or icmp))";
   }
-  return {Compile(expression), true, [origins](int, std::span<const uint8_t> frame) {
+  return {Compile(expression), true, [origins](int, std::span<const uint8_t> packet) {
             in_addr_t source;
-            std::memcpy(&source, &frame[kIpv4SourceAt], sizeof source);
+            std::memcpy(&source, &packet[kIpv4SourceAt], sizeof source);
             const auto machine = origins.find(source);
             return machine == origins.end() ? Origin::kPeers : machine->second;
           }};

@@ -15,7 +15,7 @@ namespace hitless::judge {
 struct Vantage {
   std::vector<sock_filter> filter;
   bool takes_outgoing;
-  std::function<Origin(int interface, std::span<const uint8_t> frame)> origin_of;
+  std::function<Origin(int interface, std::span<const uint8_t> packet)> origin_of;
 };
 
 // In the switch, where the port says who spoke. `machines` are a=PORT and b=PORT.

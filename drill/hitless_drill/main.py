@@ -56,12 +56,11 @@ def _heading(options):
 
 
 def _setting(options, chosen, inside, tools, machine_cores):
-    folder = options.keep or sandbox.SCRATCH / "records"
     return Setting(
         workload=chosen,
         sandbox=inside,
-        folder=folder,
-        keys=options.plan / "keys" if options.plan else folder / "keys",
+        folder=options.keep or sandbox.SCRATCH / "records",
+        plan=options.plan,
         tools=tools,
         gateways=(options.bin or tools).resolve(),
         old_gateways=options.upgrade_from and options.upgrade_from.resolve(),
@@ -78,7 +77,6 @@ def _setting(options, chosen, inside, tools, machine_cores):
 
 def _run(options, setting):
     try:
-        setting.keys.mkdir(parents=True, exist_ok=True)
         for stale in filter(None, (options.json, options.html)):
             stale.unlink(missing_ok=True)  # An earlier run's verdict must not pass for this one's.
         return asyncio.run(_run_mode(options, setting))

@@ -17,7 +17,6 @@ class Setting:
     folder: Path  # The run folder of docs/judge.md.
     tools: Path  # The instruments: the peer, the application, the capture, the judge and the wire.
     gateways: Path  # The build under test.
-    keys: Path  # A folder for keys and certificates. Those that are missing are made.
     heading: dict = field(default_factory=dict)  # For the report: the name, description and scale of the workload.
     subject: str = "pair"
     arbiter: str = "embedded"
@@ -25,6 +24,7 @@ class Setting:
     overrides: tuple = ()  # Pairs of a dotted key of the gateway's configuration and its value.
     old_gateways: Path | None = None  # The build that an upgrade starts from.
     member: int | None = None  # Which pair of a fleet this is.
+    plan: Path | None = None  # Of a run on separate machines, with the keys that they share.
     pcap: Path | None = None
     machine_cores: dict = field(default_factory=dict)  # For each machine that has cores of its own, which.
     via_standby: bool = False
@@ -34,6 +34,12 @@ class Setting:
         path = self.folder / relative
         path.parent.mkdir(parents=True, exist_ok=True)
         return path
+
+    @property
+    def keys(self):
+        folder = (self.plan or self.folder) / "keys"
+        folder.mkdir(parents=True, exist_ok=True)
+        return folder
 
     def log(self, name):
         return self.path(f"logs/{name}.log")

@@ -33,7 +33,7 @@ class Site(Pair):
     """Two machines that run the stand-in, with `a` as primary for good."""
 
     def __init__(self, inside, text):
-        setting = Setting(workload.parse(text, ""), inside, sandbox.SCRATCH, BIN, BIN, keys=sandbox.SCRATCH)
+        setting = Setting(workload.parse(text, ""), inside, sandbox.SCRATCH, BIN, BIN)
         super(Pair, self).__init__(setting, Topology(setting, peer_count=0), lambda *_: None)
         self.history = [{"record": {"primary": {"node": "a"}}}]
         self.a, self.b = self.topology.machines.values()

@@ -130,7 +130,7 @@ def run(inside, tools, folder):
         Workload, {"peers": {"count": 1, "stack": "linux", "transport": "ip"}, "application": {"placement": "local"}}
     )
     try:
-        failures = asyncio.run(play(Setting(workload, inside, folder, tools, gateways=tools, keys=folder)))
+        failures = asyncio.run(play(Setting(workload, inside, folder, tools, gateways=tools)))
     except DrillFailed as error:
         failures = [str(error)]
     print("\n".join(failures) or "passed")

@@ -44,7 +44,8 @@ class Result(NamedTuple):
     takeover_ms: float | None = None
     redundant_s: float | None = None
     quiet_p99_ms: float | None = None
-    held_mb: float | None = None
+    held_mb: float | None = None  # When the primary died.
+    most_held_mb: float | None = None
     complaint: str | None = None  # The judge's first. The terse form leaves it out.
 
     @property

@@ -55,7 +55,7 @@ def play(trial, drill, log):
         judged = json.loads(report.read_text())
         figures = _figures(judged) if "by_direction" in judged else {}
         if figures and trial.weighs_held:
-            figures["held_mb"] = _held_mb(judged, status)
+            figures |= _held(judged, status)
     complaint = next(iter(judged["failures"]), None)
     return {"verdict": verdict, "complaint": complaint} | {name: _round(value) for name, value in figures.items()}
 
@@ -82,11 +82,13 @@ def _figures(report):
     }
 
 
-def _held_mb(report, status):
-    """What the primary last said that it held before it died, in the unit of the peak memory."""
+def _held(report, status):
+    """By the primary's own count, in the unit of the peak memory."""
+    seconds = map(json.loads, status.read_text().splitlines())
+    held_mb = {each["at_s"]: (each["inbound_bytes"] + each["outbound_bytes"]) / 2**20 for each in seconds}
     death_s = min((fault["at_s"] for fault in report["faults"] if fault["target"] == "primary"), default=0)
-    before = [each for each in map(json.loads, status.read_text().splitlines()) if each["at_s"] < death_s]
-    return (before[-1]["inbound_bytes"] + before[-1]["outbound_bytes"]) / 2**20 if before else None
+    last_s = max((at_s for at_s in held_mb if at_s < death_s), default=None)
+    return {"held_mb": held_mb.get(last_s), "most_held_mb": max(held_mb.values(), default=0)}
 
 
 def _round(value):

@@ -61,11 +61,11 @@ def held(results, figure):
     for kind in holdings.KINDS:
         chosen = [each for each in results if each.case.startswith(kind)]
         _scatter(takeover, chosen, "held_mb", "takeover_ms", kind)
-        _scatter(memory, chosen, "held_mb", "rss_mb", kind)
-    span = [0, max(each.held_mb or 0 for each in results)]
+        _scatter(memory, chosen, "most_held_mb", "rss_mb", kind)
+    span = [0, max(each.most_held_mb for each in results)]
     memory.plot(span, list(map(memory_bound_mb, span)), label="1.3 × held + 200 MB", **_LIMIT)
-    takeover.set(xlabel="held, MB", ylabel="takeover, ms", ylim=(0, 1.5 * takeover.get_ylim()[1]))
-    memory.set(xlabel="held, MB", ylabel="peak memory, MB", ylim=0)
+    takeover.set(xlabel="held at the fault, MB", ylabel="takeover, ms", ylim=(0, 1.5 * takeover.get_ylim()[1]))
+    memory.set(xlabel="most held, MB", ylabel="peak memory, MB", ylim=0)
     memory.legend()
 
 

@@ -93,15 +93,16 @@ def memory_bound_mb(held_mb):
 
 
 def held(results):
+    columns = {"held_mb": "held at the fault, MB", "takeover_ms": "takeover, ms", "redundant_s": "redundant after, s"}
+    columns |= {"most_held_mb": "most held, MB", "rss_mb": "peak memory, MB"}
     rows = []
     for kind in holdings.KINDS:
         for gigabytes in holdings.GIGABYTES:
             if chosen := select(results, case=f"{kind}-{gigabytes}"):
-                shares = [each.rss_mb / memory_bound_mb(each.held_mb) for each in chosen if each.held_mb is not None]
-                figures = (runs(chosen, field) for field in ("held_mb", "takeover_ms", "redundant_s", "rss_mb"))
+                shares = [each.rss_mb / memory_bound_mb(each.most_held_mb) for each in chosen if each.rss_mb]
+                figures = (runs(chosen, field) for field in columns)
                 rows.append([kind, *figures, f"{max(shares):.0%}" if shares else "–"])
-    header = ["", "held, MB", "takeover, ms", "redundant after, s", "peak memory, MB", "of 1.3 × held + 200 MB"]
-    return table(header, rows)
+    return table(["", *columns.values(), "of 1.3 × held + 200 MB"], rows)
 
 
 def acceptance(results):

@@ -18,10 +18,12 @@ def case(stack, profile, steering):
 def measure(session, run):
     # In this order the cells that take a minute begin first.
     cells = itertools.product(STEERINGS, reversed(PROFILES), STACKS)
-    session.measure_all([_trial(stack, profile, steering) for steering, profile, stack in cells], run, cores_each=3)
+    options = session.pinned(1)  # A guest cannot move away from a core that the gateway keeps busy.
+    trials = [_trial(stack, profile, steering, options) for steering, profile, stack in cells]
+    session.measure_all(trials, run, cores_each=5)
 
 
-def _trial(stack, profile, steering):
+def _trial(stack, profile, steering, options):
     transport = "ip" if stack == "linux" else "udp"
     light = {
         "duration_s": 8,
@@ -31,4 +33,4 @@ def _trial(stack, profile, steering):
         "fault": [power_off(5)],
         "expect": {"max_stall_ms": _LONGEST_S * 1000, "takeovers": 1},
     }
-    return Trial("stalls", case(stack, profile, steering), "pair", light, patience_s=_LONGEST_S)
+    return Trial("stalls", case(stack, profile, steering), "pair", light, options, patience_s=_LONGEST_S)

@@ -1,0 +1,31 @@
+# The client library's threads
+
+**The problem.** The library needs a thread of its own: it must follow a takeover, and show that the instance is alive,
+while the application is busy. But each hand-over between threads is a wake-up on the message's way, and at high rates
+a system call for each send is too many.
+
+**What it does.** A request is written by its caller's thread, unless it follows another within 50 µs; then it is left
+for the library's thread, which writes all that has gathered. The application needs no "more to come" flag. The
+descriptor for an event loop costs two system calls a batch, so it is kept up only once someone has asked for it.
+
+**Measured** by `tests/client/measure.py`: one thread sends 250-byte messages on 16 associations and another receives,
+through two single gateways on the loopback to the C++ echo, with at most 8,192 in flight. One run of 4 s each, on 14
+cores of a shared machine. The rate is each way, and the times are for the whole round trip.
+
+| | everything under one lock | encryption and system calls outside it |
+| --- | --- | --- |
+| Unix socket, 30,000/s: p50, p99 | 0.29, 0.50 ms | 0.32, 0.61 ms |
+| TLS, 30,000/s: p50, p99 | 0.39, 1.8 ms | 0.33, 1.1 ms |
+| Unix socket, offering 500,000/s | 383,000/s | 483,000/s |
+| Unix socket, flat out | 439,000/s | 423,000/s |
+| TLS, offering 500,000/s | 234,000/s | 344,000/s |
+| TLS, flat out | 270,000/s | 442,000/s |
+
+The first version did its reading, writing and encryption under the lock that guards the core. Over TLS it fell short
+while the round trip stayed near 1.5 ms, so the messages were not queueing anywhere: the sender was waiting for the
+lock. Each connection now has locks of its own, and the core only appends to its queue. ThreadSanitizer finds no race
+in the same measurement.
+
+The aim was 500,000/s each way, and it was not quite shown. The runs differ by more than is left to gain, and I did not
+separate the library's limit from that of the two gateways and the echo. The client's process spends about 3 µs on a
+message sent and received at these rates.

@@ -66,4 +66,4 @@ The first fuzz target fed made-up frames to each end separately, and ran clean. 
 ten minutes, it had never got the library through the handshake to a single delivery. It now starts from a real library
 attached to a real gateway, and forges frames in both directions; within a minute it had reached every function of the
 ledger and the session that handles a frame. Its one crash so far was the test rig's, which closed associations behind
-the engine's back.
+the engine's back. With that mended it ran ten minutes clean under ASan and UBSan (116,000 scripts).

@@ -5,7 +5,7 @@ Debian's osmo-stp, unmodified, on the kernel's SCTP with stock timers. A second 
 second through the transfer point. The primary loses power together with the ASP at work, returns, and is switched back
 to. Each answer carries a serial number from the checkpoint, so a twin that repeated or skipped anything would show.
 
-It passed the first time that it was run. The slowest answer takes 1.0 to 1.2 s, which is the stock peer's first
+It passed the first time that it was run. The slowest answer takes 1.0 to 1.3 s, which is the stock peer's first
 retransmission timeout, and osmo-stp sees one association and one ASP Active.
 
 **The second run failed,** with an answer after 3.8 s, while the machine's load was about 80. My first guess was that a

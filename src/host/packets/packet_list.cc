@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "host/packets/uring.h"
-
 namespace hitless::host {
 namespace {
 
@@ -49,13 +47,9 @@ PacketList::Outcome PacketList::SendSlice() {
   for (; count < std::min(size(), kSlice) && (*this)[count].socket == socket; ++count) {
     headers[count].msg_hdr = messages[count].Describe((*this)[count]);
   }
-  Outcome outcome;
-  if (kUseRings) {
-    outcome = {count, SendThroughRing(socket, std::span(headers).first(count)), errno};
-  } else {
-    const int sent = sendmmsg(socket, headers.data(), count, 0);
-    outcome = sent > 0 ? Outcome{.taken = static_cast<size_t>(sent)} : Outcome{.taken = 1, .lost = 1, .error = errno};
-  }
+  const int sent = sendmmsg(socket, headers.data(), count, 0);
+  const auto outcome =
+      sent > 0 ? Outcome{.taken = static_cast<size_t>(sent)} : Outcome{.taken = 1, .lost = 1, .error = errno};
   first_ += outcome.taken;
   if (empty()) Clear();
   return outcome;

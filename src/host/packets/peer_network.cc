@@ -34,16 +34,8 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
   if (Find(local, transport)) return absl::OkStatus();
   absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, log_);
   if (!socket.ok()) return socket.status();
-  if (kUseRings) {
-    RingReceiver& ring = rings_.emplace_back(socket->descriptor());
-    watches_.emplace_back(loop_, ring.descriptor(), Urgency::kLoad, [this, &ring, index = sockets_.size()] {
-      received_ += ring.Receive(
-          [&](const SocketAddress& sender, ByteView content) { handler_(sockets_[index].Unwrap(sender, content)); });
-    });
-  } else {
-    watches_.emplace_back(loop_, socket->descriptor(), Urgency::kLoad,
-                          [this, index = sockets_.size()] { Receive(sockets_[index]); });
-  }
+  watches_.emplace_back(loop_, socket->descriptor(), Urgency::kLoad,
+                        [this, index = sockets_.size()] { Receive(sockets_[index]); });
   watches_.emplace_back(loop_, socket->descriptor(PeerSocket::Queue::kHandshakes), Urgency::kLoad,
                         [this, index = sockets_.size()] { ReceiveHandshakes(sockets_[index]); });
   sockets_.push_back(*std::move(socket));

@@ -1,12 +1,11 @@
 #pragma once
 
 #include <deque>
-#include <list>
 
 #include "host/config/config.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/packet_sender.h"
-#include "host/packets/uring.h"
+#include "host/packets/peer_socket.h"
 
 namespace hitless::host {
 
@@ -38,7 +37,6 @@ class PeerNetwork {
   uint64_t received_ = 0;
   Instant handshakes_taken_at_ = kLongAgo;
   std::vector<PeerSocket> sockets_;
-  std::list<RingReceiver> rings_;
   std::deque<Watch> watches_;
   PacketSender sender_;
 };

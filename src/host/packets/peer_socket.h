@@ -45,7 +45,6 @@ class PeerSocket {
 
   // Hands over what has arrived, as much as fits the space, and returns the number of packets.
   size_t Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const;
-  sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
 
   bool Serves(const IpAddress& local, sctp::Transport transport) const {
     return local == local_ && transport == transport_;
@@ -57,6 +56,7 @@ class PeerSocket {
 
   absl::Status Bind(Queue queue, uint16_t udp_port);
   absl::Status Sort();
+  sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 
   std::array<FileDescriptor, 2> sockets_;  // by Queue

@@ -10,10 +10,11 @@
 namespace hitless::host {
 namespace {
 
-// Peers' packets and applications' bytes are taken at most this often. Each round of them wakes the mate, an application
-// and a helper, which costs as much as ten messages do. What comes after a quiet spell does not wait.
-constexpr Duration kGatherFor = 250us;
-constexpr Duration kInputPerTurn = 500us;
+// Peers' packets and applications' bytes are taken at most this often. Each round of them wakes the mate, an
+// application and a helper, which costs as much as ten messages do. What comes after a quiet spell does not wait.
+constexpr Duration kGatherFor = 400us;
+// Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
+constexpr Duration kInputPerTurn = 3000us;
 constexpr Duration kSwitchoverPatience = 3s;
 // The successor needs us while it takes up its role: we relay for it, and it gates on us.
 constexpr Duration kLingerAfterSwitchover = 200ms;
@@ -31,16 +32,17 @@ absl::Status Daemon::Run(int stop_signals) {
   if (absl::Status status = admin_.Start(config_); !status.ok()) return status;
   PinCode();
   const Watch signals(loop_, stop_signals, Urgency::kControl, [&] { OnStopSignal(stop_signals); });
-  duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after / 3, log_);
+  duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after, log_);
   log_.Write(Severity::kInfo, "started",
              fmt::format("Running as process {}, with {} shards.", getpid(), config_.shards));
 
+  const Duration input_per_turn = std::min(kInputPerTurn, config_.node.pair.suspect_after / 10);
   Instant loaded_at = kLongAgo;
   for (Instant deadline = gateway_.Turn(); !MayStop(Now());) {
     const Instant due = std::min(deadline, stop_at_);
     Wait(due, loaded_at + kGatherFor);
     const Instant woke = Now();
-    if (loop_.Dispatch(woke + kInputPerTurn)) loaded_at = woke;
+    if (loop_.Dispatch(input_per_turn)) loaded_at = woke;
     deadline = gateway_.Turn();
     duty_cycle_->EndTurn(due, woke);
   }

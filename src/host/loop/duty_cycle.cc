@@ -13,6 +13,7 @@
 namespace hitless::host {
 namespace {
 
+constexpr Duration kRealtimeFor = 10s;
 constexpr int kRestPercent = 7;
 constexpr Duration kReckonEvery = 2ms;
 constexpr Duration kRestOnCredit = 5ms;  // so a burst, or a takeover, runs at full speed
@@ -27,47 +28,60 @@ Duration ThreadCpuTime() {
 
 }  // namespace
 
-DutyCycle::DutyCycle(int realtime_priority, Duration stall_threshold, EventLog& log)
-    : realtime_(realtime_priority > 0 && SetRealtimePriority(pthread_self(), realtime_priority)),
-      stall_threshold_(stall_threshold),
+DutyCycle::DutyCycle(int realtime_priority, Duration fatal_stall, EventLog& log)
+    : priority_(realtime_priority),
+      fatal_stall_(fatal_stall),
       log_(log),
       last_turn_(Now()),
- reckoned_at_(last_turn_),
- cpu_time_(ThreadCpuTime()) {
+      reckoned_at_(last_turn_),
+      cpu_time_(ThreadCpuTime()) {
   prctl(PR_SET_TIMERSLACK, Duration(1us).count());
-  if (realtime_priority > 0 && !realtime_) {
-    log_.Write(Severity::kWarning, "not_realtime",
-               "Real-time scheduling is not permitted, so a busy neighbour could cause a needless takeover; grant "
-               "CAP_SYS_NICE.");
-  }
+  if (priority_ == 0 || (SetRealtimePriority(pthread_self(), priority_) && SetRealtimePriority(pthread_self(), 0)))
+    return;
+  priority_ = 0;
+  log_.Write(Severity::kWarning, "not_realtime",
+             "Real-time scheduling is not permitted, so a busy neighbour could cause a needless takeover; grant "
+             "CAP_SYS_NICE.");
 }
 
-DutyCycle::~DutyCycle() { SetRealtimePriority(pthread_self(), 0); }
+DutyCycle::~DutyCycle() {
+  if (realtime_) SetRealtimePriority(pthread_self(), 0);
+}
 
 void DutyCycle::EndTurn(Instant due, Instant woke) {
   const Instant now = Now();
-  const Instant previous = std::exchange(last_turn_, now);
+  const Duration overslept = woke - std::clamp(due, std::exchange(last_turn_, now), woke);
+  const Duration worked = now - woke;
   ++counters_.turns;
-  counters_.busy += now - woke;
-  NoteDelay(woke - std::clamp(due, previous, woke), now - woke);
-  if (realtime_ && now - reckoned_at_ >= kReckonEvery) Rest(now);
+  counters_.busy += worked;
+  NoteDelay(overslept, worked);
+  if (priority_ == 0 || now - reckoned_at_ < kReckonEvery) return;
+
+  const Duration passed = now - std::exchange(reckoned_at_, now);
+  const Duration before = std::exchange(cpu_time_, ThreadCpuTime());
+  const Duration ran = cpu_time_ - before;
+  Reschedule(now, overslept + std::max(worked - ran, 0ns));
+  if (realtime_) Rest(passed, ran);
 }
 
 void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
   counters_.longest_stall = std::max(counters_.longest_stall, overslept + worked);
-  if (overslept + worked < stall_threshold_) return;
+  if (overslept + worked < fatal_stall_ / 3) return;
   ++counters_.stalls;
   log_.Write(Severity::kWarning, "stalled",
              fmt::format("The loop woke {:.1f} ms late and then took {:.1f} ms over one turn.", Milliseconds(overslept),
                          Milliseconds(worked)));
 }
 
+void DutyCycle::Reschedule(Instant now, Duration held_up) {
+  if (held_up >= fatal_stall_ / 10) held_up_at_ = now;
+  const bool wanted = now - held_up_at_ < kRealtimeFor;
+  if (wanted != realtime_ && SetRealtimePriority(pthread_self(), wanted ? priority_ : 0)) realtime_ = wanted;
+}
+
 // The next reckoning sees this rest, and takes it off the debt.
-void DutyCycle::Rest(Instant now) {
-  const Duration passed = now - std::exchange(reckoned_at_, now);
-  const Duration before = std::exchange(cpu_time_, ThreadCpuTime());
-  const Duration rested = passed - (cpu_time_ - before);
-  rest_owed_ = std::clamp(rest_owed_ + passed * kRestPercent / 100 - rested, 0ns, kRestOnCredit + kLongestRest);
+void DutyCycle::Rest(Duration passed, Duration ran) {
+  rest_owed_ = std::clamp(rest_owed_ + passed * kRestPercent / 100 - (passed - ran), 0ns, kRestOnCredit + kLongestRest);
   std::this_thread::sleep_for(rest_owed_ - kRestOnCredit);
 }
 

@@ -5,11 +5,13 @@
 
 namespace hitless::host {
 
-// Runs the loop's thread in real time, so that busy neighbours cannot make it look dead, and reports its stalls.
+// Keeps busy neighbours from making the loop's thread look dead, and reports its stalls.
 //
-// A real-time thread that never sleeps starves the kernel's own workers, and is then throttled for 50 ms in every
-// second: the very stall that it was to avoid. So under overload this one rests for 7% of its time, in pieces
-// too short to notice.
+// Once it has been kept off its core for a moment, the thread runs in real time for a while. It does not always,
+// because the scheduler leaves other threads waiting behind a real-time one even when there are idle cores.
+//
+// A real-time thread that never sleeps is throttled for 50 ms in every second: the very stall that it was to avoid.
+// So under overload this one rests for 7% of its time, in pieces too short to notice.
 class DutyCycle {
  public:
   struct Counters {
@@ -19,7 +21,8 @@ class DutyCycle {
     Duration longest_stall{};
   };
 
-  DutyCycle(int realtime_priority, Duration stall_threshold, EventLog& log);
+  // A stall of `fatal_stall` would cause a takeover.
+  DutyCycle(int realtime_priority, Duration fatal_stall, EventLog& log);
   ~DutyCycle();
 
   // The thread, which had asked to wake by `due`, woke at `woke` and has worked until now. May sleep for a moment.
@@ -30,11 +33,14 @@ class DutyCycle {
 
  private:
   void NoteDelay(Duration overslept, Duration worked);
-  void Rest(Instant now);
+  void Reschedule(Instant now, Duration held_up);
+  void Rest(Duration passed, Duration ran);
 
-  const bool realtime_;
-  const Duration stall_threshold_;
+  int priority_;  // zero if real time is not wanted, or not permitted
+  const Duration fatal_stall_;
   EventLog& log_;
+  bool realtime_ = false;
+  Instant held_up_at_ = kLongAgo;
   Instant last_turn_;
   Instant reckoned_at_;
   Duration cpu_time_{};  // by then

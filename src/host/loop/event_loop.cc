@@ -22,11 +22,12 @@ bool EventLoop::Wait(Instant deadline, Urgency heed) {
   return ready_count_ > 0;
 }
 
-bool EventLoop::Dispatch(Instant until) {
-  until_ = until;
+bool EventLoop::Dispatch(Duration budget) {
+  budget_ = budget;
+  const Instant until = Now() + budget;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[i].data.ptr);
-    if (watch && watch->urgency_ == Urgency::kControl) watch->handler_();
+    if (watch && watch->urgency_ == Urgency::kControl) Call(*watch);
   }
   // The first source of load is always served, and each takes its turn at being first.
   ++rotation_;
@@ -34,12 +35,17 @@ bool EventLoop::Dispatch(Instant until) {
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[(i + rotation_) % ready_count_].data.ptr);
     if (!watch || watch->urgency_ != Urgency::kLoad) continue;
-    watch->handler_();
+    Call(*watch);
     loaded = true;
-    if (!has_time()) break;
+    if (Now() >= until) break;
   }
   ready_count_ = 0;
   return loaded;
+}
+
+void EventLoop::Call(const Watch& watch) {
+  handler_began_ = Now();
+  watch.handler_();
 }
 
 void EventLoop::Control(int operation, Watch& watch, uint32_t events) {

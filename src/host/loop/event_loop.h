@@ -25,11 +25,12 @@ class EventLoop {
   // Sleeps until `deadline`, or until something at least as urgent as `heed` is ready.
   // Returns false in the first case.
   bool Wait(Instant deadline, Urgency heed);
-  // Calls the handlers of what Wait found: all control, then the load until `until`. Each works in small slices, at
-  // least one, and is called again after the next Wait if it has left something. Returns true if there was load.
-  bool Dispatch(Instant until = kNever);
-  // Whether a handler may begin another slice. Time is the measure, because on a crowded host any count is too many.
-  bool has_time() const { return Now() < until_; }
+  // Calls the handlers of what Wait found: all control, then the load until `budget` is spent. Each works in small
+  // slices, at least one, and is called again after the next Wait if it has left something. True if there was load.
+  bool Dispatch(Duration budget = 1s);
+  // Whether the running handler, if it is due `percent` of the budget, may begin another slice. Time is the measure,
+  // because on a crowded host any count is too many.
+  bool has_time(int percent) const { return Now() < handler_began_ + budget_ * percent / 100; }
 
   // Has the loop's thread run `task` soon, as control.
   void Post(std::function<void()> task) { tasks_.Push(std::move(task)); }
@@ -39,6 +40,7 @@ class EventLoop {
 
   void Control(int operation, Watch& watch, uint32_t events);
   void Forget(Watch& watch);
+  void Call(const Watch& watch);
   void RunTasks();
 
   // Changing what is heeded costs nothing, because control is in both sets.
@@ -47,7 +49,8 @@ class EventLoop {
   std::array<epoll_event, 64> ready_;
   size_t ready_count_ = 0;
   size_t rotation_ = 0;
-  Instant until_ = kNever;
+  Duration budget_{};
+  Instant handler_began_;
   Channel<std::function<void()>> tasks_;
   std::unique_ptr<Watch> tasks_watch_;
 };

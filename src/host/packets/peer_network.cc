@@ -5,6 +5,8 @@
 namespace hitless::host {
 namespace {
 
+// The lion's share of a turn. An application that is not read waits, but a packet that is not read is lost and resent.
+constexpr int kPacketsPercent = 70;
 constexpr size_t kRationHandshakesAt = 128;
 constexpr Duration kHandshakeRationEvery = 4ms;
 
@@ -47,7 +49,7 @@ void PeerNetwork::Receive(const PeerSocket& socket) {
   do {
     count = socket.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
     received_ += count;
-  } while (count == ReceiveSpace::kSlots && loop_.has_time());
+  } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
 }
 
 // Each is answered at once, so while sending is behind they are rationed, or they would have all of it.

@@ -5,6 +5,8 @@
 namespace hitless::host {
 namespace {
 
+constexpr int kLinkPercent = 60;  // of a turn
+constexpr int kApplicationPercent = 25;
 constexpr size_t kMaxConnections = 512;
 // The protocols above have windows of their own. These stop only a reader that ignores them.
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
@@ -93,7 +95,9 @@ void Connections::OnReady(ConnectionId id) {
     const ByteView bytes = connection->stream->Read(*scratch_);
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (connection->stream->ended()) return Drop(id);
-    if (connection->stream->drained() || !loop_.has_time()) return;
+    if (connection->stream->drained() ||
+        !loop_.has_time(connection->party == Party::kMate ? kLinkPercent : kApplicationPercent))
+      return;
   }
 }
 

@@ -35,19 +35,19 @@ concept List = requires(T list) {
   list.emplace_back();
 };
 
-class Encoder {
+// Hands `sink` the encoding of each value, piece by piece.
+template <typename Sink>
+class FieldWalker {
  public:
-  explicit Encoder(Bytes& out) : out_(out) {}
+  explicit FieldWalker(Sink sink) : sink_(sink) {}
 
   void operator()(const auto&... values) { (Put(values), ...); }
 
  private:
-  void Raw(const void* data, size_t size) { Append(out_, {static_cast<const uint8_t*>(data), size}); }
-
   template <typename T>
   void Put(const T& value) {
     if constexpr (Scalar<T>) {
-      Raw(&value, sizeof value);
+      sink_(&value, sizeof value);
     } else if constexpr (List<T>) {
       Put(static_cast<uint32_t>(value.size()));
       for (const auto& element : value) Put(element);
@@ -57,7 +57,7 @@ class Encoder {
   }
   void Put(ByteView bytes) {
     Put(static_cast<uint32_t>(bytes.size()));
-    Append(out_, bytes);
+    if (!bytes.empty()) sink_(bytes.data(), bytes.size());
   }
   void Put(const Bytes& bytes) { Put(ByteView(bytes)); }
   void Put(const Payload& payload) { Put(payload.view()); }
@@ -66,13 +66,39 @@ class Encoder {
   void Put(Instant instant) { Put(instant.time_since_epoch()); }
   template <size_t N>
   void Put(const std::array<uint8_t, N>& bytes) {
-    Append(out_, bytes);
+    sink_(bytes.data(), N);
   }
   template <typename T>
   void Put(const std::optional<T>& value) {
     Put(value.has_value());
     if (value) Put(*value);
   }
+
+  Sink sink_;
+};
+
+class Encoder {
+ public:
+  explicit Encoder(Bytes& out) : out_(out) {}
+
+  // Measures first, so that the buffer grows once and each small field is a plain store.
+  void operator()(const auto&... values) {
+    Measure measure{out_.size()};
+    const size_t start = measure.size;
+    FieldWalker<Measure&>{measure}(values...);
+    out_.resize(measure.size);
+    FieldWalker<Copy>{Copy{out_.data() + start}}(values...);
+  }
+
+ private:
+  struct Measure {
+    size_t size;
+    void operator()(const void*, size_t more) { size += more; }
+  };
+  struct Copy {
+    uint8_t* to;
+    void operator()(const void* from, size_t size) { std::memcpy(std::exchange(to, to + size), from, size); }
+  };
 
   Bytes& out_;
 };

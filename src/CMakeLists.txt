@@ -10,7 +10,7 @@ hitless_layer(node hitless_replication hitless_pair hitless_mailbox)
 hitless_layer(host hitless_node absl::statusor absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
               PkgConfig::toml spdlog::spdlog Threads::Threads)
 target_link_libraries(hitless_host PRIVATE PkgConfig::bpf PkgConfig::curl PkgConfig::netlink PkgConfig::sqlite
-                      prometheus-cpp::core uring)
+                      prometheus-cpp::core)
 target_compile_definitions(hitless_host PUBLIC HITLESS_VERSION="${PROJECT_VERSION}")
 hitless_embed_bpf(hitless_host host/kernel/fence.bpf.c hitless::host::kernel kFenceProgram)
 

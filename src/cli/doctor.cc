@@ -141,7 +141,7 @@ class Examination {
 
   void CheckGateway(const Json& status) {
     if (config_.realtime_priority > 0) {
-      Expect("priority", status.at("loop").at("realtime"), "the loop runs in real time", Verdict::kWarning,
+      Expect("priority", status.at("loop").at("realtime"), "the loop may run in real time", Verdict::kWarning,
              "the loop is overloaded or lacks CAP_SYS_NICE, so busy neighbours could cause a takeover");
     }
     for (const host::ApplicationConfig& application : config_.applications) {

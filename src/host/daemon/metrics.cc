@@ -101,7 +101,7 @@ void AddCensus(const Census& census, Scrape& scrape) {
 void AddProcess(const Report& report, Scrape& scrape) {
   scrape.Gauge("build_info", "The version that is running", 1, {{"version", HITLESS_VERSION}});
   scrape.Gauge("start_time_seconds", "When the process started", Seconds(report.started.time_since_epoch()));
-  scrape.Gauge("loop_realtime", "Whether the loop has real-time priority", report.realtime);
+  scrape.Gauge("loop_realtime", "Whether the loop may take real-time priority", report.realtime);
   scrape.Counter("loop_busy_seconds", "Time that the loop spent working", Seconds(report.loop.busy));
   scrape.Counter("loop_stalls", "Times that the loop was held up for a third of a lease", report.loop.stalls);
   scrape.Counter("packets_received", "Peers' packets read from the kernel", report.packets_received);

@@ -24,13 +24,13 @@ bool EventLoop::Wait(Instant deadline, Urgency heed) {
 
 bool EventLoop::Dispatch(Duration budget) {
   budget_ = budget;
-  const Instant until = Now() + budget;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[i].data.ptr);
     if (watch && watch->urgency_ == Urgency::kControl) Call(*watch);
   }
   // The first source of load is always served, and each takes its turn at being first.
   ++rotation_;
+  const Instant until = Now() + budget;
   bool loaded = false;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[(i + rotation_) % ready_count_].data.ptr);

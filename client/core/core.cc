@@ -127,9 +127,18 @@ void Core::BreakDeadlock(Instant now) {
       !served && !IsOffered(now, lineage, Standing::kRetired) && std::any_of(links_.begin(), links_.end(), has_retired);
   // A stale copy has told us that the lineage is lost, and then the arbiter has forgotten so.
   const bool misled = served && current_->abandoned();
-  waiting_since_ = stranded || misled ? std::min(waiting_since_, now) : kNever;
+  // We left one lineage for another, which has vanished, and the first is served after all.
+  const auto serving = std::find_if(links_.begin(), links_.end(), [&](const Link& link) {
+    return link.IsAlive(now) && link.role().standing == Standing::kServing;
+  });
+  const bool astray = !served && !IsOffered(now, lineage, Standing::kRetired) && serving != links_.end();
+  waiting_since_ = stranded || misled || astray ? std::min(waiting_since_, now) : kNever;
   if (waiting_since_ > now - kDeadlockPatience) return;
-  stranded ? inbox_.Commit(last_commit_) : StepDown(now);
+  if (stranded && !astray) return inbox_.Commit(last_commit_);
+  const Lineage next = astray ? serving->role().lineage : lineage;
+  current_->Abandon();
+  StepDown(now);
+  if (astray) MoveOn(now, next);
 }
 
 // Epochs order the lineages of one realm. Between realms there is only what we have seen, and what their nodes say.

@@ -234,6 +234,20 @@ TEST_F(Lineages, InstanceThatNeverOwnedTheLostStateRecoversIt) {
   ExpectDrained();
 }
 
+TEST_F(Lineages, InstanceGoesBackToTheOldLineageIfTheNewOneVanishesForGood) {
+  Begin();
+  StartAfresh();
+  b().replica->Open();
+  Run();
+  application->Receive();
+  Reboot(1);
+  machines[0].silent = false;
+  Run(4s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound?", "deposed", "resumed 'state' 1", "lost"));
+}
+
 TEST_F(Lineages, AnotherRealmTakesOverOnlyOnceOursIsSilent) {
   Begin();
   b().Serve(now, {.realm = 2, .first_epoch = {1}}, {1});

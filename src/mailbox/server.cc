@@ -148,6 +148,10 @@ bool Server::IsUnused(const std::string& application) const {
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   OwnerSigns signs{.owner = service_->store.PositionOf(candidate.application).owner};
+  if (signs.owner == candidate.instance) {  // by a bid on a connection that it had already given up
+    Admit(candidate, *candidate.candidacy);
+    return now;
+  }
   for (const auto& [id, other] : connections_) {
     if (other->application != candidate.application || other->instance != signs.owner) continue;
     if (signs.owner == InstanceId{}) break;

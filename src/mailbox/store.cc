@@ -98,6 +98,11 @@ const Position& Store::PositionOf(std::string_view application) const {
   return mailbox ? mailbox->position() : kStart;
 }
 
+bool Store::lacks_deliveries() const {
+  return std::any_of(mailboxes_.begin(), mailboxes_.end(),
+                     [](const auto& entry) { return entry.second.lacks_deliveries(); });
+}
+
 size_t Store::deliveries() const {
   size_t total = 0;
   for (const auto& [application, mailbox] : mailboxes_) total += mailbox.size();

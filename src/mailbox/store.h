@@ -25,6 +25,7 @@ class Store : public sctp::User {
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool salvaged() const { return salvaged_; }
+  bool lacks_deliveries() const;
   bool drained() const { return deliveries() == 0; }
   size_t deliveries() const;  // that are not committed
   size_t failed_send_bytes() const;

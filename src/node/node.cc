@@ -133,6 +133,7 @@ Instant Node::Flush() {
 pair::Progress Node::Progress() const {
   pair::Progress progress = primary_ ? primary_->progress() : pair::Progress{};
   if (standby_) progress.linked = standby_->linked();
+  progress.fed = standby_ && standby_->fed();
   progress.whole = replica_->whole;
   progress.drained = retiree_ && retiree_->drained();
   progress.proven_stale = server_.saw_later_state();

@@ -24,7 +24,8 @@ bool Replica::Apply(ByteView facts) {
       return false;
     }
   }
-  return facts.empty() && !(whole && (!associations.founded() || associations.lacks_sends()));
+  const bool complete = associations.founded() && !associations.lacks_sends() && !mailboxes.lacks_deliveries();
+  return facts.empty() && (complete || !whole);
 }
 
 }  // namespace hitless::node

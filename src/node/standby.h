@@ -23,6 +23,7 @@ class Standby {
 
   // Whether DATA that reaches this machine would be served.
   bool linked() const;
+  bool fed() const { return applied_ != replication::Position{}; }
   uint32_t probe_answers() const { return probe_answers_; }
   const std::optional<Session>& session() const { return session_; }
 

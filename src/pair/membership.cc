@@ -31,6 +31,7 @@ void Membership::Inherit(const Remains& remains) {
 
 bool Membership::Step(const Progress& progress) {
   const auto before = std::pair(role_, incarnation_);
+  if (role_ == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
   WeighArbiter();
   switch (role_) {
     case Role::kJoining:
@@ -198,7 +199,7 @@ void Membership::Rejoin() {
 void Membership::StepAside() {
   const bool was_primary = role_ == Role::kPrimary;
   Rejoin();
-  remains_ = {.lineage = term_.lineage, .epoch = term_.epoch, .mark = {kUnnamedJournal}, .sound = was_primary};
+  remains_ = {.lineage = term_.lineage, .epoch = state_epoch_, .mark = {kUnnamedJournal}, .sound = was_primary};
 }
 
 void Membership::Retire(bool salvaging) {

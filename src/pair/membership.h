@@ -88,6 +88,8 @@ class Membership {
   Role role_ = Role::kJoining;
   Incarnation incarnation_;
   Record term_;
+  // Whose log our state is a prefix of. After a switchover, our last facts may never have reached the new primary.
+  Epoch state_epoch_;
   Instant role_began_at_;
   std::optional<PrimaryRules> primary_;
   std::optional<Remains> remains_;

@@ -26,6 +26,7 @@ struct Progress {
   std::optional<JournalProgress> journal;    // of a primary
   bool linked = false;                       // of a follower
   bool whole = false;                        // of a follower: it has had the whole snapshot
+  bool fed = false;                          // of a follower: it has applied a batch of the present epoch
   bool drained = false;                      // of a retired node: applications have taken everything
   bool proven_stale = false;                 // an application has seen more than this state holds
 };

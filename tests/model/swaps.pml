@@ -84,8 +84,9 @@ inline Resume() {
   draft.journal = known.journal
 }
 
-/* Also the first start. It inherits nothing, so it is safe whoever else is alive. */
-#define MayStartAfresh (self.role == JOINING && MaySwap && (latest > 0 || me == 0))
+/* Also the first start, and the swap that only ends a lineage. It inherits nothing, so it is safe whoever is alive. */
+#define MayGiveUp (self.role == JOINING || (self.role == FOLLOWER && self.promised == self.seen))
+#define MayStartAfresh (MayGiveUp && MaySwap && (latest > 0 || me == 0))
 inline StartAfresh() {
   DraftNewEpoch();
   draft.lineage = next;

@@ -23,7 +23,8 @@ Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), 
                  &Faults::LoseArbiter,
                  &Faults::ResetArbiter,
                  &Faults::HamperDisk,
-                 &Faults::KillApplication};
+                 &Faults::KillApplication,
+                 &Faults::Overload};
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
@@ -185,11 +186,19 @@ void Faults::KillApplication(Machine& machine) {
   Application* application = site_.application(place);
   if (!application) return;
   Announce("application killed");
-  application->Kill(/*with_machine=*/place == Place::kElsewhere && dice_.Percent(50));
+  site_.KillApplication(*application, /*with_machine=*/place == Place::kElsewhere && dice_.Percent(50));
   Mend([this, place, restart_clock = place == Place::kElsewhere ? site_.StopClock() : [] {}] {
     site_.StartApplication(place);
     restart_clock();
   });
+}
+
+void Faults::Overload(Machine& machine) {
+  Gateway* gateway = machine.gateway();
+  if (!gateway) return;
+  Announce("host behind with its sending", &machine);
+  gateway->SetBacklogged(true);
+  MendAfter(dice_.Spread(1ms, 300ms), [gateway] { gateway->SetBacklogged(false); });
 }
 
 void Faults::Announce(std::string_view fault, const Machine* machine) {

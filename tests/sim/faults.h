@@ -28,6 +28,7 @@ class Faults {
   void ResetArbiter(Machine& machine);
   void HamperDisk(Machine& machine);
   void KillApplication(Machine& machine);
+  void Overload(Machine& machine);
 
   void Announce(std::string_view fault, const Machine* machine = nullptr);
   // Calls `strike` soon, at best between two effects of one turn of the machine's gateway.

@@ -59,6 +59,14 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
   account.down_in = occasion.transaction;
 }
 
+// A lineage that had been given up can come back, if the arbiter forgets twice.
+void AssociationBook::OnInherited(client::Association association) {
+  if (circumstances_.arbiter_resets < 2) return;
+  associations_[association].down.reset();
+  associations_[association].down_in = 0;
+  associations_[association].down_from_library = false;
+}
+
 void AssociationBook::Bind(Conversation conversation, client::Association association) {
   client::Association& bound_association = conversations_[conversation].association;
   Conversation& bound_conversation = associations_[association].conversation;
@@ -122,9 +130,9 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
   }
   std::vector<client::Association> up;
   for (const auto& [id, account] : associations_) {
-    const bool forgotten =
-        account.up && (circumstances_.state_destroyed || circumstances_.retired_unseen) && ToldOfLossSince(*account.up);
-    if (account.up && !account.down && !forgotten) up.push_back(id);
+    const bool forgotten = account.up && (circumstances_.state_destroyed || circumstances_.last_commit_unknown) &&
+                           ToldOfLossSince(*account.up);
+    if (account.up && !account.down && !account.down_from_library && !forgotten) up.push_back(id);
   }
   if (up.size() > established.size()) return fmt::format("one of {:x} has ended without a Down", fmt::join(up, ", "));
   return std::nullopt;

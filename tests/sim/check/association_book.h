@@ -32,6 +32,8 @@ class AssociationBook {
 
   void OnUp(const client::Up& up, const Occasion& occasion);
   void OnDown(const client::Down& down, const Occasion& occasion);
+  void OnLibraryDown(client::Association association) { associations_[association].down_from_library = true; }
+  void OnInherited(client::Association association);
   void OnAbortAsked(client::Association association) { associations_[association].abort_asked = true; }
   // The application was told that the gateway has lost its state.
   void OnLossAnnounced() { loss_announced_ = run_.now(); }
@@ -58,6 +60,7 @@ class AssociationBook {
     std::optional<client::Down> down;
     TransactionNumber up_in = 0;
     TransactionNumber down_in = 0;
+    bool down_from_library = false;
     bool abort_asked = false;
     Conversation conversation = 0;
   };

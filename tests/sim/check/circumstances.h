@@ -18,8 +18,10 @@ struct Circumstances {
   // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
   bool lineage_ended = false;
 
-  // A node retired with nothing left to hand over, so nobody learnt which commit had been its last.
-  bool retired_unseen = false;
+  // A retired node may have taken a commit, and left without anybody living to learn so.
+  bool last_commit_unknown = false;
+  // A standby retired. It cannot rule out a better copy, so it keeps back what waits behind a message that it lacks.
+  bool standby_retired = false;
   size_t arbiter_resets = 0;
 
   // A reader that has stopped, or an application that is down, stops the clock.

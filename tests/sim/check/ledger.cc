@@ -61,7 +61,12 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
 }
 
 void Ledger::OnSeen(const client::Event& event) {
-  if (const auto* failure = event.As<client::SendFailed>()) Identify(failure->message, false).failure_seen = true;
+  // A notice from the library's own records is in no mailbox, so it cannot come again for an instance's successor.
+  if (circumstances_.broken() && !event.late && !event.maybe_seen) {
+    const auto* down = event.As<client::Down>();
+    if (down && down->reason == client::CloseReason::kGatewayFailed) book_.OnLibraryDown(down->association);
+    if (const auto* failure = event.As<client::SendFailed>()) Identify(failure->message, false).failure_seen = true;
+  }
   const auto* message = event.As<client::Message>();
   if (!message) return;
   Entry& entry = Identify(*message, true);
@@ -157,15 +162,21 @@ void Ledger::CheckStall(const Entry& entry) {
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && !entry.skipped)) return true;
-  if (entry.seen && circumstances_.retired_unseen) return true;
+  if (entry.seen && circumstances_.last_commit_unknown) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  return told && (!entry.acknowledged || circumstances_.state_destroyed);
+  return told && (!entry.acknowledged || circumstances_.state_destroyed ||
+                  (circumstances_.standby_retired && IsBehindAHole(entry)));
+}
+
+bool Ledger::IsBehindAHole(const Entry& entry) const {
+  uint32_t earlier = entry.previous;
+  while (earlier != 0 && !entries_[earlier].arrived && entries_[earlier].acknowledged)
+    earlier = entries_[earlier].previous;
+  return earlier != 0 && !entries_[earlier].arrived;
 }
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
-  if (!IsSent(entry) || entry.arrived || entry.failure) return true;
-  // A notice from the library's own records is in no mailbox, so it cannot come again for an instance's successor.
-  if (entry.failure_seen && circumstances_.broken()) return true;
+  if (!IsSent(entry) || entry.arrived || entry.failure || entry.failure_seen) return true;
   return circumstances_.state_destroyed &&
          (book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written));
 }

@@ -70,6 +70,7 @@ class Ledger : public Witness {
   void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
   void CheckStall(const Entry& entry);
   bool IsInboundSettled(const Entry& entry) const;
+  bool IsBehindAHole(const Entry& entry) const;
   bool IsOutboundSettled(const Entry& entry) const;
 
   Run& run_;

@@ -154,7 +154,10 @@ void Application::Begin(const client::Resumed& resumed) {
   if (head_ != 0) run_.Count("application: resumed from a checkpoint");
   if (resumed.fresh) ledger_.book().OnLossAnnounced();
   ledger_.OnReal(head_);
-  for (const client::Up& up : resumed.associations) streams_[up.association] = up.outbound_streams;
+  for (const client::Up& up : resumed.associations) {
+    streams_[up.association] = up.outbound_streams;
+    ledger_.book().OnInherited(up.association);
+  }
 }
 
 void Application::OnAccepted(client::Ticket ticket) {

@@ -31,6 +31,7 @@ class Application final : public Program, private Random {
 
   Place place() const { return place_; }
   bool owner() const { return owner_; }
+  bool awaits_acceptance() const { return !unaccepted_.empty(); }
   bool idle() const { return unaccepted_.empty() && to_write_.empty() && consumed_.empty(); }
 
  private:

@@ -19,7 +19,11 @@ void Copies::BeforeKill(const Machine& machine) {
   }
   if (status.role != node::Role::kJoining) journal.of_retiree = false;
   const bool stepped_aside = status.role == node::Role::kJoining && status.associations + status.inbound_bytes > 0;
-  if (whole) journal.id = status.reading.record->journal.id;
+  if (const auto id = machine.gateway()->whole_journal()) journal.id = id;
+  const pair::Config& config = machine.config.pair;
+  const bool alone = status.role == node::Role::kPrimary && !config.single && !status.reading.record->standby;
+  run_.Require(!alone || config.journal_optional || status.journal != node::JournalState::kOff,
+               "a lone primary was serving without its journal");
   for (const pair::Record& record : LastRecords()) {
     const pair::Member member{machine.side(), status.incarnation};
     if (record.primary == member || record.standby == member || stepped_aside) Audit(record, &machine);

@@ -56,7 +56,7 @@ void Gateway::ReportCounters() const {
 Instant Gateway::Turn() {
   const Instant deadline = node_->Turn(machine_.now());
   if (std::exchange(has_just_retired_, false) && role() != node::Role::kRetired) {
-    machine_.around.circumstances.retired_unseen = true;
+    machine_.around.circumstances.last_commit_unknown = true;
   }
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
@@ -97,7 +97,26 @@ void Gateway::OnJournalSynced(uint64_t ticket) {
 }
 
 void Gateway::OnJournalFailed(uint64_t segment) {
-  Post(Source::kDisk, [this, segment] { node_->OnJournalFailed(machine_.now(), segment, "No space left on device"); });
+  Post(Source::kDisk, [this, segment] {
+    NoteWholeJournal();
+    node_->OnJournalFailed(machine_.now(), segment, "No space left on device");
+  });
+}
+
+void Gateway::NoteWholeJournal() {
+  const node::Status now = status();
+  if (now.role == node::Role::kPrimary && now.journal == node::JournalState::kComplete) {
+    whole_journal_ = now.reading.record->journal.id;
+  }
+}
+
+std::optional<uint64_t> Gateway::whole_journal() {
+  NoteWholeJournal();
+  return whole_journal_;
+}
+
+void Gateway::SetBacklogged(bool backlogged) {
+  Post(Source::kOperator, [this, backlogged] { node_->SetPacketsBacklogged(backlogged); });
 }
 
 void Gateway::AskForSwitchover() {
@@ -187,10 +206,18 @@ void Gateway::Close(ConnectionId connection) {
 void Gateway::Write(Severity, std::string_view event, std::string_view message) {
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
-  if (event == "role_changed" && role() == node::Role::kRetired) {
-    has_just_retired_ = machine_.around.circumstances.lineage_ended = true;
-  }
+  if (event == "role_changed") OnRoleChanged();
   Do(Effect::kEvent, [] {});
+}
+
+void Gateway::OnRoleChanged() {
+  Circumstances& circumstances = machine_.around.circumstances;
+  if (role() == node::Role::kRetired) {
+    has_just_retired_ = circumstances.lineage_ended = true;
+    circumstances.standby_retired |= was_following_;
+  }
+  if (role() != node::Role::kJoining)
+    was_following_ = role() == node::Role::kStandby || role() == node::Role::kCatchingUp;
 }
 
 void Gateway::SendPacket(const sctp::Datagram& datagram) {

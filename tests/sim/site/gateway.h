@@ -22,6 +22,7 @@ class Gateway final : public Program, private node::Environment {
   void OnJournalFailed(uint64_t segment);
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
   void AskForSwitchover();
+  void SetBacklogged(bool backlogged);
   void ResetConnections(Wire wire);
 
   // From the `count`th next such effect on, nothing that the node does in that turn happens until it is resumed.
@@ -32,6 +33,8 @@ class Gateway final : public Program, private node::Environment {
   void SpringTrap();
   void Kill();
 
+  // The last that was whole. A disk that has failed since has kept all that it took.
+  std::optional<uint64_t> whole_journal();
   node::Role role() const { return node_->role(); }
   node::Status status() const { return node_->status(); }
   // Adds the node's own counters to the run's coverage.
@@ -49,6 +52,8 @@ class Gateway final : public Program, private node::Environment {
   bool Wants(Source source) const override;
   void OnResumed() override;
   void Recover();
+  void NoteWholeJournal();
+  void OnRoleChanged();
   template <typename Function>
   void Do(Effect effect, Function function);
   void Dial(ConnectionId id, Wire wire);
@@ -75,8 +80,10 @@ class Gateway final : public Program, private node::Environment {
   Fabric& fabric_;
   std::string name_;
   std::optional<Trap> trap_;
+  std::optional<uint64_t> whole_journal_;
   bool holding_ = false;
   bool has_just_retired_ = false;
+  bool was_following_ = false;
   std::vector<Action> held_;
   ConnectionId last_connection_;
   std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;

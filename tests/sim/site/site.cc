@@ -46,7 +46,12 @@ void Site::KillGateway(Machine& machine) {
 void Site::PowerOff(Machine& machine) {
   if (machine.gateway()) copies.BeforeKill(machine);
   machine.PowerOff();
-  if (Application* twin = application(PlaceOf(machine.side()))) twin->Kill(/*with_machine=*/true);
+  if (Application* twin = application(PlaceOf(machine.side()))) KillApplication(*twin, /*with_machine=*/true);
+}
+
+void Site::KillApplication(Application& application, bool with_machine) {
+  circumstances.last_commit_unknown |= circumstances.lineage_ended && application.awaits_acceptance();
+  application.Kill(with_machine);
 }
 
 void Site::LoseMachine() {

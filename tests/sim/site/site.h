@@ -13,6 +13,7 @@ class Site {
 
   void KillGateway(Machine& machine);
   void PowerOff(Machine& machine);
+  void KillApplication(Application& application, bool with_machine);
   // Starts whatever is not running there.
   void Start(Machine& machine);
   void StartApplication(Place place);

@@ -1,0 +1,90 @@
+# The simulator and the model
+
+**The problem.** A drill tries one story in half a minute. The pair's rules have to hold for stories with four or five
+faults, some of them microseconds apart. [docs/testing.md](../docs/testing.md) describes the two tools; this is how they
+came to be as they are, and what they found.
+
+## Choices
+
+**Its own SCTP peer.** usrsctp has threads and its own clock, so a seed would not replay. The gateway's engine as the peer
+would agree with every mistake of its own. About 700 lines of strict peer cost two false alarms, both rules that I had
+skipped: an INIT in SHUTDOWN-ACK-SENT (RFC 9260, 9.2) and the I bit.
+
+**A process for each seed.** An assertion in the product aborts, and should be one seed's failure and not the run's. The
+forks are about a fifth of the time. The first 10,000 seeds took 67 s of CPU for 16 simulated hours; with today's longer
+runs it is about 10 ms a seed. Most runs use heartbeats of 12 or 25 ms instead of 4, as they are most of the steps.
+
+**Defects planted by the linker.** A hook in the product would be a way round the gate in production, and a mutated copy
+of a source file would break whenever that file was edited. `--wrap` on `OutputGate::Hold` and `Barrier::Hold` needs
+neither. At first the forged swap was "caught" by nearly every seed, but only because the lie wedged the pair. Now only
+a broken promise counts, and each of the four took between 19 and 109 seeds.
+
+**Transactions, not deliveries.** A twin that dies may have done work that never took effect, so a delivery counts only
+once its commit is known to be real. That lets one ledger check twins as strictly as a surviving application.
+
+**Uniform faults ran dry.** With faults drawn evenly, the multiple class went down to one failure in 30,000 seeds. Giving
+each run a few favourite faults, striking just after a change of role, and leaving one machine dead found the deadlocks
+and the refused INIT below within the next 20,000.
+
+**In the model, a swap lands at once or never.** The first version kept swaps in flight, and five revisions took
+11.5 million states and 40 s. Nobody can tell a swap that is on its way from one that has landed unheard of, and without
+them it took 1.8 million and 7 s.
+
+## Found by the model
+
+All three were in `src/pair/` when the model was brought into line with it. Each would have let a stale primary go on
+beside its successor, and each is now one of the planted defects.
+
+| flaw | mend |
+| --- | --- |
+| A restarted node gave the promise for its earlier self, which had already taken over. | Only the standby that the record names can promise. |
+| On finding a wiped arbiter, a node forgot its unsettled swaps, though the mate might have acted on one. | They stay unsettled. |
+| The primary restored its record on a promise from before the wipe. | The mate must say that it has found the new store too. |
+
+## Found by the simulator
+
+No single fault lost or repeated a message, in any version. Nearly everything was in what follows the loss of a lineage,
+which drills rarely reach. The seeds are those of the day; they tell other stories on later code.
+
+| seeds | what happened | mend |
+| --- | --- | --- |
+| 2149 | A primary whose packets to the peers were lost, but which still heard them, never gave way: a stall as long as the cut. | Only answers count as hearing. |
+| 46, 121, 967, 22538 | A node salvaged, and told the application that all was lost, while a paused or restarting primary went on with the lineage. | The lineage is first ended by a swap. |
+| 36496, 6545 | A node threw away the only copy, because the record named a node that had just died. | It keeps its state until it can follow. It also takes the primary's restored record from the arbiter itself. |
+| 1750, 18675 | A single gateway that crashed while handing over *resumed* from the journal of its hand-over. | That journal has no name. |
+| 8236, 84850, 13011 | A deposed primary's unreplicated deliveries had numbers that its successor had used for others, so messages were skipped. | The library rewinds on meeting a later epoch; a former primary's state keeps its epoch until it has been fed. |
+| 3330 | SACKed messages behind a hole were released at salvage, and the library ignored them. | The copy that may be the last releases them first. |
+| 44866 | The refusal of an INIT waited a second at the barrier, and then aborted the association that the repeated INIT had opened. | The barrier drops it. |
+| 11159 | A checkpoint was carried to the new lineage before the application had heard of the loss. Its successor never did. | It waits. |
+| 12471 | A lineage came and went between two that the application saw, and nobody said so. | `Lost` again. |
+| 6823, 248, 607, 18517 | With two copies of a lost lineage, notices came twice, or the better copy's not at all. | `Recovered` again; Downs are remembered; doubtful notices are flagged. |
+| 44625, 4974 | An old bid for a mailbox passed for ownership of it. | A new instance name. |
+| 96563 | A bid on a connection that the library had given up won the mailbox, and the same instance then waited for itself to go away. | It is admitted. |
+| 1395, 35041, 57022, 3300, 809, 89833 | A node waited for the application, which waited for a node. | Six different waits; `Core::BreakDeadlock` ends those that nothing else can. |
+| 1621, 6035, 18358, 28155, 29749 | After an arbiter's reset, the nodes followed different realms for ever, or an ended lineage came back. | A record of another realm always wins. |
+| 53032 | A late heartbeat brought a dead process back to life for a moment, and a node gave up its state to follow it. | The former process is remembered. |
+| 11617 | A deposed primary blamed the peer for acknowledging its successor's DATA. | Reported as the gateway's failure. |
+
+The fuzzers added one: a replica could be marked whole while a send queue or a mailbox had a hole, and the node then
+died on an assertion when it served. Such a batch is now refused.
+
+Several of those rows are bugs that an earlier mend of mine made or exposed. Keeping a deposed node's state was right, but it
+made two copies of one lineage common, and the library had only been written for one.
+
+## Checks that were wrong
+
+Each was changed only after the trace showed that no product could have met it.
+
+- *The first to see a message is the only one to see it unflagged.* A paused twin reads an early offer late. Now: at most
+  one sighting is unflagged (seed 7485).
+- *Nothing is consumed twice.* After a lineage is lost, a twin that was deposed and never told goes on from its own
+  checkpoint. Each line of checkpoints is held to exactly once; while no lineage is lost there must be only one (333).
+- *Every commit comes to light.* A retired node can take a commit from an instance that then dies, and leave. Having been
+  seen is then enough (39444, 8630). Likewise for a notice from the library's own records (5281, 66063).
+- *No ABORT that nobody asked for.* A gateway that is out of memory refuses INITs, and a refusal can be overtaken (59242).
+- *The only instance is never deposed.* After two resets of the arbiter it can be, and an association that was
+  reported down can be inherited again (28014, 35951).
+
+One is a real limit, not a wrong check. A *standby* that has to salvage keeps back SACKed messages that wait behind one
+that it lacks, and says that messages may be missing. I tried releasing them: 9 of 60,000 runs then had messages out of
+order, because a better copy turned up afterwards.

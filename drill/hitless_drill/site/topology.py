@@ -80,9 +80,8 @@ class Topology:
             name: getattr(network, name) for name in ("loss_percent", "duplicate_percent", "delay_ms", "jitter_ms")
         }
         outside, inside = self._lay("peers", any(impairments.values()) or workload.has("withhold"), impairments)
-        link = dict(
-            zip(addresses.MACHINES, self._lay("link", network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
-        )
+        on_link = {"delay_ms": network.link_delay_ms, "loss_percent": network.link_loss_percent}
+        link = dict(zip(addresses.MACHINES, self._lay("link", any(on_link.values()), on_link)))
         self.switch.add_bridge("mgmt")
         for host in self.hosts:
             is_machine = host.name in self.machines

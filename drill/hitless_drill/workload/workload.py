@@ -81,6 +81,7 @@ class Network:
     jitter_ms: float = key(0.0, number())
     link_mbit_s: float = key(0, number())
     link_delay_ms: float = key(0.0, number())
+    link_loss_percent: float = key(0.0, number(0, 100))
     link_fallback: bool = key(False, boolean)
 
 

@@ -164,6 +164,12 @@ async def test_a_one_way_cut_leaves_the_other_way_and_the_other_networks(site):
     assert site.answer(site.a, site.setting.management("b")) == "echo"
 
 
+@on_site("[network]\nlink_loss_percent = 100")
+async def test_the_link_loses_frames_and_management_does_not(site):
+    assert site.answer(site.a, addresses.LINK["b"]) != "echo"
+    assert site.answer(site.a, site.setting.management("b")) == "echo"
+
+
 @on_site("[network]\nlink_delay_ms = 30\nlink_mbit_s = 1")
 async def test_the_link_has_its_delay_and_its_cap(site):
     began = time.monotonic()

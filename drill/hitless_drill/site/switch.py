@@ -67,6 +67,17 @@ class Switch:
         with self.host.entered():
             linux.run("tc", "qdisc", "add", "dev", port.switch_side, "root", "tbf", *shape.split())
 
+    def lose(self, ports, percent):
+        """Drops frames from the ports at random. A wire could too, but waiting for its turn would add to every one."""
+        self._nftables.run(
+            "add chain bridge drill losses { type filter hook forward priority 1; }",
+            *(
+                f'add rule bridge drill losses iifname "{port.switch_side}"'
+                f" numgen random mod 1000000 <= {max(round(percent * 10_000) - 1, 0)} drop"
+                for port in ports
+            ),
+        )
+
     def filter(self, rules):
         """Replaces all the cuts, in one atomic step."""
         if rules != self._rules:

@@ -80,8 +80,9 @@ class Topology:
             name: getattr(network, name) for name in ("loss_percent", "duplicate_percent", "delay_ms", "jitter_ms")
         }
         outside, inside = self._lay("peers", any(impairments.values()) or workload.has("withhold"), impairments)
-        on_link = {"delay_ms": network.link_delay_ms, "loss_percent": network.link_loss_percent}
-        link = dict(zip(addresses.MACHINES, self._lay("link", any(on_link.values()), on_link)))
+        link = dict(
+            zip(addresses.MACHINES, self._lay("link", network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
+        )
         self.switch.add_bridge("mgmt")
         for host in self.hosts:
             is_machine = host.name in self.machines
@@ -89,6 +90,8 @@ class Topology:
             for port in self._ports_of(host):
                 self.switch.plug(host, port, bridges[port.network], isolated=port.network == "peers" and not is_machine)
         self.switch.build()
+        if network.link_loss_percent and self._setting.subject == "pair":
+            self.switch.lose([host.port("link") for host in self.machines.values()], network.link_loss_percent)
 
     def _lay(self, name, impaired, conditions):
         """Returns the bridge for each side of a network. They are the same one, unless a wire must come between."""
@@ -108,6 +111,8 @@ class Topology:
         if host.name in self.machines:
             with host.entered():  # The capture must see packets as they would be on a cable.
                 linux.run("ethtool", "-K", host.port("peers").interface, "tx-udp-segmentation", "off")
+                if host.port("link") and setting.workload.network.link_loss_percent:  # Frames are lost, not bursts.
+                    linux.run("ethtool", "-K", host.port("link").interface, "tso", "off", "tx-udp-segmentation", "off")
             if host.port("link") and setting.workload.network.link_mbit_s:
                 self.switch.cap(host.port("link"), setting.workload.network.link_mbit_s)
         elif host in self.peers and setting.workload.peers.stack == "linux":

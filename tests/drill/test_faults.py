@@ -164,10 +164,16 @@ async def test_a_one_way_cut_leaves_the_other_way_and_the_other_networks(site):
     assert site.answer(site.a, site.setting.management("b")) == "echo"
 
 
-@on_site("[network]\nlink_loss_percent = 100")
-async def test_the_link_loses_frames_and_management_does_not(site):
-    assert site.answer(site.a, addresses.LINK["b"]) != "echo"
-    assert site.answer(site.a, site.setting.management("b")) == "echo"
+@on_site("[network]\nlink_loss_percent = 30")
+async def test_the_link_loses_its_share_of_frames_each_way(site):
+    client = site.connect(site.a, addresses.LINK["b"])
+    client.settimeout(1)
+    for _ in range(200):
+        client.send(b"?")
+    echoes = 0
+    while hear(client) == "echo":
+        echoes += 1
+    assert 60 < echoes < 136  # 98 are expected, give or take 7
 
 
 @on_site("[network]\nlink_delay_ms = 30\nlink_mbit_s = 1")

@@ -41,8 +41,7 @@ groups:
           summary: "{{ $labels.pair }}/{{ $labels.node }} does not hear its mate on the {{ $labels.network }} network."
 
       - alert: HitlessJournalFailed
-        expr: hitless_journal_state{state="failed"} == 1
-        for: 15s
+        expr: increase(hitless_journal_failures_total[1m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its journal."

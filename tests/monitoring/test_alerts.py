@@ -16,7 +16,7 @@ _TROUBLES = {
     "HitlessNodeDown": {"b up": later(1, 0)},
     "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
     "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},
-    "HitlessJournalFailed": {'a hitless_journal_state.*"failed"': later(0, 1)},
+    "HitlessJournalFailed": {"a hitless_journal_failures_total": later(0, 1, for_seconds=20)},
     "HitlessUnfenced": {"b hitless_fenced": steady(0)},
     "HitlessExposedAssociations": {"a hitless_exposed_associations": steady(3)},
     "HitlessTakeover": {"b hitless_takeover_seconds_(count|bucket)": later(0, 1)},

@@ -18,6 +18,9 @@ if(HITLESS_TESTS)
   # Its two stacks' headers define the same types.
   set_source_files_properties(reference-peer/linux_stack.cc DIRECTORY reference-peer
                               PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  # It also runs in guests, which have no room for AddressSanitizer's shadow memory.
+  target_compile_options(hitless-peer PRIVATE -fno-sanitize=all)
+  target_link_options(hitless-peer PRIVATE -fno-sanitize=all)
   add_subdirectory(drill)
   add_subdirectory(tests)
 endif()

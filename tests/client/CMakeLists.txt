@@ -4,6 +4,12 @@ add_test(NAME client
           ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(client PROPERTIES TIMEOUT 300
   ENVIRONMENT "HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY}")
+if(HITLESS_SANITIZE)
+  # Python can load the instrumented library only if the runtime came first. It never frees its own memory.
+  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so OUTPUT_VARIABLE runtime
+                  OUTPUT_STRIP_TRAILING_WHITESPACE)
+  set_property(TEST client APPEND PROPERTY ENVIRONMENT "LD_PRELOAD=${runtime} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
+endif()
 
 # Not a test: see journal/client-library.md.
 add_executable(client_measurements measurements.cc)

@@ -103,6 +103,7 @@ async def test_after_kill_the_kernel_still_answers(site):
     connection = site.connect(site.b, addresses.LINK["a"], socket.SOCK_STREAM)
     await site.strike(do="kill")
     assert hear(connection) == "closed"
+    await site.servers["a"].exited()  # Its sockets close one by one, and the last could still take the datagram.
     assert site.answer(site.b, addresses.LINK["a"]) == "closed"
 
 

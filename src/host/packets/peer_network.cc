@@ -5,10 +5,22 @@
 namespace hitless::host {
 namespace {
 
-// The lion's share of a turn. An application that is not read waits, but a packet that is not read is lost and resent.
-constexpr int kPacketsPercent = 70;
-constexpr size_t kRationHandshakesAt = 128;
-constexpr Duration kHandshakeRationEvery = 4ms;
+// What a queue gets of the loop. Handshakes are answered at once, so while sending is behind they are rationed, or they
+// would have all of it.
+struct Share {
+  int percent_of_turn;
+  size_t rationed_at_backlog;
+};
+
+constexpr std::array<Share, PeerSocket::kQueues.size()> kShares = {{
+    // The lion's share. An application that is not read waits, but a packet that is not read is lost and resent.
+    {70, SIZE_MAX},
+    // A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. The
+    // INIT's wait counts double, so in an avalanche the INITs go first.
+    {40, 2048},
+    {10, 512},
+}};
+constexpr Duration kRationEvery = 4ms;
 
 // Raw sockets need a privilege, so they are opened only if they are wanted.
 bool UsesBareIp(const sctp::Config& config) {
@@ -36,28 +48,26 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
   if (Find(local, transport)) return absl::OkStatus();
   absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, log_);
   if (!socket.ok()) return socket.status();
-  watches_.emplace_back(loop_, socket->descriptor(), Urgency::kLoad,
-                        [this, index = sockets_.size()] { Receive(sockets_[index]); });
-  watches_.emplace_back(loop_, socket->descriptor(PeerSocket::Queue::kHandshakes), Urgency::kLoad,
-                        [this, index = sockets_.size()] { ReceiveHandshakes(sockets_[index]); });
+  for (const PeerSocket::Queue queue : PeerSocket::kQueues) {
+    watches_.emplace_back(loop_, socket->descriptor(queue), Urgency::kLoad,
+                          [this, queue, index = sockets_.size()] { Receive(sockets_[index], queue); });
+  }
   sockets_.push_back(*std::move(socket));
   return absl::OkStatus();
 }
 
-void PeerNetwork::Receive(const PeerSocket& socket) {
+void PeerNetwork::Receive(const PeerSocket& socket, PeerSocket::Queue queue) {
+  const Share& share = kShares[static_cast<size_t>(queue)];
+  Instant& served_at = served_at_[static_cast<size_t>(queue)];
+  const auto rationed = [&] { return sender_.backlog() >= share.rationed_at_backlog; };
+  const Instant now = Now();
+  if (rationed() && now < served_at + kRationEvery) return;
+  served_at = now;
   size_t count = 0;
   do {
-    count = socket.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
+    count = socket.Receive(queue, space_, handler_);
     received_ += count;
-  } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
-}
-
-// Each is answered at once, so while sending is behind they are rationed, or they would have all of it.
-void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket) {
-  const Instant now = Now();
-  if (sender_.backlog() >= kRationHandshakesAt && now < handshakes_taken_at_ + kHandshakeRationEvery) return;
-  handshakes_taken_at_ = now;
-  received_ += socket.Receive(PeerSocket::Queue::kHandshakes, space_, handler_);
+  } while (count == ReceiveSpace::kSlots && !rationed() && loop_.has_time(share.percent_of_turn));
 }
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {

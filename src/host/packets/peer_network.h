@@ -27,15 +27,14 @@ class PeerNetwork {
  private:
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
-  void Receive(const PeerSocket& socket);
-  void ReceiveHandshakes(const PeerSocket& socket);
+  void Receive(const PeerSocket& socket, PeerSocket::Queue queue);
 
   EventLoop& loop_;
   EventLog& log_;
   PacketHandler handler_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
-  Instant handshakes_taken_at_ = kLongAgo;
+  std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
   std::vector<PeerSocket> sockets_;
   std::deque<Watch> watches_;
   PacketSender sender_;

@@ -27,21 +27,19 @@ bool GrowBuffer(int socket, int forced_option, int option, int size) {
   return getsockopt(socket, SOL_SOCKET, option, &granted, &granted_size) == 0 && granted >= size;
 }
 
-struct Verdicts {
-  uint32_t handshake;
-  uint32_t other;
-};
+using Verdicts = std::array<uint32_t, PeerSocket::kQueues.size()>;  // by the queue that a packet belongs in
 
 // Attaches a classic BPF program, which needs no privilege, that looks at the type of the packet's first chunk.
 bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts) {
   const sock_filter ip_header_size = BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, 0), zero = BPF_STMT(BPF_LDX | BPF_IMM, 0);
-  std::array<sock_filter, 6> code = {{
+  std::array<sock_filter, 7> code = {{
       has_ip_header ? ip_header_size : zero,
       BPF_STMT(BPF_LD | BPF_B | BPF_IND, wire::CommonHeader::kSize),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kInit), 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kCookieEcho), 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, verdicts.handshake),
-      BPF_STMT(BPF_RET | BPF_K, verdicts.other),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kInit), 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint8_t>(wire::ChunkType::kCookieEcho), 2, 0),
+      BPF_STMT(BPF_RET | BPF_K, verdicts[0]),
+      BPF_STMT(BPF_RET | BPF_K, verdicts[1]),
+      BPF_STMT(BPF_RET | BPF_K, verdicts[2]),
   }};
   const sock_fprog program = {code.size(), code.data()};
   return setsockopt(socket, SOL_SOCKET, option, &program, sizeof program) == 0;
@@ -71,8 +69,10 @@ size_t ReceiveSpace::Fill(int socket) {
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                             EventLog& log) {
   PeerSocket socket(local, transport);
-  absl::Status status = socket.Bind(Queue::kEstablished, udp_port);
-  if (status.ok()) status = socket.Bind(Queue::kHandshakes, udp_port);
+  absl::Status status;
+  for (const Queue queue : kQueues) {
+    if (status.ok()) status = socket.Bind(queue, udp_port);
+  }
   if (status.ok()) status = socket.Sort();
   if (!status.ok()) return status;
 
@@ -86,8 +86,10 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
     SetOption(sender, IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
   }
   bool roomy = GrowBuffer(sender, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
-  roomy &= GrowBuffer(sender, SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBuffer);
-  roomy &= GrowBuffer(socket.descriptor(Queue::kHandshakes), SO_RCVBUFFORCE, SO_RCVBUF, kHandshakeBuffer);
+  for (const Queue queue : kQueues) {
+    const int size = queue == Queue::kEstablished ? kReceiveBuffer : kHandshakeBuffer;
+    roomy &= GrowBuffer(socket.descriptor(queue), SO_RCVBUFFORCE, SO_RCVBUF, size);
+  }
   if (!roomy) {
     log.Write(Severity::kWarning, "small_buffers",
               fmt::format("Bursts on {} may be dropped; grant CAP_NET_ADMIN, or raise net.core.rmem_max to {} and "
@@ -99,10 +101,10 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
 
 absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
   // The first shares the port only once it has it, so that it fails if another process is there already.
-  const bool second = queue == Queue::kHandshakes;
-  if (second) SetOption(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  const bool shares = queue != Queue::kEstablished;
+  if (shares) SetOption(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   absl::StatusOr<FileDescriptor> socket = transport_ == sctp::Transport::kUdp
-                                              ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, second)
+                                              ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, shares)
                                               : BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
   if (socket.ok()) sockets_[static_cast<size_t>(queue)] = std::move(*socket);
   return socket.status();
@@ -110,13 +112,16 @@ absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
 
 // Of UDP sockets, the program names the one that gets the packet. Raw sockets each get it, unless their program says 0.
 absl::Status PeerSocket::Sort() {
-  constexpr uint32_t kWhole = UINT32_MAX;
-  const bool attached =
-      transport_ == sctp::Transport::kUdp
-          ? AttachSorter(descriptor(), SO_ATTACH_REUSEPORT_CBPF, false, {.handshake = 1, .other = 0})
-          : AttachSorter(descriptor(), SO_ATTACH_FILTER, has_ip_header(), {.handshake = 0, .other = kWhole}) &&
-                AttachSorter(descriptor(Queue::kHandshakes), SO_ATTACH_FILTER, has_ip_header(),
-                             {.handshake = kWhole, .other = 0});
+  bool attached = true;
+  if (transport_ == sctp::Transport::kUdp) {
+    attached = AttachSorter(descriptor(), SO_ATTACH_REUSEPORT_CBPF, false, {0, 1, 2});
+  } else {
+    for (const Queue queue : kQueues) {
+      Verdicts bytes_kept{};
+      bytes_kept[static_cast<size_t>(queue)] = UINT32_MAX;
+      attached &= AttachSorter(descriptor(queue), SO_ATTACH_FILTER, has_ip_header(), bytes_kept);
+    }
+  }
   return attached ? absl::OkStatus() : SystemError("attach a filter to the socket of " + local_.ToString());
 }
 

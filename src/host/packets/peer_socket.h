@@ -34,11 +34,12 @@ class ReceiveSpace {
 // SCTP packets on one service address, over one transport. It is bound whether or not the host has the address, so that
 // nothing needs to be opened during a takeover.
 //
-// The kernel sorts INITs and COOKIE ECHOs into a queue of their own. There they survive an avalanche of peers that all
+// The kernel sorts INITs and COOKIE ECHOs into queues of their own. There they survive an avalanche of peers that all
 // connect at once, and a flood of them crowds out no live association.
 class PeerSocket {
  public:
-  enum class Queue { kEstablished, kHandshakes };
+  enum class Queue { kEstablished, kInits, kCookies };
+  static constexpr std::array kQueues = {Queue::kEstablished, Queue::kInits, Queue::kCookies};
 
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
                                          EventLog& log);
@@ -59,7 +60,7 @@ class PeerSocket {
   sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 
-  std::array<FileDescriptor, 2> sockets_;  // by Queue
+  std::array<FileDescriptor, kQueues.size()> sockets_;  // by Queue
   IpAddress local_;
   sctp::Transport transport_;
 };

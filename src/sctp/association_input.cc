@@ -106,6 +106,7 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
     return;
   }
   reading.replies.AddChunk(reading.incoming.route, ChunkType::kHeartbeatAck, chunk.value());
+  sender_.OnPeerHeartbeat();
 }
 
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {

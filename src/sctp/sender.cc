@@ -133,6 +133,10 @@ void Sender::RepeatProbe() {
   if (position_unknown_ && !timed_out_) outstanding_.MarkLost();
 }
 
+void Sender::OnPeerHeartbeat() {
+  if (position_unknown_) outstanding_.MarkLost();
+}
+
 void Sender::OnPathsRenumbered() {
   outstanding_.ForgetPaths();
   timed_.reset();

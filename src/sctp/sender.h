@@ -27,6 +27,8 @@ class Sender {
 
   // Sends the successor's probe again, if no SACK has come.
   void RepeatProbe();
+  // The peer may have been SACKing to the dead address because it thought ours dead too. Our answer will revive it.
+  void OnPeerHeartbeat();
   void OnPathsRenumbered();
 
  private:

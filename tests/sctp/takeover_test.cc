@@ -62,6 +62,16 @@ TEST_F(Takeover, LostProbeIsRepeatedLongBeforeTheTimeout) {
   EXPECT_EQ(peer.Take(kData), Lines(2, "DATA 1"));
 }
 
+TEST_F(Takeover, PeersHeartbeatCutsShortTheWaitForAnUnansweredProbe) {
+  Connect();
+  Send(5);
+  TakeOver();
+  gateway.Advance(700ms);
+  peer.Take();
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+}
+
 TEST_F(Takeover, HorizonThatNeverLeftIsSentAll) {
   Connect();
   for (int i = 0; i < 3; ++i) gateway.Send(id, Text("x"));

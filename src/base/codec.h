@@ -22,7 +22,7 @@
 //
 // Integers are little-endian and of their own width. Bytes, strings and lists follow a 32-bit count, and an optional
 // value a flag. A *record* is a 32-bit length, then that many bytes: an 8-bit type and the fields. A reader ignores
-// bytes after the last field that it knows, so a later version may append fields.
+// bytes after the last field that it knows, so a later version may append fields; it marks them `Appended`.
 namespace hitless {
 
 static_assert(std::endian::native == std::endian::little);
@@ -33,6 +33,13 @@ concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 template <typename T>
 concept List = requires(T list) {
   list.emplace_back();
+};
+
+// A field at the end of a record that an earlier version does not write. It then keeps its default.
+template <typename T>
+struct Appended {
+  explicit Appended(T& appended) : field(appended) {}
+  T& field;
 };
 
 // Hands `sink` the encoding of each value, piece by piece.
@@ -73,6 +80,10 @@ class FieldWalker {
     Put(value.has_value());
     if (value) Put(*value);
   }
+  template <typename T>
+  void Put(const Appended<T>& appended) {
+    Put(appended.field);
+  }
 
   Sink sink_;
 };
@@ -109,7 +120,7 @@ class Decoder {
  public:
   explicit Decoder(ByteView in) : in_(in) {}
 
-  void operator()(auto&... values) { (Get(values), ...); }
+  void operator()(auto&&... values) { (Get(values), ...); }
   bool ok() const { return ok_; }
   ByteView rest() const { return in_; }
 
@@ -138,6 +149,10 @@ class Decoder {
     } else {
       T::Fields(value, *this);
     }
+  }
+  template <typename T>
+  void Get(Appended<T>& appended) {
+    if (!in_.empty()) Get(appended.field);
   }
   void Get(bool& flag) { flag = Next<uint8_t>() != 0; }
   void Get(ByteView& bytes) { bytes = Take(Next<uint32_t>()); }

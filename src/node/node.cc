@@ -156,6 +156,7 @@ void Node::SpeakToMateAndArbiter() {
 
   pair::Stance stance = context_.membership.stance();
   context_.steering.FillIn(stance);
+  stance.keeps_up = primary_ && primary_->keeps_up();
   stance.probe_answers = standby_ ? standby_->probe_answers() : 0;
   const auto heartbeat = context_.mate.PollHeartbeat(stance);
   if (!heartbeat || context_.config.pair.single) return;

@@ -52,6 +52,7 @@ void Primary::OnPacket(const sctp::Datagram& datagram) {
 }
 
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  received_at_ = context_.watch.awake();
   if (queued_.empty() && wants_input()) return engine_->OnPacket(context_.watch.now(), datagram, arrival);
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
 }
@@ -236,6 +237,11 @@ pair::Progress Primary::progress() const {
   if (journal_) progress.journal = journal_->progress();
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
+}
+
+bool Primary::keeps_up() const {
+  constexpr Duration kRecently = 20ms;
+  return queued_.empty() && wants_input() && context_.watch.AwakeSince(received_at_) < kRecently;
 }
 
 bool Primary::wants_input() const {

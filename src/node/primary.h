@@ -40,6 +40,7 @@ class Primary final : private sctp::PacketSink {
   pair::Progress progress() const;
   bool wants_input() const;
   bool awaits_commit() const { return Committed() < log_.latest(); }
+  bool keeps_up() const;
   bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
@@ -73,6 +74,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
   PacketQueue queued_;
+  Instant received_at_ = kLongAgo;
   pair::Hearing hearing_;
   std::optional<Instant> predecessor_heard_at_;  // until our first output
 };

@@ -9,8 +9,9 @@ namespace {
 
 using pair::Network;
 
-// A packet that reached us this long before the primary's last sign of life is taken to be in the log.
+// A packet that reached us this long before the primary last said that it keeps up is taken to be in the log.
 constexpr Duration kTailMargin = 40ms;
+constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
 
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionPatience = 1s;
@@ -109,10 +110,9 @@ void Standby::EndTurn() {
   }
   if (!handed_over_) TendSession();
 
-  // While the primary is in doubt, all is kept: for as long as a peer might wait.
   const Instant awake = context_.watch.awake();
-  const bool in_doubt = !linked() || context_.mate.stance().role != pair::Role::kPrimary;
-  tail_.DropBefore(in_doubt ? awake - 3s : awake - context_.mate.silence() - kTailMargin);
+  const bool in_doubt = !linked() || !context_.mate.stance().keeps_up;
+  tail_.DropBefore(in_doubt ? awake - kLongestTail : awake - context_.mate.silence() - kTailMargin);
 }
 
 // Keeps the log flowing over the best network that works. A new connection resumes where the old one stopped.

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/codec.h"
 #include "base/time.h"
 #include "pair/record.h"
 
@@ -29,6 +30,7 @@ struct Stance {
   uint64_t promise = 0;          // the sender will never promote on the record with this sequence number
   bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
 
+  bool keeps_up = false;       // a primary that is getting peers' packets, and has none waiting
   bool speaks = false;         // its fence is open
   bool lends_address = false;  // a primary that could adopt the standby's address leaves it to the standby
   bool holds_own_address = false;
@@ -40,7 +42,7 @@ struct Stance {
   static void Fields(auto& self, auto&& visit) {
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
           self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.probe_answers);
+          self.hears_segment, self.probe_answers, Appended(self.keeps_up));
   }
 };
 

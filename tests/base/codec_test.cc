@@ -18,7 +18,7 @@ struct Old {
 
 struct New : Old {
   uint64_t added = 0;
-  static void Fields(auto& self, auto&& visit) { visit(self.names, self.port, self.added); }
+  static void Fields(auto& self, auto&& visit) { visit(self.names, self.port, Appended(self.added)); }
 };
 
 TEST(Codec, ReaderSkipsFieldsThatALaterVersionAppended) {
@@ -29,6 +29,14 @@ TEST(Codec, ReaderSkipsFieldsThatALaterVersionAppended) {
   EXPECT_EQ(old.names, (std::vector<std::string>{"a", "bc"}));
   EXPECT_EQ(old.port, 2905);
   EXPECT_TRUE(view.empty());
+}
+
+TEST(Codec, AppendedFieldKeepsItsDefaultWhenAnEarlierVersionWrote) {
+  Bytes older, newer;
+  Encoder{older}(Old{{"a"}, 2905});
+  Encoder{newer}(New{{{"a"}, 2905}, 7});
+  EXPECT_EQ(std::get<0>(DecodeRecord<std::variant<New>>({New::kType, older}).value()).added, 0);
+  EXPECT_EQ(std::get<0>(DecodeRecord<std::variant<New>>({New::kType, newer}).value()).added, 7);
 }
 
 TEST(Codec, EveryTruncationIsRefused) {

@@ -81,6 +81,8 @@ Each was changed only after the trace showed that no product could have met it.
   checkpoint. Each line of checkpoints is held to exactly once; while no lineage is lost there must be only one (333).
 - *Every commit comes to light.* A retired node can take a commit from an instance that then dies, and leave. Having been
   seen is then enough (39444, 8630). Likewise for a notice from the library's own records (5281, 66063).
+- *Every send of a real commit arrives or fails.* Salvage can unearth a commit that was never accepted, from a deposed
+  primary that took its successor's SACKs for its own. Then `sends_may_be_missing` is enough (9224).
 - *No ABORT that nobody asked for.* A gateway that is out of memory refuses INITs, and a refusal can be overtaken (59242).
 - *The only instance is never deposed.* After two resets of the arbiter it can be, and an association that was
   reported down can be inherited again (28014, 35951).

@@ -55,6 +55,7 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
   run_.Require(!circumstances_.single_faults || !IsFailure(down.reason), "promise 3: association {:x} went down: {}",
                down.association, Describe(down.reason));
   run_.Count(fmt::format("application: down, {}", Describe(down.reason)));
+  account.sends_may_be_missing |= down.sends_may_be_missing;
   if (!account.down) account.down = down;
   account.down_in = occasion.transaction;
 }
@@ -112,7 +113,7 @@ bool AssociationBook::ToldInboundMayBeMissing(Conversation conversation) const {
 
 bool AssociationBook::ToldSendsMayBeMissing(client::Association association) const {
   const auto found = associations_.find(association);
-  return found != associations_.end() && found->second.down && found->second.down->sends_may_be_missing;
+  return found != associations_.end() && found->second.sends_may_be_missing;
 }
 
 std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conversation>& established) const {

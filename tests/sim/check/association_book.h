@@ -61,6 +61,7 @@ class AssociationBook {
     TransactionNumber up_in = 0;
     TransactionNumber down_in = 0;
     bool down_from_library = false;
+    bool sends_may_be_missing = false;
     bool abort_asked = false;
     Conversation conversation = 0;
   };

@@ -90,6 +90,11 @@ TransactionNumber Ledger::Propose(TransactionNumber parent, std::vector<client::
   return number;
 }
 
+void Ledger::OnAccepted(TransactionNumber number) {
+  transactions_[number].accepted = true;
+  OnReal(number);
+}
+
 void Ledger::OnReal(TransactionNumber number) {
   run_.Require(number < transactions_.size(), "checkpoint {} was never committed", number);
   std::vector<TransactionNumber> chain;
@@ -177,6 +182,10 @@ bool Ledger::IsBehindAHole(const Entry& entry) const {
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
   if (!IsSent(entry) || entry.arrived || entry.failure || entry.failure_seen) return true;
+  // A deposed primary's salvaged state can hold a commit that was never accepted, and take the peer's SACK of its
+  // successor's DATA for a confirmation of that commit's sends.
+  const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;
+  if (unearthed && book_.ToldSendsMayBeMissing(entry.association)) return true;
   return circumstances_.state_destroyed &&
          (book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written));
 }

@@ -28,6 +28,7 @@ class Ledger : public Witness {
   TransactionNumber next_transaction() const { return transactions_.size(); }
   TransactionNumber Propose(TransactionNumber parent, std::vector<client::Event> events, std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
+  void OnAccepted(TransactionNumber number);
   const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }
   const AssociationBook& book() const { return book_; }
@@ -57,6 +58,7 @@ class Ledger : public Witness {
     TransactionNumber parent = 0;
     std::vector<client::Event> events;
     bool real = false;
+    bool accepted = false;
     bool continued = false;
   };
 

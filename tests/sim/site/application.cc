@@ -163,7 +163,7 @@ void Application::Begin(const client::Resumed& resumed) {
 void Application::OnAccepted(client::Ticket ticket) {
   for (; !unaccepted_.empty() && unaccepted_.front().first <= ticket; unaccepted_.pop_front()) {
     run_.Trace(name_, "transaction {} is accepted", unaccepted_.front().second);
-    ledger_.OnReal(unaccepted_.front().second);
+    ledger_.OnAccepted(unaccepted_.front().second);
   }
 }
 
@@ -189,7 +189,7 @@ void Application::Finish() {
     if (commits_ || core_.Send(send)) sends.push_back(send);
   }
   if (sends.empty() && consumed_.empty()) return;
-  if (!commits_) return ledger_.OnReal(Propose(sends));
+  if (!commits_) return ledger_.OnAccepted(Propose(sends));
   if (TryCommit(sends)) return;
   run_.Count("application: commit refused");
   if (!consumed_.empty()) TryCommit({});

@@ -67,44 +67,6 @@ TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
   EXPECT_EQ(a.connections.Backlog(id), 0);
 }
 
-// For journal/link-transport.md. Both ends share one thread, so that waking another core is no part of it.
-TEST_F(ConnectionsTest, DISABLED_MeasureCommits) {
-  for (const uint16_t port : {0, 17414, 0, 17414, 0, 17414}) {
-    Config primary = ConfigOf(Side::kA), standby = ConfigOf(Side::kB);
-    primary.link_datagram_port = standby.link_datagram_port = port;
-    End a(primary, loop_, log_), b(standby, loop_, log_);
-    ConnectionId id;
-    while (!a.opened) {
-      id = a.connections.OpenLink(pair::Network::kLink);
-      ASSERT_TRUE(RunUntil([&] { return a.closed == id || (a.opened == id && b.opened); }));
-    }
-    const auto await = [&](Bytes& received, size_t size) {
-      while (received.size() < size) {
-        const Instant due =
-            std::min({a.connections.Flush(Party::kMate), b.connections.Flush(Party::kMate), Now() + 1s});
-        loop_.Wait(due, Urgency::kLoad);
-        loop_.Dispatch();
-      }
-      received.clear();
-    };
-    for (const auto& [size, rounds] : {std::pair<size_t, size_t>(300, 3000), {3000, 3000}, {256 * kKiB, 200}}) {
-      const Bytes batch(size), acknowledgement(24);
-      std::vector<double> times;
-      while (times.size() < rounds) {
-        const Instant start = Now();
-        a.connections.Send(id, batch);
-        await(b.received, size);
-        b.connections.Send(*b.opened, acknowledgement);
-        await(a.received, acknowledgement.size());
-        times.push_back(Milliseconds(Now() - start));
-      }
-      std::sort(times.begin(), times.end());
-      std::printf("%s %6zu B: p50 %.3f p99 %.3f p99.9 %.3f worst %.3f ms\n", port ? "datagrams" : "tls      ", size,
-                  times[rounds / 2], times[rounds * 99 / 100], times[rounds * 999 / 1000], times.back());
-    }
-  }
-}
-
 TEST_F(ConnectionsTest, CloseWritesTheLastBytesAndTellsOnlyTheOtherEnd) {
   End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);

@@ -151,10 +151,7 @@ void ReadPair(Section& file, Config& config) {
   pair::Config& pair = config.node.pair;
   file.Table("arbiter", [&](Section& section) { ReadArbiter(section, config.arbiter, pair); });
   file.Table("failover", [&](Section& section) { ReadFailover(section, pair); });
-  file.Table("link", [&](Section& section) {
-    section.Read("fallback", pair.link_fallback);
-    section.Read("datagram_port", config.link_datagram_port, 1, 65535);
-  });
+  file.Table("link", [&](Section& section) { section.Read("fallback", pair.link_fallback); });
   file.Table("steering", [&](Section& section) {
     section.Read("adoption", pair.adoption);
     section.Read("shadowing", pair.shadowing);

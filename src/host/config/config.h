@@ -76,7 +76,6 @@ struct Config {
 
   std::vector<Machine> machines;  // by Side; a single gateway has one
   Ports ports;
-  uint16_t link_datagram_port = 0;  // if not zero, the link runs over UDP
   ArbiterConfig arbiter;
   KernelConfig kernel;
   std::vector<ApplicationConfig> applications;

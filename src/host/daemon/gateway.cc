@@ -74,9 +74,9 @@ Instant Gateway::Turn() {
   if (heed() != Urgency::kLoad) node_.OnInputDeferred(now);
   const bool backlogged = PausesEngine(now);
   node_.SetPacketsBacklogged(backlogged);
-  Instant deadline = node_.Turn(now);
+  const Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
-  deadline = std::min(deadline, connections_.Flush(Party::kMate));
+  connections_.Flush(Party::kMate);
   connections_.Flush(Party::kApplication);
   if (peers_.sender().Flush()) return now;
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;

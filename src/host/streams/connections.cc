@@ -53,8 +53,7 @@ void Connections::Close(ConnectionId id) {
   ListForFlush(id, found->second);
 }
 
-Instant Connections::Flush(Party party) {
-  Instant next = kNever;
+void Connections::Flush(Party party) {
   std::erase_if(unflushed_, [&](ConnectionId id) {
     const auto found = connections_.find(id);
     if (found == connections_.end()) return true;
@@ -66,12 +65,10 @@ Instant Connections::Flush(Party party) {
       return true;
     }
     // It stays listed while it has a backlog, since the loop may not be heeding its watch.
-    connection.listed = connection.stream->backlog() > 0 || connection.stream->deadline() != kNever;
-    connection.watch->WantWritable(connection.stream->wants_writable());
-    next = std::min(next, connection.stream->deadline());
+    connection.listed = connection.stream->backlog() > 0;
+    connection.watch->WantWritable(connection.listed);
     return !connection.listed;
   });
-  return next;
 }
 
 void Connections::Adopt(Doorkeeper::Arrival arrival) {
@@ -90,19 +87,12 @@ void Connections::Adopt(Doorkeeper::Arrival arrival) {
   connection.watch.emplace(loop_, connection.stream->descriptor(),
                            arrival.party == Party::kMate ? Urgency::kControl : Urgency::kLoad,
                            [this, id] { OnReady(id); });
-  if (const int lifeline = connection.stream->lifeline(); lifeline >= 0) {
-    connection.lifeline_watch.emplace(loop_, lifeline, Urgency::kControl, [this, id, &connection] {
-      connection.stream->OnLifelineStirred();
-      OnReady(id);
-    });
-  }
   observer_.OnOpened(arrival.party, id, std::move(arrival.identity));
 }
 
 void Connections::OnReady(ConnectionId id) {
   while (Connection* connection = FindOpen(id)) {
     const ByteView bytes = connection->stream->Read(*scratch_);
-    if (connection->stream->deadline() != kNever) ListForFlush(id, *connection);
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (connection->stream->ended()) return Drop(id);
     if (connection->stream->drained() ||

@@ -28,15 +28,14 @@ class Connections {
   size_t Backlog(ConnectionId id);
   void Close(ConnectionId id);
 
-  // Writes what the turn has sent to `party`. Returns when to call it again.
-  Instant Flush(Party party);
+  // Writes what the turn has sent to `party`.
+  void Flush(Party party);
 
  private:
   struct Connection {
     Party party;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
     std::optional<Watch> watch;
-    std::optional<Watch> lifeline_watch;
     bool closed = false;      // by the observer, who hears no more of it
     bool overflowed = false;  // so it takes nothing more, and the observer is about to hear
     bool listed = false;      // in `unflushed_`

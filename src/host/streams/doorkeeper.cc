@@ -7,7 +7,6 @@
 
 #include <cstring>
 
-#include "host/datagrams/datagram_stream.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 
@@ -74,7 +73,6 @@ absl::Status Doorkeeper::Start(const Config& config) {
       Listen(Party::kApplication, BindSocket({config.self().management, config.ports.application}, SOCK_STREAM)));
   if (!config.node.pair.single) {
     std::tie(to_mate_, from_mate_) = LinkContexts(config);
-    datagram_port_ = config.link_datagram_port;
     for (const pair::Network network : {pair::Network::kLink, pair::Network::kManagement}) {
       own_addresses_[static_cast<size_t>(network)] = {config.self().On(network), 0};
       mate_addresses_[static_cast<size_t>(network)] = {config.mate().On(network), config.ports.link};
@@ -191,13 +189,8 @@ void Doorkeeper::Advance(Handshakes::iterator handshake) {
   if (!handshake->context->Knows(identity)) {
     return Fail(handshake, fmt::format("its certificate is for \"{}\", which is no [[application]]", identity));
   }
-  handshake->watch.reset();
-  const auto stream = handshake->party == Party::kMate && datagram_port_ != 0
-                          ? DatagramStream::Open(std::move(handshake->socket), *handshake->session,
-                                                 handshake->dialled.has_value(), datagram_port_)
-                          : std::make_shared<Stream>(std::move(handshake->socket), std::move(handshake->session));
-  if (!stream) return Fail(handshake, "its UDP port is taken");
-  Arrival arrival = {handshake->party, handshake->dialled, stream, identity};
+  Arrival arrival = {handshake->party, handshake->dialled,
+                     std::make_shared<Stream>(std::move(handshake->socket), std::move(handshake->session)), identity};
   handshakes_.erase(handshake);  // The watch goes first: the stream's next owner may close it at once.
   handler_(std::move(arrival));
 }

@@ -74,7 +74,6 @@ class Doorkeeper {
   std::shared_ptr<const TlsContext> to_mate_;
   std::shared_ptr<const TlsContext> from_mate_;
   std::shared_ptr<const TlsContext> from_applications_;
-  uint16_t datagram_port_ = 0;  // zero while the link is a TLS stream
   EventLoop loop_;
   std::list<Listener> listeners_;
   Handshakes handshakes_;  // oldest first

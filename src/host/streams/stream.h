@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/time.h"
 #include "host/streams/tls_session.h"
 #include "host/system/file_descriptor.h"
 
@@ -10,8 +9,6 @@ namespace hitless::host {
 class Stream {
  public:
   Stream(FileDescriptor socket, std::unique_ptr<TlsSession> tls) : socket_(std::move(socket)), tls_(std::move(tls)) {}
-
-  virtual ~Stream() = default;
 
   // Space that all the streams of a thread share.
   class Scratch {
@@ -25,34 +22,24 @@ class Stream {
   };
 
   // Reads once. The result lies in `scratch`, and may be empty.
-  virtual ByteView Read(Scratch& scratch);
+  ByteView Read(Scratch& scratch);
   bool drained() const { return drained_; }  // as of the last Read
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
 
-  virtual void Send(ByteView bytes) { outgoing_.Push(bytes); }
+  void Send(ByteView bytes) { outgoing_.Push(bytes); }
   // Writes once, a bounded amount.
-  virtual void Flush();
-  virtual size_t backlog() const { return outgoing_.size() + (tls_ ? tls_->encrypted().size() : 0); }
-
-  // When to Flush again, besides after the next Send or Read.
-  virtual bool wants_writable() const { return backlog() > 0; }
-  virtual Instant deadline() const { return kNever; }
+  void Flush();
+  size_t backlog() const { return outgoing_.size() + (tls_ ? tls_->encrypted().size() : 0); }
 
   int descriptor() const { return socket_.get(); }
-  // A second descriptor, if there is one, that becomes readable when the other end has gone.
-  virtual int lifeline() const { return -1; }
-  void OnLifelineStirred() { lifeline_stirred_ = true; }
-
- protected:
-  bool drained_ = true;
-  bool ended_ = false;
-  bool lifeline_stirred_ = false;
 
  private:
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   ByteQueue outgoing_;
+  bool drained_ = true;
+  bool ended_ = false;
 };
 
 }  // namespace hitless::host

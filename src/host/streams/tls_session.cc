@@ -80,13 +80,6 @@ void TlsSession::LeaveSocket() {
   SSL_set_bio(ssl_, bio, bio);
 }
 
-Key TlsSession::Export(std::string_view label) const {
-  Key key;
-  HITLESS_ASSERT(SSL_export_keying_material(ssl_, key.bytes.data(), key.bytes.size(), label.data(), label.size(),
-                                            nullptr, 0, 0) == 1);
-  return key;
-}
-
 void TlsSession::Encrypt(ByteView plain) {
   size_t written = 0;
   if (ended_ || SSL_write_ex(ssl_, plain.data(), plain.size(), &written)) return;

@@ -5,7 +5,6 @@
 
 #include <memory>
 
-#include "host/key.h"
 #include "host/streams/byte_queue.h"
 
 namespace hitless::host {
@@ -24,8 +23,6 @@ class TlsSession {
   // Who the other end has proved to be, once the handshake is done.
   const std::string& identity() const { return identity_; }
   const std::string& failure() const { return failure_; }
-
-  Key Export(std::string_view label) const;  // RFC 8446, 7.5
 
   void Encrypt(ByteView plain);
   // Takes all of `received`, and returns the part of `space` that it filled. That may exceed `received` by

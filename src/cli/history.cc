@@ -24,9 +24,11 @@ Outcome History(const host::Config& config, Format format) {
         std::max<Duration>((current ? std::chrono::system_clock::now() : start[1].at) - start->at, 0s);
     const std::string began =
         fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(start->at), start->at.time_since_epoch() / 1ms % 1000);
-    const std::string& primary = config.machines.at(Index(record.primary.side)).name;
+    const bool ended = record.reason == pair::Reason::kEnded;
+    const Json primary = ended ? Json() : Json(config.machines.at(Index(record.primary.side)).name);
     const std::string why(host::arbiter::NameOf(record.reason));
-    const bool inherited = record.lineage.first_epoch != record.epoch;
+    const bool inherited =
+        !ended && record.reason != pair::Reason::kFirstStart && record.reason != pair::Reason::kAfresh;
     json.push_back({{"epoch", record.epoch.value},
                     {"began", began},
                     {"primary", primary},
@@ -34,8 +36,8 @@ Outcome History(const host::Config& config, Format format) {
                     {"inherited", inherited},
                     {"lasted_ms", lasted / 1ms},
                     {"current", current}});
-    table.push_back({std::to_string(record.epoch.value), began, primary, why, inherited ? "kept" : "none inherited",
-                     TimeText(lasted) + (current ? " so far" : "")});
+    table.push_back({std::to_string(record.epoch.value), began, Text(primary), why,
+                     inherited ? "kept" : "none inherited", TimeText(lasted) + (current ? " so far" : "")});
   }
   format == Format::kJson ? PrintJson(json) : PrintTable(table);
   return Exit::kDone;

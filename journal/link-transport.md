@@ -50,8 +50,8 @@ CPU a message at rated load without loss was 25.8 and 29.8 µs with TLS, and 27.
   opens only once in each turn of a busy loop, while the kernel answers each acknowledgement as it comes. The floor that cures it is 180 KB,
   which is as good as no congestion control, and the link may fall back to the management network, where others live.
 
-**The first instrument was wrong too.** It lost frames in the drill's user-space wire, which itself waited for a core, and
-made 0.1% loss look worse than 1%. Frames are now dropped by a rule in the switch.
+**The first instrument was wrong too.** It lost frames in the drill's user-space wire, which has to wait for a core like
+any process. There 0.1% loss looked worse than 1%, and those runs are left out. Frames are now dropped by a rule in the switch.
 
 ## Decision: TLS stays
 

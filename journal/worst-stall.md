@@ -27,3 +27,30 @@ Answering the INIT at once departs from the RFC. We keep the INIT, and answer it
 (its handshakes took up to 60 ms).
 
 **The lesson** is general: any slow answer poisons the peer's estimate for a path, and is paid for at the next failure.
+
+## The same lesson at 50,000 associations
+
+`many-associations` first showed waits of 12 to 14 s. The capture of the worst association had its first INIT
+unanswered: 100 peers offer 100,000 INITs a second, which overflowed the socket, and usrsctp took the 1.2 s to the second
+one for the round trip. Its first timeout on the dead address was then 4.5 s.
+
+| handshakes | INIT answered within (median, worst) | COOKIE ECHO | worst stall |
+| --- | --- | --- | --- |
+| in the one socket, 16 MB | some lost | | 12.5 to 13.9 s (8 cores in all) |
+| the same, 64 MB | | | 3.1 and 4.2 s (32 cores) |
+| one queue of their own, 32 a turn | 809, 978 ms | 829, 980 ms | 5.6 s (8 cores) |
+| a queue each, INITs first, by time | 4, 58 ms | 238, 330 ms | see the README |
+
+Losing none was not enough, since a queue of a second poisons the estimate nearly as well. The first sample weighs about
+twice the second in SRTT + 4 RTTVAR, and an INIT is much cheaper to answer, so INITs go first. The last row had 4 cores for
+each machine; with 8 cores for everything, peers included, INITs still wait up to 0.5 s and the workload is marginal (2.95,
+3.09 and 4.8 s).
+
+## Two more, found by the soak
+
+- **Giving way under shadowing** stalled `bare` peers for 1.0 to 1.1 s, against 57 ms for a crash. The standby kept only
+  40 ms of packets, and it takes 100 ms to be sure that the primary is deaf. It now keeps all that arrives while the
+  primary does not say that it is keeping up: 110 and 152 ms in two runs.
+- **A second failure soon after a first** stalled *outbound* messages for up to 1.66 s. Our reading is that the peer
+  still counted the survivor's address as dead and SACKed to the other, while our probe backed off. The probe is now
+  repeated as soon as the peer's heartbeat arrives.

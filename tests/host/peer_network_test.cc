@@ -17,7 +17,7 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
   std::vector<Bytes> received_;
   sctp::Route last_route_;
   PeerNetwork a_{GetParam(), loop_, log_, nullptr};
-  PeerNetwork b_{1, loop_, log_, [this](const sctp::Datagram& datagram) {
+  PeerNetwork b_{GetParam(), loop_, log_, [this](const sctp::Datagram& datagram) {
                    last_route_ = datagram.route;
                    received_.emplace_back(datagram.packet.begin(), datagram.packet.end());
                  }};
@@ -38,6 +38,21 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderThroughSmallTurnsAndLargeOnes) {
   }
   EXPECT_TRUE(received_ == sent);
   EXPECT_EQ(last_route_, (sctp::Route{Address(6), Address(5), Ports().sctp_udp}));
+}
+
+TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesItBack) {
+  std::vector<Bytes> sent;
+  for (const Instant end = Now() + 200ms; Now() < end;) {
+    for (int i = 0; i < 150; ++i) {
+      const size_t number = sent.size();
+      Encoder{sent.emplace_back()}(number);
+      a_.Send({a_to_b_, sent.back()}, 0);
+    }
+    while (a_.sender().backlog() > 0) a_.sender().Flush();
+    ASSERT_TRUE(RunUntil([&] { return received_.size() == sent.size(); }));
+    std::this_thread::sleep_for(3ms);
+  }
+  EXPECT_TRUE(received_ == sent);
 }
 
 TEST_P(PeerNetworkTest, PacketThatTheKernelRefusesHoldsUpNoOther) {

@@ -5,21 +5,17 @@
 namespace hitless::host {
 namespace {
 
-// What a queue gets of the loop. Handshakes are answered at once, so while sending is behind they are rationed, or they
-// would have all of it.
+// What a queue of handshakes gets of the loop. They are answered at once, so while sending is behind they are rationed,
+// or they would have all of it.
 struct Share {
   int percent_of_turn;
   size_t rationed_at_backlog;
 };
 
-constexpr std::array<Share, PeerSocket::kQueues.size()> kShares = {{
-    // The lion's share. An application that is not read waits, but a packet that is not read is lost and resent.
-    {70, SIZE_MAX},
-    // A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. The
-    // INIT's wait counts double, so in an avalanche the INITs go first.
-    {40, 2048},
-    {10, 512},
-}};
+// A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. The INIT's
+// wait counts double, so in an avalanche the INITs go first.
+constexpr Share kInitsShare = {40, 2048};
+constexpr Share kCookiesShare = {10, 512};
 constexpr Duration kRationEvery = 4ms;
 
 // Raw sockets need a privilege, so they are opened only if they are wanted.
@@ -30,6 +26,16 @@ bool UsesBareIp(const sctp::Config& config) {
 }
 
 }  // namespace
+
+PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler)
+    : loop_(loop),
+      log_(log),
+      has_helpers_(shards > 1),
+      handler_([this, handler = std::move(handler)](const sctp::Datagram& datagram) {
+        ++received_;
+        handler(datagram);
+      }),
+      sender_(shards - 1, log) {}
 
 absl::Status PeerNetwork::Open(const Config& config) {
   const sctp::Config& sctp = config.node.sctp;
@@ -48,16 +54,17 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
   if (Find(local, transport)) return absl::OkStatus();
   absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, log_);
   if (!socket.ok()) return socket.status();
-  for (const PeerSocket::Queue queue : PeerSocket::kQueues) {
-    watches_.emplace_back(loop_, socket->descriptor(queue), Urgency::kLoad,
-                          [this, queue, index = sockets_.size()] { Receive(sockets_[index], queue); });
+  const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
+  intakes_.emplace_back(opened, has_helpers_, loop_, space_, handler_);
+  for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
+    handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
+                                    [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
   }
-  sockets_.push_back(*std::move(socket));
   return absl::OkStatus();
 }
 
-void PeerNetwork::Receive(const PeerSocket& socket, PeerSocket::Queue queue) {
-  const Share& share = kShares[static_cast<size_t>(queue)];
+void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue) {
+  const Share& share = queue == PeerSocket::Queue::kInits ? kInitsShare : kCookiesShare;
   Instant& served_at = served_at_[static_cast<size_t>(queue)];
   const auto rationed = [&] { return sender_.backlog() >= share.rationed_at_backlog; };
   const Instant now = Now();
@@ -66,7 +73,6 @@ void PeerNetwork::Receive(const PeerSocket& socket, PeerSocket::Queue queue) {
   size_t count = 0;
   do {
     count = socket.Receive(queue, space_, handler_);
-    received_ += count;
   } while (count == ReceiveSpace::kSlots && !rationed() && loop_.has_time(share.percent_of_turn));
 }
 

@@ -4,16 +4,15 @@
 
 #include "host/config/config.h"
 #include "host/loop/event_loop.h"
+#include "host/packets/intake.h"
 #include "host/packets/packet_sender.h"
-#include "host/packets/peer_socket.h"
 
 namespace hitless::host {
 
 // The peers' side of the gateway: a socket for each service address and transport.
 class PeerNetwork {
  public:
-  PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler)
-      : loop_(loop), log_(log), handler_(std::move(handler)), sender_(shards - 1, log) {}
+  PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler);
 
   // Opens the sockets that `config` needs and that are not open yet.
   absl::Status Open(const Config& config);
@@ -27,16 +26,18 @@ class PeerNetwork {
  private:
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
-  void Receive(const PeerSocket& socket, PeerSocket::Queue queue);
+  void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
 
   EventLoop& loop_;
   EventLog& log_;
+  const bool has_helpers_;
   PacketHandler handler_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
   std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
-  std::vector<PeerSocket> sockets_;
-  std::deque<Watch> watches_;
+  std::deque<PeerSocket> sockets_;
+  std::deque<Intake> intakes_;
+  std::deque<Watch> handshake_watches_;
   PacketSender sender_;
 };
 

@@ -6,7 +6,7 @@ namespace hitless::host {
 namespace {
 
 constexpr int kLinkPercent = 60;  // of a turn
-constexpr int kApplicationPercent = 25;
+constexpr int kApplicationPercent = 35;
 constexpr size_t kMaxConnections = 512;
 // The protocols above have windows of their own. These stop only a reader that ignores them.
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;

@@ -1,0 +1,87 @@
+#include "host/packets/intake.h"
+
+#include "base/codec.h"
+
+namespace hitless::host {
+namespace {
+
+// The lion's share of a turn. An application that is not read waits, but a packet that is not read is lost and resent.
+constexpr int kPacketsPercent = 60;
+
+constexpr size_t kLendAtPacketsPerTurn = 96;
+constexpr Duration kLoanReviewEvery = 20ms;
+constexpr size_t kFewestPerReview = 1500;  // 75,000 a second
+// Between reads. A helper that waited on the socket instead would have to be woken for every packet.
+constexpr Duration kHelperNap = 100us;
+constexpr size_t kMaxUnreadBytes = 4 * kMiB;
+
+}  // namespace
+
+Intake::Intake(const PeerSocket& socket, bool may_lend, EventLoop& loop, ReceiveSpace& space,
+               const PacketHandler& handler)
+    : socket_(socket),
+      loop_(loop),
+      space_(space),
+      handler_(handler),
+      bundles_watch_(loop, bundles_.descriptor(), Urgency::kLoad, [this] { ReadBundles(); }) {
+  if (may_lend) helper_.emplace("receive", [this](std::span<Loan>) { Borrow(); });
+  WatchSocket();
+}
+
+void Intake::WatchSocket() {
+  socket_watch_.emplace(loop_, socket_.descriptor(), Urgency::kLoad, [this] { ReadSocket(); });
+}
+
+void Intake::ReadSocket() {
+  size_t total = 0;
+  for (bool more = true; more;) {
+    const size_t count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
+    total += count;
+    more = count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent);
+  }
+  if (!helper_ || total < kLendAtPacketsPerTurn) return;
+  helper_->Push({});
+  socket_watch_.reset();
+}
+
+void Intake::ReadBundles() {
+  std::vector<Bytes> arrived;
+  bundles_.Take(arrived);
+  std::move(arrived.begin(), arrived.end(), std::back_inserter(taken_));
+  while (!taken_.empty()) {
+    const Bytes bundle = std::move(taken_.front());
+    taken_.pop_front();
+    if (bundle.empty()) WatchSocket();
+    for (Decoder decoder(bundle); !decoder.rest().empty();) {
+      sctp::Datagram datagram;
+      decoder(datagram);
+      handler_(datagram);
+    }
+    unread_bytes_ -= bundle.size();
+    if (!taken_.empty() && !loop_.has_time(kPacketsPercent)) return bundles_.Ring();
+  }
+}
+
+void Intake::Borrow() {
+  ReceiveSpace space;
+  for (size_t packets = kFewestPerReview; packets >= kFewestPerReview && !stopping_;) {
+    packets = 0;
+    for (const Instant review = Now() + kLoanReviewEvery; Now() < review;) {
+      const size_t count = unread_bytes_ < kMaxUnreadBytes ? BundleSome(space) : 0;
+      packets += count;
+      if (count < ReceiveSpace::kSlots) std::this_thread::sleep_for(kHelperNap);
+    }
+  }
+  bundles_.Push({});
+}
+
+size_t Intake::BundleSome(ReceiveSpace& space) {
+  Bytes bundle;
+  const size_t count = socket_.Receive(PeerSocket::Queue::kEstablished, space,
+                                       [&](const sctp::Datagram& datagram) { Encoder{bundle}(datagram); });
+  unread_bytes_ += bundle.size();
+  if (count > 0) bundles_.Push(std::move(bundle));
+  return count;
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+
+#include "host/loop/event_loop.h"
+#include "host/packets/peer_socket.h"
+#include "host/system/worker.h"
+
+namespace hitless::host {
+
+// Brings the packets of one socket's established associations to the loop, in order.
+//
+// Usually the loop reads the socket itself. When packets pour in, that takes a sixth of its time, so it lends the
+// socket to a helper, which hands them over in bundles and gives the socket back once they thin out.
+class Intake {
+ public:
+  // The socket, the space and the handler must outlive it.
+  Intake(const PeerSocket& socket, bool may_lend, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler);
+  ~Intake() { stopping_ = true; }
+
+ private:
+  struct Loan {};
+
+  void WatchSocket();
+  void ReadSocket();
+  void ReadBundles();
+  void Borrow();
+  size_t BundleSome(ReceiveSpace& space);
+
+  const PeerSocket& socket_;
+  EventLoop& loop_;
+  ReceiveSpace& space_;
+  const PacketHandler& handler_;
+  std::optional<Watch> socket_watch_;  // none while the socket is lent
+
+  Channel<Bytes> bundles_;  // of encoded datagrams; an empty one gives the socket back
+  Watch bundles_watch_;
+  std::deque<Bytes> taken_;
+  std::atomic<size_t> unread_bytes_ = 0;
+  std::atomic<bool> stopping_ = false;
+  std::optional<Worker<Loan>> helper_;
+};
+
+}  // namespace hitless::host

@@ -8,6 +8,11 @@
 namespace hitless::node {
 namespace {
 
+// A peer probes the standby's address once, straight after the handshake, and usrsctp not again for half a minute. So
+// the standby gets time to join. It also lets a peer find out that an old association is gone: usrsctp that learns it
+// from our INIT, with data outstanding, never sends on the new one.
+constexpr Duration kBeforeFirstDial = 1500ms;
+
 using replication::LogIndex;
 
 // Input waits in the kernel while this much is uncommitted.
@@ -37,6 +42,8 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now());
+  const bool inherits_nothing = term_.reason == pair::Reason::kFirstStart || term_.reason == pair::Reason::kAfresh;
+  if (inherits_nothing && !context_.config.pair.single) engine_->DeferDials(context_.watch.now() + kBeforeFirstDial);
 }
 
 mailbox::Service Primary::service() {

@@ -10,6 +10,7 @@ class Dialer {
  public:
   Dialer(Context& context, Initiator& initiator) : context_(context), initiator_(initiator) {}
 
+  void WaitUntil(Instant instant) { next_round_ = instant; }
   void OnReconfigured();
   void OnClosed(AssociationId id);
   Instant Flush();

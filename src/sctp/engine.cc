@@ -77,6 +77,8 @@ void Engine::Reconfigure(Instant now) {
   parts_->dialer.OnReconfigured();
 }
 
+void Engine::DeferDials(Instant until) { parts_->dialer.WaitUntil(until); }
+
 void Engine::ProbePeers(Instant now, Side from) {
   constexpr size_t kPeers = 3;
   constexpr size_t kLongestSearch = 256;

@@ -41,6 +41,8 @@ class Engine {
 
   // Sends heartbeats to a few different peers from that side's address, to learn whether the answers get through.
   void ProbePeers(Instant now, Side from);
+  // No configured dial is made before then.
+  void DeferDials(Instant until);
 
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;
 

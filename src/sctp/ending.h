@@ -10,6 +10,7 @@ struct Ending {
   CloseReason reason = CloseReason::kShutdown;
   std::string_view why;                // for the log
   std::optional<Objection> objection;  // to send in an ABORT
+  bool state_in_doubt = false;         // the peer may know of more than we remember
 
   static Ending Violation(std::string_view why) {
     return {CloseReason::kProtocolViolation, why, Objection{wire::CauseCode::kProtocolViolation, AsBytes(why)}};

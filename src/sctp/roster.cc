@@ -66,7 +66,7 @@ void Roster::Close(const Tcb& tcb, const Ending& ending) {
   }
   Report(tcb, ending);
   entries_.Erase(id);
-  RecordClose(tcb, context_.recorder, ending.reason);
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt);
   on_closed_(id);
 }
 

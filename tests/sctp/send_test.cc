@@ -141,6 +141,17 @@ TEST_P(Sending, OldSackIsIgnoredAndOneForTheFutureAborts) {
   EXPECT_EQ(peer.Take(), Lines{"ABORT cause 13"});
 }
 
+TEST_P(Sending, SackBeyondTheHorizonPutsAllThatWeRememberInDoubt) {
+  Connect();
+  Send(10, 1400);
+  ASSERT_EQ(peer.Take().size(), 3u);
+  MaybeHandOver();
+  peer.Send(peer.Sack(8));
+  EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kProtocolViolation, true}}));
+  ASSERT_EQ(inbox().failed_sends.size(), 10u);
+  for (const auto& [send, outcome] : inbox().failed_sends) EXPECT_NE(outcome, SendOutcome::kNeverSent);
+}
+
 TEST_P(Sending, PacketFullOfSacksIsCutShort) {
   Connect();
   Send(9);

@@ -20,8 +20,9 @@ class ReceiveWindow {
   bool IsClogged() const;
 
  private:
-  // usrsctp aborts once it has sent one chunk 30 times, however promptly we refuse it.
-  static constexpr uint8_t kRefusalsPerProbe = 12;
+  // However promptly we refuse a chunk, usrsctp may count each timeout towards Association.Max.Retrans, which is
+  // usually 10 (RFC 9260, 16). While one machine is down, every second probe goes there and we never see it.
+  static constexpr uint8_t kRefusalsPerProbe = 4;
 
   size_t Room() const;
   size_t Ceiling() const;

@@ -60,6 +60,16 @@ TEST_P(Window, NoProbeIsRefusedThirtyTimesUntilABoundedReserveIsFull) {
   EXPECT_LT(gateway.store().inbound_bytes(), 3 * kMiB);
 }
 
+TEST_P(Window, ProbeIsTakenWithinTenSendsThoughEverySecondGoesToADeadAddress) {
+  Connect();
+  gateway.StopReading();
+  const uint32_t first = Fill();
+  MaybeHandOver();
+  for (uint32_t number = first; number < first + 20; ++number) {
+    for (int sends = 2; !Offer(number); sends += 2) ASSERT_LT(sends, 10);
+  }
+}
+
 TEST_P(Window, HoleIsFilledThoughTheWindowIsClosed) {
   Connect();
   const uint32_t refused = Fill(2);

@@ -111,7 +111,9 @@ def judge(events, asp_said, stp_said, history):
     if sorted(answer["serial"] for answer in answers) != list(range(1, len(calls) + 1)):
         yield "The serial numbers have a gap or a repeat: the ASP's state did not survive."
     worst_s, slowest = max((answer["at"] - calls[answer["number"]]["at"], answer["number"]) for answer in answers)
-    print(f"{len(calls)} calls, {len(answers)} answers; the slowest was number {slowest}, after {worst_s * 1000:.0f} ms")
+    print(
+        f"{len(calls)} calls, {len(answers)} answers; the slowest was number {slowest}, after {worst_s * 1000:.0f} ms"
+    )
     if worst_s > PROMISED_STALL_S:
         yield "An answer came later than is promised."
     if [line for line in asp_said if line.startswith("ASP-")] != ["ASP-DOWN", "ASP-INACTIVE", "ASP-ACTIVE"]:

@@ -162,7 +162,11 @@ class Site:
     def await_associations(self, count, probed=True):
         def listed():
             associations = self.a.ask("associations")
-            return len(associations) == count and all(each["probed"] or not probed for each in associations) and associations
+            return (
+                len(associations) == count
+                and all(each["probed"] or not probed for each in associations)
+                and associations
+            )
 
         return eventually(listed)
 

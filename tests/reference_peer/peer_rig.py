@@ -14,13 +14,39 @@ ROOT = Path(__file__).resolve().parents[2]
 PEER = os.environ.get("HITLESS_PEER", str(ROOT / "build/bin/hitless-peer"))
 PATIENCE_S = 30
 
-ENTRY = [("due_ns", "<i8"), ("id", "<u8"), ("association", "<u4"), ("size", "<u4"), ("protocol", "<u4"),
-         ("stream", "<u2"), ("kind", "u1"), ("flags", "u1")]
+ENTRY = [
+    ("due_ns", "<i8"),
+    ("id", "<u8"),
+    ("association", "<u4"),
+    ("size", "<u4"),
+    ("protocol", "<u4"),
+    ("stream", "<u2"),
+    ("kind", "u1"),
+    ("flags", "u1"),
+]
 RECORD = [("time_ns", "<i8")] + ENTRY
 UNORDERED, DORMANT, WAITED, CORRUPT, MISROUTED, TRANSMITTED = 1, 2, 4, 8, 16, 32
-Kind = IntEnum("Kind", dict(SEND=1, OPEN=2, CLOSE=3, ABORT=4, QUIT=8, SENT=16, NOT_OFFERED=17, DROPPED=18,
-                            SEND_FAILED=19, RECEIVED=20, DIALED=32, UP=33, CLOSED=35, LOST=36, DIAL_FAILED=37,
-                            PATH_CHANGED=39))
+Kind = IntEnum(
+    "Kind",
+    dict(
+        SEND=1,
+        OPEN=2,
+        CLOSE=3,
+        ABORT=4,
+        QUIT=8,
+        SENT=16,
+        NOT_OFFERED=17,
+        DROPPED=18,
+        SEND_FAILED=19,
+        RECEIVED=20,
+        DIALED=32,
+        UP=33,
+        CLOSED=35,
+        LOST=36,
+        DIAL_FAILED=37,
+        PATH_CHANGED=39,
+    ),
+)
 
 
 def messages(count, seconds, associations, sizes=(250,), flags=(0,)):
@@ -53,8 +79,9 @@ class Side:
         self.folder, self.stack, self.addresses = folder, stack, addresses
         self.process = None
         self.plays = 0
-        self.holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
-                                       stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
         self.holder.stdout.readline()
         self.enter = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
 
@@ -63,16 +90,31 @@ class Side:
 
     def launch(self, table, options):
         (self.folder / "table").write_text("".join(line + "\n" for line in table))
-        command = [PEER, "--stack", self.stack, "--address", ",".join(self.addresses),
-                   "--associations", self.folder / "table", "--record", self.folder / "record", *options]
+        command = [
+            PEER,
+            "--stack",
+            self.stack,
+            "--address",
+            ",".join(self.addresses),
+            "--associations",
+            self.folder / "table",
+            "--record",
+            self.folder / "record",
+            *options,
+        ]
         prefixed = [address + ("/64" if ":" in address else "/24") for address in self.addresses]
         if self.stack == "linux":
             guest = ["taskset", "-c", str(max(os.sched_getaffinity(0))), ROOT / "tools/guest.sh"]
             command = [*guest, "wire", ",".join(prefixed), *command, "--flush-ms", "20"]
         else:
             self.shell(";".join(f"ip address replace {one} dev wire {'nodad' * (':' in one)}" for one in prefixed))
-        self.process = subprocess.Popen([*self.enter, *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                        text=True, env={**os.environ, "GUEST_WRITABLE": str(self.folder)})
+        self.process = subprocess.Popen(
+            [*self.enter, *command],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+            env={**os.environ, "GUEST_WRITABLE": str(self.folder)},
+        )
 
     def await_ready(self):
         assert self.read_line() == "ready\n"
@@ -129,10 +171,13 @@ class Rig:
     def launch(self, associations, both="--udp-port 9899", switch="", server="", switch_dials=True):
         roles = ("dial", "listen") if switch_dials else ("listen", "dial")
         to_server, to_switch = ",".join(self.server.addresses), ",".join(self.switch.addresses)
-        self.switch.launch([f"{n} {10000 + n} 2905 {to_server} {roles[0]}" for n in range(associations)],
-                           f"{both} {switch}".split())
-        self.server.launch([f"{n} 2905 {10000 + n} {to_switch} {roles[1]}" for n in range(associations)],
-                           f"{both} --sack-delay-ms 0 {server}".split())
+        self.switch.launch(
+            [f"{n} {10000 + n} 2905 {to_server} {roles[0]}" for n in range(associations)], f"{both} {switch}".split()
+        )
+        self.server.launch(
+            [f"{n} 2905 {10000 + n} {to_switch} {roles[1]}" for n in range(associations)],
+            f"{both} --sack-delay-ms 0 {server}".split(),
+        )
         for side in self.sides:
             side.await_ready()
         for side in self.sides:
@@ -141,5 +186,7 @@ class Rig:
             side.await_status(up=associations)
 
     def drop_at_server(self, match):
-        self.server.shell(f"nft 'add table inet cut; add chain inet cut in {{ type filter hook input priority 0; }};"
-                          f"flush chain inet cut in; add rule inet cut in {match} drop'")
+        self.server.shell(
+            f"nft 'add table inet cut; add chain inet cut in {{ type filter hook input priority 0; }};"
+            f"flush chain inet cut in; add rule inet cut in {match} drop'"
+        )

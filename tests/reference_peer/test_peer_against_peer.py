@@ -6,8 +6,10 @@ import numpy
 import pytest
 from peer_rig import DORMANT, ENTRY, TRANSMITTED, UNORDERED, WAITED, Kind, Rig, messages, wait_until
 
-TUNED = ("--rto-initial-ms 200 --rto-min-ms 100 --rto-max-ms 400 --path-max-retrans 2 --heartbeat-ms 1000 "
-         "--quick-failover off --asconf off")
+TUNED = (
+    "--rto-initial-ms 200 --rto-min-ms 100 --rto-max-ms 400 --path-max-retrans 2 --heartbeat-ms 1000 "
+    "--quick-failover off --asconf off"
+)
 HASTY = "--rto-initial-ms 60 --rto-min-ms 60 --rto-max-ms 60 --init-max-retrans 2 --init-rto-max-ms 60"
 
 
@@ -43,13 +45,17 @@ def assert_carried(sender, receiver):
     assert (received["time_ns"] - received["due_ns"]).min() > -5_000_000
 
 
-@pytest.mark.parametrize("ipv6, transport, switch_dials", [(False, "--udp-port 9899", True), (False, "", False),
-                                                           (True, "--udp-port 9899", False), (True, "", True)])
+@pytest.mark.parametrize(
+    "ipv6, transport, switch_dials",
+    [(False, "--udp-port 9899", True), (False, "", False), (True, "--udp-port 9899", False), (True, "", True)],
+)
 def test_carries_every_size_both_ways(make_rig, ipv6, transport, switch_dials):
     rig = make_rig(ipv6=ipv6, switch_addresses=2)
     rig.launch(20, both=f"{transport} --receive-window 262144", switch_dials=switch_dials)
     for side in rig.sides:
-        side.play(messages(400, 0.3, 20, sizes=[2**20, 70001] + [32, 33, 250, 1500, 8000] * 20, flags=[0, 0, UNORDERED]))
+        side.play(
+            messages(400, 0.3, 20, sizes=[2**20, 70001] + [32, 33, 250, 1500, 8000] * 20, flags=[0, 0, UNORDERED])
+        )
     assert_carried(rig.switch, rig.server)
     assert_carried(rig.server, rig.switch)
     assert rig.switch.status()["sent"] == rig.server.status()["sent"] == 400
@@ -70,8 +76,9 @@ def test_echoes_on_hundreds_of_associations_and_keeps_its_record_when_killed(mak
 def test_churn_loses_nothing_and_accounts_for_what_was_not_offered(make_rig):
     rig = make_rig()
     rig.launch(10, switch="--dials-per-s 50")
-    churn = numpy.array([(n * 20_000_000, 0, n % 10, 0, 0, 0, kind, 0)
-                         for n in range(10) for kind in (Kind.CLOSE, Kind.OPEN)], ENTRY)
+    churn = numpy.array(
+        [(n * 20_000_000, 0, n % 10, 0, 0, 0, kind, 0) for n in range(10) for kind in (Kind.CLOSE, Kind.OPEN)], ENTRY
+    )
     sends = messages(600, 0.6, 10, flags=[0, 0, 0, DORMANT])
     rig.switch.play(numpy.concatenate([sends, churn]))
     assert_carried(rig.switch, rig.server)

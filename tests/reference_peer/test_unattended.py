@@ -24,12 +24,36 @@ def test_runs_from_its_command_line_and_a_fifo(rig, tmp_path):
     schedule[50:].tofile(tmp_path / "second")
     rig.server.launch(["0 2905 0 192.0.2.10 listen"], ["--udp-port", "9899"])
     rig.server.await_ready()
-    rig.switch.launch(["0 10000 2905 192.0.2.1,192.0.2.2 dial"],
-                      ["--udp-port", "9900", "--remote-udp-port", "9899", "--dial-together", "--clock", "monotonic",
-                       "--control", fifo, "--command", "open", "--command", "wake", "--status-ms", "50",
-                       "--schedule", tmp_path / "first", "--schedule", tmp_path / "second",
-                       "--sysctl", "sctp_ecn_enable=0", "--sysctl", "sctp_pr_enable=0",
-                       "--sctp-option", "3=1000140000000000"])  # SCTP_INITMSG: 16 streams out, 20 in.
+    rig.switch.launch(
+        ["0 10000 2905 192.0.2.1,192.0.2.2 dial"],
+        [
+            "--udp-port",
+            "9900",
+            "--remote-udp-port",
+            "9899",
+            "--dial-together",
+            "--clock",
+            "monotonic",
+            "--control",
+            fifo,
+            "--command",
+            "open",
+            "--command",
+            "wake",
+            "--status-ms",
+            "50",
+            "--schedule",
+            tmp_path / "first",
+            "--schedule",
+            tmp_path / "second",
+            "--sysctl",
+            "sctp_ecn_enable=0",
+            "--sysctl",
+            "sctp_pr_enable=0",
+            "--sctp-option",
+            "3=1000140000000000",
+        ],
+    )  # SCTP_INITMSG: 16 streams out, 20 in.
     rig.switch.process.stdin.close()
     rig.switch.await_ready()
     wait_until(lambda: json.loads(rig.switch.process.stdout.readline())["up"] == 1)

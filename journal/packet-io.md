@@ -76,8 +76,8 @@ only waits.
 ## The limit
 
 At 150,000/s the loop is 100% busy, at about 3.3 µs a message: the core 44%, the kernel 29%, copying 12%, TLS 7%, the
-allocator 4%. No function has more than 8%; it is mostly cache misses. Six runs at that rate delivered everything, with
-p99 from 73 ms to 1.5 s. The workload `surge` lost nothing and restarted nothing, but its worst wait was 12 s.
+allocator 4%. No function has more than 8%; it is mostly cache misses. Six runs at that rate, with various settings, delivered everything, with
+p99 from 73 ms to 1.5 s. The workload `surge` kept up on average, but failed: its worst wait was 12 s.
 
 After those runs, receiving moved to a helper under heavy load. On a crowded machine that cut the kernel's share of
 the loop from 24 to 27% down to 14 to 16%; its effect on waits has not been measured on an idle one.

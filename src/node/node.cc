@@ -166,8 +166,6 @@ void Node::SpeakToMateAndArbiter() {
 
 bool Node::WantsInput() const { return !primary_ || primary_->wants_input(); }
 
-bool Node::AwaitingCommit() const { return primary_ && primary_->awaits_commit(); }
-
 std::optional<std::string> Node::Switchover(Instant now) {
   context_.watch.Advance(now);
   if (!primary_) return "this node is not the primary";

@@ -51,8 +51,6 @@ class Node final : private mailbox::Outbox {
   bool WantsInput() const;
   // While the host has many packets still to send, the engine makes no more than it must. The host keeps turning.
   void SetPacketsBacklogged(bool backlogged) { context_.packets_backlogged = backlogged; }
-  // A batch is in flight. A host may let input gather until it is acknowledged.
-  bool AwaitingCommit() const;
 
   // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
   std::optional<std::string> Switchover(Instant now);

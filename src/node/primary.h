@@ -39,7 +39,6 @@ class Primary final : private sctp::PacketSink {
 
   pair::Progress progress() const;
   bool wants_input() const;
-  bool awaits_commit() const { return Committed() < log_.latest(); }
   bool keeps_up() const;
   bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }

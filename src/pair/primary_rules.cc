@@ -34,6 +34,7 @@ PrimaryRules::PrimaryRules(const Config& config, const Watch& watch, const Mate&
 void PrimaryRules::Step(const Progress& progress) {
   if (promised()) promised_on_ = record().sequence;
   linked_ = progress.linked;
+  if (mate_.LogNetwork()) link_worked_at_ = watch_.awake();
   if (!gating_) WatchCandidate(progress.follower);
   if (gating_) WatchGatingMate(progress.follower);
   WatchJournal(progress.journal);
@@ -88,8 +89,9 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
 PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProgress>& follower) const {
   if (!mate_.alive()) return Trouble::kSilent;
   if (mate_.HasOutlived(gating_ ? *gating_ : follower->incarnation)) return Trouble::kRestarted;
-  if (!follower || !mate_.LogNetwork()) return Trouble::kNoLink;
-  if (follower->delay > config_.slow_standby) return Trouble::kSlow;
+  // The mate is alive, so the link gets the patience that a slow one does: a drop costs a whole catch-up.
+  if (!follower || watch_.AwakeSince(link_worked_at_) > config_.slow_standby) return Trouble::kNoLink;
+  if (follower->delay > config_.slow_standby) return mate_.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
   return Trouble::kNone;
 }
 

@@ -68,6 +68,7 @@ class PrimaryRules {
   std::optional<Incarnation> dismissed_;
   bool admitted_ = false;  // the record has been seen to name gating_
   bool linked_ = false;
+  Instant link_worked_at_ = watch_.awake();
   Trouble trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;
 

@@ -43,6 +43,7 @@ struct Machine {
 
   bool running = true;
   bool heard = true;
+  bool heard_on_link = true;
   bool reaches_arbiter = true;
   bool disk_full = false;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
@@ -65,7 +66,7 @@ class Pair : public testing::Test {
     // The log is ideal: a follower that can be heard has everything.
     Progress progress;
     if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
-      progress.follower = {other.membership.self().incarnation, true, true, true};
+      progress.follower = {other.membership.self().incarnation, other.heard_on_link, true, true};
     }
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
@@ -83,7 +84,8 @@ class Pair : public testing::Test {
     const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
     if (!heartbeat || !self.heard || !other.running) return;
     other.watch.Advance(world_.now);
-    for (const Network network : {Network::kLink, Network::kManagement}) other.mate.OnHeartbeat(network, *heartbeat);
+    if (self.heard_on_link) other.mate.OnHeartbeat(Network::kLink, *heartbeat);
+    other.mate.OnHeartbeat(Network::kManagement, *heartbeat);
   }
 
   static Role RoleOf(const std::unique_ptr<Machine>& machine) { return machine->membership.role(); }
@@ -115,6 +117,14 @@ TEST_F(Pair, PauseOfBothMachinesIsNoFailure) {
   world_.now += 5s;
   Run(100ms);
   EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, StandbyThatIsHeardElsewhereOutlastsAHiccupOfTheLinkButNotACut) {
+  b_->heard_on_link = false;
+  Run(150ms);
+  EXPECT_TRUE(world_.store.record->standby);
+  Run(50ms);
+  EXPECT_FALSE(world_.store.record->standby);
 }
 
 TEST_F(Pair, DeposedPrimaryComesBackUnderAnotherIncarnation) {

@@ -19,3 +19,9 @@ hitless_drill(etcd power-off --arbiter etcd)
 hitless_drill(ipv6-adoption adoption --ipv6)
 hitless_drill(ipv6-shadowing shadowing --ipv6)
 hitless_drill(shards power-off --set shards=2)
+
+# Shadowing needs eBPF, which a user namespace does not give.
+execute_process(COMMAND id -u OUTPUT_VARIABLE user OUTPUT_STRIP_TRAILING_WHITESPACE)
+if(NOT user EQUAL 0)
+  set_tests_properties(drills/shadowing drills/ipv6-shadowing PROPERTIES DISABLED ON)
+endif()

@@ -7,6 +7,7 @@ import threading
 import pytest
 from rig import Gateway, Host, await_protection, eventually
 
+PEER = "http://127.0.0.1:2380"
 ETCD = "http://127.0.0.1:2379"
 PAIRS = ("east", "north", "west")
 
@@ -20,7 +21,10 @@ class Fleet:
         self.broken = set()
 
     def start(self):
-        self.host.start("etcd", "--bcrypt-cost", 4, "--heartbeat-interval", 20, "--election-timeout", 200)
+        # Its defaults need the name localhost, which a minimal system does not know.
+        urls = ("--listen-client-urls", ETCD, "--advertise-client-urls", ETCD, "--listen-peer-urls", PEER)
+        urls += ("--initial-advertise-peer-urls", PEER, "--initial-cluster", f"default={PEER}")
+        self.host.start("etcd", *urls, "--bcrypt-cost", 4, "--heartbeat-interval", 20, "--election-timeout", 200)
         eventually(lambda: self.host.run("etcdctl", "user", "add", "root:secret").returncode == 0)
         self.host.shell("etcdctl auth enable; echo secret >root.password")
         for number, pair in enumerate(PAIRS, 1):

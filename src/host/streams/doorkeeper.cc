@@ -166,8 +166,12 @@ void Doorkeeper::Connect(ConnectionId id, pair::Network network) {
 Doorkeeper::Handshake& Doorkeeper::Begin(Party party, const SocketAddress& remote, FileDescriptor socket,
                                          std::shared_ptr<const TlsContext> context) {
   Tune(socket.get(), party);
-  const auto handshake = handshakes_.emplace(handshakes_.end(), party, std::nullopt, remote, Now() + kHandshakeTimeout,
-                                             std::move(socket), std::move(context));
+  const auto handshake = handshakes_.emplace(handshakes_.end());
+  handshake->party = party;
+  handshake->remote = remote;
+  handshake->deadline = Now() + kHandshakeTimeout;
+  handshake->socket = std::move(socket);
+  handshake->context = std::move(context);
   handshake->session = handshake->context->NewSession(handshake->socket.get());
   handshake->watch.emplace(loop_, handshake->socket.get(), Urgency::kLoad, [this, handshake] { Advance(handshake); });
   return *handshake;

@@ -34,6 +34,17 @@ def test_drained_machine_stops_without_ending_an_association(make_site):
     assert "unprotected" in site.b.ask("drain", expect=1)["error"]
 
 
+def test_stopping_both_gateways_at_once_leaves_the_state_in_a_journal(site):
+    for gateway in (site.a, site.b):
+        gateway.process.terminate()
+    for gateway in (site.a, site.b):
+        assert gateway.process.wait() == 0
+    site.a.start()
+    site.b.start()
+    await_protection(site.a, site.b)
+    assert site.a.ask("history")[-1]["reason"] == "resumed"
+
+
 def test_reload_adds_a_listener_and_an_application_and_keeps_live_associations(site):
     site.start_peer([2905, 3868])
     before = site.await_associations(1)

@@ -15,8 +15,10 @@ namespace {
 constexpr Duration kGatherFor = 400us;
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
 constexpr Duration kInputPerTurn = 3000us;
-constexpr Duration kSwitchoverPatience = 3s;
-// The successor needs us while it takes up its role: we relay for it, and it gates on us.
+// Within the 10 s that the service manager gives us.
+constexpr Duration kStopPatience = 8s;
+// The successor needs us while it takes up its role: we relay for it, and it gates on us. If it is stopping too, we
+// must stay long enough to notice, and take the state back.
 constexpr Duration kLingerAfterSwitchover = 200ms;
 
 }  // namespace
@@ -70,18 +72,23 @@ void Daemon::OnStopSignal(int stop_signals) {
   const Instant now = Now();
   const bool first_signal = std::exchange(stop_at_, now) == kNever;
   if (!first_signal || config_.node.pair.single || gateway_.node().role() != node::Role::kPrimary) return;
+  stop_at_ = now + kStopPatience;
   if (const std::optional<std::string> refusal = gateway_.node().Switchover(now)) {
     log_.Write(Severity::kAlarm, "stopping_as_primary", "Stopping without a switchover: " + *refusal + ".");
-  } else {
-    stop_at_ = now + kSwitchoverPatience;
   }
 }
 
+// A primary holds messages that peers have seen acknowledged, so it leaves them with a successor or in the journal.
 bool Daemon::MayStop(Instant now) {
-  if (stop_at_ != kNever && gateway_.node().role() != node::Role::kPrimary) {
-    stop_at_ = std::min(stop_at_, now + kLingerAfterSwitchover);
+  if (stop_at_ == kNever) return false;
+  if (now >= stop_at_) return true;
+  if (gateway_.node().role() != node::Role::kPrimary) {
+    relieved_at_ = std::min(relieved_at_, now);
+    return now - relieved_at_ >= kLingerAfterSwitchover + config_.node.pair.suspect_after;
   }
-  return now >= stop_at_;
+  relieved_at_ = kNever;
+  const node::Status status = gateway_.node().status();
+  return status.journal == node::JournalState::kComplete && status.reading.record && !status.reading.record->standby;
 }
 
 }  // namespace hitless::host

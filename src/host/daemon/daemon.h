@@ -14,7 +14,8 @@ class Daemon {
   // The configuration's folders must be ours.
   Daemon(Config config, EventLog& log);
 
-  // Serves until the descriptor from CatchStopSignals has a signal. A primary switches over first, if it can.
+  // Serves until the descriptor from CatchStopSignals has a signal. A primary first switches over, or else
+  // completes its journal.
   absl::Status Run(int stop_signals);
 
   // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
@@ -48,7 +49,8 @@ class Daemon {
   EventLoop loop_;
   Gateway gateway_;
   std::optional<DutyCycle> duty_cycle_;
-  Instant stop_at_ = kNever;
+  Instant stop_at_ = kNever;      // at the latest
+  Instant relieved_at_ = kNever;  // while stopping: since when we have not been primary
   AdminServer admin_;
 };
 

@@ -93,17 +93,17 @@ bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
   if (!reading.record) return request.known_sequence == 0;
   if (reading.record->lineage.realm != record()->lineage.realm) return false;
   // Only a restore, to which both nodes have agreed, puts a later record of our realm into another store.
-  if (stray_)
+  if (stray_) {
     return reading == trusted_ || (reading.arbiter == stray_->arbiter && reading.record->sequence > sequence());
+  }
   return reading.arbiter == trusted_.arbiter && reading.record->sequence >= request.known_sequence;
 }
 
 void Arbiter::Learn(const Reading& reading) {
   if (!reading.record) return;
-  if (!record() ||
-      (reading.record->lineage.realm == record()->lineage.realm && reading.record->sequence > sequence())) {
-    Accept(reading);
-  }
+  if (!record()) return Accept(reading);
+  const bool same_realm = reading.record->lineage.realm == record()->lineage.realm;
+  if (same_realm && reading.record->sequence > sequence()) Accept(reading);
 }
 
 void Arbiter::Accept(const Reading& reading) {

@@ -34,11 +34,11 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
 }  // namespace
 
 bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
+  if (arbiter.lost()) return false;
   // One that has retired with the remains of some other lineage has nothing of this one.
   const bool retired =
       mate.alive() && mate.stance().role == Role::kRetired && mate.stance().reading == arbiter.reading();
-  if (retired && !arbiter.lost()) return true;
-  return !arbiter.lost() && std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
+  return retired || std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
@@ -57,8 +57,9 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
       return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
     }
   }
-  if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for))
+  if (!config.single && !LineageHasEnded(config, arbiter, mate, remains.has_value(), joining_for)) {
     return Prospect::kWait;
+  }
   if (!remains) return Prospect::kFound;
   // The mate may only be paused. Applications must not hear that a lineage is lost while it can still go on.
   return config.single ? Prospect::kSalvage : Prospect::kEnd;

@@ -32,7 +32,8 @@ void Membership::Inherit(const Remains& remains) {
 bool Membership::Step(const Progress& progress) {
   const auto before = std::pair(role_, incarnation_);
   if (role_ == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
-  WeighArbiter();
+  LearnFromMate();
+  WeighStrayArbiter();
   switch (role_) {
     case Role::kJoining:
       StepJoining();
@@ -54,12 +55,18 @@ bool Membership::Step(const Progress& progress) {
   return before != std::pair(role_, incarnation_);
 }
 
+// The mate's reading is as good as our own, unless it would bring back something that we have buried.
+void Membership::LearnFromMate() {
+  const Reading& reading = mate_.stance().reading;
+  if (!reading.record) return;
+  const Lineage& lineage = reading.record->lineage;
+  const bool revives_retired_lineage = !record() && lineage == retired_from_;
+  const bool revives_given_up_realm = lineage.realm == realm_given_up_ && !mate_is_primary();
+  if (!revives_retired_lineage && !revives_given_up_realm) arbiter_.Learn(reading);
+}
+
 // An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record.
-void Membership::WeighArbiter() {
-  const Stance& mate = mate_.stance();
-  const bool given_up = mate.reading.record && mate.reading.record->lineage.realm == realm_given_up_;
-  const bool handed_over = !record() && mate.reading.record && mate.reading.record->lineage == retired_from_;
-  if (!handed_over && (!given_up || (mate_.alive() && mate.role == Role::kPrimary))) arbiter_.Learn(mate.reading);
+void Membership::WeighStrayArbiter() {
   const std::optional<Reading> stray = arbiter_.stray();
   if (stray && !stray_reported_) {
     log_.Write(Severity::kAlarm, "arbiter_strayed",
@@ -69,14 +76,14 @@ void Membership::WeighArbiter() {
   if (!stray) return;
 
   // The mate may have given up on our realm and begun another. If that store is gone too, one of us must still yield.
+  const Stance& mate = mate_.stance();
   const auto is_other_realm = [&](const Reading& reading) {
     return reading.record && reading.record->lineage.realm != record()->lineage.realm;
   };
-  const bool yields = mate_.alive() && mate.role == Role::kPrimary && mate.arbiter_strayed &&
-                      (role_ != Role::kPrimary || config_.side == Side::kB);
+  const bool mate_outranks_us = mate_is_primary() && (role_ != Role::kPrimary || config_.side == Side::kB);
   if (is_other_realm(*stray)) {
     arbiter_.Accept(*stray);
-  } else if (is_other_realm(mate.reading) && yields) {
+  } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us) {
     arbiter_.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
     realm_given_up_ = record()->lineage.realm;
@@ -87,8 +94,9 @@ void Membership::WeighArbiter() {
 // Only its primary can say that a record was the last. Without it, the lineage ends and another begins.
 bool Membership::NobodyCanRestore() const {
   if (is_named_primary()) return primary_ && primary_->cannot_restore();
-  return record()->primary.side == config_.side || mate_.HasOutlived(record()->primary.incarnation) ||
-         std::min(mate_.silence(), in_role_for()) >= config_.afresh_after;
+  const Member& primary = record()->primary;
+  const bool primary_has_restarted = primary.side == config_.side || mate_.HasOutlived(primary.incarnation);
+  return primary_has_restarted || std::min(mate_.silence(), in_role_for()) >= config_.afresh_after;
 }
 
 // With the promise, a primary that has lost the arbiter can still go on without us. Only the standby itself can give
@@ -127,24 +135,26 @@ void Membership::StepJoining() {
 }
 
 void Membership::StepCatchingUp(const Progress& progress) {
-  const auto leave = [&] { progress.whole ? StepAside() : Rejoin(); };
+  const auto leave = [&] { progress.whole ? StepAside() : Rejoin(); };  // half a snapshot is not worth keeping
   if (corrupt_) return Rejoin();
   if (is_named_standby()) return Become(Role::kStandby);
-  if (dismissed_ || !record() || record()->primary != term_.primary || record()->epoch != term_.epoch) return leave();
+  const bool term_lasts = record() && record()->primary == term_.primary && record()->epoch == term_.epoch;
+  if (dismissed_ || !term_lasts) return leave();
   if (mate_.IsAliveAs(term_.primary.incarnation)) return;
   // The primary may have swapped us in with its last breath, so we keep what we have until that is beyond doubt.
   if (mate_.silence() < config_.arbiter_poll) arbiter_.ReadSoon();
-  const bool read_since = arbiter_.confirmed_at() > mate_.lease_granted_until() + config_.arbiter_timeout;
-  if (read_since) leave();
+  const Instant last_swap_settled_at = mate_.lease_granted_until() + config_.arbiter_timeout;
+  if (arbiter_.confirmed_at() > last_swap_settled_at) leave();
 }
 
 void Membership::StepStandby() {
   if (corrupt_) return Rejoin();
   if (is_named_primary()) {
     // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
-    const bool expecting = record()->standby && mate_.IsAliveAs(record()->standby->incarnation) &&
-                           arbiter_.unchanged_for() < config_.slow_standby;
-    if (handed_over_ || (!expecting && watch_.now() >= mate_.lease_granted_until())) Become(Role::kPrimary);
+    const bool expects_hand_over = record()->standby && mate_.IsAliveAs(record()->standby->incarnation) &&
+                                   arbiter_.unchanged_for() < config_.slow_standby;
+    const bool mate_is_fenced = watch_.now() >= mate_.lease_granted_until();
+    if (handed_over_ || (!expects_hand_over && mate_is_fenced)) Become(Role::kPrimary);
     return;
   }
   if (!is_named_standby()) return StepAside();
@@ -164,6 +174,7 @@ void Membership::StepPrimary(const Progress& progress) {
 
   quiet_until_ = watch_.now() + config_.suspect_after;
   if (is_named_standby()) return Become(Role::kStandby);
+  // If the next lineage began straight after our epoch, nobody has continued ours, and what we hold is exact.
   const bool last_of_lineage = record() && record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
   last_of_lineage ? Retire(/*salvaging=*/false) : StepAside();
 }
@@ -216,6 +227,7 @@ bool Membership::HadSuccessor() const {
          record()->lineage.first_epoch != term_.epoch.next();
 }
 
+// The record that begins the next epoch, with this node alone in it; or, for kEnded, with nobody.
 Record Membership::Successor(Reason reason) {
   Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(random_.Next())}});
   const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
@@ -235,25 +247,26 @@ bool Membership::SuspectsPrimary() const {
 
 bool Membership::GrantsLease() const {
   if (role_ == Role::kPrimary) return true;
-  return (role_ == Role::kCatchingUp || role_ == Role::kStandby) && !is_named_primary() && !SuspectsPrimary();
+  return is_following() && !is_named_primary() && !SuspectsPrimary();
 }
 
 Instant Membership::fence() const {
   const Mate::Lease& lease = mate_.lease_held();
-  const auto from = [&](Incarnation grantor) {
+  const auto leased_by = [&](Incarnation grantor) {
     return lease.grantor == grantor && lease.epoch == term_.epoch ? lease.until : kLongAgo;
   };
-  if (primary_) return primary_->gating_mate() ? from(*primary_->gating_mate()) : watch_.now() + kLoneLease;
+  if (primary_) return primary_->gating_mate() ? leased_by(*primary_->gating_mate()) : watch_.now() + kLoneLease;
   // A former primary stays fenced for a while, for packets of its epoch that are still on their way out.
-  if (watch_.now() < quiet_until_ || (role_ != Role::kCatchingUp && role_ != Role::kStandby)) return kLongAgo;
-  return from(term_.primary.incarnation);
+  if (watch_.now() < quiet_until_ || !is_following()) return kLongAgo;
+  return leased_by(term_.primary.incarnation);
 }
 
 Instant Membership::confirmed_at() const {
   if (config_.single) return kNever;
   const Mate::Lease& lease = mate_.lease_held();
-  const bool from_standby = record()->standby && lease.grantor == record()->standby->incarnation;
-  return std::max(arbiter_.confirmed_at(), from_standby && lease.epoch == term_.epoch ? lease.from : kLongAgo);
+  const bool from_standby =
+      record()->standby && lease.grantor == record()->standby->incarnation && lease.epoch == term_.epoch;
+  return std::max(arbiter_.confirmed_at(), from_standby ? lease.from : kLongAgo);
 }
 
 Stance Membership::stance() const {

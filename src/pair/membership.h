@@ -54,7 +54,8 @@ class Membership {
   Instant deadline() const;
 
  private:
-  void WeighArbiter();
+  void LearnFromMate();
+  void WeighStrayArbiter();
   bool NobodyCanRestore() const;
   void ConsiderPromise();
   void StepJoining();
@@ -75,6 +76,8 @@ class Membership {
   const std::optional<Record>& record() const { return arbiter_.record(); }
   bool is_named_primary() const { return record() && record()->primary == self(); }
   bool is_named_standby() const { return record() && record()->standby == self(); }
+  bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
+  bool mate_is_primary() const { return mate_.alive() && mate_.stance().role == Role::kPrimary; }
   bool has_promised() const { return record() && promise_ == record()->sequence; }
   Duration in_role_for() const { return watch_.AwakeSince(role_began_at_); }
 
@@ -94,10 +97,10 @@ class Membership {
   std::optional<PrimaryRules> primary_;
   std::optional<Remains> remains_;
 
-  uint64_t promise_ = 0;
+  uint64_t promise_ = 0;                    // the sequence number of the record on which we will never promote
   std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
-  std::optional<Lineage> retired_from_;     // nobody can
-  Instant quiet_until_ = kLongAgo;
+  std::optional<Lineage> retired_from_;     // nobody can bring it back
+  Instant quiet_until_ = kLongAgo;          // of a former primary
   bool handed_over_ = false;
   bool dismissed_ = false;
   bool corrupt_ = false;

@@ -38,7 +38,7 @@ void PrimaryRules::Step(const Progress& progress) {
   if (!gating_) WatchCandidate(progress.follower);
   if (gating_) WatchGatingMate(progress.follower);
   WatchJournal(progress.journal);
-  if (!(gating_ && trouble_ != Trouble::kNone) && !journal_troubled_) unhindered_at_ = watch_.awake();
+  if (!mate_in_doubt() && !journal_troubled_) unhindered_at_ = watch_.awake();
   if (!has_standby() || watch_.AwakeSince(switchover_asked_at_) > kSwitchoverPatience) switchover_.reset();
   if (!config_.single) WriteRecord(progress);
 }
@@ -59,11 +59,12 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
   // Gating brings in the need for a lease, so the mate must be granting one.
   const Mate::Lease& lease = mate_.lease_held();
   const bool leased = lease.grantor == follower->incarnation && lease.until > watch_.now();
-  if (keeps_up && leased && watch_.AwakeSince(behind_at_) >= probation_ && !arbiter_.lost() && !record().standby) {
-    gating_ = follower->incarnation;
-  }
+  const bool has_served_probation = keeps_up && watch_.AwakeSince(behind_at_) >= probation_;
+  const bool record_has_room = !arbiter_.lost() && !record().standby;
+  if (has_served_probation && leased && record_has_room) gating_ = follower->incarnation;
 }
 
+// Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
 void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follower) {
   const Trouble trouble = FindTrouble(follower);
   if (record().standby && !admitted_) {
@@ -73,7 +74,8 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
   }
 
   const bool swapped_out = admitted_ && !record().standby;
-  if (!swapped_out && (trouble == Trouble::kNone || !MateCannotPromote())) {
+  const bool droppable = trouble != Trouble::kNone && MateCannotPromote();
+  if (!swapped_out && !droppable) {
     trouble_ = trouble;
     return;
   }
@@ -139,7 +141,8 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
   const bool bad =
       journal && journal->durable.id == journal_id_ && (journal->failed || journal->delay > config_.slow_journal);
   journal_troubled_ = bad && can_spare_journal();
-  if (!std::exchange(awaiting_disk_, bad && !journal_troubled_) && awaiting_disk_) {
+  const bool was_awaiting_disk = std::exchange(awaiting_disk_, bad && !journal_troubled_);
+  if (awaiting_disk_ && !was_awaiting_disk) {
     log_.Write(Severity::kAlarm, "journal_awaited",
                "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
   }
@@ -147,7 +150,8 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
 
 std::optional<uint64_t> PrimaryRules::journal() const {
   const bool needed = config_.journal_always || (!config_.single && !has_standby());
-  if (!needed || (can_spare_journal() && watch_.awake() < journal_rests_until_)) return std::nullopt;
+  const bool resting = can_spare_journal() && watch_.awake() < journal_rests_until_;
+  if (!needed || resting) return std::nullopt;
   return record().journal.id;
 }
 
@@ -178,17 +182,22 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
     if (MateStraysWithUs() && !cannot_restore()) arbiter_.Restore(desired);
     return;
   }
-  // Any later record releases the standby from its promise. A lone primary's also tells the mate that it lives, and
-  // marks every shorter copy of the journal as old.
-  const bool routine =
-      promised() || ((!has_standby() || journal()) && arbiter_.unchanged_for() >= config_.arbiter_poll);
-  const bool doubtful = gating_ && trouble_ != Trouble::kNone;  // An admission may be on its way.
-  if (desired == record() && !doubtful && !(routine && !arbiter_.lost())) return;
+  // Even the same record again settles an admission that may be on its way.
+  if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
   // With the arbiter away, a swap that names the standby would only spoil the promise.
   if (desired.standby && arbiter_.lost()) return;
-  if (progress.journal && progress.journal->durable.id == desired.journal.id)
+  if (progress.journal && progress.journal->durable.id == desired.journal.id) {
     desired.journal = progress.journal->durable;
+  }
   arbiter_.Swap(desired);
+}
+
+// Any later record releases the standby from its promise. A lone primary's also tells the mate that it lives, and
+// marks every shorter copy of the journal as old.
+bool PrimaryRules::IsRenewalDue() const {
+  if (arbiter_.lost()) return false;
+  const bool renews_routinely = !has_standby() || journal();
+  return promised() || (renews_routinely && arbiter_.unchanged_for() >= config_.arbiter_poll);
 }
 
 std::optional<std::string> PrimaryRules::RequestSwitchover(Reason reason) {

@@ -31,6 +31,7 @@ class PrimaryRules {
   bool Dismisses(Incarnation follower) const { return dismissed_ == follower; }
   bool accepts_follower() const { return !gating_ && watch_.awake() >= closed_until_; }
 
+  // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
   // The arbiter has strayed, and this node can never show that it is still the primary.
   bool cannot_restore() const;
@@ -51,9 +52,11 @@ class PrimaryRules {
   bool MateStraysWithUs() const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
+  bool IsRenewalDue() const;
 
   const Record& record() const { return *arbiter_.record(); }
   bool has_standby() const { return gating_ && record().standby; }
+  bool mate_in_doubt() const { return gating_ && trouble_ != Trouble::kNone; }
   bool can_spare_journal() const { return has_standby() || (config_.journal_optional && !config_.single); }
   bool promised() const { return mate_.stance().promise == record().sequence || promised_on_ == record().sequence; }
 
@@ -70,7 +73,7 @@ class PrimaryRules {
   bool linked_ = false;
   Instant link_worked_at_ = watch_.awake();
   Trouble trouble_ = Trouble::kNone;
-  uint64_t promised_on_ = 0;
+  uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it
 
   // A mate that was too slow must keep up for longer each time before it is let back.
   Duration probation_{};

@@ -24,7 +24,7 @@ struct JournalProgress {
 struct Progress {
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<JournalProgress> journal;    // of a primary
-  bool linked = false;                       // of a follower
+  bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied a batch of the present epoch
   bool drained = false;                      // of a retired node: applications have taken everything

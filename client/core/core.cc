@@ -68,7 +68,7 @@ void Core::OnFrame(Instant now, size_t endpoint, const RawRecord& record) {
   Session* session = current_ && current_->IsOn(link) ? current_.get() : nullptr;
   for (const auto& old : abandoned_) session = old->IsOn(link) ? old.get() : session;
   if (!session) return;
-  switch (session->OnFrame(*decoded, kRecordLengthSize + sizeof record.type + record.fields.size())) {
+  switch (session->OnFrame(*decoded, record.encoded_size())) {
     case Session::Verdict::kFine:
       return;
     case Session::Verdict::kNonsense:
@@ -118,27 +118,29 @@ void Core::FollowLineages(Instant now) {
 // After several failures, the nodes and this instance can each be left waiting for the other.
 void Core::BreakDeadlock(Instant now) {
   const Lineage& lineage = current_->lineage();
-  const auto has_retired = [&](const Link& link) {
-    return link.IsAlive(now) && link.role().standing == Standing::kRetired;
-  };
   const bool served = IsOffered(now, lineage, Standing::kServing);
+  const bool vanished = !served && !IsOffered(now, lineage, Standing::kRetired);
+  const Link* const serving = FindAlive(now, Standing::kServing);
   // A retired node starts afresh only after our commit, which waits for a lineage whose only node may be gone for good.
-  const bool stranded =
-      !served && !IsOffered(now, lineage, Standing::kRetired) && std::any_of(links_.begin(), links_.end(), has_retired);
+  const bool stranded = vanished && FindAlive(now, Standing::kRetired);
   // A stale copy has told us that the lineage is lost, and then the arbiter has forgotten so.
   const bool misled = served && current_->abandoned();
   // We left one lineage for another, which has vanished, and the first is served after all.
-  const auto serving = std::find_if(links_.begin(), links_.end(), [&](const Link& link) {
-    return link.IsAlive(now) && link.role().standing == Standing::kServing;
-  });
-  const bool astray = !served && !IsOffered(now, lineage, Standing::kRetired) && serving != links_.end();
+  const bool astray = vanished && serving;
   waiting_since_ = stranded || misled || astray ? std::min(waiting_since_, now) : kNever;
   if (waiting_since_ > now - kDeadlockPatience) return;
   if (stranded && !astray) return inbox_.Commit(last_commit_);
-  const Lineage next = astray ? serving->role().lineage : lineage;
+  const Lineage next = astray ? serving->role().lineage : lineage;  // a copy: stepping down may hang up on that link
   current_->Abandon();
   StepDown(now);
   if (astray) MoveOn(now, next);
+}
+
+const Link* Core::FindAlive(Instant now, Standing standing) const {
+  for (const Link& link : links_) {
+    if (link.IsAlive(now) && link.role().standing == standing) return &link;
+  }
+  return nullptr;
 }
 
 // Epochs order the lineages of one realm. Between realms there is only what we have seen, and what their nodes say.

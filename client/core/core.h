@@ -35,6 +35,7 @@ class Core {
   void Refuse(size_t endpoint, const std::string& reason);
   void FollowLineages(Instant now);
   void BreakDeadlock(Instant now);
+  const Link* FindAlive(Instant now, frame::Standing standing) const;
   bool Supersedes(Instant now, const Lineage& lineage) const;
   bool IsPast(const Lineage& lineage) const;
   bool IsOffered(Instant now, const Lineage& lineage, frame::Standing standing) const;

@@ -36,7 +36,7 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
     Attach(*link, instance);
   }
   // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
-  if (!attached_ && (!introduced_ || abandoned_)) return;
+  if (!attached_ && is_candidate()) return;
   // A successor that found a checkpoint here would never learn of a loss that this instance has not yet heard of.
   const bool held = !abandoned_ && inbox_.has_own_waiting();
   if (!held) Append(link->output(), backlog_.TakeUnwritten());
@@ -81,11 +81,11 @@ void Session::Attach(Link& link, mailbox::InstanceId instance) {
   }
   cursor_.MoveTo(std::min(last_genuine_received_, link.role().last_genuine.value_or(last_genuine_received_)),
                  inbox_.pushed());
-  credit_ = 0;
+  credit_ = 0;  // What the last attachment was given is void, and SpareCredit would count it.
   credit_ = std::max<int64_t>(SpareCredit(), 0);
   AppendRecord(link.output(), frame::Attach{.term = link.role().term,
                                             .instance = instance,
-                                            .resuming = introduced_ && !abandoned_,
+                                            .resuming = !is_candidate(),
                                             .received = cursor_.received(),
                                             .accepted = accepted_,
                                             .credit = static_cast<uint32_t>(credit_)});
@@ -114,7 +114,7 @@ Session::Verdict Session::OnFrame(const frame::FromGateway& frame, size_t frame_
   const uint32_t term = link_->role().term;
   Verdict verdict = Verdict::kFine;
   std::visit(Overloaded{[&](const frame::Inherited& inherited) {
-                          if (inherited.term == term && (!introduced_ || abandoned_)) inherited_.push_back(inherited);
+                          if (inherited.term == term && is_candidate()) inherited_.push_back(inherited);
                         },
                         [&](const frame::Attached& attached) {
                           if (attached.term == term && !attached_) OnAttached(attached);
@@ -144,7 +144,7 @@ void Session::OnAttached(const frame::Attached& attached) {
   const RequestNumber last_known = std::max(accepted_, RequestNumber{first_request_.value - 1});
   const bool overtaken = introduced_ && abandoned_ && attached.new_owner &&
                          (attached.last_request > last_known || attached.committed > cursor_.received());
-  if (attached.committed > cursor_.received() && (!introduced_ || abandoned_)) {
+  if (attached.committed > cursor_.received() && is_candidate()) {
     cursor_.MoveTo(attached.committed, inbox_.pushed());
     const DeliveryNumber genuine =
         std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));

@@ -45,6 +45,8 @@ class Session {
   const Bytes& checkpoint() const { return checkpoint_; }
 
  private:
+  // It bids for the mailbox, instead of resuming as its owner.
+  bool is_candidate() const { return !introduced_ || abandoned_; }
   Link* Choose(Instant now, std::span<Link> links);
   void Attach(Link& link, mailbox::InstanceId instance);
   void OnAttached(const frame::Attached& attached);

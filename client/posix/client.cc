@@ -21,7 +21,10 @@ constexpr Duration kBurst = 50us;
 
 Instant Now() { return Instant(SteadyClock::now().time_since_epoch()); }
 
-SteadyClock::time_point After(Duration timeout) { return SteadyClock::now() + std::min<Duration>(timeout, 876'000h); }
+SteadyClock::time_point After(Duration timeout) {
+  constexpr Duration kCentury = 100 * 365 * 24h;  // kForever would overflow
+  return SteadyClock::now() + std::min(timeout, kCentury);
+}
 
 class SystemRandom : public Random {
  public:

@@ -186,6 +186,8 @@ inline constexpr size_t kRecordLengthSize = sizeof(uint32_t);
 struct RawRecord {
   uint8_t type = 0;
   ByteView fields;
+
+  size_t encoded_size() const { return kRecordLengthSize + sizeof type + fields.size(); }
 };
 
 template <typename T>

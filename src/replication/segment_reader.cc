@@ -14,7 +14,7 @@ std::optional<JournalEntry> SegmentReader::Next() {
   if (const auto raw = flawed_ ? std::nullopt : records_.Next()) {
     const auto entry = DecodeEntry(segment_, *raw);
     if (entry && Continues(*entry)) {
-      sound_ += kRecordLengthSize + sizeof raw->type + raw->fields.size();
+      sound_ += raw->encoded_size();
       aftermath_.clear();
       return entry;
     }

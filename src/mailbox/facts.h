@@ -66,6 +66,8 @@ struct Returned {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.association, self.send); }
 };
 
+// The state is stale or incomplete: skips the deliveries that are missing and flags the rest as maybe seen. It must
+// come before Server::Serve.
 struct Salvaged {
   static constexpr uint8_t kType = 69;
   static void Fields(auto&, auto&&) {}

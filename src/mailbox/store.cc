@@ -115,6 +115,4 @@ size_t Store::failed_send_bytes() const {
   return total;
 }
 
-void DeclareSalvaged(Store&, Recorder& recorder) { recorder.Record(Salvaged{}); }
-
 }  // namespace hitless::mailbox

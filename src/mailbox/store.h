@@ -60,8 +60,4 @@ class Store : public sctp::User {
   ConfirmationWatcher watcher_;
 };
 
-// The state is stale or incomplete: skips the deliveries that are missing and flags the rest as maybe seen. It must
-// come before the associations are closed, and before Server::Serve.
-void DeclareSalvaged(Store& store, Recorder& recorder);
-
 }  // namespace hitless::mailbox

@@ -127,6 +127,7 @@ Instant Node::Flush() {
     if (const auto service = retiree_->Prepare()) server_.Serve(now, *service);
   }
   if (!primary_) return server_.Flush(now);
+  // In this order, which the braces guarantee: packets make deliveries, and the engine sends what both have asked for.
   return std::min({primary_->ProcessQueued(), server_.Flush(now), primary_->FlushEngine()});
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "sctp/addresses.h"
 #include "wire/packet.h"
 
 namespace hitless::node {
@@ -54,6 +55,7 @@ void Primary::OnPacket(const sctp::Datagram& datagram) {
   hearing_.OnPacket();
   const auto type = wire::FirstChunkType(datagram.packet);
   const bool answer = type == wire::ChunkType::kSack || type == wire::ChunkType::kHeartbeatAck;
+  // With shadowing, the answers to the mate's probes reach us too. They say nothing of our own way out.
   if (answer && (IsOwn(datagram.route.local) || !context_.mate.stance().holds_own_address)) hearing_.OnPeerHeard();
   Receive(datagram, sctp::Arrival::kDirect);
 }
@@ -219,18 +221,14 @@ void Primary::Transmit(sctp::Datagram datagram) {
     const bool mate_can =
         session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
     if (mate_can && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
-    for (const IpAddress& address : context_.config.sctp.addresses[Index(side)]) {
-      if (!context_.steering.Holds(Other(side)) && address.family() == datagram.route.remote.family()) {
-        datagram.route.local = address;
-      }
-    }
+    const IpAddress* const own = sctp::ServiceAddress(context_.config.sctp, side, datagram.route.remote.family());
+    if (own && !context_.steering.Holds(Other(side))) datagram.route.local = *own;
   }
   context_.environment.SendPacket(datagram);
 }
 
 bool Primary::IsOwn(const IpAddress& address) const {
-  const std::vector<IpAddress>& own = context_.config.sctp.addresses[Index(context_.config.pair.side)];
-  return std::find(own.begin(), own.end(), address) != own.end();
+  return sctp::SideOf(context_.config.sctp, address) == context_.config.pair.side;
 }
 
 std::optional<Session> Primary::HandOver() {

@@ -13,8 +13,10 @@ void Recovery::Read(uint64_t segment, ByteView piece) {
 
 void Recovery::Take(const replication::SegmentHeader& header) {
   const pair::JournalMark begins_after{header.name.id, header.after.value};
-  if (!latest_ || damaged_ || latest_->remains.mark != begins_after || !latest_->replica->whole) {
-    if (latest_ && latest_->replica->whole) fallback_ = std::move(latest_);
+  const bool whole = latest_ && latest_->replica->whole;
+  const bool continues = whole && !damaged_ && latest_->remains.mark == begins_after;
+  if (!continues) {
+    if (whole) fallback_ = std::move(latest_);
     latest_ = Found{};
     damaged_ = false;
   }

@@ -11,7 +11,7 @@ Retiree::Retiree(Context& context, Replica& replica) : context_(context), log_(r
                              "get what it has, and are told that messages may be missing.");
   // Closing releases the messages that wait behind a lost one, which a better copy may have. Applications ignore
   // messages that come after this declaration, so only a copy that may be the last puts it off.
-  if (!context_.membership.may_be_last()) mailbox::DeclareSalvaged(replica.mailboxes, log_);
+  if (!context_.membership.may_be_last()) log_.Record(mailbox::Salvaged{});
 }
 
 std::optional<mailbox::Service> Retiree::Prepare() {
@@ -21,7 +21,7 @@ std::optional<mailbox::Service> Retiree::Prepare() {
     return std::nullopt;
   }
   serving_ = true;
-  if (context_.membership.may_be_last()) mailbox::DeclareSalvaged(replica.mailboxes, log_);
+  if (context_.membership.may_be_last()) log_.Record(mailbox::Salvaged{});
   const pair::Record& term = context_.membership.term();
   journal_.emplace(context_, log_, replication::JournalName{pair::kUnnamedJournal, term.lineage, term.epoch},
                    replication::Position{});

@@ -55,7 +55,7 @@ TEST(Snapshot, ChangesNothingInAStoreThatHasItAll) {
   Replica primary;
   primary.Record(sctp::Founded{.next_id = {100}});
   for (int i = 0; i < 300; ++i) DoSomething(primary, random);
-  DeclareSalvaged(primary.mailboxes, primary);
+  primary.Record(Salvaged{});
   for (int i = 0; i < 30; ++i) DoSomething(primary, random);
 
   Replica recovered;

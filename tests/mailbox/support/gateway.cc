@@ -27,7 +27,7 @@ void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
 
 void Gateway::Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool salvaged) {
   Load(now, lineage, log);
-  if (salvaged) DeclareSalvaged(replica->mailboxes, *replica);
+  if (salvaged) replica->Record(Salvaged{});
   sctp::CloseSome(replica->associations, *replica, SIZE_MAX, salvaged);
   server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, nullptr});
 }

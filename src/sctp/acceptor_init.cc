@@ -22,8 +22,9 @@ std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, con
   bool port_is_served = false;
   for (const Listener& listener : context_.config.listeners) {
     if (listener.port != identity.local_port || listener.transport != identity.transport) continue;
-    if (listener.allow.empty() || absl::c_any_of(listener.allow, has_peer))
+    if (listener.allow.empty() || absl::c_any_of(listener.allow, has_peer)) {
       return Owner{listener.application, listener.group};
+    }
     port_is_served = true;
   }
   // A peer that we dialled may restart, although nobody listens on that port.
@@ -98,8 +99,9 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
   context_.Reply(incoming, offer.tag, [&](wire::Writer& writer) {
     writer.NestChunk(ChunkType::kInitAck, 0, [&] {
       WriteProposal(writer, context_, cookie.proposal, group, &offer);
-      for (const ByteView parameter : offer.unrecognized)
+      for (const ByteView parameter : offer.unrecognized) {
         writer.PutParameter(wire::ParameterType::kUnrecognized, parameter);
+      }
       writer.PutParameter(wire::ParameterType::kStateCookie, scratch_);
     });
   });

@@ -96,8 +96,8 @@ Bytes CarryOutAll(const wire::Parameters& requests, AddressEdit& edit) {
     if (action.report && (refusal || !responses.empty())) {
       writer.NestParameter(refusal ? ParameterType::kErrorIndication : ParameterType::kSuccessIndication, [&] {
         writer.Put32(wire::AsconfParameter::Parse(parameter).value_or(wire::AsconfParameter{}).correlation);
-        if (refusal)
-          writer.PutCause(*refusal, parameter.whole.size() <= kMaxEchoedRequest ? parameter.whole : ByteView());
+        const ByteView echoed = parameter.whole.size() <= kMaxEchoedRequest ? parameter.whole : ByteView();
+        if (refusal) writer.PutCause(*refusal, echoed);
       });
     }
     // RFC 5061, 5.3 F11: after a shortage, nothing further is done.

@@ -60,7 +60,7 @@ struct Context {
   void Complain(std::string_view event, std::string_view what, const Route& route);
 };
 
-// Such as "association 7 (192.0.2.1:2905)".
+// Such as "association 7 (192.0.2.1 port 2905)".
 std::string NameOf(const Tcb& tcb);
 
 }  // namespace hitless::sctp

@@ -45,7 +45,8 @@ void Heartbeats::Flush(Bundler& bundler) {
     PlanNext(index);
     // DATA in flight probes a path just as well, and to do both would count each silence twice.
     const bool probed = path.retransmit_at != kNever || path.heartbeat_lost_at != kNever;
-    if (probed || !paths_.IsUsable(index) || !(idle || paths_.StateOf(index) != PathState::kActive)) continue;
+    const bool needs_probe = idle || paths_.StateOf(index) != PathState::kActive;
+    if (probed || !needs_probe || !paths_.IsUsable(index)) continue;
     Write(bundler, paths_.RouteTo(index), path);
     path.heartbeat_lost_at = now + path.rto.value();
   }

@@ -33,7 +33,8 @@ AssociationId Initiator::Open(const Dial& dial) {
   PeerAddresses& addresses = image.control.addresses;
   for (const IpAddress& ip : dial.addresses) {
     if (addresses.IndexOf(ip) || addresses.list.size() == kMaxPeerAddresses) continue;
-    addresses.list.push_back({ip, dial.transport == Transport::kUdp ? dial.udp_port : uint16_t{0}, true});
+    const uint16_t udp_port = dial.transport == Transport::kUdp ? dial.udp_port : 0;
+    addresses.list.push_back({.ip = ip, .udp_port = udp_port, .confirmed = true});
   }
   ++context_.counters.dials;
   context_.recorder.Record(Opened{std::move(image)});

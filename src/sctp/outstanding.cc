@@ -88,7 +88,8 @@ void Outstanding::OnGapBlocks(std::span<const wire::GapBlock> gaps, bool count_e
     }
   }
   const bool newly_in_gap = progress.highest && *progress.highest >= first_;
-  CountMisses(count_every_miss ? after_last_reported : newly_in_gap ? *progress.highest - first_ : 0, progress);
+  const size_t highest_newly_acknowledged = newly_in_gap ? *progress.highest - first_ : 0;  // RFC 9260, 7.2.4: HTNA
+  CountMisses(count_every_miss ? after_last_reported : highest_newly_acknowledged, progress);
 }
 
 void Outstanding::CountMisses(size_t end, Progress& progress) {

@@ -47,8 +47,9 @@ bool ReceivedTsns::IsValid() const {
   if (!IsPlausible(cumulative_) || ranges_.size() > kMaxRanges) return false;
   Tsn previous = cumulative_;
   for (const Range& range : ranges_) {
-    if (range.first <= previous.next() || range.last < range.first || range.last - cumulative_ > kMaxAhead)
+    if (range.first <= previous.next() || range.last < range.first || range.last - cumulative_ > kMaxAhead) {
       return false;
+    }
     previous = range.last;
   }
   return true;

@@ -1,5 +1,6 @@
 #include "host/admin/client.h"
 #include "host/admin/server.h"
+#include "host/system/socket.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -20,6 +21,17 @@ class AdminTest : public LoopbackPair {
     return AdminClient::Remote(config_.self().management, config_.ports.admin, key);
   }
 
+  FileDescriptor Begin(std::string_view request) {
+    FileDescriptor stranger(socket(AF_INET, SOCK_STREAM, 0));
+    const SocketAddress server(config_.self().management, config_.ports.admin);
+    EXPECT_EQ(connect(stranger.get(), server.raw(), server.size()), 0);
+    EXPECT_TRUE(GoOn(stranger, request));
+    return stranger;
+  }
+  static bool GoOn(const FileDescriptor& stranger, std::string_view more) {
+    return send(stranger.get(), more.data(), more.size(), MSG_NOSIGNAL) > 0;
+  }
+
   const Config config_ = ConfigOf(Side::kA);
   std::atomic<int> count_ = 0;
   AdminServer server_{config_.key, log_};
@@ -35,6 +47,28 @@ TEST_F(AdminTest, CommandsRunOnlyWithThePairsKey) {
 
 TEST_F(AdminTest, RefusalCarriesItsReason) {
   EXPECT_EQ(AdminClient::Local(config_).Command("/refuse").status(), absl::FailedPreconditionError("not now"));
+}
+
+TEST_F(AdminTest, EndlessRequestIsCutOff) {
+  const FileDescriptor stranger = Begin("GET /");
+  const std::string more(kMiB, 'a');
+  int mebibytes = 0;
+  while (mebibytes < 64 && GoOn(stranger, more)) ++mebibytes;
+  EXPECT_LT(mebibytes, 64);
+}
+
+TEST_F(AdminTest, TrickledRequestIsCutOff) {
+  const FileDescriptor stranger = Begin("GET /");
+  EXPECT_TRUE(RunUntil([&] { return !GoOn(stranger, "a"); }));
+}
+
+TEST_F(AdminTest, RequestThatWouldBeAmplifiedIsRefused) {
+  for (const std::string header : {"Content-Encoding: gzip", "Range: bytes=0-,0-"}) {
+    const FileDescriptor stranger = Begin("GET /echo?word=hi HTTP/1.1\r\n" + header + "\r\n\r\n");
+    std::string reply(12, ' ');
+    recv(stranger.get(), reply.data(), reply.size(), MSG_WAITALL);
+    EXPECT_EQ(reply, "HTTP/1.1 400");
+  }
 }
 
 TEST(ChallengerTest, SignatureIsGoodOnceBrieflyAndForItsOwnCommand) {

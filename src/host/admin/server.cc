@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "host/admin/rationed_stream.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/semaphore.h"
@@ -15,8 +16,7 @@ namespace {
 
 constexpr size_t kThreads = 2;
 constexpr unsigned kMaxConnections = 16;
-constexpr size_t kMaxBodySize = 64 * kKiB;
-constexpr Duration kPatience = 1s;
+constexpr size_t kMaxRequestSize = 64 * kKiB;
 
 // Leaves further connections in the kernel's backlog. The library's own pool would accept until descriptors ran out.
 class BoundedPool : public httplib::TaskQueue {
@@ -40,17 +40,22 @@ void Answer(const AdminReply& reply, httplib::Response& response) {
   response.set_content(reply.body, reply.content_type);
 }
 
+// With a compressed body or a list of ranges, a small request could make the library build gigabytes.
+httplib::Server::HandlerResponse RefuseAmplifiers(const httplib::Request& request, httplib::Response& response) {
+  if (!request.has_header("Content-Encoding") && !request.has_header("Range")) {
+    return httplib::Server::HandlerResponse::Unhandled;
+  }
+  Answer(AdminReply::Error(400, "Content-Encoding and Range are not supported"), response);
+  return httplib::Server::HandlerResponse::Handled;
+}
+
 }  // namespace
 
 class AdminServer::Listener : public httplib::Server {
  public:
   Listener() {
     new_task_queue = [] { return new BoundedPool; };
-    set_keep_alive_max_count(1);
-    set_keep_alive_timeout(kPatience / 1s);
-    set_read_timeout(kPatience);
-    set_write_timeout(kPatience);
-    set_payload_max_length(kMaxBodySize);
+    set_pre_routing_handler(RefuseAmplifiers);
     set_tcp_nodelay(true);
     set_socket_options([](int socket) {
       SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -71,6 +76,13 @@ class AdminServer::Listener : public httplib::Server {
   }
 
  private:
+  bool process_and_close_socket(int socket) override {
+    const FileDescriptor owned(socket);
+    RationedStream stream(socket, kMaxRequestSize);
+    bool closed_by_client = false;
+    return process_request(stream, /*close_connection=*/true, closed_by_client, nullptr);
+  }
+
   std::thread thread_;
 };
 

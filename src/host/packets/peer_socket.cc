@@ -74,6 +74,8 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
     if (status.ok()) status = socket.Bind(queue, udp_port);
   }
   if (status.ok()) status = socket.Sort();
+  if (status.ok() && transport == sctp::Transport::kIp && local.family() == Family::kIpv6)
+    status = socket.HeedPacketTooBig();
   if (!status.ok()) return status;
 
   // Transparent: a survivor sends from an adopted address in the very turn in which it asks for it.
@@ -123,6 +125,17 @@ absl::Status PeerSocket::Sort() {
     }
   }
   return attached ? absl::OkStatus() : SystemError("attach a filter to the socket of " + local_.ToString());
+}
+
+// IPv6 routers do not fragment, so the kernel must learn of a narrow path (RFC 8201). For raw sockets it does only if
+// one asks for errors. A socket apart does the asking, which takes no packets and is never read.
+absl::Status PeerSocket::HeedPacketTooBig() {
+  absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  if (!socket.ok()) return socket.status();
+  error_taker_ = std::move(*socket);
+  const bool asks = AttachSorter(error_taker_.get(), SO_ATTACH_FILTER, false, {}) &&
+                    SetOption(error_taker_.get(), IPPROTO_IPV6, IPV6_RECVERR, 1);
+  return asks ? absl::OkStatus() : SystemError("ask for the ICMP errors of " + local_.ToString());
 }
 
 size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const {

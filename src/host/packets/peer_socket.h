@@ -57,10 +57,12 @@ class PeerSocket {
 
   absl::Status Bind(Queue queue, uint16_t udp_port);
   absl::Status Sort();
+  absl::Status HeedPacketTooBig();
   sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 
   std::array<FileDescriptor, kQueues.size()> sockets_;  // by Queue
+  FileDescriptor error_taker_;
   IpAddress local_;
   sctp::Transport transport_;
 };

@@ -1,0 +1,53 @@
+#include "host/packets/peer_socket.h"
+#include "site.h"
+
+namespace hitless::host::kernel {
+namespace {
+
+// The peer routes to a further host, over a link with the smallest MTU that IPv6 allows.
+class NarrowPath : public Site {
+ protected:
+  NarrowPath() {
+    const std::string prefix = ipv4() ? "/24" : "/64 nodad";
+    peer_.Run("ip link add narrow mtu 1280 up type veth peer name eth0 mtu 1280 netns " + far_.path() +
+              " && ip address add " + Beyond(1) + prefix + " dev narrow" +
+              " && echo 1 > /proc/sys/net/ipv4/ip_forward && echo 1 > /proc/sys/net/ipv6/conf/all/forwarding");
+    far_.Run("ip link set eth0 up && ip address add " + Beyond(2) + prefix + " dev eth0 && ip route add default via " +
+             Beyond(1));
+    a_.Run("ip address add " + Address(kA) + prefix + " dev eth0 && ip route add " + Beyond(2) + " via " +
+           Address(kPeer));
+  }
+
+  std::string Beyond(int host) const { return (ipv4() ? "10.99.0." : "fd99::") + std::to_string(host); }
+
+  PeerSocket Open(const Machine& machine, const std::string& address, sctp::Transport transport) {
+    absl::StatusOr<PeerSocket> socket;
+    std::thread([&] {
+      machine.Enter();
+      socket = PeerSocket::Open(*IpAddress::Parse(address), transport, kUdpPort, log_);
+    }).join();
+    return std::move(socket).value();
+  }
+
+  bool FullSizePacketArrives(sctp::Transport transport) {
+    const PeerSocket sender = Open(a_, Address(kA), transport), receiver = Open(far_, Beyond(2), transport);
+    const SocketAddress destination(*IpAddress::Parse(Beyond(2)), transport == sctp::Transport::kUdp ? kUdpPort : 0);
+    const Bytes packet(1452);
+    ReceiveSpace space;
+    return Eventually([&] {
+      sendto(sender.descriptor(), packet.data(), packet.size(), 0, destination.raw(), destination.size());
+      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](const sctp::Datagram&) {}) > 0;
+    });
+  }
+
+  static constexpr uint16_t kUdpPort = 19899;
+  Machine far_;
+};
+IN_BOTH_FAMILIES(NarrowPath);
+
+TEST_P(NarrowPath, CarriesFullSizePacketsOverUdp) { EXPECT_TRUE(FullSizePacketArrives(sctp::Transport::kUdp)); }
+
+TEST_P(NarrowPath, CarriesFullSizePacketsDirectlyOverIp) { EXPECT_TRUE(FullSizePacketArrives(sctp::Transport::kIp)); }
+
+}  // namespace
+}  // namespace hitless::host::kernel

@@ -40,6 +40,7 @@ class Association {
     Bundler replies;
     wire::Chunks rest;  // from the current chunk on
     bool from_known_address = false;
+    uint8_t control_chunks = 0;
     uint8_t sacks = 0;
     bool authenticated = false;
     bool had_data = false;

@@ -30,6 +30,11 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
     reading.stopped = true;
     return std::nullopt;
   }
+  // A packet has room for 16,000, and each may draw an answer or change the addresses.
+  constexpr uint8_t kMaxControlChunksPerPacket = 32;
+  if (chunk.type() != ChunkType::kData && ++reading.control_chunks > kMaxControlChunksPerPacket) {
+    return DropMalformed(reading);
+  }
   const bool reflected = (chunk.flags() & wire::kTagReflected) != 0;  // Then our own tag is wrong (RFC 9260, 8.5.1).
   switch (chunk.type()) {
     case ChunkType::kData:

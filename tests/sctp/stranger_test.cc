@@ -64,6 +64,15 @@ TEST_P(Strangers, UnknownChunksAreTreatedAsTheirHighBitsSay) {
   EXPECT_EQ(answer_to(0xfe), (Lines{"ERROR cause 6", "HEARTBEAT-ACK"}));
 }
 
+TEST_P(Strangers, PacketFullOfHeartbeatsGetsOnlyAFewAnswers) {
+  Connect();
+  MaybeHandOver();
+  peer.Send([](wire::Writer& writer) {
+    for (int i = 0; i < 1000; ++i) ScriptedPeer::Heartbeat()(writer);
+  });
+  EXPECT_EQ(peer.Take(), Lines(32, "HEARTBEAT-ACK"));
+}
+
 TEST_P(Strangers, FloodIsCountedButLoggedOnce) {
   MaybeHandOver();
   for (int i = 0; i < 1000; ++i) gateway.Receive(peer.route, AsBytes("this is not an SCTP packet"));

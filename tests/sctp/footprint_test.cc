@@ -31,7 +31,7 @@ class Footprint : public ::testing::Test, Recorder, PacketSink, Random, EventLog
     last_sent.reserve(2000);
     Record(Found(*this));
     peer.offers_asconf = true;
-    peer.streams = 16;
+    peer.streams = UINT16_MAX;
   }
 
   void Receive(const Bytes& packet) {

@@ -22,7 +22,8 @@ async def run(setting, progress):
     topology = Topology(setting, peer_count=0, arbiter=arbiter.host, visitor=True)
     pair = Pair(setting, topology, progress.announce, arbiter)
     listener = {"port": addresses.SCTP_PORT, "application": configuration.APPLICATION}
-    pair.install({"listener": [listener | {"transport": transport} for transport in ("udp", "ip")]})
+    listeners = [listener | {"transport": transport} for transport in ("udp", "ip")]
+    pair.install({"listener": listeners, "group": {}})  # A visitor meets the gateway's defaults, not the workload's.
     echoes = {}
     for host in pair.application_hosts():
         command = [
@@ -79,6 +80,7 @@ over UDP port {setting.network.udp_port} and directly over IP. Ctrl-C ends it. I
 
 Run a client of your own, on a host with the address {setting.network.visitor}:
   {enter} --net={outside}/fd/{topology.visitor.namespace} COMMAND
+Read what comes back: the echo is one loop, so while it waits for room to send to one client, it serves no other.
 
 Ask machine a (or b) how it is, and read its log:
   {enter} {setting.hitless()} status --config {pair.configurations["a"]}

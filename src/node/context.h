@@ -19,7 +19,7 @@ struct Context {
   Counters counters;
   pair::Watch watch;
   pair::Mate mate{config.pair, watch, environment.Next()};
-  pair::Arbiter arbiter{config.pair, watch};
+  pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{config.pair, watch, mate, arbiter, environment, environment};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};

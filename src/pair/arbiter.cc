@@ -7,11 +7,13 @@ namespace {
 
 constexpr Duration kHurriedPause = 10ms;
 constexpr Duration kPauseWhileLost = 100ms;
+constexpr int kOutagePerBackoff = 4;
 
 }  // namespace
 
 void Arbiter::Swap(Record replacement) {
   if (stray_) return;
+  if (!record() && unreachable_since_) return;  // nothing is at stake yet, so this can wait for a read to get through
   replacement.sequence = sequence() + 1;
   if (config_.single) return Accept({.arbiter = 1, .revision = replacement.sequence, .record = replacement});
   Propose(trusted_, replacement);
@@ -45,7 +47,7 @@ std::optional<ArbiterRequest> Arbiter::PollRequest() {
   Expire(read_);
 
   const Duration pause = hurry_ ? kHurriedPause : lost() || unsettled() ? kPauseWhileLost : config_.arbiter_poll;
-  if (read_ || watch_.now() < read_at_ + pause) return std::nullopt;
+  if (read_ || watch_.now() < read_at_ + std::max(pause, backoff_)) return std::nullopt;
   hurry_ = false;
   read_at_ = watch_.now();
   read_ = Begin();
@@ -55,18 +57,27 @@ std::optional<ArbiterRequest> Arbiter::PollRequest() {
 void Arbiter::Expire(std::optional<Pending>& pending) {
   if (!pending || watch_.AwakeSince(pending->asked_at_awake) < config_.arbiter_timeout) return;
   pending.reset();
-  unreachable_ = true;
+  NoteFailure();
+}
+
+// An arbiter that is shared by a fleet may be failing because it is asked too much, so reads slow down as the outage
+// lasts, until they are as rare as at rest. A short outage is hardly made longer by that. Swaps never back off.
+void Arbiter::NoteFailure() {
+  if (!unreachable_since_) unreachable_since_ = watch_.now();
+  const Duration longest = std::min((watch_.now() - *unreachable_since_) / kOutagePerBackoff, config_.arbiter_poll);
+  backoff_ = longest - longest * static_cast<int>(random_.Next() % 50) / 100;
 }
 
 void Arbiter::OnReply(const ArbiterReply& reply) {
   const bool was_swap = swap_ && swap_->id == reply.id;
   if (!was_swap && !(read_ && read_->id == reply.id)) return;
   const Pending request = *std::exchange(was_swap ? swap_ : read_, std::nullopt);
-  unreachable_ = !reply.reading;
-  if (unreachable_) {
+  if (!reply.reading) {
     if (was_swap) swap_failed_at_ = watch_.now();
-    return;
+    return NoteFailure();
   }
+  unreachable_since_.reset();
+  backoff_ = 0s;
 
   Reading reading = *reply.reading;
   // A restored copy may be of any age, which a node that has just started cannot tell. It counts as no record.

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/random.h"
 #include "pair/config.h"
 #include "pair/record.h"
 #include "pair/watch.h"
@@ -14,7 +15,7 @@ namespace hitless::pair {
 // whoever showed it.
 class Arbiter {
  public:
-  Arbiter(const Config& config, const Watch& watch) : config_(config), watch_(watch) {}
+  Arbiter(const Config& config, const Watch& watch, Random& random) : config_(config), watch_(watch), random_(random) {}
 
   // Asks to replace the current record, unless a swap is under way or has just failed. Call it for as long as the
   // change is wanted. The sequence number is filled in.
@@ -40,7 +41,7 @@ class Arbiter {
 
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& stray() const { return stray_; }
-  bool lost() const { return unreachable_ || stray_; }
+  bool lost() const { return unreachable_since_ || stray_; }
 
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
   bool unsettled() const { return !unsettled_.empty(); }
@@ -57,18 +58,21 @@ class Arbiter {
   void Propose(const Reading& expected, Record replacement);
   Pending Begin();
   void Expire(std::optional<Pending>& pending);
+  void NoteFailure();
   bool Continues(const Reading& reading, const Pending& request) const;
   uint64_t sequence() const { return record() ? record()->sequence : 0; }
 
   const Config& config_;
   const Watch& watch_;
+  Random& random_;
 
   Reading trusted_;
   std::optional<Reading> stray_;
   std::vector<Record> unsettled_;
   Instant changed_at_ = kLongAgo;
   Instant confirmed_at_ = kLongAgo;
-  bool unreachable_ = false;
+  std::optional<Instant> unreachable_since_;
+  Duration backoff_ = 0s;  // the least time from one read to the next
 
   uint64_t last_id_ = 0;
   std::optional<ArbiterRequest> proposal_;

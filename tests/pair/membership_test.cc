@@ -33,12 +33,13 @@ struct Machine {
       : config{.side = side},
         watch(world.now, config.heartbeat_interval),
         mate(config, watch, world.Next()),
+        arbiter(config, watch, world),
         membership(config, watch, mate, arbiter, world, world) {}
 
   Config config;
   Watch watch;
   Mate mate;
-  Arbiter arbiter{config, watch};
+  Arbiter arbiter;
   Membership membership;
 
   bool running = true;
@@ -110,6 +111,21 @@ TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
   EXPECT_LT(a_->membership.fence(), world_.now);
   EXPECT_LE(world_.now - failed_at, a_->config.suspect_after + 3ms);
   EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
+}
+
+TEST_F(Pair, LongOutageOfTheArbiterSlowsReadsButNotATakeover) {
+  a_->reaches_arbiter = false;
+  Run(10s);
+  a_->delayed.clear();
+  Run(10s);
+  EXPECT_GE(a_->delayed.size(), 10);
+  EXPECT_LE(a_->delayed.size(), 20);
+
+  b_->reaches_arbiter = a_->running = false;
+  Run(10s);
+  b_->reaches_arbiter = true;
+  Run(b_->config.arbiter_timeout + 1ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
 TEST_F(Pair, PauseOfBothMachinesIsNoFailure) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter/arbiter.h"
+#include "host/system/entropy.h"
 #include "host/system/errors.h"
 
 namespace hitless::host::arbiter {
@@ -13,8 +14,12 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kWarmEvery = 20s;  // well within a token's five minutes, and a firewall's memory
+constexpr Duration kWarmEvery = 20s;  // to twice that: well within a token's five minutes, and a firewall's memory
 constexpr int kWarmConnections = 2;   // to each member: one for a read that is stuck, and one for the swap
+constexpr Duration kFirstWarmWithin = 5s;
+
+// So that gateways which started together do not all come together.
+Duration RandomUpTo(Duration longest) { return Duration(RandomNumber() % longest.count()); }
 
 }  // namespace
 
@@ -87,14 +92,17 @@ void EtcdCluster::OnAttemptEnded(const std::shared_ptr<Call>& call, size_t membe
 }
 
 void EtcdCluster::KeepWarm(std::string read) {
-  loop_.After(0s, [this, read] { on_first_answer_ = [this, read] { Warm(read); }; });
+  loop_.After(0s, [this, read] {
+    on_first_answer_ = [this, read] {
+      for (EtcdMember& member : members_)
+        loop_.After(RandomUpTo(kFirstWarmWithin), [this, &member, read] { Warm(member, read); });
+    };
+  });
 }
 
-void EtcdCluster::Warm(const std::string& read) {
-  for (EtcdMember& member : members_) {
-    for (int count = 0; count < kWarmConnections; ++count) member.Transact(read, [](absl::StatusOr<Json>) {});
-  }
-  loop_.After(kWarmEvery, [this, read] { Warm(read); });
+void EtcdCluster::Warm(EtcdMember& member, const std::string& read) {
+  for (int count = 0; count < kWarmConnections; ++count) member.Transact(read, [](absl::StatusOr<Json>) {});
+  loop_.After(kWarmEvery + RandomUpTo(kWarmEvery), [this, &member, read] { Warm(member, read); });
 }
 
 }  // namespace hitless::host::arbiter

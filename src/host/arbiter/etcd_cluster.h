@@ -17,7 +17,7 @@ class EtcdCluster {
 
   // From any thread. Another member joins in whenever one fails, and after each `patience`.
   void Ask(Duration patience, Attempt attempt, EtcdMember::Done done);
-  // From the first answer on, sends every member `read` now and then, which keeps connections and the token alive.
+  // Soon after the first answer, sends every member `read` now and then, which keeps connections and the token alive.
   void KeepWarm(std::string read);
 
  private:
@@ -25,7 +25,7 @@ class EtcdCluster {
 
   void TryNext(const std::shared_ptr<Call>& call);
   void OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<nlohmann::json> result);
-  void Warm(const std::string& read);
+  void Warm(EtcdMember& member, const std::string& read);
 
   EtcdLogin login_;
   std::deque<EtcdMember> members_;

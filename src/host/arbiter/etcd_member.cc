@@ -44,6 +44,14 @@ void EtcdMember::Transact(std::string transaction, Done done) {
   PostLoggedIn({url_ + kTransactPath, std::move(transaction)}, std::move(done));
 }
 
+void EtcdMember::Poll(std::string read, Done done) {
+  if (std::exchange(polling_, true)) return done(absl::UnavailableError(url_ + ": an earlier read is unanswered"));
+  Transact(std::move(read), [this, done = std::move(done)](absl::StatusOr<Json> result) {
+    polling_ = false;
+    done(std::move(result));
+  });
+}
+
 void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, int reads_left) {
   // It may take more than one read, since another request can be quicker to the connection that a read has opened.
   const auto read_and_retry = [this, make, read, done, reads_left] {

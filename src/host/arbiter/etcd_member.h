@@ -23,6 +23,9 @@ class EtcdMember {
   EtcdMember(std::string url, EtcdLogin& login, HttpLoop& loop) : url_(std::move(url)), login_(login), loop_(loop) {}
 
   void Transact(std::string transaction, Done done);
+  // Fails at once while an earlier one is unanswered. Piling up would open a connection for each, and TLS handshakes
+  // are the last thing that a slow member needs.
+  void Poll(std::string read, Done done);
 
   // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that has
   // answered before, so if there is none, `read` goes first and opens one.
@@ -41,6 +44,7 @@ class EtcdMember {
   std::optional<uint64_t> cluster_id_;  // from the latest response, if that was a success
   std::vector<std::function<void(absl::Status)>> awaiting_login_;
   Instant doubted_at_ = kLongAgo;
+  bool polling_ = false;
 };
 
 // The gateway writes a 64-bit number as a string, and leaves it out if it is zero.

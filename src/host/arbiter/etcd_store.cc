@@ -85,7 +85,10 @@ class EtcdStore : public Store {
     cluster_.KeepWarm(read_);
   }
 
-  void Read(Done done) override { cluster_.Ask(kReadPatience, Plainly(read_), Conclude(std::move(done))); }
+  void Read(Done done) override {
+    const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) { member.Poll(read_, std::move(ended)); };
+    cluster_.Ask(kReadPatience, poll, Conclude(std::move(done)));
+  }
 
   void CompareAndSwap(Swap swap, Done done) override {
     const auto make = [this, swap = std::move(swap)](uint64_t cluster_id) {

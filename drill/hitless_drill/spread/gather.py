@@ -24,6 +24,8 @@ async def run(setting, progress, options):
         manifest = _manifest(plan, member, faults)
         if not manifest["arbiter"]:
             raise DrillFailed(" ".join([f"The arbiter has no record of {member.pair}.", *manifest["failures"]]))
+        if len(members) > 1:
+            _excuse_standbys(manifest)
         member.path("manifest.json").write_text(json.dumps(manifest, indent=1))
     if len(members) == 1:
         return judged.judge(members[0], options.json, options.html)
@@ -53,12 +55,22 @@ def _manifest(plan, setting, faults):
         "scheduled": {direction: count for some in all_of("scheduled") for direction, count in some.items()},
         "captures": [Capture.FILE],
         "expect": workload.expect.given(),
-        "faults": faults,
+        "faults": [dict(fault) for fault in faults],
         "arbiter": _history([note for note in notes if "record" in note]),
         "machines": {
             name: _use([note for note in notes if note.get("machine") == name]) for name in addresses.MACHINES
         },
     }
+
+
+def _excuse_standbys(manifest):
+    """A machine holds some of a fleet's primaries and some standbys. Only a primary's loss calls for a takeover."""
+    for fault in manifest["faults"]:
+        earlier = [each["record"] for each in manifest["arbiter"] if each["at_ns"] <= fault["begin_ns"]]
+        if fault["target"] == "primary" and earlier and earlier[-1]["primary"]["node"] != fault["host"]:
+            fault["target"] = "standby"
+            if manifest["expect"].get("takeovers"):
+                manifest["expect"]["takeovers"] -= 1
 
 
 def _history(sightings):

@@ -20,6 +20,8 @@ void Node::Recover(uint64_t segment, ByteView piece) {
   recovery_->Read(segment, piece);
 }
 
+void Node::OnSegmentUnreadable() { recovery_->OnUnreadable(); }
+
 void Node::FinishRecovery() {
   auto found = std::exchange(recovery_, nullptr)->Finish();
   if (!found) return;

@@ -25,6 +25,8 @@ class Node final : private mailbox::Outbox {
 
   // Before anything else: the journal's segments in ascending order, each in pieces of any size, and at least one.
   void Recover(uint64_t segment, ByteView piece);
+  // The disk would not give up the rest of the segment that is being recovered.
+  void OnSegmentUnreadable();
 
   void OnPacket(Instant now, const sctp::Datagram& datagram);
   // The host is leaving peers' packets unread for reasons of its own, so their silence means nothing.

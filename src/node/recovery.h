@@ -21,6 +21,7 @@ class Recovery {
   explicit Recovery(EventLog& log) : log_(log) {}
 
   void Read(uint64_t segment, ByteView piece);
+  void OnUnreadable() { misfit_ = true; }  // what follows in this segment may have been confirmed
   std::optional<Found> Finish();
 
  private:
@@ -33,7 +34,7 @@ class Recovery {
   std::optional<Found> latest_;
   std::optional<Found> fallback_;  // whole, but followed by a gap
   bool damaged_ = false;           // latest_ lacks something that was once durable
-  bool misfit_ = false;            // the rest of this segment cannot be applied
+  bool misfit_ = false;            // the rest of this segment cannot be read or applied
 };
 
 }  // namespace hitless::node

@@ -5,7 +5,9 @@
 #include <csignal>
 #include <map>
 
+#include "host/journal/segment_file.h"
 #include "loopback_pair.h"
+#include "node/recovery.h"
 
 namespace hitless::host {
 namespace {
@@ -23,7 +25,9 @@ class JournalTest : public testing::Test {
          .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); }});
     Contents found;
     EXPECT_TRUE(
-        journal.Recover([&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); })
+        journal
+            .Recover([&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); },
+                     [] {})
             .ok());
     work(journal);
     return found;
@@ -61,6 +65,28 @@ TEST_F(JournalTest, ExistingSegmentIsNeverOverwritten) {
   Live([](Journal& journal) { journal.Append(1, AsBytes("new"), 2); });
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
   EXPECT_EQ(Live(), (Contents{{1, "old"}}));
+}
+
+TEST_F(JournalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
+  const auto is_sound = [&] {
+    node::Recovery recovery(log_);
+    Journal journal(folder_.path(), 0, log_, {});
+    EXPECT_TRUE(journal
+                    .Recover([&](uint64_t segment, ByteView piece) { recovery.Read(segment, piece); },
+                             [&] { recovery.OnUnreadable(); })
+                    .ok());
+    return recovery.Finish().value().remains.sound;
+  };
+  Bytes facts, segment;
+  AppendRecord(facts, sctp::Founded{.next_id = {1}});
+  AppendRecord(facts, node::SnapshotEnded{});
+  replication::AppendEntry(segment, 1, replication::SegmentHeader{});
+  replication::AppendEntry(segment, 1, replication::JournalBatch{.position = {1}, .facts = facts});
+  Live([&](Journal& journal) { journal.Append(1, segment, 1); });
+  EXPECT_TRUE(is_sound());
+
+  std::filesystem::create_directory(SegmentPath(folder_.path(), 2));  // which opens, and then fails every read
+  EXPECT_FALSE(is_sound());
 }
 
 TEST_F(JournalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {

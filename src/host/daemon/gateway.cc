@@ -46,7 +46,8 @@ absl::Status Gateway::Start() {
                                       [this] { loop_.Post([this] { node_.OnSegmentAnswered(Now()); }); });
   if (!kernel.ok()) return kernel.status();
   kernel_ = *std::move(kernel);
-  absl::Status status = journal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); });
+  absl::Status status = journal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
+                                         [this] { node_.OnSegmentUnreadable(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
   return status.ok() ? connections_.doorkeeper().Start(config_) : status;
 }

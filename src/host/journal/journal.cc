@@ -31,13 +31,15 @@ Journal::Journal(std::filesystem::path folder, int realtime_priority, EventLog& 
   SetRealtimePriority(writer_.thread(), std::max(realtime_priority - 1, 0));
 }
 
-absl::Status Journal::Recover(const std::function<void(uint64_t, ByteView)>& take) {
+absl::Status Journal::Recover(const std::function<void(uint64_t, ByteView)>& take,
+                              const std::function<void()>& on_unreadable) {
   absl::StatusOr<std::set<uint64_t>> found = ListSegments(folder_);
   if (!found.ok()) return found.status();
   segments_ = *std::move(found);
   for (const uint64_t segment : segments_) {
     const absl::Status read = ReadSegment(SegmentPath(folder_, segment), [&](ByteView piece) { take(segment, piece); });
     if (!read.ok()) log_.Write(Severity::kAlarm, "journal_unreadable", std::string(read.message()));
+    if (absl::IsDataLoss(read)) on_unreadable();
   }
   return absl::OkStatus();
 }

@@ -22,8 +22,10 @@ class Journal {
   // The folder must be ours alone.
   Journal(std::filesystem::path folder, int realtime_priority, EventLog& log, Reports reports);
 
-  // Hands over what an earlier process left, in order. A segment that cannot be read to its end looks cut short.
-  absl::Status Recover(const std::function<void(uint64_t segment, ByteView piece)>& take);
+  // Hands over what an earlier process left, in order. `on_unreadable` follows the pieces of a segment that could not
+  // be read to its end, which would otherwise pass for one that a crash had cut short.
+  absl::Status Recover(const std::function<void(uint64_t segment, ByteView piece)>& take,
+                       const std::function<void()>& on_unreadable);
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   void RemoveBefore(uint64_t segment);

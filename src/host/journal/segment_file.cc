@@ -14,6 +14,11 @@ absl::Status SyncFolder(const std::filesystem::path& path) {
   return folder.valid() && fsync(folder.get()) == 0 ? absl::OkStatus() : SystemError("sync " + path.string());
 }
 
+absl::Status Unreadable(const std::filesystem::path& path) {
+  const int error = errno;
+  return absl::DataLossError(SystemError("read " + path.string(), error).message());
+}
+
 }  // namespace
 
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment) {
@@ -36,13 +41,13 @@ absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& fol
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView)>& take) {
   take({});
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.valid()) return SystemError("open " + path.string());
+  if (!file.valid()) return Unreadable(path);
   // A process that crashed may have left its last appends in memory only, and we are about to build on them.
   absl::Status synced =
       fdatasync(file.get()) == 0 ? SyncFolder(path.parent_path()) : SystemError("sync " + path.string());
   Bytes buffer(kMiB);
   while (const ssize_t size = read(file.get(), buffer.data(), buffer.size())) {
-    if (size < 0) return SystemError("read " + path.string());
+    if (size < 0) return Unreadable(path);
     take(ByteView(buffer).first(static_cast<size_t>(size)));
   }
   return synced;

@@ -14,7 +14,7 @@ namespace hitless::host {
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment);
 absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder);
 
-// Hands over the file in pieces, at least one, even if it fails.
+// Hands over the file in pieces, at least one, even if it fails. The error is DataLoss if some of it was not read.
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView piece)>& take);
 
 // A segment that is being written. After any failure it must be given up: the kernel may have thrown away what it

@@ -42,8 +42,9 @@ Outcome Arbiter(const ArbiterOptions& options) {
   const host::FileDescriptor stop_signals = host::CatchStopSignals();
   host::arbiter::ServerConfig config = {
       .listen = options.listen, .data = options.data, .new_identity = options.new_identity, .on_swap = PrintSwap};
-  if (const absl::Status status = ReadKeys(options, config); !status.ok())
+  if (const absl::Status status = ReadKeys(options, config); !status.ok()) {
     return absl::InvalidArgumentError(status.message());
+  }
   host::Log log(host::LogFormat::kText, "arbiter");
   const auto server = host::arbiter::EmbeddedServer::Open(std::move(config), log);
   const absl::Status status = server.ok() ? (*server)->Run(stop_signals.get()) : server.status();

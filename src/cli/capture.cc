@@ -101,8 +101,9 @@ absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::op
 }  // namespace
 
 Outcome Capture(const host::Config& config, const Selection& selection, const CaptureOptions& options, Format format) {
-  if (options.file == "-" && format == Format::kJson)
+  if (options.file == "-" && format == Format::kJson) {
     return absl::InvalidArgumentError("--json needs a file for --write");
+  }
   std::optional<std::set<Flow>> flows;
   if (selection != Selection{}) {
     const absl::StatusOr<Json> associations = Select(config, selection);

@@ -80,8 +80,9 @@ class Examination {
            expected
                ? "something has removed its filter; restart the gateway"
                : "off: a machine that wakes from a pause can draw traffic away. It needs CAP_BPF and kernel.fence");
-    if (!kernel_.rules)
+    if (!kernel_.rules) {
       return Note("rules", Verdict::kWarning, "cannot be seen without CAP_NET_ADMIN; run this as root");
+    }
     Expect("rules", *kernel_.rules, "the host will not answer for a dead gateway", Verdict::kFailed,
            "something has removed them, perhaps a firewall's `flush ruleset`; restart the gateway");
     Expect("sctp module", !kernel_.sctp_module || *kernel_.rules,

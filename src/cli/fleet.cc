@@ -35,8 +35,9 @@ absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member)
 void FleetMember::Refresh() {
   pair.Refresh();
   for (Node& node : pair.nodes) {
-    if (node.status.ok() && node.status->at("pair") != name)
+    if (node.status.ok() && node.status->at("pair") != name) {
       node.status = absl::UnavailableError("another pair answers");
+    }
   }
 }
 

@@ -98,8 +98,9 @@ class Progress {
  private:
   void Draw() const {
     constexpr size_t kWidth = 40;
-    if (terminal_)
+    if (terminal_) {
       fmt::print(stderr, "[{:.<{}}] {} of {}", std::string(kWidth * ended_ / total_, '#'), kWidth, ended_, total_);
+    }
   }
 
   const bool terminal_ = isatty(STDERR_FILENO);

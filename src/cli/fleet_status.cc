@@ -38,8 +38,9 @@ Json Describe(const FleetMember& member, const Summary& summary) {
     if (node.status.ok()) versions.insert(Text(node.status->at("version")));
   }
   Json json = {{"pair", member.name}, {"health", kHealthNames[static_cast<size_t>(summary.health)]}};
-  for (const char* key : {"primary", "standby", "epoch", "associations"})
+  for (const char* key : {"primary", "standby", "epoch", "associations"}) {
     json[key] = summary.primary.value(key, Json());
+  }
   json.update({{"exposed", summary.exposed}, {"versions", versions}, {"why", summary.why}});
   return json;
 }

@@ -84,8 +84,9 @@ Files FilesFor(const InitOptions& options) {
 absl::Status WriteAndCheck(const fs::path& folder, const Files& files) {
   for (const auto& [name, content] : files) {
     mkdir((folder / name).parent_path().c_str(), 0700);
-    if (!(std::ofstream(folder / name) << content << std::flush))
+    if (!(std::ofstream(folder / name) << content << std::flush)) {
       return host::SystemError("write " + (folder / name).string());
+    }
   }
   const absl::Status status = host::LoadConfig(folder / kNodes[0] / "hitless.toml").status();
   if (status.ok()) return status;

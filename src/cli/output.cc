@@ -21,8 +21,9 @@ void PrintJsonLine(const Json& json) { Print(json, -1); }
 void PrintTable(const Table& table) {
   std::vector<size_t> widths(table.front().size());
   for (const auto& row : table) {
-    for (size_t column = 0; column < row.size(); ++column)
+    for (size_t column = 0; column < row.size(); ++column) {
       widths.at(column) = std::max(widths[column], row[column].size());
+    }
   }
   for (const auto& row : table) {
     std::string line;

@@ -25,13 +25,12 @@ std::vector<std::string> NodeRow(const Node& node) {
     return words.empty() ? otherwise : fmt::to_string(fmt::join(words, ", "));
   };
   const bool single = status.at("single");
+  const char* const arbiter = status.at("arbiter_reachable") ? "reachable" : "UNREACHABLE";
   return {node.name,
           Text(status.at("role")),
           list(status.at("addresses").get<std::vector<std::string>>(), "-"),
           list(heard, single ? "-" : "NOWHERE"),
-          single                           ? "-"
-          : status.at("arbiter_reachable") ? "reachable"
-                                           : "UNREACHABLE",
+          single ? "-" : arbiter,
           status.at("fence") ? "on" : "off",
           Text(status.at("journal")),
           Text(status.at("version"))};

@@ -24,8 +24,9 @@ httplib::Client Connect(const std::string& host, uint16_t port, Duration patienc
 }
 
 absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::string& host) {
-  if (!result)
+  if (!result) {
     return absl::UnavailableError(fmt::format("no gateway answers at {}; is it running, and may you reach it?", host));
+  }
   if (result->status == 200) return result->body;
   const auto reply = nlohmann::json::parse(result->body, nullptr, false);
   const bool explained = reply.contains("error") && reply["error"].is_string();

@@ -127,8 +127,9 @@ absl::Status AdminServer::Start(const Config& config) {
   unlink(path.c_str());
   local_->set_address_family(AF_UNIX);
   constexpr int kAnyPortButZero = 1;  // Given zero, the library looks for the port that it was dealt.
-  if (!local_->bind_to_port(path, kAnyPortButZero) || chmod(path.c_str(), 0660) != 0)
+  if (!local_->bind_to_port(path, kAnyPortButZero) || chmod(path.c_str(), 0660) != 0) {
     return SystemError("bind to " + path);
+  }
   const IpAddress& address = config.self().management;
   if (!remote_->bind_to_port(address.ToString(), config.ports.admin)) {
     return SystemError("bind to " + SocketAddress(address, config.ports.admin).ToString());

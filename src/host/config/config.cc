@@ -190,8 +190,9 @@ void ReadApplications(Section& file, Config& config) {
 
 absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
   std::ifstream in(file);
-  if (!in)
+  if (!in) {
     return absl::NotFoundError(fmt::format("{}: {}; name another with --config", file.string(), std::strerror(errno)));
+  }
   Problems problems(file);
   Config config = {.file = file};
   try {

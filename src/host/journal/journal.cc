@@ -23,8 +23,9 @@ Journal::Journal(std::filesystem::path folder, int realtime_priority, EventLog& 
                  }
                }),
       writer_("journal", [this](std::span<Operation> operations) {
-        for (const Operation& operation : operations)
+        for (const Operation& operation : operations) {
           std::visit([this](const auto& each) { Perform(each); }, operation);
+        }
         Sync();
       }) {
   // A lone primary's every message waits for this thread. It stays below the loop, which it must never preempt.

@@ -95,9 +95,8 @@ void Connections::OnReady(ConnectionId id) {
     const ByteView bytes = connection->stream->Read(*scratch_);
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (connection->stream->ended()) return Drop(id);
-    if (connection->stream->drained() ||
-        !loop_.has_time(connection->party == Party::kMate ? kLinkPercent : kApplicationPercent))
-      return;
+    const int share = connection->party == Party::kMate ? kLinkPercent : kApplicationPercent;
+    if (connection->stream->drained() || !loop_.has_time(share)) return;
   }
 }
 

@@ -48,8 +48,9 @@ absl::StatusOr<std::shared_ptr<const TlsContext>> TlsContext::ForServer(Identiti
   const auto failure = [](const std::filesystem::path& file) {
     return absl::InvalidArgumentError(fmt::format("cannot use {}: {}", file.string(), TlsError()));
   };
-  if (!SSL_CTX_use_certificate_chain_file(context, certificates.certificate_file.c_str()))
+  if (!SSL_CTX_use_certificate_chain_file(context, certificates.certificate_file.c_str())) {
     return failure(certificates.certificate_file);
+  }
   if (!SSL_CTX_use_PrivateKey_file(context, certificates.private_key_file.c_str(), SSL_FILETYPE_PEM) ||
       !SSL_CTX_check_private_key(context)) {
     return failure(certificates.private_key_file);

@@ -1,0 +1,32 @@
+# Journal
+
+One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong. The most important
+come first.
+
+- [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
+- [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
+- [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
+- [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
+- [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
+- [simulator](simulator.md): The simulator and the model, and the bugs that they found.
+- [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
+- [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
+- [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
+- [switchover](switchover.md): Swap the roles first, and hand over afterwards.
+- [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
+- [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
+- [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
+- [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
+- [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
+- [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
+- [cookies](cookies.md): Cookies that work on either machine, and only once.
+- [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
+- [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.
+- [judge](judge.md): Judging 100 million messages in seconds.
+- [reference-peer](reference-peer.md): The frozen peer, and what was wrong with it before it was frozen.
+- [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
+- [client-library](client-library.md): The client library's threads.
+- [m3ua](m3ua.md): A real signalling program through a failover.
+- [operator-commands](operator-commands.md): Commands that never hold up the loop.
+- [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
+- [baseline](baseline.md): The commit that speed work is measured against.

@@ -12,6 +12,7 @@ come first.
 - [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
+- [detection](detection.md): How long a silence must last before it counts as a failure.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.
 - [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.

@@ -27,7 +27,7 @@ So the time that a turn is given is never more than 1 ms after the heartbeat soc
 
 ## Letting input gather
 
-The design says that batches grow with load and never wait for a timer. With that alone the loop is over 90% busy at any
+Our first design said that batches grow with load and never wait for a timer. With that alone the loop is over 90% busy at any
 substantial load, because each round wakes the standby, the application and a helper. So after taking load, the loop
 heeds only the mate, the disk and the arbiter for a while. What comes after a quiet spell does not wait. At the rated load:
 

@@ -1,6 +1,6 @@
 # One log and one state-machine thread, not one for each shard
 
-**The problem.** The starting design gave each shard its own thread, log and link stream. It also promised that an
+**The problem.** Our first design gave each shard its own thread, log and link stream. It also promised that an
 application's commit records what was consumed, the sends that it caused and a checkpoint *atomically*. A signaling
 application routes: it consumes from one association and sends on another. With a log for each shard such a commit spans
 logs, and a crash between their acknowledgements leaves the standby with half of it.
@@ -14,7 +14,7 @@ logs, and a crash between their acknowledgements leaves the standby with half of
 | a shard for each application | free | free | one core for the usual single application |
 | one log; only packet I/O is sharded | free: a turn is one batch | one cut | one core of protocol work |
 
-Only the last was built. The choice was made on an estimate, not a measurement: the peers' notes put a packet's way
+Only the last was built. The choice was made on an estimate, not a measurement: earlier measurements of the peers' stacks put a packet's way
 through the kernel at several microseconds, and the protocol work for a message looked like well under one. If so,
 sharding the system calls gives most of what sharding everything would, and the core stays single-threaded, which is
 also what lets one seed replay it.

@@ -3,7 +3,7 @@
 **What sets it.** With plain multihoming the gateway takes over in about 40 ms, and outbound messages wait little more.
 Inbound ones wait for the peer. A `tuned` peer goes on sending new DATA to the dead address until its third timeout
 there: 100 + 200 + 400 ms. Between timeouts that path's window is one packet, so a busy association's backlog waits the
-whole 700 ms. The peers' notes measure 0.70 s against an ideal gateway. We looked for a conformant way to bring the third
+whole 700 ms. Such a peer had been measured at 0.70 s against an ideal gateway. We looked for a conformant way to bring the third
 timeout forward or to hold new DATA off the path, and found none: fast retransmission stays on the same path, and a closed
 window only delays the timeouts. Below 700 ms lie adoption and shadowing ([docs/steering.md](../docs/steering.md)).
 

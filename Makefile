@@ -3,6 +3,7 @@
 PRESET ?= release
 BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
+CTEST = ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
@@ -19,8 +20,10 @@ demo: all
 	$(BUILD)/bin/hitless-drill drill/demo.toml --scale auto --html $(BUILD)/demo.html
 	@echo "The report, with its plots: file://$(abspath $(BUILD)/demo.html)"
 
+# The drills run in real time, so they wait until the tests that keep a core busy are done.
 test: all
-	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
+	$(CTEST) --label-exclude drills
+	$(CTEST) --label-regex drills
 
 # These measure what docs/results/ lacks for this commit, and rewrite the tables. BENCH holds options of hitless-bench.
 bench stalls held acceptance: all

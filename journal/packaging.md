@@ -27,7 +27,14 @@ The price is that a missing `#include` can hide behind a neighbour's, and that c
 only a unit's main file, sees nothing. It is switched off instead of left looking as if it ran. `-DCMAKE_UNITY_BUILD=OFF` gives both back.
 
 From a clean clone with an empty ccache, on two cores that other work was also using, `make test` took 12 min 20 s: 263 s to
-build, 55 s to build the fuzzers with clang, and 421 s for 78 tests.
+build, 55 s to build the fuzzers with clang, and 421 s for 78 tests. Later, with 87 tests and the two cores more heavily shared,
+it took 17 min 57 s (340, 134 and 601 s; 1,020 s of processor time). Both runs passed. It has not been timed on two idle cores.
+
+Two more savings were tried and left:
+
+- *Two drills at a time on two cores* takes them from 328 s to 166 s. One of the 33 then saw a takeover that no fault
+  explained. A suite that fails now and then is worse than a slow one.
+- *The fuzzers at `-O0`* build faster (the engine in 16 s instead of 41), but would try fewer inputs in their few seconds.
 
 ## The unit's privileges
 

@@ -38,7 +38,7 @@ def lacks(gateway):
         "its role": "timeout 5 sh -c 'until hitless status; do sleep 0.2; done'",
         "a user of its own": f"[ $(stat --format %U /proc/{process}) = hitless ]",
         "its fence": "hitless status --json | jq --exit-status .fence",
-        "real-time priority": f"chrt --pid {process} | grep SCHED_FIFO",
+        "real-time priority": "hitless status --json | jq --exit-status .loop.realtime",
         "its code in memory": f"awk '/VmLck/ {{exit $2 <= 8192}}' /proc/{process}/status",
     }
     return next(

@@ -47,7 +47,8 @@ std::optional<ArbiterRequest> Arbiter::PollRequest() {
   Expire(read_);
 
   const Duration pause = hurry_ ? kHurriedPause : lost() || unsettled() ? kPauseWhileLost : config_.arbiter_poll;
-  if (read_ || watch_.now() < read_at_ + std::max(pause, backoff_)) return std::nullopt;
+  // The answer to a swap is a reading too, and when a site fails the arbiter has enough to do with the swaps.
+  if (read_ || swap_ || watch_.now() < read_at_ + std::max(pause, backoff_)) return std::nullopt;
   hurry_ = false;
   read_at_ = watch_.now();
   read_ = Begin();

@@ -68,6 +68,8 @@ class Topology:
         pair = self._setting.member or 0
         port = Port(arbiter.name, "mgmt", (f"{addresses.ARBITER} peer {addresses.management_subnet(pair)}",), pair)
         arbiter.ports.append(port)
+        with arbiter.entered():  # A stricter setting, inherited from this machine, would not answer for that address.
+            linux.sysctl("net/ipv4/conf/all/arp_ignore", 0)
         return port
 
     def _ports_of(self, host):

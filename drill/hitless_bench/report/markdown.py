@@ -55,7 +55,8 @@ def failures(results):
 def _facts(result):
     if result.stall_ms is None:
         return "the run gave no figures."
+    takeover = f", takeover {number(result.takeover_ms)} ms" if result.takeover_ms else ""
     return (
         f"{result.wrong} messages wrong, {result.restarts} restarts, {result.false_takeovers} false takeovers, "
-        f"worst stall {number(result.stall_ms)} ms."
+        f"worst stall {number(result.stall_ms)} ms{takeover}."
     )

@@ -34,7 +34,9 @@ def capacity(results, figure):
     for subject, name in SUBJECT_NAMES.items():
         steady = [each for each in select(results, subject=subject) if each.case.startswith("steady")]
         _scatter(waits, steady, "offered_per_s", "p99_ms", name.strip("`"))
-        _scatter(cost, steady, "offered_per_s", "cpu_us", name.strip("`"))
+        # The time is counted under load and the messages to the end, so a run that fell behind would look cheap.
+        kept_up = [each for each in steady if each.carried_per_s > 0.98 * each.offered_per_s]
+        _scatter(cost, kept_up, "offered_per_s", "cpu_us", name.strip("`"))
     waits.axhline(rates.P99_MS, **_LIMIT)
     waits.set(yscale="log", ylabel="p99, ms")
     waits.yaxis.set_major_formatter("{x:,g}")

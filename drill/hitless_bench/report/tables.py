@@ -50,7 +50,7 @@ def overload(results):
 
 def shards(results):
     cases = {str(count): f"`shards = {count}`" for count in rates.SHARDS}
-    return trials(results, cases, _CARRIED | {"p99_ms": "p99, ms", "cpu_us": "CPU, µs"} | _GENERATOR)
+    return trials(results, cases, _CARRIED | {"stall_ms": "longest wait, ms"} | _GENERATOR)
 
 
 def cost(results):

@@ -58,7 +58,8 @@ def _targets(latest):
     yield _Target("takeover, ms", "failover", "plain", field("takeover_ms"), 100, 30)
     yield _Target("worst stall with shadowing, ms", "failover", "shadowing", field("stall_ms"), 150, 50)
     for count in rated.MANY:
-        yield _Target(f"memory for {count:,} associations, MB", "many", str(count), field("rss_mb"), 1024)
+        title = f"memory for {count:,} associations{'' if count == rated.MANY[0] else ' (the aim)'}, MB"
+        yield _Target(title, "many", str(count), field("rss_mb"), 1024)
     title = f"p99 beside an association with {rated.HOT_PER_S[0]:,}/s each way, ms"
     yield _Target(title, "hot", str(rated.HOT_PER_S[0]), field("quiet_p99_ms"), 5)
     title = "carried when twice the capacity is offered, % of it"

@@ -8,7 +8,7 @@ from ..trial import Trial
 GIGABYTES = (0, 1, 2, 4)
 
 _WINDOW = 8 * 2**20  # So that chance does not close a window before the total is reached.
-_DIRECT_PER_S = 150e6  # Bytes.
+_DIRECT_PER_S = 80e6  # Bytes, and few enough for peers that have four cores.
 _THROUGH_WIRE_PER_S = 25e6  # The wire that withholds is one thread, and behind a hole every packet is SACKed.
 
 
@@ -33,11 +33,11 @@ KINDS = {
 
 
 def measure(session, run):
-    trials = [_trial(name, gigabytes) for gigabytes in reversed(GIGABYTES) for name in KINDS]
-    session.measure_all(trials, run, cores_each=5)
+    trials = [_trial(name, gigabytes, session.pinned(2)) for gigabytes in reversed(GIGABYTES) for name in KINDS]
+    session.measure_all(trials, run, cores_each=8)
 
 
-def _trial(name, gigabytes):
+def _trial(name, gigabytes, pinned):
     kind = KINDS[name]
     fill_s = math.ceil(gigabytes * 2**30 / kind.bytes_per_s)
     death_s = 1 + fill_s + 1.5
@@ -56,5 +56,5 @@ def _trial(name, gigabytes):
         ],
         "expect": {"max_stall_ms": 120_000, "takeover_ms": 150, "takeovers": 1},
     }
-    options = ("--set", f"group.default.send_buffer={_WINDOW}")
+    options = (*pinned, "--set", f"group.default.send_buffer={_WINDOW}")
     return Trial("held", f"{name}-{gigabytes}", "pair", document, options, patience_s=180, weighs_held=True)

@@ -48,7 +48,7 @@ which drills rarely reach. The seeds are those of the day; they tell other stori
 
 | seeds | what happened | mend |
 | --- | --- | --- |
-| 2149 | A primary whose packets to the peers were lost, but which still heard them, never gave way: a stall as long as the cut. | Only answers count as hearing. |
+| 2149, 104706 | A primary whose packets to the peers were lost, but which still heard them, never gave way: a stall as long as the cut. | Only answers count as hearing. Without any, it gives an adopted address back, so that the standby can probe. |
 | 46, 121, 967, 22538 | A node salvaged, and told the application that all was lost, while a paused or restarting primary went on with the lineage. | The lineage is first ended by a swap. |
 | 36496, 6545 | A node threw away the only copy, because the record named a node that had just died. | It keeps its state until it can follow. It also takes the primary's restored record from the arbiter itself. |
 | 1750, 18675 | A single gateway that crashed while handing over *resumed* from the journal of its hand-over. | That journal has no name. |
@@ -57,11 +57,11 @@ which drills rarely reach. The seeds are those of the day; they tell other stori
 | 44866 | The refusal of an INIT waited a second at the barrier, and then aborted the association that the repeated INIT had opened. | The barrier drops it. |
 | 11159 | A checkpoint was carried to the new lineage before the application had heard of the loss. Its successor never did. | It waits. |
 | 12471 | A lineage came and went between two that the application saw, and nobody said so. | `Lost` again. |
-| 6823, 248, 607, 18517 | With two copies of a lost lineage, notices came twice, or the better copy's not at all. | `Recovered` again; Downs are remembered; doubtful notices are flagged. |
-| 44625, 4974 | An old bid for a mailbox passed for ownership of it. | A new instance name. |
+| 6823, 248, 607, 18517, 209146 | With two copies of a lost lineage, notices came twice, or the better copy's not at all. | `Recovered` again; Downs are remembered; doubtful notices are flagged. |
+| 44625, 4974, 152729 | An old bid for a mailbox passed for ownership of it. | A new instance name. |
 | 96563 | A bid on a connection that the library had given up won the mailbox, and the same instance then waited for itself to go away. | It is admitted. |
 | 1395, 35041, 57022, 3300, 809, 89833 | A node waited for the application, which waited for a node. | Six different waits; `Core::BreakDeadlock` ends those that nothing else can. |
-| 1621, 6035, 18358, 28155, 29749 | After an arbiter's reset, the nodes followed different realms for ever, or an ended lineage came back. | A record of another realm always wins. |
+| 1621, 6035, 18358, 28155, 29749, 44905 | After an arbiter's reset, the nodes followed different realms for ever, or an ended lineage came back. | A record of another realm always wins, and a node that is handing over yields to nobody. |
 | 53032 | A late heartbeat brought a dead process back to life for a moment, and a node gave up its state to follow it. | The former process is remembered. |
 | 11617 | A deposed primary blamed the peer for acknowledging its successor's DATA. | Reported as the gateway's failure. |
 
@@ -78,15 +78,23 @@ Each was changed only after the trace showed that no product could have met it.
 - *The first to see a message is the only one to see it unflagged.* A paused twin reads an early offer late. Now: at most
   one sighting is unflagged (seed 7485).
 - *Nothing is consumed twice.* After a lineage is lost, a twin that was deposed and never told goes on from its own
-  checkpoint. Each line of checkpoints is held to exactly once; while no lineage is lost there must be only one (333).
+  checkpoint. Each line of checkpoints is held to exactly once; while no lineage is lost there must be only one (333, 249329).
 - *Every commit comes to light.* A retired node can take a commit from an instance that then dies, and leave. Having been
-  seen is then enough (39444, 8630). Likewise for a notice from the library's own records (5281, 66063).
+  seen is then enough (39444, 8630, 161452). Likewise for a notice from the library's own records (5281, 66063).
 - *Every send of a real commit arrives or fails.* Salvage can unearth a commit that was never accepted, from a deposed
   primary that took its successor's SACKs for its own. Then `sends_may_be_missing` is enough (9224).
 - *No ABORT that nobody asked for.* A gateway that is out of memory refuses INITs, and a refusal can be overtaken (59242).
-- *The only instance is never deposed.* After two resets of the arbiter it can be, and an association that was
-  reported down can be inherited again (28014, 35951).
+- *The only instance is never deposed.* After two resets of the arbiter it can be (28014). After one, an association
+  that was reported down can turn out to be alive, and be inherited again (35951, 240765).
 
 One is a real limit, not a wrong check. A *standby* that has to salvage keeps back SACKed messages that wait behind one
 that it lacks, and says that messages may be missing. I tried releasing them: 9 of 60,000 runs then had messages out of
 order, because a better copy turned up afterwards.
+
+## Still open
+
+A deposed primary that is cut off goes on receiving, and its state grows a tail that nobody replicated or acknowledged.
+If it has to salvage while its successor is away, it hands that tail over too, flagged late and maybe seen. In seed 85106
+the tail had skipped a message that the successor had SACKed, so a stream came out of order. The check is unchanged, and
+now and then a seed will fail it. The mend would be to cut the tail at the last commit, which the primary would have to
+track for each mailbox.

@@ -182,12 +182,13 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   if (!current_->introduced()) {
     // Our candidacy may yet succeed, and must not be taken for an ownership that we can resume.
     current_->Leave(now);
-    instance_ = DrawInstance(random_);
+    former_instance_ = std::exchange(instance_, DrawInstance(random_));
     current_ = std::make_unique<Session>(lineage, Session::Origin::kSuccessor, options_, inbox_);
     return;
   }
   const Bytes& checkpoint = abandoned_.emplace_back(std::move(current_))->checkpoint();
   current_ = std::make_unique<Session>(lineage, Session::Origin::kIncumbent, options_, inbox_);
+  current_->SetFormerName(former_instance_);
   if (!checkpoint.empty()) current_->Commit(last_ticket_, inbox_.committed(), {}, checkpoint);
 }
 

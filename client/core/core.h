@@ -46,6 +46,7 @@ class Core {
   Options options_;
   Random& random_;
   mailbox::InstanceId instance_;
+  mailbox::InstanceId former_instance_;
   Inbox inbox_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;

@@ -73,7 +73,7 @@ bool Ledger::OnSendFailed(const mailbox::SendFailed& failed, bool genuine) {
   if (found == entries_.end()) return genuine;
   Entry& entry = found->second;
   const RequestNumber number = failed.send.number;
-  if (!genuine && number <= entry.last_failed) return false;
+  if ((lost_ || !genuine) && number <= entry.last_failed) return false;
   if (number <= entry.last_inherited) entry.last_failed = number;
 
   const auto send = std::partition_point(entry.unconfirmed.begin(), entry.unconfirmed.end(),

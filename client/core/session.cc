@@ -88,7 +88,8 @@ void Session::Attach(Link& link, mailbox::InstanceId instance) {
                                             .resuming = !is_candidate(),
                                             .received = cursor_.received(),
                                             .accepted = accepted_,
-                                            .credit = static_cast<uint32_t>(credit_)});
+                                            .credit = static_cast<uint32_t>(credit_),
+                                            .former = former_});
 }
 
 // Hanging up is the one sure way to end an attachment, or a candidacy, whose answers may be on their way.

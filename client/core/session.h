@@ -27,6 +27,7 @@ class Session {
   void Flush(Instant now, std::span<Link> links, mailbox::InstanceId instance);
   bool IsOn(const Link& link) const { return &link == link_ && link.generation() == generation_; }
   Verdict OnFrame(const frame::FromGateway& frame, size_t frame_size);
+  void SetFormerName(mailbox::InstanceId former) { former_ = former; }
   void Abandon();
   void Leave(Instant now);
 
@@ -69,6 +70,7 @@ class Session {
   Inbox& inbox_;
   Epoch epoch_;                    // the latest that any node has announced
   Instant behind_since_ = kNever;  // since when only earlier ones have been on offer
+  mailbox::InstanceId former_;
   bool introduced_;
   bool abandoned_;
   bool joined_late_ = false;  // the lineage was over when the mailbox became ours

@@ -46,8 +46,9 @@ struct Attach {
   DeliveryNumber received;
   RequestNumber accepted;
   uint32_t credit = 0;
+  InstanceId former;  // the name under which it last bid and did not wait for the answer; zero if none
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit);
+    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.former);
   }
 };
 

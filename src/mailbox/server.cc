@@ -129,7 +129,7 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
     saw_later_state_ = true;
     log_.Write(Severity::kAlarm, "stale_state",
                fmt::format("Application '{}' has seen later state than this node holds.", connection.application));
-  } else if (position.owner == attach.instance || (attach.resuming && IsUnused(connection.application))) {
+  } else if (position.owner == attach.instance || (attach.resuming && IsUnused(connection.application, attach))) {
     // The second is the owner of an earlier lineage, which goes on in this one ahead of any twin.
     Admit(connection, attach);
   } else if (attach.resuming) {
@@ -140,10 +140,11 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   return std::nullopt;
 }
 
-bool Server::IsUnused(const std::string& application) const {
+// An attached owner keeps even an unused mailbox, unless it is only an earlier name of the same instance.
+bool Server::IsUnused(const std::string& application, const frame::Attach& attach) const {
   const Position& position = service_->store.PositionOf(application);
   return position.last_request == RequestNumber{} && position.committed == DeliveryNumber{} &&
-         !FindAttached(application);
+         (position.owner == attach.former || !FindAttached(application));
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {

@@ -45,7 +45,7 @@ class Server {
   std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
-  bool IsUnused(const std::string& application) const;
+  bool IsUnused(const std::string& application, const frame::Attach& attach) const;
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void Depose(Connection& connection);

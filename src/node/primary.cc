@@ -128,6 +128,7 @@ Instant Primary::FlushEngine() {
 void Primary::Listen() {
   if (!wants_input() || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
   const Side side = context_.config.pair.side;
+  hearing_.SetMateCanProbe(context_.mate.stance().holds_own_address);
   switch (hearing_.Poll(context_.mate.stance().probe_answers)) {
     case pair::Hearing::Step::kNothing:
       break;

@@ -30,6 +30,12 @@ Hearing::Step Hearing::Poll(uint32_t mate_answers) {
   return Step::kGiveWay;
 }
 
+void Hearing::SetMateCanProbe(bool can) {
+  if (std::exchange(mate_can_probe_, can) || !can) return;
+  rounds_ = 0;
+  probed_at_ = kLongAgo;
+}
+
 bool Hearing::hears_peers() const { return watch_.AwakeSince(heard_at_) < kQuietSpell; }
 
 }  // namespace hitless::pair

@@ -22,6 +22,8 @@ class Hearing {
     heard_at_ = watch_.awake();
     rounds_ = 0;
   }
+  // An inquiry begins again when the standby gets its address back, without which it cannot probe.
+  void SetMateCanProbe(bool can);
   // `mate_answers` counts the answers that have reached the standby.
   Step Poll(uint32_t mate_answers);
 
@@ -32,6 +34,7 @@ class Hearing {
   Instant heard_at_;
   Instant probed_at_ = kLongAgo;
   bool receiving_ = false;  // since this inquiry began
+  bool mate_can_probe_ = true;
   int rounds_ = 0;
   int rounds_answered_to_mate_ = 0;
   uint32_t mate_answers_ = 0;

@@ -76,6 +76,7 @@ void Membership::WeighStrayArbiter() {
   if (!stray) return;
 
   // The mate may have given up on our realm and begun another. If that store is gone too, one of us must still yield.
+  // Not one that is handing over, though: it would bring back what it has told applications is lost.
   const Stance& mate = mate_.stance();
   const auto is_other_realm = [&](const Reading& reading) {
     return reading.record && reading.record->lineage.realm != record()->lineage.realm;
@@ -83,7 +84,7 @@ void Membership::WeighStrayArbiter() {
   const bool mate_outranks_us = mate_is_primary() && (role_ != Role::kPrimary || config_.side == Side::kB);
   if (is_other_realm(*stray)) {
     arbiter_.Accept(*stray);
-  } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us) {
+  } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us && role_ != Role::kRetired) {
     arbiter_.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
     realm_given_up_ = record()->lineage.realm;

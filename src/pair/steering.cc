@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSegmentProbeInterval = 25ms;
 constexpr Duration kSegmentPatience = 200ms;
+constexpr Duration kPeersPatience = 700ms;  // longer than the rest between two inquiries; see hearing.h
+constexpr Duration kTrial = 2s;
 constexpr Duration kLinger = 300ms;  // for the peers to hear that an address has moved
 
 }  // namespace
@@ -17,6 +19,7 @@ void Steering::OnRoleChanged(Role role, Reason reason) {
   // In a planned switchover both machines are well, and no address need move.
   lends_ = swapped_roles;
   segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgo;
+  peers_heard_at_ = watch_.awake();
   changed_ = holds_;
 }
 
@@ -38,11 +41,16 @@ void Steering::Step(bool linked, bool hears_peers) {
 void Steering::StepPrimary(bool linked, bool hears_peers) {
   const Stance& mate = mate_.stance();
   const bool settling = mate.role == Role::kPrimary && mate_.alive();  // Its word is from before the switchover.
+  if (hears_peers) peers_heard_at_ = watch_.awake();
+  // With no answers either, it may be we who have lost the segment. Only from its own address can the mate show that.
+  const Duration unanswered = watch_.AwakeSince(peers_heard_at_);
+  const bool in_doubt = unanswered >= kPeersPatience && unanswered < kPeersPatience + kTrial;
+  const bool was_on_trial = std::exchange(on_trial_, in_doubt && !mate.hears_segment && (on_trial_ || !lends_));
   if (!linked || !mate_.LogNetwork()) {
     lends_ = false;
-  } else if (mate.hears_segment) {
+  } else if (mate.hears_segment || in_doubt) {
     lends_ = true;
-  } else if (hears_peers && !settling) {
+  } else if ((hears_peers && !settling) || was_on_trial) {
     lends_ = false;  // The segment is there, so it is the mate that has lost it.
   }
   if (!lends_) needed_mate_address_at_ = watch_.awake();

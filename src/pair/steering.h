@@ -43,6 +43,8 @@ class Steering {
   bool lends_ = false;
   bool mate_held_ours_ = false;
   Instant needed_mate_address_at_ = kLongAgo;
+  bool on_trial_ = false;  // the address is lent only to find out who has lost the segment
+  Instant peers_heard_at_ = kLongAgo;
   Instant segment_heard_at_ = kLongAgo;
   Instant segment_probed_at_ = kLongAgo;
 };

@@ -60,12 +60,17 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
   account.down_in = occasion.transaction;
 }
 
-// A lineage that had been given up can come back, if the arbiter forgets twice.
-void AssociationBook::OnInherited(client::Association association) {
-  if (circumstances_.arbiter_resets < 2) return;
-  associations_[association].down.reset();
-  associations_[association].down_in = 0;
-  associations_[association].down_from_library = false;
+void AssociationBook::OnInherited(const client::Up& up) {
+  ApplicationAccount& account = associations_[up.association];
+  // A salvaged mailbox records what is consumed, but no checkpoint.
+  if (!account.up && circumstances_.broken()) {
+    account.up = run_.now();
+    account.port = up.peer_port;
+  }
+  // A lineage that had been given up can come back, if the arbiter forgets.
+  if (circumstances_.arbiter_resets == 0 || !account.down) return;
+  account.revived = true;
+  account.down_in = 0;
 }
 
 void AssociationBook::Bind(Conversation conversation, client::Association association) {
@@ -82,7 +87,7 @@ void AssociationBook::Bind(Conversation conversation, client::Association associ
 void AssociationBook::CheckIsUp(client::Association association, const Occasion& occasion) {
   const ApplicationAccount& account = associations_[association];
   run_.Require(account.up || circumstances_.state_destroyed, "association {:x} is used before its Up", association);
-  run_.Require(!account.down || occasion.event.late || !occasion.remembers(account.down_in),
+  run_.Require(account.down_in == 0 || occasion.event.late || !occasion.remembers(account.down_in),
                "association {:x} is used after its Down", association);
 }
 
@@ -125,7 +130,7 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
     }
   }
   for (const Conversation conversation : established) {
-    if (!AnyMatch(conversation, [](const auto& account) { return account.up && !account.down; })) {
+    if (!AnyMatch(conversation, [](const auto& account) { return account.up && (!account.down || account.revived); })) {
       return fmt::format("the application does not have conversation {} up", conversation);
     }
   }

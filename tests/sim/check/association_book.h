@@ -33,7 +33,7 @@ class AssociationBook {
   void OnUp(const client::Up& up, const Occasion& occasion);
   void OnDown(const client::Down& down, const Occasion& occasion);
   void OnLibraryDown(client::Association association) { associations_[association].down_from_library = true; }
-  void OnInherited(client::Association association);
+  void OnInherited(const client::Up& up);
   void OnAbortAsked(client::Association association) { associations_[association].abort_asked = true; }
   // The application was told that the gateway has lost its state.
   void OnLossAnnounced() { loss_announced_ = run_.now(); }
@@ -62,6 +62,7 @@ class AssociationBook {
     TransactionNumber down_in = 0;
     bool down_from_library = false;
     bool sends_may_be_missing = false;
+    bool revived = false;  // inherited by one line of checkpoints after its Down in another
     bool abort_asked = false;
     Conversation conversation = 0;
   };

@@ -65,8 +65,10 @@ void Ledger::OnSeen(const client::Event& event) {
   if (circumstances_.broken() && !event.late && !event.maybe_seen) {
     const auto* down = event.As<client::Down>();
     if (down && down->reason == client::CloseReason::kGatewayFailed) book_.OnLibraryDown(down->association);
-    if (const auto* failure = event.As<client::SendFailed>()) Identify(failure->message, false).failure_seen = true;
+    if (const auto* failure = event.As<client::SendFailed>())
+      Identify(failure->message, false).failed_by_library = true;
   }
+  if (const auto* failure = event.As<client::SendFailed>()) Identify(failure->message, false).seen = true;
   const auto* message = event.As<client::Message>();
   if (!message) return;
   Entry& entry = Identify(*message, true);
@@ -135,11 +137,12 @@ void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occa
                "promise 1: letter {} was consumed twice", number);
   if (circumstances_.state_destroyed) return;
   // An association that fails hands over what it has acknowledged, skipping only what it never got.
-  run_.Require(!entry.skipped, "promise 1: letter {} came after a later one", number);
+  run_.Require(entry.skipped_in == 0 || !occasion.remembers(entry.skipped_in),
+               "promise 1: letter {} came after a later one", number);
   for (uint32_t earlier = entry.previous; earlier != 0 && !entries_[earlier].arrived;
        earlier = entries_[earlier].previous) {
     run_.Require(!entries_[earlier].acknowledged, "promise 1: letter {} overtook {}", number, earlier);
-    entries_[earlier].skipped = true;
+    entries_[earlier].skipped_in = occasion.transaction;
   }
 }
 
@@ -166,7 +169,7 @@ void Ledger::CheckStall(const Entry& entry) {
 }
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
-  if (entry.arrived || (!entry.acknowledged && !entry.skipped)) return true;
+  if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
   if (entry.seen && circumstances_.last_commit_unknown) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed ||
@@ -181,7 +184,8 @@ bool Ledger::IsBehindAHole(const Entry& entry) const {
 }
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
-  if (!IsSent(entry) || entry.arrived || entry.failure || entry.failure_seen) return true;
+  if (!IsSent(entry) || entry.arrived || entry.failure || entry.failed_by_library) return true;
+  if (entry.seen && circumstances_.last_commit_unknown) return true;
   // A deposed primary's salvaged state can hold a commit that was never accepted, and take the peer's SACK of its
   // successor's DATA for a confirmation of that commit's sends.
   const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;

@@ -45,12 +45,12 @@ class Ledger : public Witness {
     client::Association association = 0;  // if outbound
     uint32_t previous = 0;                // in its stream's order
     TransactionNumber transaction = 0;    // that sent it
-    bool seen = false;
+    bool seen = false;                    // by some instance: the message if inbound, its failure notice if outbound
     bool seen_unflagged = false;
     bool acknowledged = false;
-    bool arrived = false;  // at the peer, or in a real transaction
-    bool skipped = false;  // a later one of its stream has arrived
-    bool failure_seen = false;
+    bool arrived = false;              // at the peer, or in a real transaction
+    TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
+    bool failed_by_library = false;
     TransactionNumber consumed_in = 0;  // as a message, or as a failure notice
     std::optional<client::SendOutcome> failure;
   };

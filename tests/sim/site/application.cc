@@ -156,7 +156,7 @@ void Application::Begin(const client::Resumed& resumed) {
   ledger_.OnReal(head_);
   for (const client::Up& up : resumed.associations) {
     streams_[up.association] = up.outbound_streams;
-    ledger_.book().OnInherited(up.association);
+    ledger_.book().OnInherited(up);
   }
 }
 

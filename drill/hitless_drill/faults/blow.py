@@ -7,7 +7,7 @@ from ..site.addresses import MACHINES
 from ..site.host import Host
 from ..workload.workload import Fault
 
-_NOTICE_NS = 1_500_000_000
+_NOTICE_NS = 1_300_000_000  # One poll of the arbiter and its timeout. Less than the calm in a soak or an upgrade.
 
 
 @dataclass(eq=False)
@@ -28,7 +28,8 @@ class Blow:
     def hinders_switchover_at(self, time_ns):
         """Whether it struck the pair or its arbiter, and had not ended by then. The pair needs a moment to notice."""
         hits_pair = self.fault.do == "cut-link" or (self.host and self.host.name in (*MACHINES, "arbiter"))
-        return hits_pair and self.fault.do != "switchover" and (self.end_ns or math.inf) > time_ns - _NOTICE_NS
+        harmless = self.fault.do == "switchover" or (self.fault.do, self.fault.target) == ("kill", "application")
+        return hits_pair and not harmless and (self.end_ns or math.inf) > time_ns - _NOTICE_NS
 
     def describe(self):
         return {

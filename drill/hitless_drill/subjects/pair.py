@@ -9,6 +9,7 @@ from ..waiting import require, until
 from .gateway import SingleGateway
 
 _REDUNDANCY_PATIENCE_S = 30
+_REFUSED = 1  # An exit status. No fault excuses any other.
 
 
 class Pair(SingleGateway):
@@ -65,10 +66,13 @@ class Pair(SingleGateway):
         return (self.topology.arbiter, self.arbiter.host.programs) if target == "arbiter" else super().locate(target)
 
     async def switch_over(self, host):
-        """Returns the command's complaint, if it has one."""
+        """Returns the command's complaint, if it was refused or not confirmed."""
         command = self.servers[host.name].command[0], "switchover", "--config", self.configurations[host.name]
         status, output = await asyncio.to_thread(host.run, *command)
-        return f"`hitless switchover` on {host.name} ended with status {status}: {output}" if status else None
+        complaint = f"`hitless switchover` on {host.name} ended with status {status}: {output}"
+        if status not in (0, _REFUSED):
+            self.failures.append(complaint)
+        return complaint if status == _REFUSED else None
 
     def _runs(self, name):
         return self.servers[name].running and not self.topology.machines[name].frozen

@@ -21,8 +21,11 @@ class Store:
         return select(self._results, **wanted)
 
     def latest(self, section):
-        """The section's results from the origin that added to it last."""
+        """The section's results from the origin that added to it last. Each acceptance workload stands alone."""
         everything = self.find(section=section)
+        if section == "acceptance":
+            origins = {each.case: each.origin for each in everything}
+            return [each for each in everything if each.origin == origins[each.case]]
         return everything and select(everything, origin=everything[-1].origin)
 
 

@@ -17,7 +17,7 @@ struct Replica;
 // One machine's gateway, without a socket, clock, thread or disk.
 //
 // It works in turns: the host feeds it whatever has arrived, then calls Turn(). The facts of a turn are one atomic
-// batch, so batches grow with the load and never wait for a timer.
+// batch, so batches grow with the load and the node keeps no timer for them.
 class Node final : private mailbox::Outbox {
  public:
   Node(Config config, Environment& environment, Instant now);

@@ -112,5 +112,6 @@ def acceptance(results):
         chosen = select(results, case=name)
         passed = f"{len(select(chosen, verdict='pass'))} of {len(chosen)}"
         verdict = passed if all(each.passed for each in chosen) else f"**{passed}**"
-        rows.append([f"`{name}`", verdict, *(number(worst(chosen, field)) for field in columns)])
-    return table(["workload", "seeds passed", *columns.values()], rows)
+        cores = str(chosen[0].origin.cores) if chosen else ""
+        rows.append([f"`{name}`", cores, verdict, *(number(worst(chosen, field)) for field in columns)])
+    return table(["workload", "cores", "seeds passed", *columns.values()], rows)

@@ -41,7 +41,10 @@ absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder) {
   FileDescriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.valid()) return SystemError("open " + folder.string());
   // What is later made durable inside the folder is worth nothing unless the folder is.
-  if (created) fsync(lock.get());
+  if (created) {
+    fsync(lock.get());
+    fsync(FileDescriptor(openat(lock.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
+  }
   for (const Instant give_up = Now() + kLockPatience; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
     if (Now() > give_up) {
       return absl::UnavailableError("another gateway is using " + folder.string() +

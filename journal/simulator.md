@@ -63,7 +63,7 @@ which drills rarely reach. The seeds are those of the day; they tell other stori
 | 1395, 35041, 57022, 3300, 809, 89833 | A node waited for the application, which waited for a node. | Six different waits; `Core::BreakDeadlock` ends those that nothing else can. |
 | 1621, 6035, 18358, 28155, 29749, 44905 | After an arbiter's reset, the nodes followed different realms for ever, or an ended lineage came back. | A record of another realm always wins, and a node that is handing over yields to nobody. |
 | 53032 | A late heartbeat brought a dead process back to life for a moment, and a node gave up its state to follow it. | The former process is remembered. |
-| 11617 | A deposed primary blamed the peer for acknowledging its successor's DATA. | Reported as the gateway's failure. |
+| 11617, 1869 | A deposed primary blamed the peer for acknowledging its successor's DATA, and called a send never sent that the successor had sent. | From salvaged state, these become the gateway's failure and an unknown outcome. |
 
 The fuzzers added one: a replica could be marked whole while a send queue or a mailbox had a hole, and the node then
 died on an assertion when it served. Such a batch is now refused.
@@ -94,7 +94,9 @@ order, because a better copy turned up afterwards.
 ## Still open
 
 A deposed primary that is cut off goes on receiving, and its state grows a tail that nobody replicated or acknowledged.
-If it has to salvage while its successor is away, it hands that tail over too, flagged late and maybe seen. In seed 85106
-the tail had skipped a message that the successor had SACKed, so a stream came out of order. The check is unchanged, and
-now and then a seed will fail it. The mend would be to cut the tail at the last commit, which the primary would have to
+If it has to salvage while its successor is away, it hands that tail over too, flagged late and maybe seen. In seeds 85106
+and 19399 the tail had skipped a message that the successor had SACKed, so a stream came out of order. The check is
+unchanged, and one or two seeds in 100,000 fail it. The mend would be to cut the tail at the last commit, which the primary would have to
 track for each mailbox.
+
+Seed 29905 also ends with a late, flagged message out of order, after both nodes had salvaged. Its cause is not yet known.

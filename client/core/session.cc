@@ -235,8 +235,9 @@ std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool genuine) {
 std::optional<Event> Session::ToEvent(const mailbox::SendFailed& failed, bool genuine) {
   const bool reported = abandoned_ && first_request_ <= failed.send.number && failed.send.number <= last_request_;
   if (reported || !ledger_.OnSendFailed(failed, genuine)) return std::nullopt;
-  return Event{
-      SendFailed{ToMessage(failed.association, failed.send.message), failed.send.context, ToOutcome(failed.outcome)}};
+  // A deposed primary can fail a send as never sent while its successor is sending it.
+  const SendOutcome outcome = link_->role().last_genuine ? SendOutcome::kUnknown : ToOutcome(failed.outcome);
+  return Event{SendFailed{ToMessage(failed.association, failed.send.message), failed.send.context, outcome}};
 }
 
 std::optional<Event> Session::ToEvent(const mailbox::Down& down, bool genuine) {

@@ -10,7 +10,7 @@ from rig import PATIENCE_S
 def test_a_message_keeps_all_its_attributes(near, peer, attach):
     application = attach(near.socket)
     up = application.next(hitless.Up)
-    assert (up.peer_addresses, up.local_port, up.outbound_streams) == (["127.0.0.2"], 7, 16)
+    assert (up.peer_addresses, up.local_port, up.outbound_streams) == (["127.0.0.2"], 7, 256)
     payload = os.urandom(1 << 20)
     peer.client.await_acceptance(peer.client.send(hitless.Message(peer.association, payload, 5, 46, True)), PATIENCE_S)
     assert application.next(hitless.Message) == hitless.Message(up.association, payload, 5, 46, True)

@@ -21,6 +21,9 @@ constexpr size_t kBacklogLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
 
 constexpr int kQueuedPacketsPerTurn = 1024;
+// One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
+// follower that lacks them. When a network heals, every association gets such a packet at once.
+constexpr size_t kAssembledPerTurn = 512 * kKiB;
 
 }  // namespace
 
@@ -62,8 +65,15 @@ void Primary::OnPacket(const sctp::Datagram& datagram) {
 
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
-  if (queued_.empty() && wants_input()) return engine_->OnPacket(context_.watch.now(), datagram, arrival);
+  if (queued_.empty() && wants_input()) return Process(datagram, arrival);
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
+}
+
+void Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  const sctp::Store& store = log_.replica().associations;
+  const size_t held = store.held_bytes();
+  engine_->OnPacket(context_.watch.now(), datagram, arrival);
+  assembled_this_turn_ += held - std::min(held, store.held_bytes());
 }
 
 bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
@@ -112,7 +122,7 @@ Instant Primary::ProcessQueued() {
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (count == kQueuedPacketsPerTurn) return context_.watch.now();
     const PacketQueue::Entry& entry = queued_.front();
-    engine_->OnPacket(context_.watch.now(), {entry.route, entry.packet}, entry.arrival);
+    Process({entry.route, entry.packet}, entry.arrival);
   }
   return kNever;
 }
@@ -148,6 +158,7 @@ void Primary::Listen() {
 }
 
 Instant Primary::EndTurn() {
+  assembled_this_turn_ = 0;
   MatchFollowersToRules();
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
@@ -253,7 +264,8 @@ bool Primary::keeps_up() const {
 bool Primary::wants_input() const {
   const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
   const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
-  return std::max(for_mate, for_journal) < kBacklogLimit && gate_.bytes() < kGateLimit;
+  return std::max(for_mate, for_journal) < kBacklogLimit && gate_.bytes() < kGateLimit &&
+         assembled_this_turn_ < kAssembledPerTurn;
 }
 
 }  // namespace hitless::node

@@ -51,6 +51,7 @@ class Primary final : private sctp::PacketSink {
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
   void Listen();
@@ -73,6 +74,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
   PacketQueue queued_;
+  size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   Instant received_at_ = kLongAgo;
   pair::Hearing hearing_;
   std::optional<Instant> predecessor_heard_at_;  // until our first output

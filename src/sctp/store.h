@@ -38,6 +38,7 @@ class Store {
   bool lacks_sends() const { return queues_lacking_ > 0; }
   size_t associations() const { return associations_up_; }
   size_t inbound_bytes() const { return unread_bytes_ + held_bytes_; }
+  size_t held_bytes() const { return held_bytes_; }
   size_t outbound_bytes() const { return outbound_bytes_; }
 
   const TcbTable& table() const { return table_; }

@@ -2,6 +2,7 @@
 // but neither node may crash.
 
 #include "small_pair.h"
+#include "tamper.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace hitless;

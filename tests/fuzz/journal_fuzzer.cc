@@ -3,6 +3,7 @@
 
 #include "replication/journal_format.h"
 #include "small_pair.h"
+#include "tamper.h"
 
 namespace hitless::fuzz {
 namespace {

@@ -22,24 +22,6 @@ node::Config ConfigOf(Side side) {
 
 }  // namespace
 
-void Tamper(Bytes& bytes, FuzzedDataProvider& input) {
-  const auto anywhere = [&] { return input.ConsumeIntegralInRange<size_t>(0, bytes.size() - 1); };
-  while (!bytes.empty() && input.ConsumeIntegral<uint8_t>() >= 192) {
-    const size_t offset = anywhere();
-    const Bytes others = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(1, 16));
-    switch (input.ConsumeIntegralInRange(0, 7)) {
-      case 0:
-        bytes.resize(offset);
-        break;
-      case 1:
-        bytes.insert(bytes.begin() + offset, others.begin(), others.end());
-        break;
-      default:
-        std::copy_n(others.begin(), std::min(others.size(), bytes.size() - offset), bytes.begin() + offset);
-    }
-  }
-}
-
 class SmallPair::Host final : public node::Environment {
  public:
   Host(SmallPair& pair, Side side) : pair_(pair), side_(side) {}
@@ -114,6 +96,8 @@ SmallPair::SmallPair() : hosts_{std::make_unique<Host>(*this, Side::kA), std::ma
 
 SmallPair::~SmallPair() = default;
 
+const node::Node& SmallPair::node(Side side) const { return *hosts_[Index(side)]->node; }
+
 SmallPair::Journal& SmallPair::journal(Side side) { return hosts_[Index(side)]->journal; }
 
 void SmallPair::Start(Side side) {
@@ -139,12 +123,12 @@ void SmallPair::RunFor(Duration duration) {
   }
 }
 
-void SmallPair::Converse(Side side) {
+std::optional<uint32_t> SmallPair::Open(Side side) {
   using sim::ChunkType;
   last_init_ack_ = {};
   FromPeer(side, 0, {ChunkType::kInit, 0, sim::Writer{}.U32(Index(side) + 1).U32(65536).U16(2).U16(2).U32(1).bytes});
   RunFor(3 * kTick);
-  if (last_init_ack_.chunks.empty()) return;
+  if (last_init_ack_.chunks.empty()) return std::nullopt;
 
   sim::Reader init_ack(last_init_ack_.chunks.front().value);
   const uint32_t tag = init_ack.U32();
@@ -154,6 +138,13 @@ void SmallPair::Converse(Side side) {
     constexpr uint16_t kStateCookie = 7;
     if (type == kStateCookie) FromPeer(side, tag, {ChunkType::kCookieEcho, 0, Bytes(value.begin(), value.end())});
   }
+  return tag;
+}
+
+void SmallPair::Converse(Side side) {
+  const std::optional<uint32_t> opened = Open(side);
+  if (!opened) return;
+  const uint32_t tag = *opened;
   SendData(side, tag, 1, 0, sim::kFirstFragment | sim::kLastFragment);
   SendData(side, tag, 2, 1, sim::kFirstFragment);
   SendData(side, tag, 5, 3, sim::kFirstFragment | sim::kLastFragment);

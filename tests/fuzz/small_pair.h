@@ -1,7 +1,5 @@
 #pragma once
 
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include <deque>
 #include <functional>
 
@@ -9,9 +7,6 @@
 #include "peer/packet.h"
 
 namespace hitless::fuzz {
-
-// Leaves most bytes as they are, so that what is changed is read in a state that makes sense.
-void Tamper(Bytes& bytes, FuzzedDataProvider& input);
 
 // Two real nodes in lockstep, with one peer and one application whose traffic makes most kinds of fact.
 // Whatever goes from node to node passes through a hook first.
@@ -26,9 +21,13 @@ class SmallPair {
   void Start(Side side);
   void Kill(Side side);
   void RunFor(Duration duration);
+  // Returns the node's verification tag, if it answered.
+  std::optional<uint32_t> Open(Side side);
+  void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);
   // Opens an association and leaves data in every queue that it has.
   void Converse(Side side);
 
+  const node::Node& node(Side side) const;
   Journal& journal(Side side);
 
   Hook on_link = [](Bytes&) {};
@@ -37,7 +36,6 @@ class SmallPair {
  private:
   class Host;
 
-  void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);
   void SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequence, uint8_t flags);
   void Attach(Side side);
 

@@ -7,6 +7,7 @@ import socket
 import ssl
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -111,6 +112,14 @@ def test_primary_switches_over_before_it_stops(pair):
     assert pair.processes["a"].wait(5) == 0
     status = pair.status("b")
     assert (status["role"], status["reason"]) == ("primary", "switchover")
+
+
+def test_busy_neighbours_cannot_hold_up_the_allocators_thread(pair):
+    process = Path(f"/proc/{pair.processes['a'].pid}")
+    if "not_realtime" in pair.log("a") or "jemalloc" not in (process / "maps").read_text():
+        pytest.skip("real-time scheduling is not permitted, or a sanitizer has replaced the allocator")
+    threads = {(task / "comm").read_text(): task for task in (process / "task").iterdir()}
+    assert os.sched_getparam(int(threads["jemalloc_bg_thd\n"].name)).sched_priority > 0
 
 
 def test_lone_primary_says_so_and_refuses_a_switchover(pair):

@@ -119,8 +119,23 @@ def test_a_deposed_twins_commit_is_confirmed(pair):
     pair.assert_finds(commit_forgotten=1)
 
 
-def test_a_twin_may_start_from_nothing_only_where_restarts_are_allowed(pair):
+def begin_lineage(pair, epoch):
+    for change in pair.manifest["arbiter"]:
+        if change["record"]["epoch"] >= epoch:
+            change["record"]["lineage"] += 1
+
+
+def test_a_twin_starts_from_nothing_though_the_lineage_goes_on(pair):
     pair.tenures[1][0]["due_ns"] = 0
+    pair.expect["restarts"] = "reported"
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+    begin_lineage(pair, epoch=3)  # Seconds too late to excuse it.
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+
+
+def test_a_twin_may_start_from_nothing_in_a_new_lineage_only_where_restarts_are_allowed(pair):
+    pair.tenures[1][0]["due_ns"] = 0
+    begin_lineage(pair, epoch=2)
     assert pair.judge()["defects"]["commit_forgotten"] > 0
     pair.expect["restarts"] = "reported"
     assert "commit_forgotten" not in pair.judge()["defects"]

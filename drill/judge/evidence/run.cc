@@ -91,8 +91,10 @@ Member ReadMember(const Json& json) { return {.node = json.at("node"), .incarnat
 void ReadArbiter(const Json& history, Run& run) {
   for (const Json& change : history) {
     const Json& json = change.at("record");
-    ArbiterRecord record{
-        .seen = TimeOf(change.at("at_ns")), .epoch = json.at("epoch"), .primary = ReadMember(json.at("primary"))};
+    ArbiterRecord record{.seen = TimeOf(change.at("at_ns")),
+                         .epoch = json.at("epoch"),
+                         .lineage = json.at("lineage"),
+                         .primary = ReadMember(json.at("primary"))};
     if (const auto standby = Optional<Json>(json, "standby")) record.standby = ReadMember(*standby);
     if (record.seen <= run.end) run.arbiter.push_back(std::move(record));
   }

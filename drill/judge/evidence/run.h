@@ -50,6 +50,7 @@ struct Member {
 struct ArbiterRecord {
   Time seen;  // A little after the swap landed.
   uint64_t epoch;
+  uint64_t lineage;
   Member primary;
   std::optional<Member> standby;
 };

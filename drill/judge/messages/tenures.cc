@@ -36,6 +36,18 @@ std::optional<uint64_t> FindRecoveredCommit(const Tenure& lost, std::span<const 
   return std::nullopt;
 }
 
+// Only a new lineage starts without the checkpoint. A gateway with no arbiter leaves no record to hold it to.
+bool MayHaveLostCheckpoint(const Run& run, const Tenure& tenure) {
+  if (!run.expect.restarts_allowed) return false;
+  constexpr std::chrono::seconds kSeenWithin{1};
+  const auto begins_lineage = [&](const ArbiterRecord& before, const ArbiterRecord& after) {
+    return after.lineage != before.lineage && after.seen > TimeOf(tenure.resumed.time_ns) &&
+           after.seen < tenure.succeeded + kSeenWithin;
+  };
+  return run.arbiter.empty() ||
+         std::adjacent_find(run.arbiter.begin(), run.arbiter.end(), begins_lineage) != run.arbiter.end();
+}
+
 // From the last back through the checkpoints. A tenure that is passed over left no commit behind.
 void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
   for (size_t heir = tenures.size() - 1, index = heir; index-- > 0;) {
@@ -45,7 +57,7 @@ void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
     if (Names(resumed.entry, tenure)) {
       tenure.inherited = resumed.entry.size;
       heir = index;
-    } else if (resumed.entry.due_ns == 0 && run.expect.restarts_allowed && HasConfirmedCommit(tenure)) {
+    } else if (resumed.entry.due_ns == 0 && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure)) {
       tenures[heir].starts_afresh = true;
       tenure.inherited = FindRecoveredCommit(tenure, tenures.subspan(heir));
       heir = index;

@@ -22,8 +22,9 @@ runs. It takes a round-trip estimate above RTO.max, so overload; a failover alon
 | **Withdraw all gap blocks until the peer retransmits** | Puts those chunks back in flight, so a timer runs, fires and recounts |
 
 To the peer the last is reneging, which RFC 9260 allows and both stacks tolerate. We keep the chunks, so the promise
-stands. It starts after 2 s without any retransmission, later than a healthy peer's own first timeout. For one that has
-merely backed off, it withholds gap acks until the timeout that was coming anyway.
+stands. It starts after 2 s without any retransmission, later than a healthy peer's own first timeout. We thought it
+harmless to one that has merely backed off. After Set-Primary it is not, so a peer that offers ASCONF gets 5 s
+([worst-stall.md](worst-stall.md)).
 
 **Measured,** one run each, 2,000 associations on two cores: 2,595 inbound messages undelivered before, 1,902 of them SACKed;
 18 after, none SACKed. The runs are chaotic, so only the difference in kind means much.

@@ -54,3 +54,31 @@ each machine; with 8 cores for everything, peers included, INITs still wait up t
 - **A second failure soon after a first** stalled *outbound* messages for up to 1.66 s. Our reading is that the peer
   still counted the survivor's address as dead and SACKed to the other, while our probe backed off. The probe is now
   repeated as soon as the peer's heartbeat arrives.
+
+## Two waits of just over 3 s, both partly ours
+
+**Outbound, `tuned`, a second power-off just after redundancy: 3.009 s.** The capture confirmed the reading above, and showed
+that its cure was too narrow. The peer received everything and SACKed it to the dead address, until its heartbeat revived
+ours 1.5 s after the takeover. But a heartbeat repeated only a successor's *probe*, and this association had needed none. So
+our timer ran its course, 0.5 + 1 + 2 s, behind a full congestion window. Now the first heartbeat after any timeout resends.
+Only the first: resending restarts the timer, so a peer that sends heartbeats and never SACKs would otherwise live for ever.
+We did not let *any* packet shorten the timer. That peer's DATA arrived long before its SACKs did, and each extra timeout counts towards an
+abort. Six runs afterwards: 1.29 to 1.54 s, against 1.9 s or more.
+
+**Inbound, stock usrsctp, one kill, adoption on: 3.1 to 3.9 s,** for one association of twenty, in 3 runs of 8 on a loaded
+machine. We guessed a timeout of 1 s and a doubled one. The captures said this instead:
+
+1. After Set-Primary the hole is on the old path and all later DATA on the new. A hundred SACKs drew no fast retransmission.
+2. Nineteen associations retransmitted after one RTO, which took 1.3 to 1.4 s on that machine. The twentieth took two before it
+   showed any sign of a timeout. We do not know why; an ideal gateway had seen the same once in 16 runs.
+3. Just before that, at 2 s, our remedy for [forgotten holes](forgotten-holes.md) withdrew the gap blocks. The peer fell silent, as if its
+   window were full again, and the retransmission came only with the *new* path's timeout, an RTO after that.
+
+A peer that offers ASCONF now gets 5 s before the remedy. Others keep 2 s. In 24 runs afterwards, with 56 takeovers, the
+two-RTO case came up in five, at 2.09 to 2.16 s, and nothing was worse. The machine was less loaded than before; a peer whose
+timers run half as slow again would still pass 3 s. `hitless status` now predicts 2 s for such peers under adoption.
+
+**Left open.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
+peers retransmit together, and delivering what had waited behind their holes took one turn of 34 ms. The standby took over
+before that turn's work reached it, so the holes remained, and the next attempt had more to deliver. The release build never
+took 11 ms over it. But nothing bounds the work that filling a hole releases, so a large enough backlog could do the same.

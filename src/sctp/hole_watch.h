@@ -15,6 +15,9 @@ class HoleWatch {
  public:
   // Longer than an ordinary peer takes to time out by itself.
   static constexpr Duration kPatience = 2s;
+  // Longer than its second timeout. After Set-Primary the hole is on the old path and all the rest on the new one. To
+  // put the rest back in flight fills the new path's window, and a retransmission that was about to come cannot leave.
+  static constexpr Duration kPatienceIfSteered = 5s;
 
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
@@ -22,11 +25,11 @@ class HoleWatch {
   void OnRetransmission() { *this = {}; }
 
   // Returns whether a SACK must go now.
-  bool Check(const ReceivedTsns& received, Instant now) {
+  bool Check(const ReceivedTsns& received, Instant now, bool steered) {
     if (received.ranges().empty()) return false;
     if (deadline_ != kNever && now < deadline_) return false;
     hides_gaps_ = deadline_ != kNever;
-    deadline_ = now + kPatience;
+    deadline_ = now + (steered ? kPatienceIfSteered : kPatience);
     return hides_gaps_;
   }
 

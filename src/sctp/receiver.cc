@@ -74,7 +74,7 @@ void Receiver::OnPacketEnd(Bundler& bundler) {
 
 void Receiver::Flush(Bundler& bundler) {
   gap_sacks_this_turn_ = 0;
-  if (hole_watch_.Check(tcb_.inbound.received, context_.now)) {
+  if (hole_watch_.Check(tcb_.inbound.received, context_.now, tcb_.steering.offered)) {
     ++context_.counters.neglected_holes;
     sack_due_ = true;
   }

@@ -117,6 +117,7 @@ void Sender::OnTimeout(size_t index) {
     return;
   }
   ++context_.counters.retransmission_timeouts;
+  resend_on_heartbeat_ = true;
   fast_recovery_until_.reset();
   path.congestion.OnTimeout();
   paths_.OnTimeout(index);
@@ -134,7 +135,7 @@ void Sender::RepeatProbe() {
 }
 
 void Sender::OnPeerHeartbeat() {
-  if (position_unknown_) outstanding_.MarkLost();
+  if (std::exchange(resend_on_heartbeat_, false) || position_unknown_) outstanding_.MarkLost();
 }
 
 void Sender::OnPathsRenumbered() {

@@ -64,6 +64,8 @@ class Sender {
   bool position_unknown_;
   bool timed_out_ = false;  // since the peer last acknowledged anything new
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
+  // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.
+  bool resend_on_heartbeat_ = false;
 };
 
 }  // namespace hitless::sctp

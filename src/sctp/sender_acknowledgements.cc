@@ -59,7 +59,7 @@ void Sender::OnWindow(uint32_t window, bool progressed) {
 }
 
 void Sender::OnProgress(const Outstanding::Progress& progress) {
-  if (progress.highest) timed_out_ = false;
+  if (progress.highest) timed_out_ = resend_on_heartbeat_ = false;
   if (timed_ && outstanding_.IsAcknowledged(timed_->tsn)) {
     paths_[timed_->path].rto.Measure(context_.now - timed_->sent_at);
     timed_.reset();

@@ -62,6 +62,19 @@ TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
   EXPECT_EQ(inbox().texts(), (Lines{"a", "b", "c", "d"}));
 }
 
+TEST_P(Receive, PeerThatCanBeSteeredKeepsItsGapBlocksUntilItsSecondTimeoutHasPassed) {
+  peer.offers_asconf = true;
+  Connect();
+  peer.Send(peer.Data(3, "c"));
+  MaybeHandOver();
+  gateway.Advance(3500ms);
+  peer.Take();
+  peer.Send(peer.Data(4, "d"));
+  EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines{"SACK 0 3-4"});
+  gateway.Advance(1500ms);
+  EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines{"SACK 0"});
+}
+
 TEST_P(Receive, DuplicatesAreReportedAndNotDelivered) {
   Connect();
   const Script both = peer.Data(1, "a") + peer.Data(3, "c", {.stream = 1});

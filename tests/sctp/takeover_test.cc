@@ -72,6 +72,21 @@ TEST_F(Takeover, PeersHeartbeatCutsShortTheWaitForAnUnansweredProbe) {
   EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
 }
 
+TEST_F(Takeover, PeersHeartbeatCutsShortOurBackingOffOnceForEachTimeout) {
+  Connect();
+  TakeOver();
+  Send(1);
+  peer.Take();
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(kData), Lines{});
+  gateway.Advance(1600ms);
+  peer.Take();
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(kData), Lines{});
+}
+
 TEST_F(Takeover, HorizonThatNeverLeftIsSentAll) {
   Connect();
   for (int i = 0; i < 3; ++i) gateway.Send(id, Text("x"));

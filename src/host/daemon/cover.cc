@@ -38,7 +38,8 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
     outlook.stall = takeover + stall;
   };
   consider(pair.shadowing, Cover::kShadowing, 0s);
-  consider(pair.adoption, Cover::kAdoption, kAdoptionStall);
+  // A peer that obeys Set-Primary recovers from what it lost in the same way, with adoption or without.
+  consider(pair.adoption, Cover::kAdoption, association.offers_set_primary ? kSetPrimaryStall : kAdoptionStall);
   // These two send the peer to the other address, which it uses only once it has confirmed it (RFC 9260, 5.4).
   consider(outlook.probed && association.offers_set_primary, Cover::kSetPrimary, kSetPrimaryStall);
   consider(outlook.probed && association.peer_failover > 0s, Cover::kPeerTimers, association.peer_failover);

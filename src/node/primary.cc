@@ -166,10 +166,10 @@ Instant Primary::EndTurn() {
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   if (mate_) mate_->EndTurn();
   if (journal_) journal_->EndTurn();
-  Release();
+  const bool released = Release();
 
-  const bool more = (mate_ && mate_->follower().wants_turn()) || (journal_ && journal_->follower().wants_turn()) ||
-                    (!queued_.empty() && wants_input());
+  const bool more = (released && gate_.CanRelease(Committed())) || (mate_ && mate_->follower().wants_turn()) ||
+                    (journal_ && journal_->follower().wants_turn()) || (!queued_.empty() && wants_input());
   return more ? context_.watch.now() : kNever;
 }
 
@@ -206,10 +206,10 @@ LogIndex Primary::Committed() const {
   return journal_ ? std::min(committed, journal_->follower().Holds()) : committed;
 }
 
-void Primary::Release() {
+bool Primary::Release() {
   // Output that the fence would drop is better kept: the lease may yet be renewed.
   const Instant now = context_.watch.now();
-  if (context_.membership.fence() < now + context_.config.pair.suspect_after / 8) return;
+  if (context_.membership.fence() < now + context_.config.pair.suspect_after / 8) return false;
 
   const LogIndex committed = Committed();
   const auto waited = gate_.Release(committed, now,
@@ -217,12 +217,13 @@ void Primary::Release() {
                                                [&](const replication::ToApplication& out) {
                                                  context_.environment.Send(out.connection, out.frames);
                                                }});
-  if (!waited) return;
+  if (!waited) return false;
   released_ = std::max(released_, committed);
   context_.counters.commit.Add(*waited);
   if (const auto since = std::exchange(predecessor_heard_at_, std::nullopt)) {
     context_.counters.takeover.Add(context_.watch.AwakeSince(*since));
   }
+  return true;
 }
 
 // An answer should leave from the address that the peer wrote to, which may be on the other machine.

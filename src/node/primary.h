@@ -58,7 +58,8 @@ class Primary final : private sctp::PacketSink {
   void PassBarrier();
   void MatchFollowersToRules();
   replication::LogIndex Committed() const;
-  void Release();
+  // Returns whether any output left.
+  bool Release();
   void Transmit(sctp::Datagram datagram);
   bool IsOwn(const IpAddress& address) const;
 

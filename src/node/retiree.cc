@@ -35,12 +35,13 @@ Instant Retiree::EndTurn() {
   const Instant now = context_.watch.now();
   gate_.EndTurn(log_.EndTurn(), now);
   if (journal_) journal_->EndTurn();
-  gate_.Release(journal_ ? journal_->follower().Holds() : log_.latest(), now,
+  const replication::LogIndex committed = journal_ ? journal_->follower().Holds() : log_.latest();
+  gate_.Release(committed, now,
                 Overloaded{[](const replication::ToPeer&) {},
                            [&](const replication::ToApplication& out) {
                              context_.environment.Send(out.connection, out.frames);
                            }});
-  return !serving_ || (journal_ && journal_->follower().wants_turn()) ? now : kNever;
+  return !serving_ || gate_.CanRelease(committed) || (journal_ && journal_->follower().wants_turn()) ? now : kNever;
 }
 
 }  // namespace hitless::node

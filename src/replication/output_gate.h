@@ -35,12 +35,14 @@ class OutputGate {
   // What was held since the last call leaves once `needs` is committed.
   void EndTurn(LogIndex needs, Instant now);
 
-  // Hands `emit` all output that `committed` allows, in order. Returns how long the oldest of it had waited.
+  bool CanRelease(LogIndex committed) const { return !turns_.empty() && turns_.front().needs <= committed; }
+  // Hands `emit` output that `committed` allows, in order. Returns how long the oldest of it had waited.
   std::optional<Duration> Release(LogIndex committed, Instant now, auto&& emit) {
     std::optional<Duration> waited;
-    for (; !turns_.empty() && turns_.front().needs <= committed; DropOldest()) {
+    for (size_t released = 0; released < kReleasedPerCall && CanRelease(committed); DropOldest()) {
       if (!waited) waited = now - turns_.front().ended_at;
       ByteView outputs = turns_.front().outputs;
+      released += outputs.size();
       while (const auto raw = TakeRecord(outputs)) std::visit(emit, *DecodeRecord<Output>(*raw));
     }
     return waited;
@@ -49,6 +51,9 @@ class OutputGate {
   size_t bytes() const { return bytes_; }
 
  private:
+  // One slow sync can leave tens of megabytes waiting, and to copy them all at once takes longer than a mate waits.
+  static constexpr size_t kReleasedPerCall = 2 * kMiB;
+
   struct Turn {
     LogIndex needs;
     Instant ended_at;

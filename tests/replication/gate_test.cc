@@ -35,6 +35,21 @@ TEST(OutputGate, ReleasesEachTurnInOrderOnlyOnceItIsCommitted) {
   EXPECT_EQ(gate.bytes(), 0);
 }
 
+TEST(OutputGate, ALongBacklogLeavesInPortions) {
+  OutputGate gate;
+  for (int turn = 0; turn < 32; ++turn) {
+    gate.Hold(ToApplication{{}, Bytes(kMiB)});
+    gate.EndTurn(LogIndex{1}, kStart);
+  }
+  size_t total = 0;
+  while (gate.CanRelease(LogIndex{1})) {
+    const size_t portion = Released(gate, 1).size();
+    EXPECT_LE(portion, 3 * kMiB);
+    total += portion;
+  }
+  EXPECT_EQ(total, 32 * kMiB);
+}
+
 TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
   OutputGate gate;
   Barrier barrier;

@@ -14,6 +14,7 @@ UDP_SEGMENT = 103
 
 @pytest.fixture(scope="module", autouse=True)
 def network():
+    assert not any(name.startswith(("eth", "en", "wl")) for _, name in socket.if_nameindex()), "run this through ctest"
     commands = [f"link add name {name} arp off type veth peer name {name}-port" for name in ("a", "peers", "other")]
     commands += [f"link set dev {name}{end} up" for name in ("a", "peers", "other") for end in ("", "-port")]
     commands += ["address add 192.0.2.1/24 dev a", "address add 2001:db8::1/64 dev a nodad"]

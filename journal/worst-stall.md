@@ -78,7 +78,8 @@ A peer that offers ASCONF now gets 5 s before the remedy. Others keep 2 s. In 24
 two-RTO case came up in five, at 2.09 to 2.16 s, and nothing was worse. The machine was less loaded than before; a peer whose
 timers run half as slow again would still pass 3 s. `hitless status` now predicts 2 s for such peers under adoption.
 
-**Left open.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
+**A hole's worth of work.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
 peers retransmit together, and delivering what had waited behind their holes took one turn of 34 ms. The standby took over
 before that turn's work reached it, so the holes remained, and the next attempt had more to deliver. The release build never
-took 11 ms over it. But nothing bounds the work that filling a hole releases, so a large enough backlog could do the same.
+took 11 ms over it. But nothing bounded the work that filling a hole releases, so a large enough backlog could have done
+the same. Packets now wait for the next turn once this one has assembled 4,096 chunks. We did not repeat the accident.

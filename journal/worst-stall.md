@@ -81,5 +81,5 @@ timers run half as slow again would still pass 3 s. `hitless status` now predict
 **A hole's worth of work.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
 peers retransmit together, and delivering what had waited behind their holes took one turn of 34 ms. The standby took over
 before that turn's work reached it, so the holes remained, and the next attempt had more to deliver. The release build never
-took 11 ms over it. But nothing bounded the work that filling a hole releases, so a large enough backlog could have done
-the same. Packets now wait for the next turn once this one has assembled 4,096 chunks. We did not repeat the accident.
+took 11 ms over it. But nothing bounded the work that filling a hole releases, and with gigabytes held the release build
+did the same. A turn's reassembly is now bounded: see [held-state.md](held-state.md).

@@ -9,9 +9,6 @@ void Log::Record(const sctp::Fact& fact) {
   NoteFact();
   for (Follower* follower : followers_) follower->Add(fact);
   HITLESS_ASSERT(replica_.associations.Apply(fact));
-  if (const auto* assembled = std::get_if<sctp::MessageAssembled>(&fact)) {
-    chunks_assembled_ += assembled->extent.last - assembled->extent.first + 1;
-  }
 }
 
 void Log::Record(const mailbox::Fact& fact) {
@@ -26,7 +23,6 @@ void Log::NoteFact() {
 
 replication::LogIndex Log::EndTurn() {
   turn_has_facts_ = false;
-  chunks_assembled_ = 0;
   return latest_;
 }
 

@@ -20,8 +20,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   // The index that covers every fact so far. After this call, the next fact begins another.
   replication::LogIndex EndTurn();
   replication::LogIndex latest() const { return latest_; }
-  // Held chunks that this turn has made into messages. One packet that fills a hole can release a whole window.
-  size_t chunks_assembled() const { return chunks_assembled_; }
   Replica& replica() const { return replica_; }
 
   // Stands for the state that the log began with, so that even output which follows no fact waits for a new follower.
@@ -36,7 +34,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   std::vector<Follower*> followers_;
   replication::LogIndex latest_ = kInherited;
   bool turn_has_facts_ = false;
-  size_t chunks_assembled_ = 0;
 };
 
 }  // namespace hitless::node

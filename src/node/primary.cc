@@ -21,8 +21,6 @@ constexpr size_t kBacklogLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
 
 constexpr int kQueuedPacketsPerTurn = 1024;
-// Peers fill their holes together. A turn that took them all would look like a failure, and so would the successor's.
-constexpr size_t kChunksAssembledPerTurn = 4096;
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
@@ -67,7 +65,7 @@ void Primary::OnPacket(const sctp::Datagram& datagram) {
 
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
-  if (queued_.empty() && has_room_in_turn()) return Process(datagram, arrival);
+  if (queued_.empty() && wants_input()) return Process(datagram, arrival);
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
 }
 
@@ -121,7 +119,7 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
 }
 
 Instant Primary::ProcessQueued() {
-  for (int count = 0; !queued_.empty() && has_room_in_turn(); ++count, queued_.Pop()) {
+  for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (count == kQueuedPacketsPerTurn) return context_.watch.now();
     const PacketQueue::Entry& entry = queued_.front();
     Process({entry.route, entry.packet}, entry.arrival);
@@ -258,8 +256,6 @@ pair::Progress Primary::progress() const {
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
 }
-
-bool Primary::has_room_in_turn() const { return wants_input() && log_.chunks_assembled() < kChunksAssembledPerTurn; }
 
 bool Primary::keeps_up() const {
   constexpr Duration kRecently = 20ms;

@@ -54,7 +54,6 @@ class Primary final : private sctp::PacketSink {
   void Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
-  bool has_room_in_turn() const;
   void Listen();
   void PassBarrier();
   void MatchFollowersToRules();

@@ -56,13 +56,18 @@ void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, 
   // It may take more than one read, since another request can be quicker to the connection that a read has opened.
   const auto read_and_retry = [this, make, read, done, reads_left] {
     if (reads_left == 0) return done(absl::UnavailableError(url_ + ": it keeps no connection open"));
-    Transact(read, [this, make, read, done, reads_left](absl::StatusOr<Json> result) {
-      result.ok() ? TransactKnowingCluster(make, read, done, reads_left - 1) : done(result);
+    Poll(read, [this, make, read, done, reads_left](absl::StatusOr<Json> result) {
+      if (!result.ok()) return done(result);
+      in_doubt_ = false;
+      TransactKnowingCluster(make, read, done, reads_left - 1);
     });
   };
-  if (!cluster_id_) return read_and_retry();
+  // A member that has left one unanswered may have no leader. A read finds out when it has, at no cost in connections.
+  if (!cluster_id_ || in_doubt_) return read_and_retry();
+  in_doubt_ = true;
   PostLoggedIn({.url = url_ + kTransactPath, .body = make(*cluster_id_), .warm_only = true},
-               [read_and_retry, done](absl::StatusOr<Json> result) {
+               [this, read_and_retry, done](absl::StatusOr<Json> result) {
+                 if (result.ok()) in_doubt_ = false;
                  absl::IsAborted(result.status()) ? read_and_retry() : done(std::move(result));
                });
 }

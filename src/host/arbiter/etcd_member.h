@@ -28,7 +28,7 @@ class EtcdMember {
   void Poll(std::string read, Done done);
 
   // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that has
-  // answered before, so if there is none, `read` goes first and opens one.
+  // answered before, so if there is none, `read` goes first and opens one. So it does if the last such is unanswered.
   using Make = std::function<std::string(uint64_t cluster_id)>;
   void TransactKnowingCluster(Make make, std::string read, Done done, int reads_left = 4);
 
@@ -45,6 +45,7 @@ class EtcdMember {
   std::vector<std::function<void(absl::Status)>> awaiting_login_;
   Instant doubted_at_ = kLongAgo;
   bool polling_ = false;
+  bool in_doubt_ = false;  // the latest swap has had no answer, and no read has been answered for its sake since
 };
 
 // The gateway writes a 64-bit number as a string, and leaves it out if it is zero.

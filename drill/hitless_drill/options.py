@@ -50,7 +50,7 @@ def parse(arguments):
     )
     mode("--soak", type=_checked(float, schema.positive), metavar="MINUTES", help="draws faults at random")
     mode("--upgrade-from", type=Path, metavar="DIR", help="rolls from the build in DIR to this one, and back")
-    mode("--fleet", type=_checked(int, schema.integer(2, 2000)), metavar="PAIRS", help="many pairs on one etcd")
+    mode("--fleet", type=_checked(int, schema.integer(2, 900)), metavar="PAIRS", help="many pairs on one etcd")
     mode("--hold", action="store_true", help="leaves a pair with an echo running, to try by hand")
 
     spread = parser.add_argument_group("on separate machines")

@@ -5,6 +5,7 @@ The workload's faults strike every second pair at the same moment. Later etcd's 
 
 import asyncio
 import dataclasses
+import itertools
 import json
 import os
 import time
@@ -21,6 +22,7 @@ from . import judged
 _SPARED = Expect(max_stall_ms=200, takeovers=0)  # As for a pair at rated load with no fault.
 _LEADER_DIES_AT = 0.7  # Of the duration.
 _SET_UP_AT_ONCE = 12
+_CORES_PER_ETCD_CORE = 5
 _FAILURES_SHOWN = 10
 
 # An idle gateway's heartbeats take a tenth of a core, which is nothing on a machine of its own. Here hundreds share
@@ -42,6 +44,7 @@ async def run(setting, progress, options):
     progress.say("with " + ", ".join(f"{name}={value}" for name, value in setting.overrides))
     etcd = EtcdArbiter(setting)
     drills = [Drill(_setting_of(setting, member), etcd, announce=lambda *_: None) for member in range(options.fleet)]
+    _deal_cores(etcd, drills)
     await etcd.bring_up()
     await _set_up(drills)
     progress.origin_ns = judged.choose_origin(len(drills))
@@ -59,6 +62,17 @@ async def run(setting, progress, options):
 
 def crowd(setting):
     setting.overrides = tuple(dict(_CROWDED + setting.overrides).items())
+
+
+def _deal_cores(etcd, drills):
+    """A pair's programs mostly wake each other, which is far cheaper on one core. etcd gets cores to itself."""
+    cores = sorted(os.sched_getaffinity(0))
+    for_etcd = len(cores) // _CORES_PER_ETCD_CORE
+    etcd.host.cores = cores[:for_etcd]
+    for drill, core in zip(drills, itertools.cycle(cores[for_etcd:])):
+        for host in (*drill.topology.hosts, drill.topology.switch.host):
+            if host is not etcd.host:
+                host.cores = [core]
 
 
 def _setting_of(setting, member):

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
+import resource
 import signal
 import subprocess
 from dataclasses import dataclass, field
@@ -10,6 +12,8 @@ from pathlib import Path
 
 from . import linux
 from .cores import running_on
+
+_SELECT_LIMIT = 1024
 
 
 @dataclass(frozen=True)
@@ -133,4 +137,13 @@ def _new_namespace():
         linux.sysctl("net/ipv6/conf/default/router_solicitations", 0)
         namespace = _open_own_namespace()
     os.close(home)
-    return namespace
+    return _moved_up(namespace)
+
+
+def _moved_up(descriptor):
+    """libnftables waits with select(), so in a fleet the low descriptors must be left for the switches' sockets."""
+    if resource.getrlimit(resource.RLIMIT_NOFILE)[0] < 2 * _SELECT_LIMIT:
+        return descriptor
+    moved = fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, _SELECT_LIMIT)
+    os.close(descriptor)
+    return moved

@@ -13,8 +13,9 @@ The failures were of these kinds:
 | the gateway dials, and the standby's address is never confirmed | the first primary dialed before its standby had joined, so the peer's only heartbeat to it went unanswered, in 30 of 30 associations | a primary that inherits nothing waits 1.5 s before it dials |
 | after a fresh start, usrsctp accepts sends and never transmits them | it was restarted by our INIT with data outstanding | the same wait, in which it learns of the loss by an ABORT |
 | a peer aborts its own graceful close | usrsctp's shutdown guard is five times RTO.Max, 0.6 s for `carrier`, and the close met a stall | none |
-| a `stock` peer stalls for 3.08 s on an association that opened as the primary died | probably RTO.Initial, as it has no round-trip sample yet | none |
-| with local twins and every copy destroyed, a deposed twin wakes and takes over from its stale position | | open |
+| a `stock` peer stalls for 3.08 s on an association that opened as the primary died | probably RTO.Initial, as it has no round-trip sample yet. Run again, the same seed missed that moment and passed | none |
+| with local twins and every copy destroyed, a deposed twin wakes and takes over from its stale position | not found | open |
+| the same workload, when the other twin wins: a commit confirmed to the deposed twin is not inherited | it had been told that the state was lost. After that, the library's "accepted" means only that the notices cover it, and the drill's application records it as confirmed | open, in the drill |
 
 ## The soak
 
@@ -36,7 +37,15 @@ The failures were of these kinds:
 
 The 0.7 s are the `tuned` peers' own timers. The stalls near 1.6 s are outbound, and we have not explained them.
 
-`--upgrade-from` passed at rated load with a worst stall of 305 ms, but between two copies of one build.
+## The rolling upgrade
+
+`--upgrade-from` at rated load, on a machine that was busy with other work. Each run went to 775da7c and back, with 1.8
+million messages, none lost and no restart. Only the daemon changes; the application keeps the new client library.
+
+| from | the two switchovers | worst stall |
+| --- | --- | --- |
+| 7bad889, just before the latest change to the daemon | 38 and 47 ms | 302 ms |
+| ca3c342, whose heartbeat is a field shorter | 72 and 72 ms | 446 ms |
 
 ## Separate machines
 
@@ -49,6 +58,8 @@ to hold up one path for longer than 250 ms, and often for longer than 32. Clocks
 | default timers, a third of rated load; both machines lose power in turn | **failed** on a stall of 31 s | the standby won a takeover in the instant between losing its link and losing power, and so held the only state until it came back 30 s later. Nothing was lost |
 | `suspect_after_ms = 250`, `slow_standby_ms = 800`, rated load; power loss, pause, partition | passed | 4.5 million messages, worst stall 819 ms, redundant again in 0.2 s. One needless takeover during set-up meant that the power loss hit the standby; the other two hit the primary |
 | the same timers and load; the standby loses power, then the lone primary for 5 s | passed | it resumed from its journal. The peers had given up; every failure was reported and nothing confirmed was lost |
+| the same timers and load; the primary loses power, is paused, is partitioned, loses power | **failed** on 22 ICMP unreachables | a virtual machine's "power loss" left its kernel answering, and here there is no fence. Otherwise as the next, with a worst stall of 808 ms |
+| the same, but each power loss begins 0.2 to 0.3 s after the machine is cut off, so that it is silent | passed | all four faults hit the primary. 5.1 million messages, takeovers in 352 to 439 ms, worst stall 733 ms, redundant again within 0.35 s |
 
 So a wrong suspicion costs more than time: it opens a window without protection. The timers must fit the network.
 
@@ -56,19 +67,54 @@ So a wrong suspicion costs more than time: it opens a window without protection.
 
 Each pair had 5 associations and 10 messages/s each way, heartbeats every 75 ms and suspicion after 400 ms.
 
-**Over three sites**, 300 pairs: machines `a` in one, `b` in another, and an etcd member in each of the three.
+### Over three sites
 
-- With two cores for each member the fleet never started. 600 gateways opened TLS connections at once, timed out and
-  tried again; etcd stayed at 95% and went through 35 terms in a minute.
-- With eight cores all pairs had a record within 8 s. Then the first site was cut off and lost power. The 173 pairs whose
-  primary was there took over, in 468 ms at the median and 599 ms at worst, and the other 127 dropped their standby. Of
-  120,151 messages none was lost, no association restarted, and the worst stall was 533 ms. etcd's leader was not in
-  that site. The verdict was still a failure for 112 pairs, because the workload expected one takeover of each and
-  `b` had won their first election. Another 15 had changed primary needlessly during set-up.
+300 pairs: machines `a` in one site, `b` in another, and an etcd member in each of the three. The first site is cut off
+and loses power. Takeovers are timed from the order to cut, which takes up to 0.3 s to carry out (in the sixth run 1.2 s).
+Either node may win a pair's first election, so the number of takeovers varies.
 
-**On one machine** we have not run 300. A nearly idle gateway takes 3% of a core, with some 300 wake-ups a second, of which
-the application's pings cause a good share, so 300 pairs with their peers need about 30 cores to themselves. On 14 busy
-cores, 120 pairs did not finish setting up. 100 pairs at 50 messages/s lost nothing when 50 primaries died within 0.4 s of
-each other (worst takeover 500 ms) and then etcd's leader (no takeover; worst wait of a spared pair 151 ms). etcd used
-0.64 cores at rest and 1.08 at the peak, in 300 MB. That run was marked failed because the drill's own watch on etcd
-ended at the election, which is mended. Small fleets pass.
+| etcd's cores | the client | the leader is lost too | verdict | takeovers: median, worst (ms) | |
+| --- | --- | --- | --- | --- | --- |
+| 2 each | as at first | | **never started** | | etcd stayed at 95% and went through 35 terms in a minute |
+| 8 each | as at first | no | **failed** | 173: 468, 599 | nothing lost. 15 pairs changed primary needlessly during set-up, and the check wrongly expected a takeover of 112 whose primary was `b` |
+| 2 each | reads back off (4c27d55) | no | **failed** the 1 s limit in 73 pairs | 194: 948, 1,170 | every pair had its record within 3 s; nothing lost |
+| 2 each | no read beside a swap (3452a4f) | no | passed | 143: 648, 745 | 120,151 messages, none lost, no restart, worst stall 1,513 ms |
+| 2 each | the same | yes | **failed** outright | none | etcd took 7 s to elect a leader and lost it again. All 1,500 associations timed out, and 37,450 messages were undelivered and unreported when the run ended |
+| 2 each | a read before a repeated swap (3115707) | yes | **failed** the 1 s limit | 142: 2,492, 2,753 | one election, at the first try. Nothing lost, but 38 associations timed out |
+| 2 each | the same | no | passed | 178: 737, 823 | nothing lost, no restart, worst stall 1,010 ms |
+
+Both collapses had one cause. A node asks again after 250 ms without waiting, each request in flight needs a
+connection of its own, and a connection costs etcd a TLS handshake. So the slower etcd was, the more it was given to do.
+Now a node has at most one read waiting at each member, reads slow down as an outage lasts, and a member that has left
+a swap unanswered gets the next only after it has answered a read. A swap's first attempt goes out as it did before.
+
+What remains is etcd's election: nobody takes over without a leader. With etcd's default election timeout of a second,
+losing the leader together with the primaries costs more than the most impatient peers allow. We did not try a shorter
+timeout. While a swap is failing, the node also logs a warning every 10 ms.
+
+### On one machine
+
+`--fleet 300` on 32 virtual cores, twice. 150 primaries lost power within 0.14 s of each other, and 8 s later etcd's leader
+was killed, which caused no takeover. Each run carried 119,876 messages, lost none and restarted nothing. Both passed.
+
+| | takeover: median, worst | worst stall | of a spared pair | etcd at rest | etcd at the peak |
+| --- | --- | --- | --- | --- | --- |
+| before 3115707 | 529, 665 ms | 678 ms | 125 ms | 2.6 cores, 430 MB | 3.2 cores, 263 writes/s, 489 MB |
+| with it | 533, 632 ms | 644 ms | 193 ms | 2.8 cores, 420 MB | 3.9 cores, 231 writes/s, 480 MB |
+
+The spared pairs' limit is 200 ms, so that margin is thin: the machine was some 80% busy. A nearly idle pair makes about
+1,400 wake-ups a second, many of them for the application's pings. On 8 idle cores of another machine 130 pairs passed
+with a worst wait of 18 ms among the spared, and etcd used 0.6 cores.
+
+Three attempts failed before any load:
+
+- A new namespace inherits `arp_ignore` from the machine. Where that was 1, only the first pair could reach etcd.
+- libnftables waits with `select()`, and aborted the drill once 300 sites had used up the first 1,024 descriptors.
+- With every process free to run on any core, the machine was saturated and a pair was not redundant within 30 s. Each
+  pair is now kept on one core and etcd has a fifth of the cores to itself; we did not measure the two apart.
+
+## When a switchover may be refused
+
+The drill excuses a refusal while another fault is on the pair or its arbiter. A review found that right, but too wide: it
+also excused a crash of the command, a killed local application, and the 1.5 s after a fault, which overlapped the soak's
+1.4 s of calm. The first two no longer count, and the time is 1.3 s. The soak above ran under the wider rule.

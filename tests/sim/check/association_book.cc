@@ -136,7 +136,8 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
   }
   std::vector<client::Association> up;
   for (const auto& [id, account] : associations_) {
-    const bool forgotten = account.up && (circumstances_.state_destroyed || circumstances_.last_commit_unknown) &&
+    const bool forgotten = account.up &&
+                           (circumstances_.state_destroyed || *account.up <= circumstances_.last_commit_unknown) &&
                            ToldOfLossSince(*account.up);
     if (account.up && !account.down && !account.down_from_library && !forgotten) up.push_back(id);
   }

@@ -18,10 +18,11 @@ struct Circumstances {
   // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
   bool lineage_ended = false;
 
+  // When each of these last happened. Neither excuses anything that began later.
   // A retired node may have taken a commit, and left without anybody living to learn so.
-  bool last_commit_unknown = false;
+  Instant last_commit_unknown = kLongAgo;
   // A standby retired. It cannot rule out a better copy, so it keeps back what waits behind a message that it lacks.
-  bool standby_retired = false;
+  Instant standby_retired = kLongAgo;
   size_t arbiter_resets = 0;
 
   // A reader that has stopped, or an application that is down, stops the clock.

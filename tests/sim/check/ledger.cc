@@ -170,10 +170,10 @@ void Ledger::CheckStall(const Entry& entry) {
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
-  if (entry.seen && circumstances_.last_commit_unknown) return true;
+  if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed ||
-                  (circumstances_.standby_retired && IsBehindAHole(entry)));
+                  (entry.written <= circumstances_.standby_retired && IsBehindAHole(entry)));
 }
 
 bool Ledger::IsBehindAHole(const Entry& entry) const {
@@ -185,7 +185,7 @@ bool Ledger::IsBehindAHole(const Entry& entry) const {
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
   if (!IsSent(entry) || entry.arrived || entry.failure || entry.failed_by_library) return true;
-  if (entry.seen && circumstances_.last_commit_unknown) return true;
+  if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
   // A deposed primary's salvaged state can hold a commit that was never accepted, and take the peer's SACK of its
   // successor's DATA for a confirmation of that commit's sends.
   const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;

@@ -56,7 +56,7 @@ void Gateway::ReportCounters() const {
 Instant Gateway::Turn() {
   const Instant deadline = node_->Turn(machine_.now());
   if (std::exchange(has_just_retired_, false) && role() != node::Role::kRetired) {
-    machine_.around.circumstances.last_commit_unknown = true;
+    machine_.around.circumstances.last_commit_unknown = run_.now();
   }
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
@@ -214,7 +214,7 @@ void Gateway::OnRoleChanged() {
   Circumstances& circumstances = machine_.around.circumstances;
   if (role() == node::Role::kRetired) {
     has_just_retired_ = circumstances.lineage_ended = true;
-    circumstances.standby_retired |= was_following_;
+    if (was_following_) circumstances.standby_retired = run_.now();
   }
   if (role() != node::Role::kJoining)
     was_following_ = role() == node::Role::kStandby || role() == node::Role::kCatchingUp;

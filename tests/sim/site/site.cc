@@ -50,7 +50,7 @@ void Site::PowerOff(Machine& machine) {
 }
 
 void Site::KillApplication(Application& application, bool with_machine) {
-  circumstances.last_commit_unknown |= circumstances.lineage_ended && application.awaits_acceptance();
+  if (circumstances.lineage_ended && application.awaits_acceptance()) circumstances.last_commit_unknown = run.now();
   application.Kill(with_machine);
 }
 

@@ -87,6 +87,9 @@ Each was changed only after the trace showed that no product could have met it.
 - *The only instance is never deposed.* After two resets of the arbiter it can be (28014). After one, an association
   that was reported down can turn out to be alive, and be inherited again (35951, 240765).
 
+A review found that the excuses for an unknown last commit and for a retired standby lasted for the rest of the run. They now
+cover only what was written before the event; of 30,000 seeds, the same two fail as before (19399, 29905).
+
 One is a real limit, not a wrong check. A *standby* that has to salvage keeps back SACKed messages that wait behind one
 that it lacks, and says that messages may be missing. I tried releasing them: 9 of 60,000 runs then had messages out of
 order, because a better copy turned up afterwards.

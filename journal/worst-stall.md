@@ -77,6 +77,8 @@ machine. We guessed a timeout of 1 s and a doubled one. The captures said this i
 A peer that offers ASCONF now gets 5 s before the remedy. Others keep 2 s. In 24 runs afterwards, with 56 takeovers, the
 two-RTO case came up in five, at 2.09 to 2.16 s, and nothing was worse. The machine was less loaded than before; a peer whose
 timers run half as slow again would still pass 3 s. `hitless status` now predicts 2 s for such peers under adoption.
+An independent run on the final code, with the machine overloaded, did pass it: 3.28 s for one association of twenty, whose
+other stream flowed on, against 1.1 to 1.4 s for the rest. It had no capture, so the cause is assumed to be the same.
 
 **A hole's worth of work.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
 peers retransmit together, and delivering what had waited behind their holes took one turn of 34 ms. The standby took over

@@ -51,6 +51,8 @@ void Sockets::Wait(const Streams& streams, Duration timeout) {
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.u64 == streams.size() || !streams[event.data.u64]) continue;
     Reading& reading = readings_[event.data.u64];
+    // A stream that was hung up reports under the same tag for as long as another thread is still writing to it.
+    if (reading.stream) continue;
     reading.stream = streams[event.data.u64];
     reading.just_connected = reading.stream->FinishConnecting();
     reading.bytes = reading.stream->Read(reading.buffer, reading.plain);

@@ -29,3 +29,15 @@ in the same measurement.
 The aim was 500,000/s each way, and it was not quite shown. The runs differ by more than is left to gain, and I did not
 separate the library's limit from that of the two gateways and the echo. The client's process spends about 3 µs on a
 message sent and received at these rates.
+
+## What moving the writes outside the lock cost
+
+One acceptance run of `stale-primary` (seed 71935) stalled everything for 3.1 s when the *standby* was paused, with nothing
+lost. Sixty short runs at a twentieth of the load showed nothing. At rated load 2 of 10 did, and their logs showed that the
+twin which had been paused earlier never bid for the mailbox again, so the owner stayed on the standby's machine.
+
+A thread that writes outside the lock keeps its stream alive. If it is frozen there, the library's thread can wake first,
+hang up and dial again while the old socket is still in the epoll set under the same tag. Two events then named one endpoint,
+and the second overwrote the first one's "just connected". A Unix socket has no timeout, so the link stayed dialling for
+ever. That reading comes from the code, not from a trace. Each endpoint is now read once in a wait. The simulator could not
+have found it: it runs the library's core, and not its threads.

@@ -21,3 +21,21 @@ restarted. A mate that is heard elsewhere now gets `slow_standby_ms` (150). The 
 link is really cut, in place of 35 ms; the failure of a machine is no slower.
 
 **Both limits must exceed what the network does by itself.** Those machines needed `suspect_after_ms = 250`.
+
+## Half an hour with every core busy
+
+`drill/busy.toml` at rated load, with everything on one 8-core virtual machine and a busy loop for each core. Four runs on
+four machines; each carried 108 million messages, with none lost and no restart.
+
+| commit | busy loops | `suspect_after_ms` | false takeovers | needless drops of the standby | worst stall, ms |
+| --- | --- | --- | --- | --- | --- |
+| 2c6cefe | nice 0 | 32 | **2** | 0 | 319 |
+| 2c6cefe | nice 10 | 32 | 0 | 1 | 487 |
+| 364e90b | nice 0 | 32 | 0 | 1 | 155 |
+| 364e90b | nice 0 | 80 | 0 | 0 | 150 |
+
+Nothing changed between those commits that would explain the difference. The stalls that were logged lasted 64 to 101 ms,
+and came with no shorter ones before them. During the last two runs a probe slept on each core at the highest real-time
+priority. At the one event that it was there for, it was held up too, for 65 and 104 ms: so that stall was the hypervisor's or the
+kernel's, and not a lack of priority. From inside it is a pause like any other. On such a host the choice is a hitless
+takeover now and then, or a limit above 100 ms.

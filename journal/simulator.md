@@ -103,3 +103,8 @@ unchanged, and one or two seeds in 100,000 fail it. The mend would be to cut the
 track for each mailbox.
 
 Seed 29905 also ends with a late, flagged message out of order, after both nodes had salvaged. Its cause is not yet known.
+
+The last full runs, on 3115707: seeds 1 to 100,000 gave 99,998 passes, and those two failures. 100,000 further seeds with
+single faults only (`--class single --seed 1000001`) gave 99,999. In seed 1017059 the primary was paused with a COOKIE ACK
+unsent, and the model's peer repeated its COOKIE ECHO only to that address, so the first message waited 3,049 ms. Nothing
+was lost. A survivor could send the COOKIE ACK unprompted; it does not yet.

@@ -118,3 +118,13 @@ Three attempts failed before any load:
 The drill excuses a refusal while another fault is on the pair or its arbiter. A review found that right, but too wide: it
 also excused a crash of the command, a killed local application, and the 1.5 s after a fault, which overlapped the soak's
 1.4 s of calm. The first two no longer count, and the time is 1.3 s. The soak above ran under the wider rule.
+
+## Afterwards
+
+The soak again, on 3115707 with seed 2: 518 faults, 70.2 million messages, none lost, no restart. The worst stall after a
+fault had a median of 296 ms, a p90 of 710, a p99 of 948 and a maximum of 1,616. That one was outbound, so resending at the
+peer's heartbeat has made such stalls rarer (the p99 was 1,607) but no shorter. Over the last 132 faults the gateways went
+from 55.8 to 58.3 MB and from 55.4 to 56.1.
+
+Pinning each pair of the fleet to a core makes that test somewhat easier than it looks: mates stall together, which can hide
+a false takeover, and struck and spared pairs never share a core.

@@ -87,3 +87,6 @@ In a real drill under Debian's Prometheus (`tests/monitoring/watch_alerts.py`), 
 | plain steering, and peers of unknown timers | `HitlessExposedAssociations` | 311 s | |
 
 The script's first list of what should fire forgot the last. The rule was right.
+
+The last timing of `make test`, from a clean clone: on two cores with an empty compiler cache, all 88 tests passed in
+16 min 31 s, while other work ran on the machine's other cores. On 32 cores it takes about 5 minutes.

@@ -20,7 +20,7 @@ struct Context {
   pair::Watch watch;
   pair::Mate mate{config.pair, watch, environment.Next()};
   pair::Arbiter arbiter{config.pair, watch, environment};
-  pair::Membership membership{config.pair, watch, mate, arbiter, environment, environment};
+  pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   uint64_t next_segment = 1;  // of the journal

@@ -9,24 +9,16 @@ constexpr Duration kLoneLease = 2s;
 
 }  // namespace
 
-Membership::Membership(const Config& config, const Watch& watch, const Mate& mate, Arbiter& arbiter, Random& random,
-                       EventLog& log)
-    : config_(config),
-      watch_(watch),
-      mate_(mate),
-      arbiter_(arbiter),
-      random_(random),
-      log_(log),
-      incarnation_{random.Next()},
-      role_began_at_(watch.awake()) {
-  if (config_.single) arbiter_.Accept({.arbiter = 1});
+Membership::Membership(const Context& context)
+    : context_(context), incarnation_{context.random.Next()}, role_began_at_(context.watch.awake()) {
+  if (context_.config.single) context_.arbiter.Accept({.arbiter = 1});
 }
 
 void Membership::Inherit(const Remains& remains) {
   remains_ = remains;
-  if (!config_.single) return;
+  if (!context_.config.single) return;
   // A single gateway has only its journal's word for what the record was.
-  arbiter_.Swap({.epoch = remains.epoch, .lineage = remains.lineage, .primary = {}, .journal = remains.mark});
+  context_.arbiter.Swap({.epoch = remains.epoch, .lineage = remains.lineage, .primary = {}, .journal = remains.mark});
 }
 
 bool Membership::Step(const Progress& progress) {
@@ -57,38 +49,39 @@ bool Membership::Step(const Progress& progress) {
 
 // The mate's reading is as good as our own, unless it would bring back something that we have buried.
 void Membership::LearnFromMate() {
-  const Reading& reading = mate_.stance().reading;
+  const Reading& reading = context_.mate.stance().reading;
   if (!reading.record) return;
   const Lineage& lineage = reading.record->lineage;
   const bool revives_retired_lineage = !record() && lineage == retired_from_;
   const bool revives_given_up_realm = lineage.realm == realm_given_up_ && !mate_is_primary();
-  if (!revives_retired_lineage && !revives_given_up_realm) arbiter_.Learn(reading);
+  if (!revives_retired_lineage && !revives_given_up_realm) context_.arbiter.Learn(reading);
 }
 
 // An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record.
 void Membership::WeighStrayArbiter() {
-  const std::optional<Reading> stray = arbiter_.stray();
+  const std::optional<Reading> stray = context_.arbiter.stray();
   if (stray && !stray_reported_) {
-    log_.Write(Severity::kAlarm, "arbiter_strayed",
-               "The arbiter is empty, another one, or older than it was. No node will promote until both agree.");
+    context_.log.Write(
+        Severity::kAlarm, "arbiter_strayed",
+        "The arbiter is empty, another one, or older than it was. No node will promote until both agree.");
   }
   stray_reported_ = stray.has_value();
   if (!stray) return;
 
   // The mate may have given up on our realm and begun another. If that store is gone too, one of us must still yield.
   // Not one that is handing over, though: it would bring back what it has told applications is lost.
-  const Stance& mate = mate_.stance();
+  const Stance& mate = context_.mate.stance();
   const auto is_other_realm = [&](const Reading& reading) {
     return reading.record && reading.record->lineage.realm != record()->lineage.realm;
   };
-  const bool mate_outranks_us = mate_is_primary() && (role_ != Role::kPrimary || config_.side == Side::kB);
+  const bool mate_outranks_us = mate_is_primary() && (role_ != Role::kPrimary || context_.config.side == Side::kB);
   if (is_other_realm(*stray)) {
-    arbiter_.Accept(*stray);
+    context_.arbiter.Accept(*stray);
   } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us && role_ != Role::kRetired) {
-    arbiter_.Accept(mate.reading);
+    context_.arbiter.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
     realm_given_up_ = record()->lineage.realm;
-    arbiter_.Accept({.arbiter = stray->arbiter, .revision = stray->revision});
+    context_.arbiter.Accept({.arbiter = stray->arbiter, .revision = stray->revision});
   }
 }
 
@@ -96,27 +89,29 @@ void Membership::WeighStrayArbiter() {
 bool Membership::NobodyCanRestore() const {
   if (is_named_primary()) return primary_ && primary_->cannot_restore();
   const Member& primary = record()->primary;
-  const bool primary_has_restarted = primary.side == config_.side || mate_.HasOutlived(primary.incarnation);
-  return primary_has_restarted || std::min(mate_.silence(), in_role_for()) >= config_.afresh_after;
+  const bool primary_has_restarted =
+      primary.side == context_.config.side || context_.mate.HasOutlived(primary.incarnation);
+  return primary_has_restarted || std::min(context_.mate.silence(), in_role_for()) >= context_.config.afresh_after;
 }
 
 // With the promise, a primary that has lost the arbiter can still go on without us. Only the standby itself can give
 // it: a later incarnation does not know whether the standby took over before it died.
 void Membership::ConsiderPromise() {
-  if (!is_named_standby() || !arbiter_.lost() || arbiter_.unsettled()) return;
-  const Stance& mate = mate_.stance();
-  const bool asked = mate_.IsAliveAs(record()->primary.incarnation) && mate.role == Role::kPrimary &&
-                     mate.arbiter_lost && mate.reading == arbiter_.reading();
+  if (!is_named_standby() || !context_.arbiter.lost() || context_.arbiter.unsettled()) return;
+  const Stance& mate = context_.mate.stance();
+  const bool asked = context_.mate.IsAliveAs(record()->primary.incarnation) && mate.role == Role::kPrimary &&
+                     mate.arbiter_lost && mate.reading == context_.arbiter.reading();
   if (!asked || has_promised()) return;
   promise_ = record()->sequence;
-  log_.Write(Severity::kWarning, "promised", "Both nodes have lost the arbiter. This one will not promote meanwhile.");
+  context_.log.Write(Severity::kWarning, "promised",
+                     "Both nodes have lost the arbiter. This one will not promote meanwhile.");
 }
 
 void Membership::StepJoining() {
   if (is_named_primary()) return Become(Role::kPrimary);
-  switch (FindProspect(config_, arbiter_, mate_, remains_, in_role_for())) {
+  switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, in_role_for())) {
     case Prospect::kWait:
-      if (arbiter_.confirmed_at() == kLongAgo) arbiter_.ReadSoon();
+      if (context_.arbiter.confirmed_at() == kLongAgo) context_.arbiter.ReadSoon();
       return;
     case Prospect::kFollow:
       return Become(Role::kCatchingUp);
@@ -124,12 +119,12 @@ void Membership::StepJoining() {
       term_ = {.epoch = remains_->epoch, .lineage = remains_->lineage};
       return Retire(/*salvaging=*/true);
     case Prospect::kEnd:
-      return arbiter_.Swap(Successor(Reason::kEnded));
+      return context_.arbiter.Swap(Successor(Reason::kEnded));
     case Prospect::kResume:
-      arbiter_.Swap(Successor(Reason::kResumed));
+      context_.arbiter.Swap(Successor(Reason::kResumed));
       break;
     case Prospect::kFound:
-      arbiter_.Swap(Successor(record() ? Reason::kAfresh : Reason::kFirstStart));
+      context_.arbiter.Swap(Successor(record() ? Reason::kAfresh : Reason::kFirstStart));
       break;
   }
   if (is_named_primary()) Become(Role::kPrimary);
@@ -141,39 +136,41 @@ void Membership::StepCatchingUp(const Progress& progress) {
   if (is_named_standby()) return Become(Role::kStandby);
   const bool term_lasts = record() && record()->primary == term_.primary && record()->epoch == term_.epoch;
   if (dismissed_ || !term_lasts) return leave();
-  if (mate_.IsAliveAs(term_.primary.incarnation)) return;
+  if (context_.mate.IsAliveAs(term_.primary.incarnation)) return;
   // The primary may have swapped us in with its last breath, so we keep what we have until that is beyond doubt.
-  if (mate_.silence() < config_.arbiter_poll) arbiter_.ReadSoon();
-  const Instant last_swap_settled_at = mate_.lease_granted_until() + config_.arbiter_timeout;
-  if (arbiter_.confirmed_at() > last_swap_settled_at) leave();
+  if (context_.mate.silence() < context_.config.arbiter_poll) context_.arbiter.ReadSoon();
+  const Instant last_swap_settled_at = context_.mate.lease_granted_until() + context_.config.arbiter_timeout;
+  if (context_.arbiter.confirmed_at() > last_swap_settled_at) leave();
 }
 
 void Membership::StepStandby() {
   if (corrupt_) return Rejoin();
   if (is_named_primary()) {
     // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
-    const bool expects_hand_over = record()->standby && mate_.IsAliveAs(record()->standby->incarnation) &&
-                                   arbiter_.unchanged_for() < config_.slow_standby;
-    const bool mate_is_fenced = watch_.now() >= mate_.lease_granted_until();
+    const bool expects_hand_over = record()->standby && context_.mate.IsAliveAs(record()->standby->incarnation) &&
+                                   context_.arbiter.unchanged_for() < context_.config.slow_standby;
+    const bool mate_is_fenced = context_.watch.now() >= context_.mate.lease_granted_until();
     if (handed_over_ || (!expects_hand_over && mate_is_fenced)) Become(Role::kPrimary);
     return;
   }
   if (!is_named_standby()) return StepAside();
   if (!SuspectsPrimary()) return;
-  if (!has_promised()) return arbiter_.Swap(Successor(Reason::kTakeover));
+  if (!has_promised()) return context_.arbiter.Swap(Successor(Reason::kTakeover));
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
-  if (HasGivenUpOnMate(config_, arbiter_, mate_, in_role_for())) arbiter_.Swap(Successor(Reason::kEnded));
+  if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for()))
+    context_.arbiter.Swap(Successor(Reason::kEnded));
 }
 
 void Membership::StepPrimary(const Progress& progress) {
   if (progress.proven_stale) {
-    log_.Write(Severity::kAlarm, "state_stale", "An application has seen more than this node holds: its state is old.");
+    context_.log.Write(Severity::kAlarm, "state_stale",
+                       "An application has seen more than this node holds: its state is old.");
     return StepAside();
   }
   if (is_named_primary()) return primary_->Step(progress);
 
-  quiet_until_ = watch_.now() + config_.suspect_after;
+  quiet_until_ = context_.watch.now() + context_.config.suspect_after;
   if (is_named_standby()) return Become(Role::kStandby);
   // If the next lineage began straight after our epoch, nobody has continued ours, and what we hold is exact.
   const bool last_of_lineage = record() && record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
@@ -184,26 +181,27 @@ void Membership::StepRetired(const Progress& progress) {
   if (progress.proven_stale && !salvaging_) return Retire(/*salvaging=*/true);
   if (progress.drained) return Rejoin();
   // The arbiter has forgotten that the lineage has ended, and its primary may only have been paused.
-  if (!record() && arbiter_.known() && !arbiter_.lost()) arbiter_.Swap(Successor(Reason::kEnded));
+  if (!record() && context_.arbiter.known() && !context_.arbiter.lost())
+    context_.arbiter.Swap(Successor(Reason::kEnded));
 }
 
 void Membership::OnHandedOver(const Reading& reading) {
-  arbiter_.Learn(reading);
+  context_.arbiter.Learn(reading);
   handed_over_ = is_named_primary();
 }
 
 void Membership::Become(Role role) {
   primary_.reset();
   role_ = role;
-  role_began_at_ = watch_.awake();
+  role_began_at_ = context_.watch.awake();
   remains_.reset();
   handed_over_ = dismissed_ = corrupt_ = false;
   if (role != Role::kJoining && role != Role::kRetired) term_ = *record();
-  if (role == Role::kPrimary) primary_.emplace(config_, watch_, mate_, arbiter_, random_, log_);
+  if (role == Role::kPrimary) primary_.emplace(context_);
 }
 
 void Membership::Rejoin() {
-  incarnation_ = {random_.Next()};
+  incarnation_ = {context_.random.Next()};
   Become(Role::kJoining);
 }
 
@@ -215,7 +213,7 @@ void Membership::StepAside() {
 }
 
 void Membership::Retire(bool salvaging) {
-  incarnation_ = {random_.Next()};
+  incarnation_ = {context_.random.Next()};
   salvaging_ = salvaging;
   may_be_last_ = remains_ && remains_->sound && !HadSuccessor();
   retired_from_ = term_.lineage;
@@ -230,20 +228,21 @@ bool Membership::HadSuccessor() const {
 
 // The record that begins the next epoch, with this node alone in it; or, for kEnded, with nobody.
 Record Membership::Successor(Reason reason) {
-  Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(random_.Next())}});
+  Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(context_.random.Next())}});
   const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
   const bool follows_end = next.reason == Reason::kEnded;  // which has named the next lineage already
   next.epoch = next.epoch.next();
-  next.primary = reason == Reason::kEnded ? Member{config_.side} : self();
+  next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
   next.reason = reason;
-  if (reason != Reason::kResumed) next.journal = {.id = random_.Next()};
+  if (reason != Reason::kResumed) next.journal = {.id = context_.random.Next()};
   if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
   return next;
 }
 
 bool Membership::SuspectsPrimary() const {
-  return !mate_.IsAliveAs(record()->primary.incarnation) || (mate_.stance().stuck && !arbiter_.lost());
+  return !context_.mate.IsAliveAs(record()->primary.incarnation) ||
+         (context_.mate.stance().stuck && !context_.arbiter.lost());
 }
 
 bool Membership::GrantsLease() const {
@@ -252,40 +251,42 @@ bool Membership::GrantsLease() const {
 }
 
 Instant Membership::fence() const {
-  const Mate::Lease& lease = mate_.lease_held();
+  const Mate::Lease& lease = context_.mate.lease_held();
   const auto leased_by = [&](Incarnation grantor) {
     return lease.grantor == grantor && lease.epoch == term_.epoch ? lease.until : kLongAgo;
   };
-  if (primary_) return primary_->gating_mate() ? leased_by(*primary_->gating_mate()) : watch_.now() + kLoneLease;
+  if (primary_)
+    return primary_->gating_mate() ? leased_by(*primary_->gating_mate()) : context_.watch.now() + kLoneLease;
   // A former primary stays fenced for a while, for packets of its epoch that are still on their way out.
-  if (watch_.now() < quiet_until_ || !is_following()) return kLongAgo;
+  if (context_.watch.now() < quiet_until_ || !is_following()) return kLongAgo;
   return leased_by(term_.primary.incarnation);
 }
 
 Instant Membership::confirmed_at() const {
-  if (config_.single) return kNever;
-  const Mate::Lease& lease = mate_.lease_held();
+  if (context_.config.single) return kNever;
+  const Mate::Lease& lease = context_.mate.lease_held();
   const bool from_standby =
       record()->standby && lease.grantor == record()->standby->incarnation && lease.epoch == term_.epoch;
-  return std::max(arbiter_.confirmed_at(), from_standby ? lease.from : kLongAgo);
+  return std::max(context_.arbiter.confirmed_at(), from_standby ? lease.from : kLongAgo);
 }
 
 Stance Membership::stance() const {
   return {.member = self(),
           .role = role_,
-          .reading = arbiter_.reading(),
-          .hears = {mate_.Hears(Network::kLink), mate_.Hears(Network::kManagement)},
-          .lease = GrantsLease() ? config_.suspect_after : 0s,
-          .arbiter_lost = arbiter_.lost(),
-          .arbiter_strayed = arbiter_.stray().has_value(),
+          .reading = context_.arbiter.reading(),
+          .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},
+          .lease = GrantsLease() ? context_.config.suspect_after : 0s,
+          .arbiter_lost = context_.arbiter.lost(),
+          .arbiter_strayed = context_.arbiter.stray().has_value(),
           .promise = promise_,
           .stuck = primary_ && primary_->stuck(),
-          .speaks = fence() > watch_.now()};
+          .speaks = fence() > context_.watch.now()};
 }
 
 Instant Membership::deadline() const {
-  const bool waiting = role_ == Role::kStandby && is_named_primary() && mate_.lease_granted_until() > watch_.now();
-  return waiting ? mate_.lease_granted_until() : kNever;
+  const bool waiting =
+      role_ == Role::kStandby && is_named_primary() && context_.mate.lease_granted_until() > context_.watch.now();
+  return waiting ? context_.mate.lease_granted_until() : kNever;
 }
 
 }  // namespace hitless::pair

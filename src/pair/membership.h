@@ -17,8 +17,7 @@ namespace hitless::pair {
 // Every way back to joining or retired takes a new incarnation, so a record can never name state that is gone.
 class Membership {
  public:
-  Membership(const Config& config, const Watch& watch, const Mate& mate, Arbiter& arbiter, Random& random,
-             EventLog& log);
+  explicit Membership(const Context& context);
 
   // Before the first step, if there was a journal.
   void Inherit(const Remains& remains);
@@ -32,7 +31,7 @@ class Membership {
   void OnStateCorrupt() { corrupt_ = true; }
 
   Role role() const { return role_; }
-  Member self() const { return {config_.side, incarnation_}; }
+  Member self() const { return {context_.config.side, incarnation_}; }
   // The record under which the role began.
   const Record& term() const { return term_; }
   // Of a retired node: its state may be incomplete, or not the last of its lineage.
@@ -73,20 +72,15 @@ class Membership {
   bool SuspectsPrimary() const;
   bool GrantsLease() const;
 
-  const std::optional<Record>& record() const { return arbiter_.record(); }
+  const std::optional<Record>& record() const { return context_.arbiter.record(); }
   bool is_named_primary() const { return record() && record()->primary == self(); }
   bool is_named_standby() const { return record() && record()->standby == self(); }
   bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
-  bool mate_is_primary() const { return mate_.alive() && mate_.stance().role == Role::kPrimary; }
+  bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
   bool has_promised() const { return record() && promise_ == record()->sequence; }
-  Duration in_role_for() const { return watch_.AwakeSince(role_began_at_); }
+  Duration in_role_for() const { return context_.watch.AwakeSince(role_began_at_); }
 
-  const Config& config_;
-  const Watch& watch_;
-  const Mate& mate_;
-  Arbiter& arbiter_;
-  Random& random_;
-  EventLog& log_;
+  const Context context_;
 
   Role role_ = Role::kJoining;
   Incarnation incarnation_;

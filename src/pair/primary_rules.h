@@ -2,10 +2,7 @@
 
 #include <string>
 
-#include "base/event_log.h"
-#include "base/random.h"
-#include "pair/arbiter.h"
-#include "pair/mate.h"
+#include "pair/context.h"
 #include "pair/progress.h"
 
 namespace hitless::pair {
@@ -16,8 +13,7 @@ namespace hitless::pair {
 // journal alike. So gating starts before a follower is swapped in, and ends only after it is seen to be out.
 class PrimaryRules {
  public:
-  PrimaryRules(const Config& config, const Watch& watch, const Mate& mate, Arbiter& arbiter, Random& random,
-               EventLog& log);
+  explicit PrimaryRules(const Context& context);
 
   void Step(const Progress& progress);
   // Returns why not, if it would not be hitless.
@@ -29,7 +25,7 @@ class PrimaryRules {
   std::optional<uint64_t> journal() const;
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return dismissed_ == follower; }
-  bool accepts_follower() const { return !gating_ && watch_.awake() >= closed_until_; }
+  bool accepts_follower() const { return !gating_ && context_.watch.awake() >= closed_until_; }
 
   // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
@@ -54,24 +50,23 @@ class PrimaryRules {
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;
 
-  const Record& record() const { return *arbiter_.record(); }
+  const Record& record() const { return *context_.arbiter.record(); }
   bool has_standby() const { return gating_ && record().standby; }
   bool mate_in_doubt() const { return gating_ && trouble_ != Trouble::kNone; }
-  bool can_spare_journal() const { return has_standby() || (config_.journal_optional && !config_.single); }
-  bool promised() const { return mate_.stance().promise == record().sequence || promised_on_ == record().sequence; }
+  bool can_spare_journal() const {
+    return has_standby() || (context_.config.journal_optional && !context_.config.single);
+  }
+  bool promised() const {
+    return context_.mate.stance().promise == record().sequence || promised_on_ == record().sequence;
+  }
 
-  const Config& config_;
-  const Watch& watch_;
-  const Mate& mate_;
-  Arbiter& arbiter_;
-  Random& random_;
-  EventLog& log_;
+  const Context context_;
 
   std::optional<Incarnation> gating_;
   std::optional<Incarnation> dismissed_;
   bool admitted_ = false;  // the record has been seen to name gating_
   bool linked_ = false;
-  Instant link_worked_at_ = watch_.awake();
+  Instant link_worked_at_ = context_.watch.awake();
   Trouble trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it
 

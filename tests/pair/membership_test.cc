@@ -34,7 +34,7 @@ struct Machine {
         watch(world.now, config.heartbeat_interval),
         mate(config, watch, world.Next()),
         arbiter(config, watch, world),
-        membership(config, watch, mate, arbiter, world, world) {}
+        membership({config, watch, mate, arbiter, world, world}) {}
 
   Config config;
   Watch watch;

@@ -11,6 +11,13 @@ if(HITLESS_SANITIZE)
   set_property(TEST client APPEND PROPERTY ENVIRONMENT "LD_PRELOAD=${runtime} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
 endif()
 
+# The shared library hides its insides, so this takes its objects.
+add_executable(client_sockets_tests sockets_test.cc $<TARGET_OBJECTS:hitless_client>)
+set_target_properties(client_sockets_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_compile_options(client_sockets_tests PRIVATE -O0 -g1)
+target_link_libraries(client_sockets_tests PRIVATE GTest::gtest_main hitless_client_core OpenSSL::SSL Threads::Threads)
+add_test(NAME client_sockets COMMAND client_sockets_tests --gtest_brief=1)
+
 # Not a test: see journal/client-library.md.
 add_executable(client_measurements measurements.cc)
 set_target_properties(client_measurements PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

@@ -32,8 +32,18 @@ void Association::RepeatResumption() {
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);
 }
 
+// A peer whose COOKIE ACK died with our predecessor may repeat its COOKIE ECHO to that address alone. Any other peer
+// discards the chunk (RFC 9260, 5.2.5).
+bool Association::MayLackCookieAck() const {
+  const std::vector<Ssn>& next_ssn = tcb_.inbound.next_ssn;
+  return !tcb_.steering.HasReached(context_.config.side) &&
+         tcb_.outbound.position().last_confirmed == RequestNumber{} &&
+         std::all_of(next_ssn.begin(), next_ssn.end(), [](Ssn ssn) { return ssn == Ssn{}; });
+}
+
 Outcome Association::Flush() {
-  if (repeat_at_ <= context_.now) RepeatResumption();
+  const bool resuming = repeat_at_ <= context_.now;
+  if (resuming) RepeatResumption();
   sender_.ExpireTimers();
   closer_.ExpireTimer();
   if (takes_data()) {
@@ -42,6 +52,9 @@ Outcome Association::Flush() {
   if (!paths_.peer_unreachable()) {
     // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
     Bundler bundler(context_, tcb_);
+    if (resuming && takes_data() && MayLackCookieAck()) {
+      bundler.AddChunk(paths_.RouteTo(paths_.Best()), wire::ChunkType::kCookieAck);
+    }
     if (steers()) steerer_.Flush(bundler);
     if (takes_data()) receiver_.Flush(bundler);
     closer_.Flush(bundler);

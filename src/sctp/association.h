@@ -63,6 +63,7 @@ class Association {
 
   // association.cc
   void RepeatResumption();
+  bool MayLackCookieAck() const;
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }

@@ -26,6 +26,19 @@ TEST_F(Takeover, SurvivorSacksUnpromptedAndRepeatsItself) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 3"});
 }
 
+TEST_F(Takeover, PeerThatMayNeverHaveHadItsCookieAckGetsOneUntilItShowsOtherwise) {
+  Connect();
+  TakeOver();
+  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ACK", "SACK 0"}));
+  EXPECT_EQ(peer.taken[0].route.local, kSideB);
+  gateway.Advance(100ms);
+  EXPECT_EQ(peer.Take(kCookieAck), Lines{"COOKIE-ACK"});
+  peer.route.local = kSideB;
+  peer.Send(peer.Heartbeat());
+  gateway.Advance(1500ms);
+  EXPECT_EQ(peer.Take(kCookieAck), Lines{});
+}
+
 TEST_F(Takeover, SurvivorResendsSameBytesUnderSameTsn) {
   Connect();
   std::string text(3000, ' ');
@@ -48,7 +61,7 @@ TEST_F(Takeover, OneProbeFindsThePeersPosition) {
   Send(20);
   TakeOver();
   Send(1);
-  EXPECT_EQ(peer.Take(), (Lines{"SACK 0", "DATA 1"}));
+  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ACK", "SACK 0", "DATA 1"}));
   EXPECT_TRUE(LastData().immediate);
   peer.Send(peer.Sack(16, {{2, 3}}));
   EXPECT_EQ(peer.Take(), (Lines{"DATA 17", "DATA 20", "DATA 21"}));
@@ -119,7 +132,7 @@ TEST_F(Takeover, ShutdownGoesOnAtOnce) {
   Connect();
   gateway.engine().Shutdown(id);
   TakeOver();
-  EXPECT_EQ(peer.Take(), (Lines{"SACK 0", "SHUTDOWN 0"}));
+  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ACK", "SACK 0", "SHUTDOWN 0"}));
   peer.Send(peer.Shutdown(0));
   TakeOver();
   EXPECT_EQ(peer.Take(), Lines{"SHUTDOWN-ACK"});

@@ -76,6 +76,9 @@ void Print(const Pair& pair, const Json& self) {
   table[1][0] += " (here)";
   PrintTable(table);
   fmt::print("\n");
+  if (!self.at("single") && self.contains("suspects_after_ms")) {
+    PrintRow("takeover", fmt::format("after {:.0f} ms of silence", self.at("suspects_after_ms").get<double>()));
+  }
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (primary.ok()) PrintLoad(*(*primary)->status);
   self.at("cover").is_null() ? PrintRow("cover", "unknown: the primary does not answer") : PrintCover(self.at("cover"));

@@ -8,7 +8,6 @@
 namespace hitless::host {
 namespace {
 
-constexpr size_t kMaxDatagramSize = 2048;
 constexpr int kMaxReadsPerCall = 256;  // what a default socket buffer holds
 constexpr size_t kTagSize = sizeof(Authenticator::Tag);
 
@@ -54,11 +53,21 @@ void HeartbeatSocket::SetKeys(const Config& config) {
 }
 
 void HeartbeatSocket::Send(ByteView heartbeat) {
-  HITLESS_ASSERT(heartbeat.size() + kTagSize <= kMaxDatagramSize);
-  Authenticator::Tag tag = outbound_->Sign(heartbeat);
-  iovec parts[] = {{const_cast<uint8_t*>(heartbeat.data()), heartbeat.size()}, {tag.data(), tag.size()}};
-  const msghdr message = {.msg_name = mate_.raw(), .msg_namelen = mate_.size(), .msg_iov = parts, .msg_iovlen = 2};
-  sendmsg(socket_.get(), &message, 0);  // A failure is a lost heartbeat, which is what the mate should see.
+  datagram_.assign(heartbeat.begin(), heartbeat.end());
+  Append(datagram_, outbound_->Sign(heartbeat));
+  latest_.Post(datagram_);
+  sent_at_ = Now();
+  Transmit(datagram_);
+}
+
+void HeartbeatSocket::Repeat() const {
+  std::array<uint8_t, kMaxDatagramSize> buffer;
+  if (const ByteView datagram = latest_.Read(buffer); !datagram.empty()) Transmit(datagram);
+}
+
+// A failure is a lost heartbeat, which is what the mate should see.
+void HeartbeatSocket::Transmit(ByteView datagram) const {
+  sendto(socket_.get(), datagram.data(), datagram.size(), 0, mate_.raw(), mate_.size());
 }
 
 void HeartbeatSocket::Receive() {

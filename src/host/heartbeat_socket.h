@@ -4,6 +4,7 @@
 #include "host/authenticator.h"
 #include "host/config/config.h"
 #include "host/loop/event_loop.h"
+#include "host/system/bulletin.h"
 #include "host/system/socket.h"
 
 namespace hitless::host {
@@ -22,15 +23,25 @@ class HeartbeatSocket {
   // Hands over what has arrived, up to a limit. The loop calls it too.
   void Receive();
 
+  // These two are for any thread, and neither waits for the loop's.
+  void Repeat() const;  // sends the latest heartbeat again
+  Instant sent_at() const { return sent_at_; }
+
  private:
+  static constexpr size_t kMaxDatagramSize = 2048;
+
   HeartbeatSocket(const Config& config, pair::Network network, FileDescriptor socket, EventLoop& loop, EventLog& log,
                   Handler handler);
+  void Transmit(ByteView datagram) const;
 
   FileDescriptor socket_;
   SocketAddress mate_;
   const pair::Network network_;
   std::optional<Authenticator> outbound_;
   std::vector<Authenticator> inbound_;
+  Bytes datagram_;
+  Bulletin<kMaxDatagramSize> latest_;
+  std::atomic<Instant> sent_at_ = kLongAgo;
   EventLog& log_;
   Handler handler_;
   Watch watch_;

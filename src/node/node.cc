@@ -86,6 +86,7 @@ void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
 void Node::OnLinkClosed(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnClosed(id);
+  context_.mate.OnHungUp();
   if (standby_) standby_->OnLinkClosed(id);
 }
 

@@ -139,7 +139,7 @@ void Primary::Listen() {
   if (!wants_input() || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
   const Side side = context_.config.pair.side;
   hearing_.SetMateCanProbe(context_.mate.stance().holds_own_address);
-  switch (hearing_.Poll(context_.mate.stance().probe_answers)) {
+  switch (hearing_.Poll(context_.mate.stance().probe_answers, context_.mate.allowance())) {
     case pair::Hearing::Step::kNothing:
       break;
     case pair::Hearing::Step::kProbeFromBoth:

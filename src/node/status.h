@@ -21,6 +21,7 @@ struct Status {
   std::string why_unprotected;
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
+  Duration suspects_after{};         // as configured, and the allowance for a network that stalls
   std::optional<pair::Network> log_network;
   bool arbiter_reachable = false;
   bool promised = false;  // the standby will not promote until the arbiter is back

@@ -15,6 +15,7 @@ struct Config {
 
   Duration heartbeat_interval = 4ms;
   Duration suspect_after = 32ms;  // of silence; also the length of a lease
+  Duration patience = 250ms;      // at most, for a mate whose loop is late or a network that is known to stall
   Duration slow_standby = 150ms;  // a standby that is heard, but holds up output this long, is dropped
   Duration arbiter_poll = 1s;
   Duration arbiter_timeout = 250ms;

@@ -13,7 +13,7 @@ constexpr int kRoundsToConvict = 3;
 
 }  // namespace
 
-Hearing::Step Hearing::Poll(uint32_t mate_answers) {
+Hearing::Step Hearing::Poll(uint32_t mate_answers, Duration allowance) {
   const Duration pause = rounds_ == 0 || rounds_ >= kBriskRounds ? kRest : kBetweenRounds;
   if (hears_peers() || watch_.AwakeSince(probed_at_) < pause) return Step::kNothing;
   probed_at_ = watch_.awake();
@@ -24,7 +24,7 @@ Hearing::Step Hearing::Poll(uint32_t mate_answers) {
     return Step::kProbe;
   }
   rounds_answered_to_mate_ += answered_to_mate;
-  const bool lasted = !receiving_ || rounds_ > kBriskRounds;
+  const bool lasted = (!receiving_ && watch_.AwakeSince(heard_at_) > kQuietSpell + allowance) || rounds_ > kBriskRounds;
   if (rounds_answered_to_mate_ < kRoundsToConvict || !lasted) return Step::kProbeFromBoth;
   rounds_answered_to_mate_ = 0;
   return Step::kGiveWay;

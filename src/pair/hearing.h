@@ -24,8 +24,8 @@ class Hearing {
   }
   // An inquiry begins again when the standby gets its address back, without which it cannot probe.
   void SetMateCanProbe(bool can);
-  // `mate_answers` counts the answers that have reached the standby.
-  Step Poll(uint32_t mate_answers);
+  // `mate_answers` counts the answers that have reached the standby. `allowance` is for a network that stalls.
+  Step Poll(uint32_t mate_answers, Duration allowance);
 
   bool hears_peers() const;
 

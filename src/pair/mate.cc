@@ -4,7 +4,8 @@
 
 namespace hitless::pair {
 
-Mate::Mate(const Config& config, const Watch& watch, uint64_t process) : config_(config), watch_(watch) {
+Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
+    : config_(config), watch_(watch), allowance_(std::max<Duration>(config.patience - config.suspect_after, 0s)) {
   ours_.sent = {process, kLongAgo};
 }
 
@@ -15,6 +16,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
   const Heartbeat& heartbeat = std::get<0>(*decoded);
   const Stance& said = heartbeat.stance;
   if (said.member.side != Other(config_.side) || said.lease < 0s || said.lease > 1h) return false;
+  if (heartbeat.sent.at <= kLongAgo) return false;
 
   const bool answers_us = AnswersUs(heartbeat);
   if (heartbeat.sent.process != latest_.sent.process) {
@@ -23,10 +25,12 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
     former_process_ = latest_.sent.process;
     latest_ = {};
     sequences_ = {};
-    heard_at_ = {kLongAgo, kLongAgo};
+    heard_at_ = repeated_at_ = {kLongAgo, kLongAgo};
+    allowance_.ForgetStamps();
   }
 
   const auto index = static_cast<size_t>(network);
+  if (heartbeat.sequence == sequences_[index]) repeated_at_[index] = watch_.awake();
   if (heartbeat.sequence <= sequences_[index]) return true;
   sequences_[index] = heartbeat.sequence;
   if (answers_us) heard_at_[index] = watch_.awake();
@@ -34,7 +38,11 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
   if (heartbeat.sequence <= latest_.sequence) return true;
   latest_ = heartbeat;
   latest_arrived_at_ = watch_.now();
-  if (answers_us && said.lease > 0s && said.reading.record) {
+  if (!answers_us) return true;
+  hung_up_ = false;
+  allowance_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
+  allowance_.RaiseTo(watch_.now(), said.allowance);
+  if (said.lease > 0s && said.reading.record) {
     lease_held_ = {said.member.incarnation, said.reading.record->epoch, heartbeat.echo.at,
                    heartbeat.echo.at + said.lease};
   }
@@ -43,12 +51,14 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
 
 // Only a heartbeat that echoes a recent one of ours is a sign of life. Any other may be a recording.
 bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
-  const Duration recent = std::max<Duration>(1s, 2 * config_.suspect_after);
+  const Duration recent = std::max<Duration>(1s, 2 * std::max(config_.suspect_after, config_.patience));
   return heartbeat.echo.process == ours_.sent.process && heartbeat.echo.at <= watch_.now() &&
          heartbeat.echo.at > watch_.now() - recent;
 }
 
-std::optional<ByteView> Mate::PollHeartbeat(const Stance& stance) {
+std::optional<ByteView> Mate::PollHeartbeat(Stance stance) {
+  allowance_.OnSilence(silence());
+  stance.allowance = allowance();
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && stance == ours_.stance) return std::nullopt;
   ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, stance};
   if (stance.lease > 0s) {
@@ -62,7 +72,14 @@ std::optional<ByteView> Mate::PollHeartbeat(const Stance& stance) {
 
 Instant Mate::deadline() const {
   const Instant next_heartbeat = ours_.sent.at + config_.heartbeat_interval;
-  return alive() ? std::min(next_heartbeat, watch_.now() + (config_.suspect_after - silence())) : next_heartbeat;
+  const Duration until_silent = std::max(UntilSilent(Network::kLink), UntilSilent(Network::kManagement));
+  return until_silent > 0s ? std::min(next_heartbeat, watch_.now() + until_silent) : next_heartbeat;
+}
+
+Duration Mate::UntilSilent(Network network) const {
+  const Duration limit = config_.suspect_after + (hung_up_ ? 0s : allowance());
+  const Duration until_repeat_fades = limit - watch_.AwakeSince(repeated_at_[static_cast<size_t>(network)]);
+  return std::max(limit - Silence(network), std::min(until_repeat_fades, config_.patience - Silence(network)));
 }
 
 std::optional<Network> Mate::LogNetwork() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "pair/allowance.h"
 #include "pair/config.h"
 #include "pair/heartbeat.h"
 #include "pair/watch.h"
@@ -9,26 +10,33 @@ namespace hitless::pair {
 
 // What heartbeats tell of the other machine: whether it runs, over which networks, and the leases between us.
 //
-// Heartbeats are made by the thread that serves traffic, so they stop when it does.
+// Heartbeats are made by the thread that serves traffic, so they stop when it does. While that thread is late, others
+// repeat its last one. A repeat shows that the machine and the process are still there, and is believed for
+// Config::patience: by then the loop is hung. It renews no lease.
 class Mate {
  public:
   Mate(const Config& config, const Watch& watch, uint64_t process);
 
   // Returns false if it is malformed, or not from the other side.
   bool OnHeartbeat(Network network, ByteView bytes);
-  // The heartbeat to send on every network, if one is due or `stance` is news.
-  std::optional<ByteView> PollHeartbeat(const Stance& stance);
+  // The mate's host has closed a connection. So a silence from now on is not the network's, and gets no allowance.
+  void OnHungUp() { hung_up_ = true; }
+  // The heartbeat to send on every network, if one is due or `stance` is news. Call it when the mate's have been read.
+  std::optional<ByteView> PollHeartbeat(Stance stance);
   Instant deadline() const;
 
   // The last that it said, however long ago.
   const Stance& stance() const { return latest_.stance; }
+  // Of its loop.
   Duration silence() const { return std::min(Silence(Network::kLink), Silence(Network::kManagement)); }
-  bool alive() const { return silence() < config_.suspect_after; }
+  bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
+  // To be added to every limit on how long something may take to cross the network.
+  Duration allowance() const { return allowance_.At(watch_.now()); }
   bool IsAliveAs(Incarnation incarnation) const { return alive() && stance().member.incarnation == incarnation; }
   // It has been heard under another name, so whatever `incarnation` held in memory is gone.
   bool HasOutlived(Incarnation incarnation) const { return alive() && stance().member.incarnation != incarnation; }
 
-  bool Hears(Network network) const { return Silence(network) < config_.suspect_after; }
+  bool Hears(Network network) const { return UntilSilent(network) > 0s; }
   bool WorksBothWays(Network network) const { return Hears(network) && stance().hears[static_cast<size_t>(network)]; }
   // The network that can carry the log now, the link for choice.
   std::optional<Network> LogNetwork() const;
@@ -45,6 +53,7 @@ class Mate {
 
  private:
   Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[static_cast<size_t>(network)]); }
+  Duration UntilSilent(Network network) const;
   bool AnswersUs(const Heartbeat& heartbeat) const;
 
   const Config& config_;
@@ -55,6 +64,9 @@ class Mate {
   Instant latest_arrived_at_ = kLongAgo;
   std::array<uint64_t, 2> sequences_{};
   std::array<Instant, 2> heard_at_{kLongAgo, kLongAgo};
+  std::array<Instant, 2> repeated_at_{kLongAgo, kLongAgo};
+  Allowance allowance_;
+  bool hung_up_ = false;
   Lease lease_held_;
   Instant lease_granted_until_ = kLongAgo;
 

@@ -87,9 +87,9 @@ PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProg
   if (!context_.mate.alive()) return Trouble::kSilent;
   if (context_.mate.HasOutlived(gating_ ? *gating_ : follower->incarnation)) return Trouble::kRestarted;
   // The mate is alive, so the link gets the patience that a slow one does: a drop costs a whole catch-up.
-  if (!follower || context_.watch.AwakeSince(link_worked_at_) > context_.config.slow_standby) return Trouble::kNoLink;
-  if (follower->delay > context_.config.slow_standby)
-    return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
+  const Duration limit = context_.config.slow_standby + context_.mate.allowance();
+  if (!follower || context_.watch.AwakeSince(link_worked_at_) > limit) return Trouble::kNoLink;
+  if (follower->delay > limit) return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
   return Trouble::kNone;
 }
 

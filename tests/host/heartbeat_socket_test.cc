@@ -28,6 +28,16 @@ TEST_F(HeartbeatSocketTest, MateIsHeard) {
   EXPECT_TRUE(RunUntil([&] { return heard_ == Bytes{'x'}; }));
 }
 
+TEST_F(HeartbeatSocketTest, RepeatIsOfTheLatestHeartbeat) {
+  const auto receiver = Open(ConfigOf(Side::kB));
+  const auto sender = Open(ConfigOf(Side::kA));
+  sender->Repeat();
+  for (const char* heartbeat : {"x", "y", "z"}) sender->Send(AsBytes(heartbeat));
+  sender->Repeat();
+  EXPECT_TRUE(RunUntil([&] { return heard_ == Bytes{'x', 'y', 'z', 'z'}; }));
+  EXPECT_FALSE(log_.Has("heartbeat_refused"));
+}
+
 TEST_F(HeartbeatSocketTest, AnotherPairWithTheSameKeyIsRefused) {
   Config other = ConfigOf(Side::kA);
   other.pair = "other";

@@ -1,5 +1,6 @@
 """The `hitless` command, as an operator uses it, on a pair that lives on loopback addresses."""
 
+import ctypes
 import json
 import os
 import signal
@@ -13,6 +14,7 @@ import pytest
 
 HITLESS = os.environ["HITLESS"]
 NETWORK = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 
 CONFIGURATION = """
 pair = "test"
@@ -112,6 +114,18 @@ def test_primary_switches_over_before_it_stops(pair):
     assert pair.processes["a"].wait(5) == 0
     status = pair.status("b")
     assert (status["role"], status["reason"]) == ("primary", "switchover")
+
+
+def test_primary_whose_loop_hangs_is_waited_for_and_then_taken_over(pair):
+    # A debugger stops one thread, and the loop's is the first.
+    ptrace, loop = ctypes.CDLL(None).ptrace, pair.processes["a"].pid
+    if ptrace(PTRACE_SEIZE, loop, None, None) != 0:
+        pytest.skip("tracing is not permitted")
+    hung_at = time.monotonic()
+    assert ptrace(PTRACE_INTERRUPT, loop, None, None) == 0
+    os.waitpid(loop, 0)
+    until(lambda: "Now primary" in pair.log("b"))
+    assert 0.2 < time.monotonic() - hung_at < 3
 
 
 def test_busy_neighbours_cannot_hold_up_the_allocators_thread(pair):

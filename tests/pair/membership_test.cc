@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <memory>
 
 namespace hitless::pair {
@@ -43,11 +44,15 @@ struct Machine {
   Membership membership;
 
   bool running = true;
+  bool vouched_for = false;  // while not running: its sentinels repeat its last heartbeat
+  bool held_up = false;      // the network keeps its heartbeats for later
   bool heard = true;
   bool heard_on_link = true;
   bool reaches_arbiter = true;
   bool disk_full = false;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
+  Bytes last_heartbeat;
+  std::deque<Bytes> on_their_way;
 };
 
 class Pair : public testing::Test {
@@ -62,7 +67,21 @@ class Pair : public testing::Test {
   }
 
   void Turn(Machine& self, Machine& other) {
-    if (!self.running) return;
+    if (self.running) {
+      RunLoop(self, other);
+    } else if (self.vouched_for) {
+      self.on_their_way.push_back(self.last_heartbeat);
+    }
+    if (self.held_up) return;
+    for (const Bytes& heartbeat : std::exchange(self.on_their_way, {})) {
+      if (!self.heard || !other.running) return;
+      other.watch.Advance(world_.now);
+      if (self.heard_on_link) other.mate.OnHeartbeat(Network::kLink, heartbeat);
+      other.mate.OnHeartbeat(Network::kManagement, heartbeat);
+    }
+  }
+
+  void RunLoop(Machine& self, const Machine& other) {
     self.watch.Advance(world_.now);
     // The log is ideal: a follower that can be heard has everything.
     Progress progress;
@@ -83,10 +102,25 @@ class Pair : public testing::Test {
       self.arbiter.OnReply({request->id, world_.store});
     }
     const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
-    if (!heartbeat || !self.heard || !other.running) return;
-    other.watch.Advance(world_.now);
-    if (self.heard_on_link) other.mate.OnHeartbeat(Network::kLink, *heartbeat);
-    other.mate.OnHeartbeat(Network::kManagement, *heartbeat);
+    if (!heartbeat) return;
+    self.last_heartbeat.assign(heartbeat->begin(), heartbeat->end());
+    self.on_their_way.push_back(self.last_heartbeat);
+  }
+
+  // Flips `condition` for `duration`, and lets the pair settle.
+  void Flip(bool& condition, Duration duration) {
+    condition = !condition;
+    Run(duration);
+    condition = !condition;
+    Run(100ms);
+  }
+
+  // Stops A's loop, and returns how long B takes to become primary.
+  Duration TimeTakeover() {
+    a_->running = false;
+    const Instant failed_at = world_.now;
+    while (RoleOf(b_) != Role::kPrimary && world_.now < failed_at + 1s) Run(1ms);
+    return world_.now - failed_at;
   }
 
   static Role RoleOf(const std::unique_ptr<Machine>& machine) { return machine->membership.role(); }
@@ -105,12 +139,70 @@ TEST_F(Pair, FirstStartMakesAPrimaryAndBStandby) {
 }
 
 TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
-  a_->running = false;
-  const Instant failed_at = world_.now;
-  while (RoleOf(b_) != Role::kPrimary && world_.now < failed_at + 1s) Run(1ms);
+  EXPECT_LE(TimeTakeover(), a_->config.suspect_after + 3ms);
   EXPECT_LT(a_->membership.fence(), world_.now);
-  EXPECT_LE(world_.now - failed_at, a_->config.suspect_after + 3ms);
   EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
+}
+
+TEST_F(Pair, LateLoopOfEitherNodeIsNoFailure) {
+  const Reading before = world_.store;
+  a_->vouched_for = b_->vouched_for = true;
+  Flip(a_->running, 120ms);
+  Flip(b_->running, 120ms);
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, HungLoopIsTakenOverWhenPatienceEnds) {
+  a_->vouched_for = true;
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 4);
+}
+
+TEST_F(Pair, LateLoopLosesItsLeaseAndThenItsMachineIsMissedAtOnce) {
+  a_->vouched_for = true;
+  a_->running = false;
+  Run(100ms);
+  EXPECT_LT(a_->membership.fence(), world_.now);
+  a_->vouched_for = false;
+  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
+}
+
+TEST_F(Pair, ShortStallsOfTheNetworkPrepareBothNodesForLongOnes) {
+  const Reading before = world_.store;
+  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
+  Flip(b_->held_up, 200ms);
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, NoStallOfTheNetworkMakesATakeoverSlowerThanPatience) {
+  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 5);
+}
+
+TEST_F(Pair, MateThatHasHungUpGetsNoAllowance) {
+  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
+  b_->mate.OnHungUp();
+  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
+}
+
+TEST_F(Pair, AllowanceOutlivesARestartAndFadesInTenMinutes) {
+  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(1s);
+  EXPECT_GT(b_->mate.allowance(), 200ms);
+  for (int minute = 0; minute < 10; ++minute) {
+    world_.now += 1min;
+    Run(20ms);
+  }
+  EXPECT_EQ(b_->mate.allowance(), 0s);
+}
+
+TEST_F(Pair, PausesCutsAndLateLoopsEarnNoAllowance) {
+  Flip(b_->running, 100ms);
+  Flip(b_->heard, 100ms);
+  b_->vouched_for = true;
+  Flip(b_->running, 100ms);
+  EXPECT_EQ(a_->mate.allowance(), 0s);
+  EXPECT_EQ(b_->mate.allowance(), 0s);
 }
 
 TEST_F(Pair, LongOutageOfTheArbiterSlowsReadsButNotATakeover) {

@@ -7,24 +7,11 @@ namespace hitless::sim {
 
 // Each run has a few kinds of fault that it favours, so that unlikely combinations of them come up.
 Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), mostly_long_(dice_.Percent(30)) {
-  repertoire_ = {&Faults::Crash,
-                 &Faults::Crash,
-                 &Faults::PowerOff,
-                 &Faults::PowerOff,
-                 &Faults::Pause,
-                 &Faults::Pause,
-                 &Faults::Pause,
-                 &Faults::Cut,
-                 &Faults::Cut,
-                 &Faults::Isolate,
-                 &Faults::Storm,
-                 &Faults::ResetConnections,
-                 &Faults::Switchover,
-                 &Faults::LoseArbiter,
-                 &Faults::ResetArbiter,
-                 &Faults::HamperDisk,
-                 &Faults::KillApplication,
-                 &Faults::Overload};
+  repertoire_ = {
+      &Faults::Crash,        &Faults::Crash,      &Faults::PowerOff,         &Faults::PowerOff,   &Faults::Pause,
+      &Faults::Pause,        &Faults::Pause,      &Faults::HoldUpLoop,       &Faults::Cut,        &Faults::Cut,
+      &Faults::Isolate,      &Faults::Storm,      &Faults::ResetConnections, &Faults::Switchover, &Faults::LoseArbiter,
+      &Faults::ResetArbiter, &Faults::HamperDisk, &Faults::KillApplication,  &Faults::Overload};
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
@@ -86,6 +73,19 @@ void Faults::Pause(Machine& machine) {
     Mend([this, &machine, programs] {
       run_.Trace("fault", "the pause of {} ends", "AB"[Index(machine.side())]);
       for (Program* program : programs) program->Resume();
+    });
+  });
+}
+
+void Faults::HoldUpLoop(Machine& machine) {
+  Ambush(machine, [this, &machine] {
+    Gateway* gateway = machine.gateway();
+    if (!gateway) return;
+    Announce("loop held up", &machine);
+    gateway->HoldUpLoop();
+    Mend([this, &machine, gateway] {
+      run_.Trace("fault", "the loop of {} goes on", "AB"[Index(machine.side())]);
+      gateway->ReleaseLoop();
     });
   });
 }

@@ -19,6 +19,7 @@ class Faults {
   void Crash(Machine& machine);
   void PowerOff(Machine& machine);
   void Pause(Machine& machine);
+  void HoldUpLoop(Machine& machine);
   void Cut(Machine& machine);
   void Isolate(Machine& machine);
   void ResetConnections(Machine& machine);

@@ -137,6 +137,7 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
 void ReadFailover(Section& section, pair::Config& pair) {
   section.Read("heartbeat_interval_ms", pair.heartbeat_interval, 500us, 10s);
   section.Read("suspect_after_ms", pair.suspect_after, 2ms, 1min);
+  section.Read("patience_ms", pair.patience, 0ms, 1min);
   section.Read("slow_standby_ms", pair.slow_standby, 2ms, 1min);
   section.Read("afresh_after_ms", pair.afresh_after, 100ms, 24h * 365);
   if (pair.suspect_after < 3 * pair.heartbeat_interval) {

@@ -68,6 +68,7 @@ Settings SettingsOf(const Config& config) {
       {"arbiter", DigestOf(arbiter.kind, endpoints, pair.arbiter_poll, pair.arbiter_timeout)},
       {"arbiter login", DigestOf(arbiter.certificates, arbiter.user, arbiter.password_file)},
       {"failover", DigestOf(pair.heartbeat_interval, pair.suspect_after, pair.slow_standby, pair.afresh_after)},
+      {"failover.patience_ms", DigestOf(pair.patience)},  // apart, as a mate of the first version has no such key
       {"link", DigestOf(pair.link_fallback)},
       {"steering", DigestOf(pair.adoption, pair.shadowing)},
       {"journal", DigestOf(pair.journal_always, pair.journal_optional, pair.slow_journal, config.node.journal_slack)},

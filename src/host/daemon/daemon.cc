@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 
 #include "host/daemon/routes.h"
+#include "host/sentinels.h"
 #include "host/system/clock.h"
 #include "host/system/process.h"
 
@@ -34,6 +35,7 @@ absl::Status Daemon::Run(int stop_signals) {
   if (absl::Status status = admin_.Start(config_); !status.ok()) return status;
   PinCode();
   const Watch signals(loop_, stop_signals, Urgency::kControl, [&] { OnStopSignal(stop_signals); });
+  const Sentinels sentinels(gateway_.heartbeats(), config_.node.pair.heartbeat_interval, config_.realtime_priority);
   duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after, log_);
   log_.Write(Severity::kInfo, "started",
              fmt::format("Running as process {}, with {} shards.", getpid(), config_.shards));

@@ -34,6 +34,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   node::Node& node() { return node_; }
   PeerNetwork& peers() { return peers_; }
   Doorkeeper& doorkeeper() { return connections_.doorkeeper(); }  // for any thread
+  std::span<const std::unique_ptr<HeartbeatSocket>> heartbeats() const { return heartbeats_; }
   const kernel::Kernel& kernel() const { return *kernel_; }
 
  private:

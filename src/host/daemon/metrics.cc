@@ -74,6 +74,8 @@ void AddPair(const Report& report, Scrape& scrape) {
     scrape.Gauge("mate_heard", "Whether the mate's heartbeats arrive", status.mate_heard[network],
                  {{"network", kNetworkNames[network]}});
   }
+  scrape.Gauge("suspects_after_seconds", "Silence after which the mate now counts as gone",
+               Seconds(status.suspects_after));
   scrape.Gauge("arbiter_reachable", "Whether the arbiter answers", status.arbiter_reachable);
   scrape.Gauge("promised", "Whether the standby has promised not to promote", status.promised);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);

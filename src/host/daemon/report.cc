@@ -80,6 +80,7 @@ std::string Report::ToJson() const {
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
       {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
+      {"suspects_after_ms", Milliseconds(status.suspects_after)},
       {"log_network", status.log_network ? Json(Name(kNetworkNames, *status.log_network)) : Json()},
       {"arbiter_reachable", status.arbiter_reachable},
       {"promised", status.promised},

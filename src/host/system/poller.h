@@ -21,6 +21,7 @@ class Poller {
 
   void Wake();  // from any thread; never blocks
   void Stop();  // waits for the step under way
+  pthread_t thread() { return thread_.native_handle(); }
 
  private:
   void Run(const std::vector<int>& descriptors, const Step& step);

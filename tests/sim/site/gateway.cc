@@ -248,15 +248,38 @@ void Gateway::ProbeSegment() {
 }
 
 void Gateway::SendHeartbeat(pair::Network network, ByteView heartbeat) {
-  Do(Effect::kAny, [this, network, bytes = Copy(heartbeat)]() mutable {
-    const Path path{WireOf(network), PlaceOf(machine_.side()), PlaceOf(Other(machine_.side()))};
-    fabric_.Carry(path, [machine = machine_.mate, network, bytes = std::move(bytes)]() mutable {
-      Gateway* mate = machine->gateway();
-      if (!mate) return;
-      mate->Post(Source::kHeartbeats, [mate, network, bytes = std::move(bytes)] {
-        mate->node_->OnHeartbeat(mate->machine_.now(), network, bytes);
-      });
+  Do(Effect::kAny, [this, network, bytes = Copy(heartbeat)] { Transmit(network, last_heartbeats_[network] = bytes); });
+}
+
+void Gateway::Transmit(pair::Network network, Bytes heartbeat) {
+  const Path path{WireOf(network), PlaceOf(machine_.side()), PlaceOf(Other(machine_.side()))};
+  fabric_.Carry(path, [machine = machine_.mate, network, bytes = std::move(heartbeat)]() mutable {
+    Gateway* mate = machine->gateway();
+    if (!mate) return;
+    mate->Post(Source::kHeartbeats, [mate, network, bytes = std::move(bytes)] {
+      mate->node_->OnHeartbeat(mate->machine_.now(), network, bytes);
     });
+  });
+}
+
+void Gateway::HoldUpLoop() {
+  Pause();
+  ++loop_hold_ups_;
+  KeepWatch();
+}
+
+void Gateway::ReleaseLoop() {
+  --loop_hold_ups_;
+  Resume();
+}
+
+void Gateway::KeepWatch() {
+  run_.After(machine_.config.pair.heartbeat_interval, [this] {
+    if (!alive() || loop_hold_ups_ == 0) return;
+    if (const bool process_runs = pauses() == loop_hold_ups_; process_runs) {
+      for (const auto& [network, heartbeat] : last_heartbeats_) Transmit(network, heartbeat);
+    }
+    KeepWatch();
   });
 }
 

@@ -24,6 +24,9 @@ class Gateway final : public Program, private node::Environment {
   void AskForSwitchover();
   void SetBacklogged(bool backlogged);
   void ResetConnections(Wire wire);
+  // A pause of the loop alone: the host's sentinels go on repeating its last heartbeats.
+  void HoldUpLoop();
+  void ReleaseLoop();
 
   // From the `count`th next such effect on, nothing that the node does in that turn happens until it is resumed.
   // `spring` is called at the end of the turn, to pause or kill it. So a fault can fall between a check and a send.
@@ -59,6 +62,8 @@ class Gateway final : public Program, private node::Environment {
   void Dial(ConnectionId id, Wire wire);
   void Adopt(ConnectionId id, std::shared_ptr<StreamEnd> end, Source source);
   void PostClosed(ConnectionId id, Source source);
+  void KeepWatch();
+  void Transmit(pair::Network network, Bytes heartbeat);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
   uint64_t Next() override { return run_.dice.Next(); }
@@ -81,6 +86,8 @@ class Gateway final : public Program, private node::Environment {
   std::string name_;
   std::optional<Trap> trap_;
   std::optional<uint64_t> whole_journal_;
+  std::map<pair::Network, Bytes> last_heartbeats_;
+  int loop_hold_ups_ = 0;
   bool holding_ = false;
   bool has_just_retired_ = false;
   bool was_following_ = false;

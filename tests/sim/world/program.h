@@ -21,6 +21,7 @@ class Program {
   void Pause() { ++pauses_; }
   void Resume();
   bool alive() const { return alive_; }
+  int pauses() const { return pauses_; }
 
  protected:
   // Returns when it wants the next.

@@ -1,0 +1,30 @@
+#include "pair/allowance.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hitless::pair {
+namespace {
+
+// A network's stalls have a long tail, and the short ones are the warning; see journal/detection.md.
+constexpr int kAllowancePerDelay = 8;
+constexpr int kFadingTimePerAllowance = 2500;  // so 240 ms last ten minutes
+
+}  // namespace
+
+void Allowance::OnHeartbeat(Instant now, Instant sent_at) {
+  const Duration waited = std::exchange(waited_between_, std::exchange(waited_, 0s));
+  const Instant before_silence = std::exchange(sent_at_[0], std::exchange(sent_at_[1], sent_at));
+  if (before_silence == kLongAgo || sent_at < before_silence || sent_at - waited >= before_silence) return;
+  RaiseTo(now, kAllowancePerDelay * std::min(waited - (sent_at - before_silence), most_));
+}
+
+void Allowance::RaiseTo(Instant now, Duration allowance) {
+  gone_at_ = std::max(gone_at_, now + kFadingTimePerAllowance * std::clamp<Duration>(allowance, 0s, most_));
+}
+
+Duration Allowance::At(Instant now) const {
+  return std::chrono::floor<std::chrono::milliseconds>((std::max(gone_at_, now) - now) / kFadingTimePerAllowance);
+}
+
+}  // namespace hitless::pair

@@ -13,7 +13,7 @@ association had closed, would deliver that DATA twice. RFC 9260 allows that with
 
 Only the last was built. Stamps are ordered without comparing clocks. When a tombstone is forgotten, the floor rises to
 its stamp, and every cookie at or under the floor is stale. So the bound costs at worst a repeated handshake, and only
-if 4,096 associations close, one of them opened since, between a cookie's making and its echo.
+if 4,096 associations close, one of them opened by a later cookie, between a cookie's making and its echo.
 
 **The cost.** A predecessor's cookie has no known age, so it lives for one lifetime from the takeover, however old it
 is. If it was ever used, the tombstones or the floor still stop it.

@@ -14,6 +14,10 @@ namespace {
 // from our INIT, with data outstanding, never sends on the new one.
 constexpr Duration kBeforeFirstDial = 1500ms;
 
+// A peer fast-retransmits what it lost at an adopted address only while it goes on sending there. Set-Primary still
+// comes well before its first timeout, in case the network has not heeded the adoption.
+constexpr Duration kBeforeSteeringIfAdopted = 500ms;
+
 using replication::LogIndex;
 
 // Input waits in the kernel while this much is uncommitted.
@@ -46,6 +50,9 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now());
+  if (term_.reason == pair::Reason::kTakeover && context_.config.pair.adoption) {
+    engine_->DeferSteering(context_.watch.now() + kBeforeSteeringIfAdopted);
+  }
   const bool inherits_nothing = term_.reason == pair::Reason::kFirstStart || term_.reason == pair::Reason::kAfresh;
   if (inherits_nothing && !context_.config.pair.single) engine_->DeferDials(context_.watch.now() + kBeforeFirstDial);
 }
@@ -129,6 +136,7 @@ Instant Primary::ProcessQueued() {
 
 Instant Primary::FlushEngine() {
   Listen();
+  engine_->SetMateServes(context_.watch.now(), MateServes());
   if (context_.packets_backlogged) return kNever;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now()) : kNever;
@@ -176,7 +184,7 @@ Instant Primary::EndTurn() {
 void Primary::PassBarrier() {
   const Instant confirmed_at = context_.membership.confirmed_at();
   if (barrier_.oldest() >= confirmed_at) return;
-  // While the refusal of an INIT waited, the peer may have repeated it with success.
+  // While a denial waited, the peer may have completed its handshake.
   barrier_.DropIf(
       [&](const sctp::Datagram& denial) { return sctp::ReachesAssociation(log_.replica().associations, denial); });
   barrier_.Pass(confirmed_at, gate_);
@@ -230,14 +238,16 @@ bool Primary::Release() {
 void Primary::Transmit(sctp::Datagram datagram) {
   const Side side = context_.config.pair.side;
   if (!IsOwn(datagram.route.local)) {
-    const pair::Stance& mate = context_.mate.stance();
-    const bool mate_can =
-        session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
-    if (mate_can && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
+    if (MateServes() && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
     const IpAddress* const own = sctp::ServiceAddress(context_.config.sctp, side, datagram.route.remote.family());
     if (own && !context_.steering.Holds(Other(side))) datagram.route.local = *own;
   }
   context_.environment.SendPacket(datagram);
+}
+
+bool Primary::MateServes() const {
+  const pair::Stance& mate = context_.mate.stance();
+  return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
 }
 
 bool Primary::IsOwn(const IpAddress& address) const {

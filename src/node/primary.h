@@ -61,6 +61,7 @@ class Primary final : private sctp::PacketSink {
   // Returns whether any output left.
   bool Release();
   void Transmit(sctp::Datagram datagram);
+  bool MateServes() const;
   bool IsOwn(const IpAddress& address) const;
 
   pair::PrimaryRules& rules() const { return *context_.membership.primary(); }

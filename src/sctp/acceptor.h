@@ -1,12 +1,13 @@
 #pragma once
 
 #include "sctp/cookie.h"
+#include "sctp/recent_tags.h"
 #include "sctp/roster.h"
 
 namespace hitless::sctp {
 
 // The passive side of the handshake, with its collisions and restarts (RFC 9260, 5.1 and 5.2).
-// It keeps and allocates nothing for an INIT.
+// It allocates nothing for an INIT, and needs nothing that it kept.
 class Acceptor {
  public:
   Acceptor(Context& context, Roster& roster) : context_(context), roster_(roster) {}
@@ -15,6 +16,12 @@ class Acceptor {
   const Tcb* OnInit(const Incoming& incoming);
   // Returns the association that the rest of the packet is for, if there is one.
   const Tcb* OnCookieEcho(const Incoming& incoming);
+
+  // Whether the packet's sender may be waiting for our COOKIE ACK.
+  bool MayBeOpening(const Incoming& incoming) const {
+    return offered_.MayContain(incoming.header.tag, context_.now) &&
+           !context_.store.tombstones().Find(incoming.identity().key());
+  }
 
  private:
   // Who gets an association, and on what terms.
@@ -42,6 +49,7 @@ class Acceptor {
 
   Context& context_;
   Roster& roster_;
+  RecentTags offered_;
   Bytes scratch_;
 };
 

@@ -44,6 +44,9 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   if (!context_.store.table().IsFree(existing ? existing->id : AssociationId{}, control.identity, control.addresses)) {
     return RefuseCookie(incoming, "a cookie that names another association's address");
   }
+  // Only in a collision do several cookies have one tag. Otherwise a stamp later than the cookie's own would, when the
+  // tombstone is forgotten, make stale every cookie that had waited behind this one.
+  const CookieStamp stamp = existing && !existing->is_up() ? context_.stamp() : cookie.stamp;
   if (existing && existing->is_up()) {
     control.restart_of = existing->id;
     roster_.Close(*existing, {CloseReason::kPeerRestarted, "the peer restarted"});
@@ -51,7 +54,7 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   } else {
     control.id = existing ? existing->id : context_.store.next_id();
   }
-  return &roster_.Establish(std::move(image));
+  return &roster_.Establish(std::move(image), stamp);
 }
 
 bool Acceptor::IsFresh(const Incoming& incoming, const Cookie& cookie, const PeerGroup& group) {

@@ -95,6 +95,7 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
       .proposal = collision ? Proposal::Of(*existing) : Proposal::Draw(context_, incoming.endpoint(), group),
       .offer = offer};
   cookie.Seal(context_.store.secret(), scratch_);
+  offered_.Add(cookie.proposal.identity.local_tag, context_.now);
   ++context_.counters.inits_answered;
   context_.Reply(incoming, offer.tag, [&](wire::Writer& writer) {
     writer.NestChunk(ChunkType::kInitAck, 0, [&] {

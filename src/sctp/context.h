@@ -32,7 +32,9 @@ struct Context {
   Epoch epoch;
   Instant started;
   Instant now;
-  Bytes packet;  // the one being built
+  Instant steer_from = kLongAgo;
+  Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
+  Bytes packet;                        // the one being built
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
 
   CookieStamp stamp() const { return {epoch, now - started}; }

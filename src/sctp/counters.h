@@ -34,6 +34,7 @@ struct Counters {
   uint64_t retransmission_timeouts = 0;
   uint64_t path_failures = 0;
   uint64_t set_primary_requests = 0;
+  uint64_t invitations = 0;
 
   // Calls visit(name, help, value) for each.
   static void Each(auto& self, auto&& visit) {
@@ -68,6 +69,7 @@ struct Counters {
     visit("retransmission_timeouts", "Losses found by the retransmission timer", self.retransmission_timeouts);
     visit("path_failures", "Peer addresses found unreachable", self.path_failures);
     visit("set_primary_requests", "Peers asked to change their primary path", self.set_primary_requests);
+    visit("invitations", "Requests that a peer probe the standby's address", self.invitations);
   }
 };
 

@@ -8,6 +8,14 @@ namespace hitless::sctp {
 
 using wire::ChunkType;
 
+namespace {
+
+bool IsLoneHeartbeat(const wire::Chunks& chunks) {
+  return !chunks.empty() && chunks.front().type() == ChunkType::kHeartbeat && chunks.without_front().empty();
+}
+
+}  // namespace
+
 void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   ++context_.counters.packets_received;
   if (!wire::HasValidChecksum(datagram.packet)) {
@@ -56,6 +64,10 @@ void Dispatcher::Dispatch(Incoming& incoming) {
 }
 
 void Dispatcher::OnUnknownTag(const Incoming& incoming) {
+  // With quick failover, usrsctp sends a heartbeat behind a repeated COOKIE ECHO. It can overtake, since cookies have a
+  // queue of their own, and an ABORT would end the attempt just as we accept it.
+  if (IsLoneHeartbeat(incoming.chunks) && acceptor_.MayBeOpening(incoming)) return;
+
   const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
   const wire::Chunk chunk = incoming.chunks.front();
   if (!tcb || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) return AnswerOutOfTheBlue(context_, incoming);
@@ -74,9 +86,19 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
 }
 
 void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
+  const bool repeat = IsFirstProbe(tcb, incoming);
   LearnFrom(tcb, incoming);
-  if (incoming.arrival == Arrival::kAnsweredByStandby) return;
-  if (const Outcome outcome = roster_.Attend(tcb).OnPacket(incoming)) roster_.Close(tcb, *outcome);
+  for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
+    if (const Outcome outcome = roster_.Attend(tcb).OnPacket(incoming)) return roster_.Close(tcb, *outcome);
+  }
+}
+
+// Such a heartbeat is answered twice. If the answer were lost we could not tell, and until its next probe, which can be
+// a minute away, the peer would not obey Set-Primary.
+bool Dispatcher::IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const {
+  if (!tcb.steering.offered || !IsLoneHeartbeat(incoming.chunks)) return false;
+  const auto side = SideOf(context_.config, incoming.route.local);
+  return side && !tcb.steering.HasReached(*side);
 }
 
 void Dispatcher::LearnFrom(const Tcb& tcb, const Incoming& incoming) {

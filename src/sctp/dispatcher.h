@@ -19,6 +19,7 @@ class Dispatcher {
   void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);
   void Deliver(const Tcb& tcb, const Incoming& incoming);
+  bool IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const;
   void LearnFrom(const Tcb& tcb, const Incoming& incoming);
 
   Context& context_;

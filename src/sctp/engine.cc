@@ -5,6 +5,7 @@
 #include "sctp/addresses.h"
 #include "sctp/dialer.h"
 #include "sctp/dispatcher.h"
+#include "sctp/invitation_sweep.h"
 #include "sctp/prefetch.h"
 #include "sctp/takeover_sweep.h"
 
@@ -23,6 +24,7 @@ struct Engine::Parts {
   Dialer dialer{context, initiator};
   Dispatcher dispatcher{context, roster, initiator};
   TakeoverSweep sweep{context, roster, initiator};
+  InvitationSweep invitation_sweep{context, roster};
   AssociationId last_probed;
 };
 
@@ -64,12 +66,12 @@ void Engine::OnWindowOpened(AssociationId id) {
 
 Instant Engine::Flush(Instant now) {
   parts_->context.now = now;
-  // In this order: the sweep wakes associations, and those that end are dialled again.
-  const Instant sweep = parts_->sweep.Step();
+  // In this order: the sweeps wake associations, and those that end are dialled again.
+  const Instant sweeps = std::min(parts_->sweep.Step(), parts_->invitation_sweep.Step());
   const Instant associations = parts_->roster.Flush();
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
-  return std::max(now, std::min({sweep, associations, dials, parts_->initiator.deadline()}));
+  return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));
 }
 
 void Engine::Reconfigure(Instant now) {
@@ -78,6 +80,16 @@ void Engine::Reconfigure(Instant now) {
 }
 
 void Engine::DeferDials(Instant until) { parts_->dialer.WaitUntil(until); }
+
+void Engine::DeferSteering(Instant until) { parts_->context.steer_from = until; }
+
+void Engine::SetMateServes(Instant now, bool serves) {
+  Context& context = parts_->context;
+  if (serves == (context.mate_serves_since != kNever)) return;
+  context.now = now;
+  context.mate_serves_since = serves ? now : kNever;
+  if (serves) parts_->invitation_sweep.Begin();
+}
 
 void Engine::ProbePeers(Instant now, Side from) {
   constexpr size_t kPeers = 3;

@@ -43,6 +43,10 @@ class Engine {
   void ProbePeers(Instant now, Side from);
   // No configured dial is made before then.
   void DeferDials(Instant until);
+  // No peer is asked to change its primary path before then.
+  void DeferSteering(Instant until);
+  // Whether what peers send to the mate's address reaches us through the mate.
+  void SetMateServes(Instant now, bool serves);
 
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;
 

@@ -78,7 +78,7 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   if (chunk.type() == ChunkType::kInitAck && !echoed) {
     OnInitAck(tcb, incoming);
   } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
-    roster_.Establish(tcb.ToImage());
+    roster_.Establish(tcb.ToImage(), context_.stamp());
     return true;
   } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {
     // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.

@@ -21,10 +21,10 @@ Roster::Entry* Roster::FindEntry(AssociationId id) const {
 
 Roster::Entry& Roster::Add(const Tcb& tcb) { return *(entries_[tcb.id] = std::make_unique<Entry>(context_, tcb)); }
 
-const Tcb& Roster::Establish(Image image) {
+const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   const AssociationId id = image.control.id;
   image.control.state = State::kEstablished;
-  image.control.cookie_stamp = context_.stamp();
+  image.control.cookie_stamp = cookie_stamp;
   image.control.peer_cookie = {};
   context_.recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *context_.store.table().Find(id);

@@ -15,7 +15,8 @@ class Roster {
       : context_(context), on_closed_(std::move(on_closed)), wheel_(context.now) {}
 
   // Records that the association is established, and brings it to life.
-  const Tcb& Establish(Image image);
+  // No cookie that could open it is younger than `cookie_stamp`.
+  const Tcb& Establish(Image image, CookieStamp cookie_stamp);
   // Returns the association, resuming it if need be, and flushes it at the end of this turn.
   Association& Attend(const Tcb& tcb, uint8_t repeats_if_resumed = 2);
   const Association* Find(AssociationId id) const;

@@ -2,16 +2,20 @@
 
 #include "sctp/bundler.h"
 #include "sctp/ending.h"
+#include "sctp/invitations.h"
 #include "sctp/paths.h"
 #include "wire/asconf.h"
 
 namespace hitless::sctp {
 
 // Asks the peer to make our side's address its primary whenever it is not known to be (RFC 5061, 5.1 and 5.4).
-// It never deletes the other address: that strands messages in Linux, and the mate will want it back.
+// The same request carries any invitation to the mate's address. That part is no fact: a successor repeats the request
+// without it, and the peer carries out whichever version it sees first.
+// An address that the peer has used is never deleted: that strands messages in Linux, and the mate will want it back.
 class Steerer {
  public:
-  Steerer(Context& context, const Tcb& tcb, Paths& paths) : context_(context), tcb_(tcb), paths_(paths) {}
+  Steerer(Context& context, const Tcb& tcb, Paths& paths)
+      : context_(context), tcb_(tcb), paths_(paths), invitations_(context.now) {}
 
   Outcome OnAck(const wire::Asconf& ack);
   // The peer has reported that it does not know the chunk after all.
@@ -20,16 +24,22 @@ class Steerer {
   void Repeat() { retransmit_at_ = kNever; }
 
   void Flush(Bundler& bundler);
-  Instant deadline() const { return retransmit_at_; }
+  Instant deadline() const { return tcb_.steering.requested ? retransmit_at_ : NextRequestAt(); }
 
  private:
+  Instant NextInvitationAt() const;
+  Instant NextRequestAt() const;
+  void BeginRequest();
+  void WriteRequest(Bundler& bundler, const IpAddress& primary);
   void Conclude(bool obeyed);
   const IpAddress* AddressOf(Side side) const;
 
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
-  Instant retransmit_at_ = kNever;  // T-4
+  Invitations invitations_;
+  Instant retransmit_at_ = kNever;                           // T-4
+  Invitations::Kind invitation_ = Invitations::Kind::kNone;  // in the request that is unanswered
   uint8_t timeouts_ = 0;
 };
 

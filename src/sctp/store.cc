@@ -133,7 +133,7 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
   const wire::CommonHeader header = wire::Packet::Parse(outgoing.packet).value().header;
   const Tcb* const tcb = store.table().FindByEndpoint(
       {outgoing.route.remote, header.destination_port, header.source_port, outgoing.route.transport});
-  return tcb && tcb->is_up() && tcb->identity.peer_tag == header.tag;
+  return tcb && tcb->is_up() && (tcb->identity.peer_tag == header.tag || tcb->identity.local_tag == header.tag);
 }
 
 bool operator==(const Store& a, const Store& b) {

@@ -89,7 +89,7 @@ class Store {
   size_t queues_lacking_ = 0;
 };
 
-// Whether a packet of ours bears the peer's tag of an association that is up, so that the peer would act on it.
+// Whether a packet of ours bears either tag of an association that is up, so that the peer would act on it.
 bool ReachesAssociation(const Store& store, const Datagram& outgoing);
 
 // Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,

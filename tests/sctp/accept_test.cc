@@ -1,3 +1,4 @@
+#include "sctp/recent_tags.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {
@@ -175,6 +176,61 @@ TEST_P(Accept, CookieStaysDeadWhenItsTombstoneIsForgotten) {
   EXPECT_EQ(peer.Take(), Lines{"ERROR cause 3"});
   EXPECT_EQ(gateway.store().table().size(), 0u);
   EXPECT_EQ(gateway.store().tombstones().oldest_first().size(), Tombstones::kLimit);
+}
+
+TEST_P(Accept, ForgottenTombstoneSparesTheCookiesThatWaitedBehindItsOwn) {
+  MaybeHandOver();
+  ScriptedPeer ahead(gateway);
+  ahead.port = 6000;
+  for (ScriptedPeer* const dialler : {&ahead, &peer}) {
+    dialler->SendWithTag({}, dialler->Init());
+    dialler->Take();
+    gateway.Advance(1ms);
+  }
+  ahead.Send(ahead.CookieEcho());
+  ahead.Send(ahead.Plain(kAbort));
+  for (size_t i = 0; i < Tombstones::kLimit; ++i) {
+    ahead.Connect();
+    ahead.Send(ahead.Plain(kAbort));
+  }
+  peer.Send(peer.CookieEcho());
+  EXPECT_EQ(peer.Take(kCookieAck).size(), 1u);
+}
+
+TEST_P(Accept, HeartbeatThatOvertakesItsCookieIsNotAborted) {
+  MaybeHandOver();
+  peer.route.local = own_address();
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  gateway.Advance(RecentTags::kGeneration);
+  peer.Send(peer.Heartbeat());
+  peer.Send(peer.CookieEcho());
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ACK"});
+}
+
+TEST_P(Accept, HeartbeatIsAbortedOnceItsAssociationHasEndedOrNoCookieCame) {
+  MaybeHandOver();
+  Connect();
+  peer.Send(peer.Plain(kAbort));
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(), Lines{"ABORT"});
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  gateway.Advance(2 * RecentTags::kGeneration);
+  peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(), Lines{"ABORT"});
+}
+
+TEST_P(Accept, AbortThatWaitsAtTheBarrierIsOvertakenByTheHandshake) {
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  MaybeHandOver();
+  peer.Send(peer.Data(1, "early"));
+  ASSERT_EQ(peer.Take(), Lines{"ABORT"});
+  const SentPacket abort = peer.taken[0];
+  EXPECT_FALSE(ReachesAssociation(gateway.store(), {abort.route, abort.bytes}));
+  peer.Send(peer.CookieEcho());
+  EXPECT_TRUE(ReachesAssociation(gateway.store(), {abort.route, abort.bytes}));
 }
 
 TEST_P(Accept, RestartEndsOneAssociationAndOpensAnother) {

@@ -5,6 +5,7 @@ namespace hitless::sctp::testing {
 namespace {
 
 using enum wire::ParameterType;
+using Requests = std::vector<wire::ParameterType>;
 
 class Asconf : public EngineTest {
  protected:
@@ -24,11 +25,11 @@ class Asconf : public EngineTest {
       });
     };
   }
-  Script Ack(wire::AsconfSerial serial, bool refuse = false) const {
+  Script Ack(wire::AsconfSerial serial, std::optional<wire::ParameterType> refused = std::nullopt) const {
     return [=](wire::Writer& writer) {
       writer.NestChunk(kAsconfAck, 0, [&] {
         writer.Put32(serial.value);
-        if (refuse) writer.PutParameter(kErrorIndication, Bytes(4));
+        if (refused) writer.NestParameter(kErrorIndication, [&] { writer.Put32(static_cast<uint32_t>(*refused)); });
       });
     };
   }
@@ -48,6 +49,32 @@ class Asconf : public EngineTest {
     peer.SendAuthenticated(Ack(TakeSetPrimary().first));
     gateway.Advance(1200ms);
     peer.Take();
+  }
+  // Answers the ASCONF that the gateway has just sent, if it has, and returns what that asked about the mate's address.
+  Requests AnswerInvitation(std::optional<wire::ParameterType> refused = std::nullopt) {
+    if (peer.Take(kAsconf).empty()) return {};
+    const wire::Asconf asconf = *wire::Asconf::Parse(peer.Last(kAsconf));
+    Requests requests;
+    for (const wire::Parameter request : asconf.parameters.without_front()) {
+      const ByteView address = wire::AsconfParameter::Parse(request)->body;
+      if (*wire::ParseAddress({address}) != own_address()) requests.push_back(request.type());
+    }
+    peer.SendAuthenticated(Ack(asconf.serial, refused));
+    return requests;
+  }
+  void SetMateServes(bool serves) {
+    gateway.engine().SetMateServes(gateway.now(), serves);
+    gateway.Flush();
+  }
+  // With a handover, the peer dials the machine that is primary afterwards.
+  void ConnectWithoutReachingTheMate() {
+    MaybeHandOver();
+    Connect();
+  }
+  void ProbeTheMate() {
+    peer.route.local = own_address() == kSideA ? kSideB : kSideA;
+    peer.Send(peer.Heartbeat(), Arrival::kAnsweredByStandby);
+    peer.route.local = own_address();
   }
   std::vector<int> TakeRefusals() {
     peer.Take();
@@ -104,11 +131,92 @@ TEST_P(Asconf, PeerThatRefusesIsNotAskedAgain) {
   MaybeHandOverAndObey();
   gateway.HandOver();
   gateway.Flush();
-  peer.SendAuthenticated(Ack(TakeSetPrimary().first, true));
+  peer.SendAuthenticated(Ack(TakeSetPrimary().first, kSetPrimary));
   gateway.HandOver();
   gateway.Advance(5s);
   EXPECT_EQ(peer.Take(kAsconf), Lines{});
   EXPECT_FALSE(Status().offers_set_primary);
+}
+
+TEST_P(Asconf, DeferredSteeringComesByItself) {
+  Connect();
+  MaybeHandOverAndObey();
+  gateway.HandOver();
+  gateway.engine().DeferSteering(gateway.now() + 500ms);
+  gateway.Advance(499ms);
+  EXPECT_EQ(peer.Take(kAsconf), Lines{});
+  gateway.Advance(5ms);
+  EXPECT_EQ(TakeSetPrimary().second, own_address());
+}
+
+TEST_P(Asconf, PeerThatMissedTheMateIsInvitedWhenItReturnsUntilItProbes) {
+  ConnectWithoutReachingTheMate();
+  gateway.Advance(5s);
+  EXPECT_EQ(AnswerInvitation(), Requests{});
+  SetMateServes(true);
+  EXPECT_EQ(AnswerInvitation(), Requests{kAddAddress});
+  gateway.Advance(110ms);
+  EXPECT_EQ(AnswerInvitation(), (Requests{kDeleteAddress, kAddAddress}));
+  ProbeTheMate();
+  gateway.Advance(10s);
+  EXPECT_EQ(AnswerInvitation(), Requests{});
+  EXPECT_EQ(Status().peer_primary, gateway.config.side);
+}
+
+TEST_P(Asconf, PeerThatProbesByItselfIsNotInvited) {
+  ConnectWithoutReachingTheMate();
+  SetMateServes(true);
+  gateway.Advance(400ms);
+  ProbeTheMate();
+  gateway.Advance(10s);
+  EXPECT_EQ(peer.Take(kAsconf), Lines{});
+}
+
+TEST_P(Asconf, PeerThatCannotReachTheMateIsInvitedFourTimesForEachReturn) {
+  ConnectWithoutReachingTheMate();
+  for (int returns = 0; returns < 2; ++returns) {
+    SetMateServes(true);
+    int invitations = 0;
+    for (int step = 0; step < 100; ++step) {
+      gateway.Advance(100ms);
+      invitations += !AnswerInvitation().empty();
+    }
+    EXPECT_EQ(invitations, 4);
+    SetMateServes(false);
+  }
+}
+
+TEST_P(Asconf, PeerThatRefusesToAddIsNeverAskedToDeleteButStillSteered) {
+  ConnectWithoutReachingTheMate();
+  SetMateServes(true);
+  gateway.Advance(510ms);
+  EXPECT_EQ(AnswerInvitation(kAddAddress), Requests{kAddAddress});
+  gateway.Advance(10s);
+  EXPECT_EQ(peer.Take(kAsconf), Lines{});
+  gateway.HandOver();
+  gateway.Flush();
+  EXPECT_EQ(TakeSetPrimary().second, own_address());
+}
+
+TEST_P(Asconf, SuccessorFinishesARequestWithoutDeletingItsOwnAddress) {
+  ConnectWithoutReachingTheMate();
+  SetMateServes(true);
+  gateway.Advance(510ms);
+  AnswerInvitation();
+  gateway.Advance(110ms);
+  const auto unanswered = TakeSetPrimary();
+  gateway.HandOver();
+  gateway.Flush();
+  EXPECT_EQ(TakeSetPrimary(), unanswered);
+  EXPECT_FALSE(wire::Asconf::Parse(peer.Last(kAsconf))->parameters.Find(kDeleteAddress));
+}
+
+TEST_P(Asconf, FirstProbeOfAnAddressIsAnsweredOnceMore) {
+  ConnectWithoutReachingTheMate();
+  ProbeTheMate();
+  EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
+  ProbeTheMate();
+  EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 0u);
 }
 
 TEST_P(Asconf, AckOfWhatWasNeverSentAborts) {

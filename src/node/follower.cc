@@ -17,6 +17,12 @@ void Follower::BeginSnapshot() {
   snapshot_.emplace(*this, log_.replica());
 }
 
+size_t Follower::snapshot_size() const {
+  constexpr size_t kImageSize = 256;
+  const sctp::Store& store = log_.replica().associations;
+  return store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize;
+}
+
 void Follower::Add(const sctp::Fact& fact) {
   if (snapshot_) snapshot_->associations.Before(fact);
   if (!lacks_) lacks_ = log_.latest();

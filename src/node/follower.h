@@ -27,6 +27,8 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder {
 
   replication::LogIndex Holds() const { return feed_.Holds(log_.latest()); }
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
+  // Of one that began now, roughly.
+  size_t snapshot_size() const;
   bool wants_turn() const { return snapshot_ && feed_.snapshot_allowance() > 0; }
   replication::Feed& feed() { return feed_; }
   const replication::Feed& feed() const { return feed_; }

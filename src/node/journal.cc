@@ -60,10 +60,7 @@ void Journal::Write(const replication::JournalEntry& entry, Position position) {
 }
 
 bool Journal::WorthCompacting() const {
-  constexpr size_t kImageSize = 256;  // roughly
-  const sctp::Store& store = log_.replica().associations;
-  const size_t described = store.inbound_bytes() + store.outbound_bytes() + store.associations() * kImageSize;
-  return segment_size_ > 2 * described + context_.config.journal_slack;
+  return segment_size_ > 2 * follower_->snapshot_size() + context_.config.journal_slack;
 }
 
 void Journal::OnSynced(uint64_t ticket) {

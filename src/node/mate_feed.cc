@@ -52,7 +52,8 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released) const 
           .has_snapshot = follower_.has_snapshot(),
           .holds_released = follower_.Holds() >= released,
           .delay = follower_.feed().Delay(context_.watch.awake()),
-          .backlog = follower_.feed().backlog()};
+          .backlog = follower_.feed().backlog(),
+          .snapshot_size = follower_.snapshot_size()};
 }
 
 }  // namespace hitless::node

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kCandidateBacklogLimit = 64 * kMiB;
 constexpr Duration kCandidatePatience = 10s;  // without one acknowledgement; the transfer as a whole has no limit
+constexpr Duration kRestAfterAbandoning = 500ms;
 constexpr Duration kSwitchoverPatience = 2s;
 constexpr Duration kForgivenAfter = 60s;
 
@@ -40,12 +41,12 @@ void PrimaryRules::Step(const Progress& progress) {
 // Admission, step one: once a follower has the snapshot and keeps up, gate output on it.
 void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& follower) {
   if (!follower || Dismisses(follower->incarnation)) return;
-  if (follower->backlog > kCandidateBacklogLimit || follower->delay > kCandidatePatience) {
+  if (IsHopeless(*follower)) {
     context_.log.Write(Severity::kWarning, "catch_up_abandoned",
                        "The mate does not keep up with the log. Check the link.");
     Dismiss(follower->incarnation);
-    LengthenProbation();
-    closed_until_ = context_.watch.awake() + probation_;
+    behind_at_ = context_.watch.awake();
+    closed_until_ = context_.watch.awake() + kRestAfterAbandoning;
     return;
   }
   const bool keeps_up = follower->linked && follower->has_snapshot &&
@@ -59,6 +60,13 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
   if (has_served_probation && leased && record_has_room) gating_ = follower->incarnation;
 }
 
+// A backlog drains only at the link's spare rate, and mostly tells of messages that have long since been consumed. Once
+// it is larger than a new snapshot, starting again is the shorter way.
+bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
+  const bool outrun = candidate.delay > context_.config.slow_standby && candidate.backlog > 2 * candidate.snapshot_size;
+  return outrun || candidate.backlog > kCandidateBacklogLimit || candidate.delay > kCandidatePatience;
+}
+
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
 void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follower) {
   const Trouble trouble = FindTrouble(follower);
@@ -68,13 +76,15 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
     context_.log.Write(Severity::kInfo, "protected", "The standby is in sync: the pair is protected.");
   }
 
+  // The trouble may have passed by the time that the swap lands.
+  if (trouble != Trouble::kNone) last_trouble_ = trouble;
   const bool swapped_out = admitted_ && !record().standby;
   const bool droppable = trouble != Trouble::kNone && MateCannotPromote();
   if (!swapped_out && !droppable) {
     trouble_ = trouble;
     return;
   }
-  if (trouble_ == Trouble::kNone) trouble_ = trouble;
+  if (trouble_ == Trouble::kNone) trouble_ = last_trouble_;
   if (admitted_) {
     context_.log.Write(Severity::kAlarm, "unprotected", fmt::format("Dropped the standby: {}.", Describe(trouble_)));
   }
@@ -113,7 +123,7 @@ void PrimaryRules::Dismiss(Incarnation follower) {
   dismissed_ = follower;
   gating_.reset();
   admitted_ = false;
-  trouble_ = Trouble::kNone;
+  trouble_ = last_trouble_ = Trouble::kNone;
 }
 
 void PrimaryRules::LengthenProbation() {

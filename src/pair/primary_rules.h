@@ -39,6 +39,7 @@ class PrimaryRules {
   static const char* Describe(Trouble trouble);
 
   void WatchCandidate(const std::optional<FollowerProgress>& follower);
+  bool IsHopeless(const FollowerProgress& candidate) const;
   void WatchGatingMate(const std::optional<FollowerProgress>& follower);
   Trouble FindTrouble(const std::optional<FollowerProgress>& follower) const;
   void Dismiss(Incarnation follower);
@@ -68,6 +69,7 @@ class PrimaryRules {
   bool linked_ = false;
   Instant link_worked_at_ = context_.watch.awake();
   Trouble trouble_ = Trouble::kNone;
+  Trouble last_trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it
 
   // A mate that was too slow must keep up for longer each time before it is let back.

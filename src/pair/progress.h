@@ -13,6 +13,7 @@ struct FollowerProgress {
   bool holds_released = false;  // every fact that any output has revealed
   Duration delay{};             // of its oldest unacknowledged batch
   size_t backlog = 0;
+  size_t snapshot_size = 0;  // of one that began now, roughly
 };
 
 struct JournalProgress {

@@ -50,6 +50,7 @@ struct Machine {
   bool heard_on_link = true;
   bool reaches_arbiter = true;
   bool disk_full = false;
+  FollowerProgress lag;                 // only its delay, backlog and snapshot size
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
   Bytes last_heartbeat;
   std::deque<Bytes> on_their_way;
@@ -83,10 +84,16 @@ class Pair : public testing::Test {
 
   void RunLoop(Machine& self, const Machine& other) {
     self.watch.Advance(world_.now);
-    // The log is ideal: a follower that can be heard has everything.
+    // A follower that can be heard has everything.
     Progress progress;
     if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
-      progress.follower = {other.membership.self().incarnation, other.heard_on_link, true, true};
+      progress.follower = {other.membership.self().incarnation,
+                           other.heard_on_link,
+                           true,
+                           true,
+                           other.lag.delay,
+                           other.lag.backlog,
+                           other.lag.snapshot_size};
     }
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
@@ -252,6 +259,31 @@ TEST_F(Pair, PrimaryWaitsForItsStandbyUntilItSeesTheDropLand) {
   a_->reaches_arbiter = true;
   Run(500ms);
   EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, StandbyDroppedForAMomentsSlownessServesProbation) {
+  b_->lag.delay = 1s;
+  Run(1ms);
+  b_->lag = {};
+  Run(10ms);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(300ms);
+  EXPECT_EQ(RoleOf(b_), Role::kCatchingUp);
+  Run(500ms);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
+TEST_F(Pair, CatchUpStartsAgainOnlyOnceANewSnapshotIsShorterThanTheBacklog) {
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->lag = {.delay = 1s, .backlog = 10 * kMiB, .snapshot_size = 100 * kMiB};
+  Run(1s);
+  const Incarnation candidate = b_->membership.self().incarnation;
+  ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
+  EXPECT_FALSE(a_->membership.primary()->Dismisses(candidate));
+
+  b_->lag.snapshot_size = kMiB;
+  Run(1ms);
+  EXPECT_TRUE(a_->membership.primary()->Dismisses(candidate));
 }
 
 TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheJournalIsOptional) {

@@ -29,6 +29,7 @@ struct Counters {
 
   uint64_t role_changes = 0;
   uint64_t takeovers = 0;
+  uint64_t lease_lapses = 0;
   uint64_t catch_ups = 0;
   uint64_t link_batches = 0;
   uint64_t link_bytes = 0;
@@ -45,6 +46,7 @@ struct Counters {
   static void Each(auto& self, auto&& visit) {
     visit("role_changes", "Changes of this node's role", self.role_changes);
     visit("takeovers", "Times that this node went from standby to primary", self.takeovers);
+    visit("lease_lapses", "Times that the primary had to wait for its lease to be renewed", self.lease_lapses);
     visit("catch_ups", "Snapshots begun for the mate", self.catch_ups);
     visit("link_batches", "Batches of facts sent to the mate", self.link_batches);
     visit("link_bytes", "Bytes of facts sent to the mate", self.link_bytes);

@@ -17,7 +17,7 @@ Status Node::status() const {
       .is_protected = !why_unprotected,
       .why_unprotected = why_unprotected.value_or(""),
       .mate_heard = {context_.mate.Hears(pair::Network::kLink), context_.mate.Hears(pair::Network::kManagement)},
-      .suspects_after = context_.config.pair.suspect_after + context_.mate.allowance(),
+      .suspects_after = context_.mate.suspected_after(),
       .log_network = session ? std::optional(session->network) : std::nullopt,
       .arbiter_reachable = context_.arbiter.known() && !context_.arbiter.lost(),
       .promised = record && record->standby && promise == record->sequence,

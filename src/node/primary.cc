@@ -24,7 +24,8 @@ using replication::LogIndex;
 constexpr size_t kBacklogLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
 
-constexpr int kQueuedPacketsPerTurn = 1024;
+// Few, so that after a takeover the first commits do not wait for the whole replay.
+constexpr int kQueuedPacketsPerTurn = 256;
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
@@ -217,7 +218,9 @@ LogIndex Primary::Committed() const {
 bool Primary::Release() {
   // Output that the fence would drop is better kept: the lease may yet be renewed.
   const Instant now = context_.watch.now();
-  if (context_.membership.fence() < now + context_.config.pair.suspect_after / 8) return false;
+  const bool leased = context_.membership.fence() >= now + context_.config.pair.suspect_after / 8;
+  context_.counters.lease_lapses += std::exchange(leased_, leased) && !leased;
+  if (!leased) return false;
 
   const LogIndex committed = Committed();
   const auto waited = gate_.Release(committed, now,

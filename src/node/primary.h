@@ -76,6 +76,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
   PacketQueue queued_;
+  bool leased_ = false;
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   Instant received_at_ = kLongAgo;
   pair::Hearing hearing_;

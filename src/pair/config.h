@@ -14,7 +14,7 @@ struct Config {
   bool single = false;  // no mate and no arbiter
 
   Duration heartbeat_interval = 4ms;
-  Duration suspect_after = 32ms;  // of silence; also the length of a lease
+  Duration suspect_after = 20ms;  // of silence; also the length of a lease
   Duration patience = 250ms;      // at most, for a mate whose loop is late or a network that is known to stall
   Duration slow_standby = 150ms;  // a standby that is heard, but holds up output this long, is dropped
   Duration arbiter_poll = 1s;

@@ -76,8 +76,13 @@ Instant Mate::deadline() const {
   return until_silent > 0s ? std::min(next_heartbeat, watch_.now() + until_silent) : next_heartbeat;
 }
 
+// The lease that a mate grants is its own limit. During an upgrade or a change of settings, the longer one holds.
+Duration Mate::suspected_after() const {
+  return std::max(config_.suspect_after + (hung_up_ ? 0s : allowance()), stance().lease);
+}
+
 Duration Mate::UntilSilent(Network network) const {
-  const Duration limit = config_.suspect_after + (hung_up_ ? 0s : allowance());
+  const Duration limit = suspected_after();
   const Duration until_repeat_fades = limit - watch_.AwakeSince(repeated_at_[static_cast<size_t>(network)]);
   return std::max(limit - Silence(network), std::min(until_repeat_fades, config_.patience - Silence(network)));
 }

@@ -30,6 +30,8 @@ class Mate {
   // Of its loop.
   Duration silence() const { return std::min(Silence(Network::kLink), Silence(Network::kManagement)); }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
+  // The silence after which it counts as gone.
+  Duration suspected_after() const;
   // To be added to every limit on how long something may take to cross the network.
   Duration allowance() const { return allowance_.At(watch_.now()); }
   bool IsAliveAs(Incarnation incarnation) const { return alive() && stance().member.incarnation == incarnation; }

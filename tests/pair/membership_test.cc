@@ -212,6 +212,12 @@ TEST_F(Pair, PausesCutsAndLateLoopsEarnNoAllowance) {
   EXPECT_EQ(b_->mate.allowance(), 0s);
 }
 
+TEST_F(Pair, MateWithALongerLimitIsGivenIt) {
+  a_->config.suspect_after = 60ms;
+  Run(20ms);
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), 60, 4);
+}
+
 TEST_F(Pair, LongOutageOfTheArbiterSlowsReadsButNotATakeover) {
   a_->reaches_arbiter = false;
   Run(10s);

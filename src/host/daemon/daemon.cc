@@ -40,7 +40,7 @@ absl::Status Daemon::Run(int stop_signals) {
   log_.Write(Severity::kInfo, "started",
              fmt::format("Running as process {}, with {} shards.", getpid(), config_.shards));
 
-  const Duration input_per_turn = std::min(kInputPerTurn, config_.node.pair.suspect_after / 10);
+  const Duration input_per_turn = std::min(kInputPerTurn, config_.node.pair.suspect_after / 6);
   Instant loaded_at = kLongAgo;
   for (Instant deadline = gateway_.Turn(); !MayStop(Now());) {
     const Instant due = std::min(deadline, stop_at_);

@@ -105,7 +105,7 @@ void AddProcess(const Report& report, Scrape& scrape) {
   scrape.Gauge("start_time_seconds", "When the process started", Seconds(report.started.time_since_epoch()));
   scrape.Gauge("loop_realtime", "Whether the loop may take real-time priority", report.realtime);
   scrape.Counter("loop_busy_seconds", "Time that the loop spent working", Seconds(report.loop.busy));
-  scrape.Counter("loop_stalls", "Times that the loop was held up for a third of a lease", report.loop.stalls);
+  scrape.Counter("loop_stalls", "Times that the loop was held up for half a lease", report.loop.stalls);
   scrape.Counter("packets_received", "Peers' packets read from the kernel", report.packets_received);
   scrape.Counter("packets_sent", "Packets handed over for the peers", report.packets_sent);
   scrape.Counter("packets_not_sent", "Packets for the peers that were dropped here", report.packets_not_sent);

@@ -28,9 +28,9 @@ Duration ThreadCpuTime() {
 
 }  // namespace
 
-DutyCycle::DutyCycle(int realtime_priority, Duration fatal_stall, EventLog& log)
+DutyCycle::DutyCycle(int realtime_priority, Duration lease, EventLog& log)
     : priority_(realtime_priority),
-      fatal_stall_(fatal_stall),
+      lease_(lease),
       log_(log),
       last_turn_(Now()),
       reckoned_at_(last_turn_),
@@ -66,7 +66,7 @@ void DutyCycle::EndTurn(Instant due, Instant woke) {
 
 void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
   counters_.longest_stall = std::max(counters_.longest_stall, overslept + worked);
-  if (overslept + worked < fatal_stall_ / 3) return;
+  if (overslept + worked < lease_ / 2) return;
   ++counters_.stalls;
   log_.Write(Severity::kWarning, "stalled",
              fmt::format("The loop woke {:.1f} ms late and then took {:.1f} ms over one turn.", Milliseconds(overslept),
@@ -74,7 +74,7 @@ void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
 }
 
 void DutyCycle::Reschedule(Instant now, Duration held_up) {
-  if (held_up >= fatal_stall_ / 10) held_up_at_ = now;
+  if (held_up >= lease_ / 6) held_up_at_ = now;
   const bool wanted = now - held_up_at_ < kRealtimeFor;
   if (wanted != realtime_ && SetRealtimePriority(pthread_self(), wanted ? priority_ : 0)) realtime_ = wanted;
 }

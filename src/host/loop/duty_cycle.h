@@ -21,8 +21,8 @@ class DutyCycle {
     Duration longest_stall{};
   };
 
-  // A stall of `fatal_stall` would cause a takeover.
-  DutyCycle(int realtime_priority, Duration fatal_stall, EventLog& log);
+  // A stall as long as the `lease` closes the fence, and is a takeover if the sentinels stall too.
+  DutyCycle(int realtime_priority, Duration lease, EventLog& log);
   ~DutyCycle();
 
   // The thread, which had asked to wake by `due`, woke at `woke` and has worked until now. May sleep for a moment.
@@ -37,7 +37,7 @@ class DutyCycle {
   void Rest(Duration passed, Duration ran);
 
   int priority_;  // zero if real time is not wanted, or not permitted
-  const Duration fatal_stall_;
+  const Duration lease_;
   EventLog& log_;
   bool realtime_ = false;
   Instant held_up_at_ = kLongAgo;

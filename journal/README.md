@@ -19,6 +19,7 @@ come first.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
 - [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
 - [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
+- [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.

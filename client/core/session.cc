@@ -246,7 +246,8 @@ std::optional<Event> Session::ToEvent(const mailbox::Down& down, bool genuine) {
   // A deposed primary sees the peer acknowledge what its successor has sent, and blames the peer.
   const bool misjudged = salvaged && down.reason == sctp::CloseReason::kProtocolViolation;
   const CloseReason reason = misjudged ? CloseReason::kGatewayFailed : ToReason(down.reason);
-  return Event{Down{down.info.id.value, reason, down.inbound_may_be_missing || salvaged, salvaged}};
+  return Event{
+      Down{down.info.id.value, reason, down.inbound_may_be_missing || salvaged, down.sends_may_be_missing || salvaged}};
 }
 
 bool Session::IsFull(bool for_sends) const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <variant>
 
+#include "base/codec.h"
 #include "sctp/user.h"
 
 // What a mailbox holds for its application. Each kind has a number, which is added to the type of the record that
@@ -41,11 +42,12 @@ struct Down {
   sctp::AssociationInfo info;  // for a successor, to which the association is up until it has consumed this
   sctp::CloseReason reason = sctp::CloseReason::kShutdown;
   bool inbound_may_be_missing = false;
-  RequestNumber last_queued;  // each send up to this one was either confirmed or has been reported as failed
+  RequestNumber last_queued;          // each send up to this one was either confirmed or has been reported as failed
+  bool sends_may_be_missing = false;  // later ones may have been accepted, and forgotten
 
   friend bool operator==(const Down&, const Down&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued);
+    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued, Appended(self.sends_may_be_missing));
   }
 };
 

@@ -104,7 +104,7 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   }
   const Sending sending = service_.associations.SendingOf(outgoing.association);
   const bool taken = Takes(sending, application_, outgoing.message);
-  if (taken && sending->queued >= kSendBufferSlack * sending->buffer) {
+  if (taken && !sending->on_probation && sending->queued >= kSendBufferSlack * sending->buffer) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   const size_t held = taken ? service_.associations.outbound_bytes() : service_.store.failed_send_bytes();

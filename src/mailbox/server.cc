@@ -181,6 +181,10 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   const bool new_owner = service_->store.PositionOf(application).owner != attach.instance;
   if (new_owner) {
     ++counters_.owner_changes;
+    const DeliveryNumber inherited = last_inherited_[application];
+    if (service_->from_journal && inherited > service_->store.PositionOf(application).offered) {
+      service_->recorder.Record(Offered{application, inherited});
+    }
     service_->recorder.Record(Claimed{application, attach.instance});
     log_.Write(Severity::kInfo, "application_owner_changed",
                fmt::format("Instance {:016x} now owns the mailbox of '{}'.", attach.instance.value, application));

@@ -26,7 +26,8 @@ struct Service {
   Store& store;
   sctp::Store& associations;
   Recorder& recorder;
-  sctp::Engine* engine;  // null once retired: the node only hands over what is left, and sends fail as never sent
+  sctp::Engine* engine;       // null once retired: the node only hands over what is left, and sends fail as never sent
+  bool from_journal = false;  // which may have forgotten offering what it holds
 };
 
 }  // namespace hitless::mailbox

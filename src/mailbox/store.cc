@@ -77,9 +77,10 @@ void Store::OnSendFailed(const std::string& application, AssociationId id, sctp:
 }
 
 void Store::OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
-                   bool inbound_may_be_missing) {
+                   sctp::MayBeMissing missing) {
   const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;
-  Open(application).Append(Delivery(Down{associations_->InfoOf(id), reason, inbound_may_be_missing, last_queued}));
+  Open(application)
+      .Append(Delivery(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends}));
 }
 
 Mailbox& Store::Open(const std::string& application) {

@@ -36,7 +36,7 @@ class Store : public sctp::User {
   void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send,
                     sctp::SendOutcome outcome) override;
   void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
-              bool inbound_may_be_missing) override;
+              sctp::MayBeMissing missing) override;
 
   friend bool operator==(const Store& a, const Store& b) {
     return a.salvaged_ == b.salvaged_ && a.mailboxes_ == b.mailboxes_;

@@ -140,7 +140,7 @@ pair::Progress Node::Progress() const {
   progress.fed = standby_ && standby_->fed();
   progress.whole = replica_->whole;
   progress.drained = retiree_ && retiree_->drained();
-  progress.proven_stale = server_.saw_later_state();
+  progress.proven_stale = server_.saw_later_state() || (primary_ && primary_->engine().condemned());
   return progress;
 }
 

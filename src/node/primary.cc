@@ -40,6 +40,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
       queued_(std::move(legacy.packets)),
       hearing_(context.watch) {
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::Found(context_.environment));
+  if (journal_after) replica.associations.PutOnProbation(context_.environment);
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
@@ -59,7 +60,13 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
 }
 
 mailbox::Service Primary::service() {
-  return {term_.lineage, term_.epoch, log_.replica().mailboxes, log_.replica().associations, log_, &*engine_};
+  return {term_.lineage,
+          term_.epoch,
+          log_.replica().mailboxes,
+          log_.replica().associations,
+          log_,
+          &*engine_,
+          term_.reason == pair::Reason::kResumed};
 }
 
 void Primary::OnPacket(const sctp::Datagram& datagram) {

@@ -164,8 +164,10 @@ void Membership::StepStandby() {
 
 void Membership::StepPrimary(const Progress& progress) {
   if (progress.proven_stale) {
+    // The lineage must end. A standby that has caught up meanwhile holds the same state, and would only carry it on.
+    if (is_named_primary() && !context_.arbiter.lost()) return context_.arbiter.Swap(Successor(Reason::kEnded));
     context_.log.Write(Severity::kAlarm, "state_stale",
-                       "An application has seen more than this node holds: its state is old.");
+                       "Others have seen more than this node holds: its state is old.");
     return StepAside();
   }
   if (is_named_primary()) return primary_->Step(progress);

@@ -29,7 +29,7 @@ struct Progress {
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied a batch of the present epoch
   bool drained = false;                      // of a retired node: applications have taken everything
-  bool proven_stale = false;                 // an application has seen more than this state holds
+  bool proven_stale = false;                 // an application or a peer has seen more than this state holds
 };
 
 // What a starting node found in its journal, or a node that has lost its say still has in memory.

@@ -17,7 +17,8 @@ Association::Association(Context& context, const Tcb& tcb)
       sender_(context, tcb, paths_),
       heartbeats_(context, tcb, paths_),
       steerer_(context, tcb, paths_),
-      closer_(context, tcb, paths_) {}
+      closer_(context, tcb, paths_),
+      probation_(tcb.probation.inbound ? std::make_unique<InboundProbation>() : nullptr) {}
 
 void Association::Resume(uint8_t repeats) {
   ++context_.counters.associations_resumed;
@@ -41,6 +42,13 @@ bool Association::MayLackCookieAck() const {
          std::all_of(next_ssn.begin(), next_ssn.end(), [](Ssn ssn) { return ssn == Ssn{}; });
 }
 
+void Association::FlushReceiver(Bundler& bundler) {
+  const bool asks = probation_ && probation_->PollQuestion(context_.now);
+  if (asks) receiver_.RequestSack();
+  receiver_.Flush(bundler);
+  if (asks) heartbeats_.Accompany(bundler, receiver_.reply_path());
+}
+
 Outcome Association::Flush() {
   const bool resuming = repeat_at_ <= context_.now;
   if (resuming) RepeatResumption();
@@ -56,7 +64,7 @@ Outcome Association::Flush() {
       bundler.AddChunk(paths_.RouteTo(paths_.Best()), wire::ChunkType::kCookieAck);
     }
     if (steers()) steerer_.Flush(bundler);
-    if (takes_data()) receiver_.Flush(bundler);
+    if (takes_data()) FlushReceiver(bundler);
     closer_.Flush(bundler);
     more_to_send_ = sender_.Flush(bundler);
     bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.

@@ -2,6 +2,7 @@
 
 #include "sctp/closer.h"
 #include "sctp/heartbeats.h"
+#include "sctp/inbound_probation.h"
 #include "sctp/receiver.h"
 #include "sctp/sender.h"
 #include "sctp/steerer.h"
@@ -58,12 +59,14 @@ class Association {
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
+  void HearTestimony(wire::Tsn tsn);
   Outcome DropMalformed(Reading& reading);
   Route ReplyRoute(const Reading& reading) const;
 
   // association.cc
   void RepeatResumption();
   bool MayLackCookieAck() const;
+  void FlushReceiver(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }
@@ -77,6 +80,7 @@ class Association {
   Heartbeats heartbeats_;
   Steerer steerer_;
   Closer closer_;
+  std::unique_ptr<InboundProbation> probation_;  // until its verdict
   Instant repeat_at_ = kNever;
   uint8_t repeats_left_ = 0;
   bool more_to_send_ = false;

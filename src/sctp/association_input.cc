@@ -45,13 +45,18 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
       OnHeartbeat(chunk, reading);
       break;
     case ChunkType::kHeartbeatAck:
-      heartbeats_.OnAck(chunk);
+      if (const auto sent_at = heartbeats_.OnAck(chunk); sent_at && probation_) {
+        probation_->OnHeartbeatAck(*sent_at, context_.now);
+      }
       break;
     case ChunkType::kAbort:
       return reflected ? Outcome() : Ending{CloseReason::kPeerAborted, "the peer aborted it"};
     case ChunkType::kShutdown:
       return OnShutdown(chunk, reading);
     case ChunkType::kShutdownAck:
+      if (tcb_.probation != Probation{} && tcb_.state < State::kShutdownSent) {
+        context_.Condemn(tcb_, "answers a SHUTDOWN that we do not remember");
+      }
       return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);
     case ChunkType::kShutdownComplete:
       return reflected ? Outcome() : closer_.OnShutdownComplete();
@@ -85,7 +90,17 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
                   Objection{CauseCode::kNoUserData, chunk.value().first(sizeof data->tsn)}};
   }
   reading.had_data = true;
-  return receiver_.OnData(*data, reading.incoming, reading.replies);
+  if (Outcome outcome = receiver_.OnData(*data, reading.incoming, reading.replies)) return outcome;
+  if (probation_) HearTestimony(data->tsn);
+  return std::nullopt;
+}
+
+void Association::HearTestimony(wire::Tsn tsn) {
+  using Verdict = InboundProbation::Verdict;
+  const ReceivedTsns& received = tcb_.inbound.received;
+  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), received, context_.now);
+  if (verdict == Verdict::kForgotten) context_.Condemn(tcb_, "discards our SACKs, because it has had later ones");
+  if (verdict != Verdict::kOpen) probation_.reset();
 }
 
 Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
@@ -99,9 +114,8 @@ Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
 Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
   const auto shutdown = wire::Shutdown::Parse(chunk);
   if (!shutdown) return DropMalformed(reading);
-  if (Outcome outcome = sender_.OnCumulativeAck(shutdown->cumulative)) return outcome;
   closer_.OnShutdown();
-  return std::nullopt;
+  return sender_.OnCumulativeAck(shutdown->cumulative);
 }
 
 // The answer leaves from the address that was probed, which is the one that the peer wants to know about.

@@ -14,6 +14,13 @@ void Context::Complain(std::string_view event, std::string_view what, const Rout
   log.Write(Severity::kWarning, event, fmt::format("{} sent {}.", route.remote.ToString(), what));
 }
 
+void Context::Condemn(const Tcb& witness, std::string_view testimony) {
+  if (std::exchange(condemned, true)) return;
+  log.Write(Severity::kAlarm, "journal_rolled_back",
+            fmt::format("The peer of {} {}. The journal was put back or cut short, so every association ends.",
+                        NameOf(witness), testimony));
+}
+
 std::string NameOf(const Tcb& tcb) {
   return fmt::format("association {} ({} port {})", tcb.id.value, tcb.addresses.list.front().ip.ToString(),
                      tcb.identity.peer_port);

@@ -36,6 +36,7 @@ struct Context {
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Bytes packet;                        // the one being built
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
+  bool condemned = false;
 
   CookieStamp stamp() const { return {epoch, now - started}; }
 
@@ -60,6 +61,8 @@ struct Context {
 
   // Logs bad input, but for each `event` only now and then, so that a flood does not even cost the formatting.
   void Complain(std::string_view event, std::string_view what, const Route& route);
+  // The peer of an association on probation has shown that the journal was not the latest.
+  void Condemn(const Tcb& witness, std::string_view testimony);
 };
 
 // Such as "association 7 (192.0.2.1 port 2905)".

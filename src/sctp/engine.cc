@@ -79,6 +79,8 @@ void Engine::Reconfigure(Instant now) {
   parts_->dialer.OnReconfigured();
 }
 
+bool Engine::condemned() const { return parts_->context.condemned; }
+
 void Engine::DeferDials(Instant until) { parts_->dialer.WaitUntil(until); }
 
 void Engine::DeferSteering(Instant until) { parts_->context.steer_from = until; }

@@ -48,6 +48,9 @@ class Engine {
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
 
+  // A peer has shown that the store came from a journal that had lost its end. Nothing in it can be vouched for.
+  bool condemned() const;
+
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;
 
  private:

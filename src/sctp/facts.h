@@ -39,7 +39,7 @@ struct Closed {
   AssociationId id;
   CloseReason reason = CloseReason::kShutdown;
   bool inbound_may_be_missing = false;
-  bool horizon_unknown = false;  // the state is stale, so any send may have left
+  bool horizon_unknown = false;  // the state is stale, so any send may have left, and some may be forgotten
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.reason, self.inbound_may_be_missing, self.horizon_unknown);
   }
@@ -86,6 +86,7 @@ struct SendQueued {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.send); }
 };
 
+// It may move by nothing, to say that the peer has confirmed where it stands.
 struct HorizonMoved {
   static constexpr uint8_t kType = 10;
   AssociationId id;

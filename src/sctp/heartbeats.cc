@@ -75,15 +75,15 @@ void Heartbeats::Write(Bundler& bundler, const Route& route, Path& path) {
                    [&] { writer.PutParameter(wire::ParameterType::kHeartbeatInfo, info); });
 }
 
-void Heartbeats::OnAck(const wire::Chunk& chunk) {
+std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   const auto parameters = wire::Parameters::Parse(chunk.value());
-  if (!parameters || parameters->empty()) return;
+  if (!parameters || parameters->empty()) return std::nullopt;
   HeartbeatInfo info;
   Decoder decoder(parameters->front().value());
   decoder(info);
   const auto index = tcb_.addresses.IndexOf(info.address);
-  if (!decoder.ok() || !index || info.nonce == 0 || info.nonce != paths_[*index].nonce) return;
-  if (info.sent_at < context_.started || info.sent_at > context_.now) return;
+  if (!decoder.ok() || !index || info.nonce == 0 || info.nonce != paths_[*index].nonce) return std::nullopt;
+  if (info.sent_at < context_.started || info.sent_at > context_.now) return std::nullopt;
 
   if (!tcb_.addresses.list[*index].confirmed) {
     PeerAddresses addresses = tcb_.addresses;
@@ -96,6 +96,7 @@ void Heartbeats::OnAck(const wire::Chunk& chunk) {
   paths_.OnAnswer(*index);
   // RFC 9260, 8.3: a peer that answers heartbeats but never DATA must still fail in the end.
   if (tcb_.outbound.all_acknowledged()) paths_.OnPeerHeard();
+  return info.sent_at;
 }
 
 }  // namespace hitless::sctp

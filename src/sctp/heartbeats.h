@@ -12,10 +12,13 @@ class Heartbeats {
 
   void Flush(Bundler& bundler);
   Instant deadline() const;
-  void OnAck(const wire::Chunk& chunk);
+  // Returns when the heartbeat was sent, if it is ours.
+  std::optional<Instant> OnAck(const wire::Chunk& chunk);
 
   // Sends one on the best path from either side's address. Nothing follows if it goes unanswered.
   void Probe(Side from);
+  // Sends one behind whatever the bundler holds for that path.
+  void Accompany(Bundler& bundler, size_t path) { Write(bundler, paths_.RouteTo(path), paths_[path]); }
 
  private:
   bool IsInDoubt(size_t index) const;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "sctp/received_tsns.h"
+#include "sctp/tcb.h"
 
 namespace hitless::sctp {
 
@@ -18,6 +18,8 @@ class HoleWatch {
   // Longer than its second timeout. After Set-Primary the hole is on the old path and all the rest on the new one. To
   // put the rest back in flight fills the new path's window, and a retransmission that was about to come cannot leave.
   static constexpr Duration kPatienceIfSteered = 5s;
+  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks.
+  static constexpr Duration kPatienceOnProbation = 90s;
 
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
@@ -25,11 +27,13 @@ class HoleWatch {
   void OnRetransmission() { *this = {}; }
 
   // Returns whether a SACK must go now.
-  bool Check(const ReceivedTsns& received, Instant now, bool steered) {
-    if (received.ranges().empty()) return false;
+  bool Check(const Tcb& tcb, Instant now) {
+    if (tcb.inbound.received.ranges().empty()) return false;
     if (deadline_ != kNever && now < deadline_) return false;
     hides_gaps_ = deadline_ != kNever;
-    deadline_ = now + (steered ? kPatienceIfSteered : kPatience);
+    deadline_ = now + (tcb.probation.inbound  ? kPatienceOnProbation
+                       : tcb.steering.offered ? kPatienceIfSteered
+                                              : kPatience);
     return hides_gaps_;
   }
 

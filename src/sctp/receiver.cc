@@ -29,8 +29,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   if (data.stream >= tcb_.inbound.next_ssn.size() && received.CanAdd(tsn)) {  // RFC 9260, 6.5
     context_.recorder.Record(ChunkDiscarded{tcb_.id, tsn});
     const uint8_t stream[] = {static_cast<uint8_t>(data.stream >> 8), static_cast<uint8_t>(data.stream), 0, 0};
-    bundler.AddCause(paths_.RouteTo(paths_.Towards(last_source_)), wire::ChunkType::kError,
-                     wire::CauseCode::kInvalidStream, stream);
+    bundler.AddCause(paths_.RouteTo(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
     return std::nullopt;
   }
   return Take(tsn, data);
@@ -74,7 +73,7 @@ void Receiver::OnPacketEnd(Bundler& bundler) {
 
 void Receiver::Flush(Bundler& bundler) {
   gap_sacks_this_turn_ = 0;
-  if (hole_watch_.Check(tcb_.inbound.received, context_.now, tcb_.steering.offered)) {
+  if (hole_watch_.Check(tcb_, context_.now)) {
     ++context_.counters.neglected_holes;
     sack_due_ = true;
   }
@@ -92,8 +91,7 @@ void Receiver::WriteSack(Bundler& bundler) {
   for (const wire::Tsn duplicate : duplicates_) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
-  // RFC 9260, 6.4: back to where the DATA came from.
-  sack.Write(bundler.Add(paths_.RouteTo(paths_.Towards(last_source_)), wire::ChunkType::kSack, sack.size()));
+  sack.Write(bundler.Add(paths_.RouteTo(reply_path()), wire::ChunkType::kSack, sack.size()));
   duplicates_.clear();
   bytes_since_sack_ = 0;
   sack_due_ = false;

@@ -25,6 +25,8 @@ class Receiver {
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
   void Flush(Bundler& bundler);
+  // RFC 9260, 6.4: back to where the DATA came from.
+  size_t reply_path() const { return paths_.Towards(last_source_); }
   Instant deadline() const { return hole_watch_.deadline(); }
 
  private:

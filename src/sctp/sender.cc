@@ -32,7 +32,7 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t path, size_t bu
   const size_t packet_size = tcb_.max_packet_size();
   if (tsn == outstanding_.horizon()) {
     const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
-    if (outstanding_.size() >= limit) return Obstacle::kPeer;
+    if (outstanding_.size() >= limit || tcb_.probation.outbound) return Obstacle::kPeer;
   } else if (fast_retransmit_due_ && burst + size <= packet_size - wire::CommonHeader::kSize) {
     return Obstacle::kNone;  // RFC 9260, 7.2.4: one packet, whatever the windows say.
   }
@@ -43,6 +43,10 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t path, size_t bu
 }
 
 bool Sender::Flush(Bundler& bundler) {
+  if (tcb_.probation.outbound && outstanding_.size() == 0) {
+    AskPosition(bundler);
+    return false;
+  }
   if (tcb_.outbound.all_acknowledged()) return false;
   const size_t index = paths_.Best();
   if (paths_.StateOf(index) == PathState::kUnconfirmed) return false;
@@ -131,6 +135,7 @@ Instant Sender::deadline() const {
 }
 
 void Sender::RepeatProbe() {
+  question_due_ = !timed_out_;
   if (position_unknown_ && !timed_out_) outstanding_.MarkLost();
 }
 

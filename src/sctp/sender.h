@@ -53,6 +53,11 @@ class Sender {
   void OnProgress(const Outstanding::Progress& progress);
   void OnLoss(uint8_t paths);
 
+  // sender_probation.cc
+  void AskPosition(Bundler& bundler);
+  // Returns whether the acknowledgement fits what we remember.
+  bool HearTestimony(Tsn cumulative, const wire::Sack* sack);
+
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
@@ -62,6 +67,7 @@ class Sender {
   std::optional<Tsn> fast_recovery_until_;
   bool fast_retransmit_due_ = false;
   bool position_unknown_;
+  bool question_due_ = false;
   bool timed_out_ = false;  // since the peer last acknowledged anything new
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
   // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.

@@ -19,8 +19,9 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   const OutboundPosition& position = tcb_.outbound.position();
   const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
   if (cumulative < position.acknowledged) return std::nullopt;
+  if (tcb_.probation.outbound && !HearTestimony(cumulative, sack)) return std::nullopt;
   if (cumulative >= position.horizon) {
-    // The peer is broken, or we have resumed a journal whose disk lost its last writes. We cannot tell which.
+    // The peer is broken, or we have been deposed and it has heard from our successor. We cannot tell which.
     Ending ending = Ending::Violation("a TSN was acknowledged that was never sent");
     ending.state_in_doubt = true;
     return ending;

@@ -8,6 +8,15 @@ bool Store::Apply(const Fact& fact) {
   return std::visit([this](const auto& alternative) { return On(alternative); }, fact);
 }
 
+void Store::PutOnProbation(Random& random) {
+  for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
+    const bool had_said_goodbye = tcb->state == State::kShutdownSent || tcb->state == State::kShutdownAckSent;
+    table_.Find(tcb->id)->probation = {.inbound = tcb->state < State::kShutdownReceived, .outbound = !had_said_goodbye};
+  }
+  // The next ids may have been given out and forgotten, even by an earlier resumption of this same journal.
+  next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32);
+}
+
 bool Store::On(const Founded& fact) {
   if (fact.next_id == AssociationId{} || (founded() && fact.secret != secret_)) return false;
   secret_ = fact.secret;
@@ -56,7 +65,7 @@ bool Store::On(const Closed& fact) {
       user_.OnSendFailed(tcb->application, fact.id, sends[i].send,
                          never_sent ? SendOutcome::kNeverSent : SendOutcome::kUnknown);
     }
-    user_.OnDown(tcb->application, fact.id, fact.reason, fact.inbound_may_be_missing);
+    user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown});
     --associations_up_;
   }
   tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, fact.reason == CloseReason::kShutdown});
@@ -104,6 +113,7 @@ std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
                  .queued = tcb->outbound.bytes(),
                  .buffer = tcb->group.send_buffer,
                  .open = tcb->state == State::kEstablished,
+                 .on_probation = tcb->probation.outbound,
                  .last_queued = position.last_queued,
                  .last_confirmed = position.last_confirmed};
 }

@@ -15,6 +15,9 @@ class Store {
   // Returns false, having changed nothing, for a fact that does not fit.
   [[nodiscard]] bool Apply(const Fact& fact);
 
+  // For a store that was recovered from a journal, before it has a follower.
+  void PutOnProbation(Random& random);
+
   // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);
   void RefundUnread(AssociationId id, size_t bytes);
@@ -24,7 +27,8 @@ class Store {
     uint16_t streams = 0;
     size_t queued = 0;  // in Charge() units, like the buffer
     size_t buffer = 0;
-    bool open = false;  // still takes sends
+    bool open = false;          // still takes sends
+    bool on_probation = false;  // the queue may hold sends whose confirmation the user has had, and we have forgotten
     RequestNumber last_queued;
     RequestNumber last_confirmed;
   };

@@ -23,8 +23,8 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb) {
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool salvaged) {
   const Closed closed{.id = tcb.id,
                       .reason = reason,
-                      .inbound_may_be_missing = salvaged || !tcb.held.empty(),
-                      .horizon_unknown = salvaged};
+                      .inbound_may_be_missing = salvaged || tcb.probation.inbound || !tcb.held.empty(),
+                      .horizon_unknown = salvaged || tcb.probation.outbound};
   for (const Extent extent : StrandedMessages(tcb)) recorder.Record(MessageAssembled{tcb.id, extent});
   recorder.Record(closed);
 }

@@ -9,6 +9,7 @@ bool Fits(const Tcb& tcb, uint16_t stream, const Payload& payload) {
 
 bool Receive(Tcb& tcb, Tsn tsn) {
   if (!tcb.inbound.received.CanAdd(tsn)) return false;
+  if (tsn == tcb.inbound.received.cumulative().next()) tcb.probation.inbound = false;
   tcb.inbound.received.Add(tsn);
   return true;
 }
@@ -94,7 +95,10 @@ bool Store::On(const SendRestated& fact) {
 }
 
 bool Store::On(const HorizonMoved& fact) {
-  return ChangeSendQueue(table_.Find(fact.id), [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); });
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!ChangeSendQueue(tcb, [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); })) return false;
+  tcb->probation.outbound = false;
+  return true;
 }
 
 bool Store::On(const SendsAcknowledged& fact) {

@@ -63,6 +63,12 @@ enum class CloseReason : uint8_t {
   kGatewayFailed,  // more failed than the pair can hide
 };
 
+// What an association's notices cannot account for.
+struct MayBeMissing {
+  bool inbound = false;  // data that we had SACKed goes undelivered, or the last messages skipped a lost one
+  bool sends = false;    // an accepted send has neither arrived nor been listed as failed
+};
+
 // Told what each fact means for the application, as the fact is applied: so on every replica alike.
 class User {
  public:
@@ -73,9 +79,7 @@ class User {
   virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
   // Once for each unconfirmed send, in order, before OnDown.
   virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
-  // `inbound_may_be_missing` if data that we had SACKed goes undelivered, or the last messages skipped a lost one.
-  virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason,
-                      bool inbound_may_be_missing) = 0;
+  virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) = 0;
 };
 
 }  // namespace hitless::sctp

@@ -15,7 +15,7 @@ namespace {
 class Improviser {
  public:
   explicit Improviser(FuzzedDataProvider& input) : input_(input) {}
-  void operator()(auto&... fields) { (Fill(fields), ...); }
+  void operator()(auto&&... fields) { (Fill(fields), ...); }
 
   template <typename Variant, size_t I = 0>
   void AppendFrame(Bytes& out, size_t index) {
@@ -46,6 +46,10 @@ class Improviser {
   void Fill(Payload& payload) { payload = Payload(Bytes(Byte())); }
   void Fill(IpAddress&) {}
   void Fill(frame::Hello& hello) { Fill(hello.application); }
+  template <typename T>
+  void Fill(Appended<T>& appended) {
+    Fill(appended.field);
+  }
   template <typename T>
   void Fill(std::optional<T>& field) {
     if (input_.ConsumeBool()) Fill(field.emplace());

@@ -50,7 +50,8 @@ struct Machine {
   bool heard_on_link = true;
   bool reaches_arbiter = true;
   bool disk_full = false;
-  FollowerProgress lag;                 // only its delay, backlog and snapshot size
+  FollowerProgress lag;  // only its delay, backlog and snapshot size
+  bool proven_stale = false;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
   Bytes last_heartbeat;
   std::deque<Bytes> on_their_way;
@@ -95,6 +96,7 @@ class Pair : public testing::Test {
                            other.lag.backlog,
                            other.lag.snapshot_size};
     }
+    progress.proven_stale = self.proven_stale;
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
       progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full};
@@ -143,6 +145,15 @@ TEST_F(Pair, FirstStartMakesAPrimaryAndBStandby) {
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
   EXPECT_EQ(a_->membership.primary()->WhyUnprotected(), std::nullopt);
   EXPECT_EQ(a_->membership.primary()->journal(), std::nullopt);
+}
+
+TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
+  const Lineage lineage = world_.store.record->lineage;
+  a_->proven_stale = true;
+  Run(100ms);
+  EXPECT_NE(world_.store.record->lineage, lineage);
+  EXPECT_EQ(RoleOf(a_), Role::kRetired);
+  EXPECT_EQ(RoleOf(b_), Role::kRetired);
 }
 
 TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {

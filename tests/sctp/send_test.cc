@@ -147,7 +147,7 @@ TEST_P(Sending, SackBeyondTheHorizonPutsAllThatWeRememberInDoubt) {
   ASSERT_EQ(peer.Take().size(), 3u);
   MaybeHandOver();
   peer.Send(peer.Sack(8));
-  EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kProtocolViolation, true}}));
+  EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kProtocolViolation, true, true}}));
   ASSERT_EQ(inbox().failed_sends.size(), 10u);
   for (const auto& [send, outcome] : inbox().failed_sends) EXPECT_NE(outcome, SendOutcome::kNeverSent);
 }

@@ -49,4 +49,12 @@ std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::Journa
   return copy.empty() ? std::nullopt : std::optional(copy);
 }
 
+Disk::Files AsRecentCopy(Disk::Files files, Dice& dice) {
+  if (files.empty() || dice.Percent(50)) return files;
+  Disk::File& last = files.rbegin()->second;
+  for (size_t rubbish = dice.Between(1, 40); rubbish > 0; --rubbish) last.bytes.push_back(dice.Next());
+  last.synced = last.bytes.size();
+  return files;
+}
+
 }  // namespace hitless::sim

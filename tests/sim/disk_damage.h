@@ -3,14 +3,16 @@
 #include "pair/record.h"
 #include "world/disk.h"
 
-// Damage to a journal, of the kinds that a node can be asked to notice.
-//
-// Two kinds are left out, because nothing on the disk or at the arbiter tells them from a crash a moment earlier: rot
-// in the last batches, which looks like a torn write, and a copy that is newer than the record's last mark.
+// Damage to a journal.
 namespace hitless::sim {
 
-// Each returns the files as they would then be, or nothing if no such damage is possible.
+// These two, a node must notice by itself. Each returns the files as they would then be, or nothing if no such damage
+// is possible.
 std::optional<Disk::Files> WithBitFlipped(Disk::Files files, Dice& dice);
 std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::JournalMark& recorded);
+
+// Put back later, this looks like a crash at this moment, and only the peers can tell. So does a journal that was cut
+// short, or whose last batches have rotted: those leave rubbish at the end.
+Disk::Files AsRecentCopy(Disk::Files files, Dice& dice);
 
 }  // namespace hitless::sim

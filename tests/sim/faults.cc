@@ -63,6 +63,33 @@ void Faults::DamageDisk(Machine& machine) {
   machine.disk.Replace(std::move(*damaged));
 }
 
+void Faults::RollBack() {
+  Machine* primary = site_.primary();
+  if (!primary) return;
+  Machine& mate = *primary->mate;
+  if (&mate != primary && (!site_.plan.config.pair.journal_always || dice_.Percent(50))) site_.PowerOff(mate);
+  run_.Until(run_.now() + dice_.Between(300ms, 1500ms));
+  const Disk::Files copy = AsRecentCopy(primary->disk.files(), dice_);
+  const Instant copied_at = run_.now();
+  run_.Until(run_.now() + dice_.Spread(5ms, 500ms));
+
+  Announce("journal rolled back", primary);
+  if (&mate != primary) site_.PowerOff(mate);
+  site_.PowerOff(*primary);
+  if (dice_.Percent(80)) KillApplication(mate);
+  // Nobody restores a disk while packets from before are still about.
+  const Weather& weather = site_.fabric.weather(Wire::kPeers);
+  run_.Until(run_.now() + 2 * (weather.latency + weather.jitter + weather.straggle) + dice_.Spread(1ms, 1s));
+  if (!primary->gateway()) {
+    site_.circumstances.forgotten_from = copied_at;
+    site_.circumstances.forgotten_until = run_.now();
+    site_.copies.BeforeDiskDamage(*primary);
+    primary->disk.Replace(copy);
+  }
+  site_.Start(*primary);
+  Mend([this, &mate] { site_.Start(mate); });
+}
+
 void Faults::Pause(Machine& machine) {
   Ambush(machine, [this, &machine] {
     Announce("pause", &machine);

@@ -11,6 +11,8 @@ class Faults {
 
   // Draws one that the run's class allows.
   void Inject();
+  // Leaves the primary alone, stops it, and restarts it on a journal that lacks its last moments. It lets time pass.
+  void RollBack();
   bool all_mended() const { return unmended_ == 0; }
 
  private:

@@ -72,8 +72,10 @@ int Survey(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   using namespace hitless::sim;
-  const std::map<std::string, Class> classes{
-      {"single", Class::kSingle}, {"noisy", Class::kNoisy}, {"multiple", Class::kMultiple}};
+  const std::map<std::string, Class> classes{{"single", Class::kSingle},
+                                             {"noisy", Class::kNoisy},
+                                             {"multiple", Class::kMultiple},
+                                             {"rollback", Class::kRollback}};
   const std::map<std::string, Defect> defects{{"sack-before-commit", Defect::kSackBeforeCommit},
                                               {"data-before-commit", Defect::kDataBeforeCommit},
                                               {"promotion-without-swap", Defect::kPromotionWithoutSwap},

@@ -56,7 +56,14 @@ void InjectTogether(Site& site, Faults& faults) {
   Run& run = site.run;
   run.Until(run.now() + run.dice.Between(0ms, 1s));
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
-    site.plan.loses_a_machine&& injected == site.plan.faults / 2 ? site.LoseMachine() : faults.Inject();
+    const bool halfway = injected == site.plan.faults / 2;
+    if (halfway && site.plan.rolls_back) {
+      faults.RollBack();
+    } else if (halfway && site.plan.loses_a_machine) {
+      site.LoseMachine();
+    } else {
+      faults.Inject();
+    }
     if (run.dice.Percent(35)) {
       AwaitChangeOfRole(site);
       run.Until(run.now() + run.dice.Spread(50us, 20ms));
@@ -85,6 +92,7 @@ void Play(Site& site, Traffic& traffic, Faults& faults) {
   traffic.Stop();
   site.fabric.weather(Wire::kPeers) = {.latency = 1ms};
   if (site.plan.loses_a_machine) AwaitServiceFromLastMachine(site);
+  if (site.plan.rolls_back) traffic.Greet();  // What a peer has sent shows only when it sends more.
   Await(run, [&] { return site.Unsettled(); });
   run.Trace("run", "all is settled");
   traffic.Greet();

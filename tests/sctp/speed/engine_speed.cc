@@ -73,7 +73,7 @@ class End : Recorder, PacketSink, Random, EventLog, User {
   void OnMessage(const std::string&, AssociationId, Message) override {}
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
   void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
-  void OnDown(const std::string&, AssociationId, CloseReason, bool) override {}
+  void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing) override {}
 
   Config config_;
   std::mt19937_64 generator_;

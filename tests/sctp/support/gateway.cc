@@ -26,8 +26,8 @@ void Inbox::OnSendFailed(const std::string&, AssociationId, Send send, SendOutco
   failed_sends.emplace_back(std::move(send), outcome);
 }
 
-void Inbox::OnDown(const std::string&, AssociationId id, CloseReason reason, bool may_be_missing) {
-  downs.push_back({id, reason, may_be_missing});
+void Inbox::OnDown(const std::string&, AssociationId id, CloseReason reason, MayBeMissing missing) {
+  downs.push_back({id, reason, missing.inbound, missing.sends});
 }
 
 std::vector<std::string> Inbox::texts() const {
@@ -100,6 +100,12 @@ void Gateway::Advance(Duration duration) {
 
 void Gateway::HandOver() {
   HITLESS_ASSERT(primary_->store == standby_->store);
+  config.side = Other(config.side);
+  now_ += config.side == Side::kB ? -40min : 100min;
+  Promote();
+}
+
+void Gateway::Promote() {
   engine_.reset();
   gated_.clear();
   primary_ = std::exchange(standby_, std::make_unique<Replica>());
@@ -111,10 +117,12 @@ void Gateway::HandOver() {
   standby_->inbox.store = &standby_->store;
   for (const auto& [id, bytes] : primary_->inbox.unread) standby_->store.ChargeUnread(id, bytes);
   HITLESS_ASSERT(primary_->store == standby_->store);
-
-  config.side = Other(config.side);
-  now_ += config.side == Side::kB ? -40min : 100min;
   StartEngine();
+}
+
+void Gateway::ResumeFromJournal() {
+  standby_->store.PutOnProbation(*this);
+  Promote();
 }
 
 void Gateway::StopReading() { primary_->inbox.reading = standby_->inbox.reading = false; }

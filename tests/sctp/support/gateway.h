@@ -16,6 +16,7 @@ struct Inbox : User {
     AssociationId id;
     CloseReason reason;
     bool inbound_may_be_missing;
+    bool sends_may_be_missing = false;
     friend bool operator==(const Down&, const Down&) = default;
   };
 
@@ -23,7 +24,7 @@ struct Inbox : User {
   void OnMessage(const std::string& application, AssociationId id, Message message) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) override;
-  void OnDown(const std::string& application, AssociationId id, CloseReason reason, bool may_be_missing) override;
+  void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) override;
 
   std::vector<std::string> texts() const;
 
@@ -69,6 +70,9 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   // Packets of an unfinished turn are lost with the old primary.
   void HandOver();
 
+  // The primary restarts from a journal that holds its store as it is now.
+  void ResumeFromJournal();
+
   void StopReading();
   void ResumeReading();
 
@@ -91,6 +95,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   void SendAfterBarrier(const Datagram& datagram) override;
   uint64_t Next() override { return generator_(); }
   void Write(Severity, std::string_view event, std::string_view) override { events.emplace_back(event); }
+  void Promote();
   void StartEngine();
 
   std::mt19937_64 generator_;

@@ -57,6 +57,7 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
   run_.Count(fmt::format("application: down, {}", Describe(down.reason)));
   account.sends_may_be_missing |= down.sends_may_be_missing;
   if (!account.down) account.down = down;
+  account.down_at = run_.now();
   account.down_in = occasion.transaction;
 }
 
@@ -67,8 +68,9 @@ void AssociationBook::OnInherited(const client::Up& up) {
     account.up = run_.now();
     account.port = up.peer_port;
   }
-  // A lineage that had been given up can come back, if the arbiter forgets.
-  if (circumstances_.arbiter_resets == 0 || !account.down) return;
+  // A lineage that had been given up can come back, if the arbiter forgets; and so can an association, if a journal
+  // does.
+  if (!account.down || (circumstances_.arbiter_resets == 0 && !circumstances_.MayBeForgotten(account.down_at))) return;
   account.revived = true;
   account.down_in = 0;
 }
@@ -136,6 +138,7 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
   }
   std::vector<client::Association> up;
   for (const auto& [id, account] : associations_) {
+    if (account.up && circumstances_.MayBeForgotten(*account.up)) continue;
     const bool forgotten = account.up &&
                            (circumstances_.state_destroyed || *account.up <= circumstances_.last_commit_unknown) &&
                            ToldOfLossSince(*account.up);

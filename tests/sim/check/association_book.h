@@ -28,6 +28,7 @@ class AssociationBook {
   AssociationBook(Run& run, const Circumstances& circumstances) : run_(run), circumstances_(circumstances) {}
 
   Conversation OnBegan(uint16_t peer_port);
+  void OnEstablished(Conversation conversation) { conversations_[conversation].established = run_.now(); }
   void OnEnded(Conversation conversation, Ending ending);
 
   void OnUp(const client::Up& up, const Occasion& occasion);
@@ -42,6 +43,9 @@ class AssociationBook {
   void Bind(Conversation conversation, client::Association association);
   void CheckIsUp(client::Association association, const Occasion& occasion);
 
+  bool MayBeForgotten(Conversation conversation) const {
+    return circumstances_.MayBeForgotten(conversations_[conversation].established);
+  }
   bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= instant; }
   bool ToldInboundMayBeMissing(Conversation conversation) const;
   bool ToldSendsMayBeMissing(client::Association association) const;
@@ -51,6 +55,7 @@ class AssociationBook {
  private:
   struct PeerAccount {
     uint16_t port = 0;
+    Instant established = kNever;
     std::optional<Ending> ending;
     client::Association association = 0;
   };
@@ -58,6 +63,7 @@ class AssociationBook {
     uint16_t port = 0;
     std::optional<Instant> up;
     std::optional<client::Down> down;
+    Instant down_at = kNever;
     TransactionNumber up_in = 0;
     TransactionNumber down_in = 0;
     bool down_from_library = false;

@@ -25,10 +25,16 @@ struct Circumstances {
   Instant standby_retired = kLongAgo;
   size_t arbiter_resets = 0;
 
+  // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the
+  // second. It excuses only what no peer can bear witness to.
+  Instant forgotten_from = kNever;
+  Instant forgotten_until = kLongAgo;
+
   // A reader that has stopped, or an application that is down, stops the clock.
   int stopped_readers = 0;
   Instant flowing_since;
 
+  bool MayBeForgotten(Instant revealed) const { return forgotten_from <= revealed && revealed <= forgotten_until; }
   bool broken() const { return state_destroyed || lineage_ended; }
 };
 

@@ -8,7 +8,7 @@ constexpr Duration kLongestStall = 3s;
 
 Ledger::Ledger(Run& run, const Circumstances& circumstances)
     : run_(run), circumstances_(circumstances), book_(run, circumstances) {
-  transactions_.push_back({.real = true});
+  transactions_.push_back({.real = run.now()});
 }
 
 Letter Ledger::WriteInbound(Conversation conversation, Letter form) {
@@ -80,7 +80,10 @@ void Ledger::OnSeen(const client::Event& event) {
   entry.seen = true;
   // Not "the first to see it": a paused instance may get round to an early offer after its successor has had a later
   // one.
-  run_.Require(event.maybe_seen || !std::exchange(entry.seen_unflagged, true),
+  if (event.maybe_seen) return;
+  const std::optional<Instant> before = std::exchange(entry.seen_unflagged, run_.now());
+  // A message that a journal has forgotten, and whose SACK the peer never took for final, comes again like any other.
+  run_.Require(!before || circumstances_.MayBeForgotten(*before),
                "promise 1: letter {} comes again, and is not flagged", number);
 }
 
@@ -106,7 +109,7 @@ void Ledger::OnReal(TransactionNumber number) {
     const bool forks = std::exchange(transactions_[transaction.parent].continued, true);
     run_.Require(!forks || circumstances_.broken(), "transaction {} and another both follow {}", *next,
                  transaction.parent);
-    transaction.real = true;
+    transaction.real = run_.now();
     const auto remembers = [&](TransactionNumber earlier) { return Remembers(*next, earlier); };
     for (const client::Event& event : std::exchange(transaction.events, {})) Consume({*next, event, remembers});
   }
@@ -171,6 +174,7 @@ void Ledger::CheckStall(const Entry& entry) {
 bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
   if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
+  if (book_.MayBeForgotten(entry.conversation)) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed ||
                   (entry.written <= circumstances_.standby_retired && IsBehindAHole(entry)));
@@ -186,6 +190,7 @@ bool Ledger::IsBehindAHole(const Entry& entry) const {
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
   if (!IsSent(entry) || entry.arrived || entry.failure || entry.failed_by_library) return true;
   if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
+  if (circumstances_.MayBeForgotten(*transactions_[entry.transaction].real)) return true;  // and no peer has had it
   // A deposed primary's salvaged state can hold a commit that was never accepted, and take the peer's SACK of its
   // successor's DATA for a confirmation of that commit's sends.
   const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;

@@ -18,6 +18,7 @@ class Ledger : public Witness {
   // The peers' side.
   Letter WriteInbound(Conversation conversation, Letter form);
   Conversation OnBegan(uint16_t peer_port) override { return book_.OnBegan(peer_port); }
+  void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
   void OnAcknowledged(uint32_t letter) override { entries_[letter].acknowledged = true; }
   void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
@@ -46,7 +47,7 @@ class Ledger : public Witness {
     uint32_t previous = 0;                // in its stream's order
     TransactionNumber transaction = 0;    // that sent it
     bool seen = false;                    // by some instance: the message if inbound, its failure notice if outbound
-    bool seen_unflagged = false;
+    std::optional<Instant> seen_unflagged;
     bool acknowledged = false;
     bool arrived = false;              // at the peer, or in a real transaction
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
@@ -57,7 +58,7 @@ class Ledger : public Witness {
   struct Transaction {
     TransactionNumber parent = 0;
     std::vector<client::Event> events;
-    bool real = false;
+    std::optional<Instant> real;  // since when that is known
     bool accepted = false;
     bool continued = false;
   };
@@ -65,7 +66,9 @@ class Ledger : public Witness {
   Letter Write(Entry entry, uint64_t owner);
   Entry& Identify(const Arrival& arrival, bool inbound);
   Entry& Identify(const client::Message& message, bool inbound);
-  bool IsSent(const Entry& entry) const { return entry.transaction != 0 && transactions_[entry.transaction].real; }
+  bool IsSent(const Entry& entry) const {
+    return entry.transaction != 0 && transactions_[entry.transaction].real.has_value();
+  }
   bool Remembers(TransactionNumber later, TransactionNumber earlier) const;
   void Consume(const Occasion& occasion);
   void ConsumeMessage(const client::Message& message, const Occasion& occasion);

@@ -13,8 +13,13 @@ bool PeerReceiver::OnData(const Chunk& chunk) {
   Reader reader(chunk.value);
   const PeerTsn tsn{reader.U32()};
   Fragment fragment{chunk.flags, reader.U16(), reader.U16(), reader.U32()};
-  run_.Require(reader.ok() && !reader.rest().empty() && fragment.stream < profile_.streams && tsn >= first_,
+  run_.Require(reader.ok() && !reader.rest().empty() && fragment.stream < profile_.streams,
                "a peer must ABORT: malformed DATA");
+  if (tsn < first_) {
+    run_.Require(reader.rest().size() == 1 && tsn + kFurthestAhead < first_, "a message has a TSN before the first");
+    run_.Count("peer: was asked for its position");
+    return true;
+  }
 
   const size_t index = tsn - first_;
   const uint32_t checksum = Crc32c(chunk.value, chunk.flags & (kFirstFragment | kLastFragment | kUnordered));

@@ -21,6 +21,7 @@ class Witness {
  public:
   virtual ~Witness() = default;
   virtual Conversation OnBegan(uint16_t peer_port) = 0;
+  virtual void OnEstablished(Conversation conversation) = 0;
   virtual void OnEnded(Conversation conversation, Ending ending) = 0;
   virtual void OnAcknowledged(uint32_t letter) = 0;  // every fragment, cumulatively or in a gap block
   virtual void OnReachedPeer(Conversation conversation, const Arrival& arrival) = 0;

@@ -101,9 +101,20 @@ void DrawWeather(Dice& dice, Plan& plan) {
   }
 }
 
+Plan DrawRollback(Dice& dice) {
+  Plan plan = Plan::Draw(dice, Class::kMultiple);
+  plan.rolls_back = true;
+  plan.loses_a_machine = false;
+  if (dice.Percent(50)) plan.faults = 1;
+  Duration& straggle = plan.weather[static_cast<size_t>(Wire::kPeers)].straggle;
+  straggle = std::min<Duration>(straggle, 200ms);
+  return plan;
+}
+
 }  // namespace
 
 Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
+  if (kind == Class::kRollback) return DrawRollback(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));

@@ -10,6 +10,7 @@ enum class Class : uint8_t {
   kSingle,    // one fault at a time: nothing may be lost, end or stall for 3 s
   kNoisy,     // the same on a peers' network that loses and delays, so without the 3 s
   kMultiple,  // anything at once: associations may end, if the application is told
+  kRollback,  // drawn as kMultiple, with a journal put back by a moment among the faults; only on request
 };
 
 enum class Style : uint8_t {
@@ -39,6 +40,7 @@ struct Plan {
   bool hoards = false;        // readers mostly do not, so that a snapshot takes many batches
   size_t faults = 0;
   bool loses_a_machine = false;  // until the other has been seen to serve alone
+  bool rolls_back = false;
 };
 
 }  // namespace hitless::sim

@@ -1,0 +1,56 @@
+# A journal that is a moment old
+
+**The problem.** The arbiter's record marks how far a lone primary's journal reaches, but only once a second, because the
+arbiter is not on the data path. A journal put back to a younger copy, or cut short, looks like one whose machine lost power a
+moment earlier. We resumed it. If the application had restarted too, nobody objected: SACKed messages were lost without a notice.
+An association that only sent to us then waited for ever behind TSNs that its peer would never send again. An independent check
+showed it with stock usrsctp, for a copy 150 ms old and for a file shortened by 30 KB.
+
+| option | |
+| --- | --- |
+| Mark the record before each release | Exact, and puts the arbiter on the data path. Losing it would stop a lone primary |
+| Mark it more often | Narrows the window and closes nothing. After the loss of a site, every pair of a fleet is alone at once |
+| Never resume | Exact, and ends 2,000 associations for a crash that the journal exists to hide |
+| The file's inode and ctime, or an end mark beside it | Not built. A restored image has both right, and `chown` or a move to a new disk would condemn a good journal |
+| Serve nobody until every peer has testified | One idle peer stalls all the others |
+| **Resume, with each association on probation** | Only the peer cannot be rolled back |
+
+## What a peer can be made to say
+
+**Our sends.** Only DATA draws a SACK. The next real message will not do as the question: if the peer holds a forgotten one under
+that TSN, it discards ours and acknowledges it, and its duplicate report cannot be told from the network's. So the horizon stands
+still until the peer has acknowledged everything before it and nothing after. If nothing is outstanding we send one byte under a TSN
+16 million back, which any stack takes for a duplicate. The last acknowledged TSN would have been the obvious choice, but its
+payload is gone, and the judge rightly holds us to one content for each TSN. The cost is a round trip before the first new send.
+
+**Its sends.** Nothing asks a peer which TSN it has reached, short of ending the association. But the next TSN that we expect acquits,
+since the peer would not send it if we had SACKed it. Conviction is harder, because a hole is normal after an outage, and a timeout on
+the hole would condemn a good journal under `withhold`. What differs is that the peer *discards* a SACK older than one it has had. So
+we gap-acknowledge the first chunk beyond the hole, with a HEARTBEAT in the same packet. If that is answered and the chunk still comes
+again, twice, the peer has had later SACKs. Stock usrsctp takes three timeouts to say so: 7.2 s, measured once. A forgotten send is
+found in the first round trip.
+
+**Neither.** An association that ends first ends with `inbound_may_be_missing` and `sends_may_be_missing`, and its sends are of unknown
+outcome. That is the likely end of a real restore, which takes longer than peers wait. It is also what a *good* journal now gives when
+the peers have given up, since we cannot tell the two apart.
+
+The probation is two bits of each association's image, so a standby inherits it. Existing facts clear them, so there is no new kind of fact
+for the previous version to refuse.
+
+## What the simulator found
+
+`--class rollback` puts the journal back by 5 to 500 ms, in the midst of other faults.
+
+- **A pair that changed primary for ever.** A node that was shown to be stale stepped aside. If its mate had caught up first, the mate
+  took over the same state, was shown the same, and stepped aside for the first, which had caught up again. This was there before,
+  for an application that attached late. Now the primary ends the lineage in the record.
+- **A forgotten SHUTDOWN** left the peer answering it for as long as we answered its heartbeats. That answer is now testimony too.
+- **A dial that was still waiting for its INIT ACK** seemed to have nothing to forget, so it was exempt. In the lost moment it had
+  become an association and carried a message, whose TSN we then used again. Nothing is exempt now.
+- **An honest application was refused** for overrunning a send queue: it had had confirmations that we had forgotten.
+- **Associations that were opened in the lost moment** are in no journal, and so on no probation. See below.
+
+## What is left
+
+[docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too, and no peer
+that testifies.

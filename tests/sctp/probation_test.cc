@@ -1,0 +1,136 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+// What a journal has forgotten is played by the peer alone: it acts as if the gateway had said more.
+class OnProbation : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  OnProbation() { Connect(); }
+
+  void Resume() {
+    gateway.ResumeFromJournal();
+    gateway.Flush();
+    peer.Take();
+  }
+  // The peer has the gateway's SACK and answers its heartbeat, then times out and sends `number` again.
+  void Resend(uint32_t number) {
+    peer.Take();
+    peer.AnswerHeartbeat();
+    gateway.Advance(200ms);
+    peer.Send(peer.Data(number, "x"));
+  }
+  void ResumeWithSendsProven() {
+    Resume();
+    peer.Send(peer.Sack(0));
+  }
+  Inbox::Down Abort() {
+    peer.Send(ScriptedPeer::Plain(kAbort));
+    return inbox().downs.at(0);
+  }
+  bool condemned() { return gateway.engine().condemned(); }
+};
+
+TEST_F(OnProbation, NewSendsWaitUntilThePeerHasShownItsPosition) {
+  Resume();
+  EXPECT_LT(LastData().tsn, peer.gateway_initial_tsn);
+  Send(2);
+  EXPECT_EQ(peer.Take(), Lines{});
+  peer.Send(peer.Sack(0));
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 1", "DATA 2"}));
+  EXPECT_FALSE(condemned());
+}
+
+TEST_F(OnProbation, OldSendsAreResentFirstAndNewOnesWaitForAllOfThem) {
+  Send(3);
+  Resume();
+  Send(1);
+  peer.Send(peer.Sack(1));
+  EXPECT_EQ(peer.Take(), (Lines{"DATA 2", "DATA 3"}));
+  peer.Send(peer.Sack(3));
+  EXPECT_EQ(peer.Take(), Lines{"DATA 4"});
+}
+
+TEST_F(OnProbation, UnansweredQuestionIsRepeated) {
+  Resume();
+  gateway.Advance(2s);
+  peer.Take();
+  gateway.Advance(5s);
+  EXPECT_FALSE(peer.Take(kData).empty());
+}
+
+TEST_F(OnProbation, ForgottenSendCondemnsTheJournalAndItsTsnIsNotReused) {
+  Resume();
+  Send(1);
+  peer.Send(peer.Sack(1));
+  EXPECT_TRUE(condemned());
+  EXPECT_EQ(peer.Take(), Lines{});
+  EXPECT_EQ(inbox().confirmed, RequestNumber{});
+}
+
+TEST_F(OnProbation, ForgottenSendInAGapBlockCondemnsTheJournal) {
+  Resume();
+  peer.Send(peer.Sack(0, {{2, 2}}));
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, ForgottenShutdownCondemnsTheJournal) {
+  Resume();
+  peer.Send(ScriptedPeer::Plain(kShutdownAck));
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PeerThatDiscardsOurSacksCondemnsTheJournal) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(5, "x"));
+  Resend(5);
+  EXPECT_FALSE(condemned());
+  Resend(5);
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PeerThatHasSkippedFurtherThanAGapBlockReachesCondemnsTheJournal) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(100'000, "x"));
+  Resend(100'000);
+  Resend(100'000);
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PeerThatHasNotHeardOurSacksProvesNothing) {
+  ResumeWithSendsProven();
+  for (int timeouts = 0; timeouts < 10; ++timeouts) {
+    peer.Send(peer.Data(5, "x"));
+    gateway.Advance(200ms);
+  }
+  EXPECT_FALSE(condemned());
+}
+
+TEST_F(OnProbation, NextTsnEndsTheProbation) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, false, false}));
+}
+
+TEST_F(OnProbation, AssociationThatEndsUnprovenVouchesForNothing) {
+  Resume();
+  Send(1);
+  EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, true, true}));
+  EXPECT_EQ(inbox().failed_sends.at(0).second, SendOutcome::kUnknown);
+}
+
+TEST_F(OnProbation, SuccessorInheritsWhatIsStillUnproven) {
+  ResumeWithSendsProven();
+  gateway.HandOver();
+  EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, true, false}));
+}
+
+TEST_F(OnProbation, IdsThatMayHaveBeenGivenOutAreNotGivenAgain) {
+  Resume();
+  Abort();
+  peer.tag = {0x22222222};
+  EXPECT_GT(peer.Connect().value, id.value + 1'000'000);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

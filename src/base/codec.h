@@ -67,7 +67,10 @@ class FieldWalker {
     if (!bytes.empty()) sink_(bytes.data(), bytes.size());
   }
   void Put(const Bytes& bytes) { Put(ByteView(bytes)); }
-  void Put(const Payload& payload) { Put(payload.view()); }
+  void Put(const Payload& payload) {
+    Put(static_cast<uint32_t>(payload.size()));
+    payload.ForEachPiece([&](ByteView piece) { sink_(piece.data(), piece.size()); });
+  }
   void Put(const std::string& text) { Put(AsBytes(text)); }
   void Put(Duration duration) { Put(duration.count()); }
   void Put(Instant instant) { Put(instant.time_since_epoch()); }

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "host/daemon/daemon.h"
 #include "host/log.h"
+#include "host/system/allocator.h"
 #include "host/system/process.h"
 
 namespace hitless::cli {
@@ -16,7 +17,7 @@ Outcome Run(const host::Config& config) {
   if (!run_lock.ok()) return run_lock.status();
 
   if (config.realtime_priority > 0) host::FavourThreads();
-  host::FavourAllocatorThread(config.realtime_priority - 1);
+  host::TuneAllocator();
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   const absl::Status status = host::Daemon(config, log).Run(stop_signals.get());
   return status.ok() ? Outcome(Exit::kDone) : status;

@@ -1,6 +1,22 @@
 #include "sctp/reassembly_queue.h"
 
 namespace hitless::sctp {
+namespace {
+
+// The fragments stay where they are. A copy would need fresh memory while the pages of the fragments are still pinned
+// by those of other messages: when gigabytes of holes fill at once, 40% more. Only crumbs, which cost far more apart
+// than the message is charged, are copied together.
+Payload JoinFragments(ReassemblyQueue::Chunks::iterator begin, ReassemblyQueue::Chunks::iterator end) {
+  constexpr size_t kCrumb = 512;
+  const size_t count = std::prev(end)->first - begin->first + 1;
+  std::vector<Payload> fragments;
+  fragments.reserve(count);
+  for (; begin != end; ++begin) fragments.push_back(begin->second.payload);
+  const Payload joined = Payload::Join(std::move(fragments));
+  return joined.size() > (count - 1) * kCrumb ? joined : joined.Copy();
+}
+
+}  // namespace
 
 void ReassemblyQueue::Hold(Tsn tsn, const HeldChunk& chunk) {
   if (!chunks_.try_emplace(tsn, chunk).second) return;
@@ -51,20 +67,12 @@ std::optional<size_t> ReassemblyQueue::MessageSize(Extent extent) const {
   return std::nullopt;
 }
 
-Message ReassemblyQueue::Take(Extent extent, size_t message_size) {
+Message ReassemblyQueue::Take(Extent extent) {
   const auto begin = chunks_.find(extent.first);
   const auto end = chunks_.upper_bound(extent.last);
   const HeldChunk& first = begin->second;
   Message message{first.payload, first.payload_protocol, first.stream, first.unordered};
-  if (!first.is_whole()) {
-    message.payload = Payload::Build(message_size, [&](std::span<uint8_t> whole) {
-      auto to = whole.begin();
-      for (auto held = begin; held != end; ++held) {
-        const ByteView fragment = held->second.payload.view();
-        to = std::copy(fragment.begin(), fragment.end(), to);
-      }
-    });
-  }
+  if (!first.is_whole()) message.payload = JoinFragments(begin, end);
   for (auto held = begin; held != end; ++held) Unindex(held->first, held->second);
   chunks_.erase(begin, end);
   return message;

@@ -48,7 +48,7 @@ class ReassemblyQueue {
   std::optional<Tsn> BeginningOf(uint16_t stream, Ssn ssn) const;
   // The size of the message in `extent`, if its chunks are all here and agree that they make exactly one.
   std::optional<size_t> MessageSize(Extent extent) const;
-  Message Take(Extent extent, size_t message_size);
+  Message Take(Extent extent);
 
   const Chunks& chunks() const { return chunks_; }
   bool empty() const { return chunks_.empty(); }

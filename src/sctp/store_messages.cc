@@ -63,7 +63,7 @@ bool Store::On(const MessageAssembled& fact) {
   const std::optional<size_t> size = tcb->held.MessageSize(fact.extent);
   if (!size || *size > kMaxMessageSize) return false;
   held_bytes_ -= tcb->held.bytes();
-  Message message = tcb->held.Take(fact.extent, *size);
+  Message message = tcb->held.Take(fact.extent);
   held_bytes_ += tcb->held.bytes();
   Deliver(*tcb, std::move(message));
   return true;

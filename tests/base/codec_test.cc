@@ -92,5 +92,16 @@ TEST(IpNetwork, ContainsOnlyItsOwnFamilyAndPrefix) {
   EXPECT_FALSE(IpNetwork::Parse("192.0.2.0/33"));
 }
 
+TEST(Codec, JoinedPayloadIsItsPiecesInOrder) {
+  const Payload plain(AsBytes("fragments"));
+  const Payload joined = Payload::Join({Payload(AsBytes("frag")), Payload(), Payload(AsBytes("ments"))});
+  Bytes from_plain, from_joined;
+  Encoder{from_plain}(plain);
+  Encoder{from_joined}(joined);
+  EXPECT_EQ(from_joined, from_plain);
+  EXPECT_EQ(joined.Copy(), plain);
+  EXPECT_EQ(joined, plain);
+}
+
 }  // namespace
 }  // namespace hitless

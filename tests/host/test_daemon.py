@@ -128,12 +128,14 @@ def test_primary_whose_loop_hangs_is_waited_for_and_then_taken_over(pair):
     assert 0.2 < time.monotonic() - hung_at < 3
 
 
-def test_busy_neighbours_cannot_hold_up_the_allocators_thread(pair):
+def test_allocators_thread_is_favoured_like_the_loop_and_cannot_preempt_it(pair):
     process = Path(f"/proc/{pair.processes['a'].pid}")
     if "not_realtime" in pair.log("a") or "jemalloc" not in (process / "maps").read_text():
         pytest.skip("real-time scheduling is not permitted, or a sanitizer has replaced the allocator")
     threads = {(task / "comm").read_text(): task for task in (process / "task").iterdir()}
-    assert os.sched_getparam(int(threads["jemalloc_bg_thd\n"].name)).sched_priority > 0
+    thread = int(threads["jemalloc_bg_thd\n"].name)
+    assert os.getpriority(os.PRIO_PROCESS, thread) == os.getpriority(os.PRIO_PROCESS, pair.processes["a"].pid) < 0
+    assert os.sched_getscheduler(thread) == os.SCHED_OTHER
 
 
 def test_lone_primary_says_so_and_refuses_a_switchover(pair):

@@ -18,15 +18,23 @@ class _Kind(NamedTuple):
     size: int
     bytes_per_s: float
     peers: dict = {}
+    one_each: bool = False  # An association's second message waits in its peer.
+
+    def messages(self, gigabytes):
+        """How many to offer, to associations drawn at random, so that so much is held."""
+        held = gigabytes * 2**30 / self.size
+        if not self.one_each:
+            return held
+        return -self.peers["associations"] * math.log(1 - held / self.peers["associations"])
 
 
 KINDS = {
     "unread": _Kind("stop-reading", "inbound_per_s", 8000, _DIRECT_PER_S),
-    # With one stream, all that follows the missing chunk must wait for it.
-    "out-of-order": _Kind("withhold", "inbound_per_s", 8000, _THROUGH_WIRE_PER_S, {"streams": 1}),
+    # With one stream, all that follows the missing chunk must wait for it. usrsctp stops at 512 chunks an association.
+    "out-of-order": _Kind("withhold", "inbound_per_s", 8000, _THROUGH_WIRE_PER_S, {"streams": 1, "associations": 8000}),
     # An association has one hole, and so one message that is not whole. It takes many, and large ones.
     "half-reassembled": _Kind(
-        "withhold", "inbound_per_s", 2**20, _THROUGH_WIRE_PER_S, {"streams": 1, "associations": 16000}
+        "withhold", "inbound_per_s", 2**20, _THROUGH_WIRE_PER_S, {"streams": 1, "associations": 16000}, one_each=True
     ),
     "unacknowledged": _Kind("peers-stop-reading", "outbound_per_s", 8000, _DIRECT_PER_S, {"receive_window": 16384}),
 }
@@ -39,10 +47,10 @@ def measure(session, run):
 
 def _trial(name, gigabytes, pinned):
     kind = KINDS[name]
-    fill_s = math.ceil(gigabytes * 2**30 / kind.bytes_per_s)
+    fill_s = math.ceil(kind.messages(gigabytes) * kind.size / kind.bytes_per_s)
     death_s = 1 + fill_s + 1.5
     free_s = death_s + 3 + gigabytes
-    per_s = gigabytes * 2**30 / kind.size / fill_s if gigabytes else 0
+    per_s = kind.messages(gigabytes) / fill_s if gigabytes else 0
     traffic = {"inbound_per_s": 0, "outbound_per_s": 0, "sizes": [[kind.size, 1]], "skew": 0, kind.filled: per_s}
     traffic["bursts"] = [[0, 1, 0], [1 + fill_s, free_s, 0]]
     document = {

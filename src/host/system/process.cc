@@ -1,6 +1,5 @@
 #include "host/system/process.h"
 
-#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <link.h>
 #include <sys/file.h>
@@ -9,7 +8,6 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
-#include <fstream>
 #include <span>
 #include <thread>
 
@@ -64,21 +62,6 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
 }
 
 void FavourThreads() { setpriority(PRIO_PROCESS, 0, -10); }
-
-void FavourAllocatorThread(int priority) {
-  if (priority <= 0) return;
-  const sched_param parameters = {.sched_priority = priority};
-  std::error_code error;
-  for (std::filesystem::directory_iterator task("/proc/self/task", error), end; !error && task != end;
-       task.increment(error)) {
-    std::string name;
-    std::ifstream(task->path() / "comm") >> name;
-    pid_t id = 0;
-    if (name == "jemalloc_bg_thd" && absl::SimpleAtoi(task->path().filename().string(), &id)) {
-      sched_setscheduler(id, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
-    }
-  }
-}
 
 void PinCode() {
   dl_iterate_phdr(

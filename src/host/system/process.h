@@ -21,10 +21,6 @@ bool SetRealtimePriority(pthread_t thread, int priority);
 // Gives this thread, and those that it starts, nine times an ordinary share of a contended core, if that is permitted.
 void FavourThreads();
 
-// The allocator's thread takes locks that the loop needs, and they do not lend their holder the waiter's priority. So
-// it gets a real-time priority, if permitted: otherwise any busy neighbour could keep it, and so the loop, waiting.
-void FavourAllocatorThread(int priority);
-
 // Keeps the program's code in memory, if that is permitted: a takeover runs code that has lain unused for months, and
 // must not wait for the disk to bring it back.
 void PinCode();

@@ -1,0 +1,31 @@
+#include "host/system/allocator.h"
+
+#include <cstddef>
+#include <cstdint>
+
+// journal/event-loop.md says why it is jemalloc, and journal/held-state.md what each setting cured.
+extern "C" {
+
+const char* malloc_conf =
+    "max_background_threads:1,"
+    // A free slab under 16 KB is not merged with its neighbours at once. No other size can use it, and the purge later
+    // merges all of them under a lock that the loop needs. The sizes that are not listed have slabs of 5 or 7 pages.
+    "slab_sizes:32-512:6|768-768:6|1024-1024:6|1536-1536:6|2048-2048:6|3072-3072:6|4096-4096:6|"
+    "6144-6144:6|8192-8192:6|12288-12288:6,"
+    // However large a free range has become, it is used before fresh memory is.
+    "lg_extent_max_active_fit:64";
+
+[[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value, size_t new_size);
+}
+
+namespace hitless::host {
+
+void TuneAllocator() {
+  if (!mallctl) return;
+  const auto set = [](const char* name, auto value) { mallctl(name, nullptr, nullptr, &value, sizeof value); };
+  set("background_thread", true);
+  // A free range above this is purged by whoever freed last. The main thread's arena ignores the option of that name.
+  set("arena.0.oversize_threshold", size_t{PTRDIFF_MAX});
+}
+
+}  // namespace hitless::host

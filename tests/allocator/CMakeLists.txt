@@ -1,0 +1,3 @@
+if(NOT HITLESS_SANITIZE)
+  hitless_unit_tests(allocator hitless_host PkgConfig::jemalloc)
+endif()

@@ -29,7 +29,7 @@ class Node final : private mailbox::Outbox {
   void OnSegmentUnreadable();
 
   void OnPacket(Instant now, const sctp::Datagram& datagram);
-  // The host is leaving peers' packets unread for reasons of its own, so their silence means nothing.
+  // The host is leaving peers' packets unread, or ours unsent, for reasons of its own. So their silence means nothing.
   void OnInputDeferred(Instant now);
   void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);
   void OnSegmentAnswered(Instant now);

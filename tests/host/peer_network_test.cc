@@ -74,6 +74,16 @@ TEST_P(PeerNetworkTest, LivePacketDoesNotQueueBehindInits) {
   EXPECT_LT(std::find(received_.begin(), received_.end(), data) - received_.begin(), 50);
 }
 
+TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
+  const Instant start = Now();
+  a_.Send({a_to_b_, Bytes(16)}, 0);
+  EXPECT_FALSE(a_.Lags(start));
+  EXPECT_FALSE(a_.Lags(start + 5ms));
+  EXPECT_TRUE(a_.Lags(start + 20ms));
+  while (a_.sender().backlog() > 0) a_.sender().Flush();
+  EXPECT_FALSE(a_.Lags(start + 25ms));
+}
+
 TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {
   EXPECT_FALSE(PeerNetwork(1, loop_, log_, nullptr).Open(ConfigOf(Side::kA)).ok());
 }

@@ -72,7 +72,7 @@ void Gateway::OnReconfigured() {
 
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
-  if (heed() != Urgency::kLoad) node_.OnInputDeferred(now);
+  if (peers_.Lags(now) || heed() != Urgency::kLoad) node_.OnInputDeferred(now);
   const bool backlogged = PausesEngine(now);
   node_.SetPacketsBacklogged(backlogged);
   const Instant deadline = node_.Turn(now);

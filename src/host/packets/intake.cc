@@ -40,6 +40,7 @@ void Intake::ReadSocket() {
     more = count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent);
   }
   if (!helper_ || total < kLendAtPacketsPerTurn) return;
+  helper_read_at_ = Now();
   helper_->Push({});
   socket_watch_.reset();
 }
@@ -69,6 +70,7 @@ void Intake::Borrow() {
     for (const Instant review = Now() + kLoanReviewEvery; Now() < review;) {
       const size_t count = unread_bytes_ < kMaxUnreadBytes ? BundleSome(space) : 0;
       packets += count;
+      helper_read_at_ = Now();
       if (count < ReceiveSpace::kSlots) std::this_thread::sleep_for(kHelperNap);
     }
   }

@@ -18,6 +18,9 @@ class Intake {
   Intake(const PeerSocket& socket, bool may_lend, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler);
   ~Intake() { stopping_ = true; }
 
+  // kNever unless the socket is lent.
+  Instant helper_read_at() const { return socket_watch_ ? kNever : helper_read_at_.load(); }
+
  private:
   struct Loan {};
 
@@ -37,6 +40,7 @@ class Intake {
   Watch bundles_watch_;
   std::deque<Bytes> taken_;
   std::atomic<size_t> unread_bytes_ = 0;
+  std::atomic<Instant> helper_read_at_;
   std::atomic<bool> stopping_ = false;
   std::optional<Worker<Loan>> helper_;
 };

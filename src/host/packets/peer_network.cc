@@ -87,6 +87,16 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   }
 }
 
+bool PeerNetwork::Lags(Instant now) {
+  constexpr Duration kLag = 10ms;
+  if (sender_.packets_queued() >= marked_ + sender_.backlog()) {
+    marked_ = sender_.packets_queued();
+    marked_at_ = now;
+  }
+  const auto neglected = [&](const Intake& intake) { return intake.helper_read_at() < now - kLag; };
+  return marked_at_ < now - kLag || std::any_of(intakes_.begin(), intakes_.end(), neglected);
+}
+
 const PeerSocket* PeerNetwork::Find(const IpAddress& local, sctp::Transport transport) const {
   const auto found = std::find_if(sockets_.begin(), sockets_.end(),
                                   [&](const PeerSocket& socket) { return socket.Serves(local, transport); });

@@ -18,6 +18,8 @@ class PeerNetwork {
   absl::Status Open(const Config& config);
 
   void Send(const sctp::Datagram& datagram, uint32_t mark);
+  // Whether packets are waiting in this process, either way, as when a helper thread gets no core. Call it every turn.
+  bool Lags(Instant now);
 
   PacketSender& sender() { return sender_; }
   const PacketSender& sender() const { return sender_; }
@@ -39,6 +41,8 @@ class PeerNetwork {
   std::deque<Intake> intakes_;
   std::deque<Watch> handshake_watches_;
   PacketSender sender_;
+  uint64_t marked_ = 0;  // so many packets had been queued
+  Instant marked_at_;
 };
 
 }  // namespace hitless::host

@@ -32,11 +32,10 @@ void InFreshProcess(bool (*holds)()) {
 
 TEST(Allocator, FreeingLeavesThePurgeToAnotherThread) {
   InFreshProcess([] {
-    for (const size_t size : {size_t{1444}, kMiB}) {
-      Fill(size);
-      if (Resident() < kHeld / 2) return false;
-    }
-    return true;
+    std::vector<Payload> payloads = Fill(8000);
+    const size_t full = Resident();
+    payloads.clear();
+    return Resident() > full - kHeld / 10;
   });
 }
 

@@ -23,6 +23,7 @@ come first.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
+- [peers-timers](peers-timers.md): What a gateway can truthfully do about the peer's timers, and what it cannot.
 - [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.
 - [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
 - [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.

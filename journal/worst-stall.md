@@ -79,6 +79,7 @@ two-RTO case came up in five, at 2.09 to 2.16 s, and nothing was worse. The mach
 timers run half as slow again would still pass 3 s. `hitless status` now predicts 2 s for such peers under adoption.
 An independent run on the final code, with the machine overloaded, did pass it: 3.28 s for one association of twenty, whose
 other stream flowed on, against 1.1 to 1.4 s for the rest. It had no capture, so the cause is assumed to be the same.
+The likely reason, and a cure, came [later](peers-timers.md).
 
 **A hole's worth of work.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
 peers retransmit together, and delivering what had waited behind their holes took one turn of 34 ms. The standby took over

@@ -21,7 +21,16 @@ Deleting had been ruled out because it strands messages in Linux. It cannot do s
 The invitation rides on an ordinary Set-Primary and is not replicated, so no format changed, and a successor never
 has to delete the address that it sends from. We cannot see whether our *answer* to a probe arrived, so a steered peer's first probe is answered twice.
 
-**Result,** same seed: no `stock` association waited more than 1.2 s. Linux with ASCONF: 1.09 s.
+**Result,** with `stock` usrsctp peers and three seeds:
+
+| | before | after |
+| --- | --- | --- |
+| opened while the standby was down: worst stall, s | 7.19, 7.27, 7.22 | 1.04, 1.04, 1.03 |
+| 1% loss, 600 associations: those that waited more than 8 s | 12, 9, 14 | 1, 3, 1 |
+| the same: more than 3 s | 18, 13, 18 | 8, 4, 1 |
+
+Linux with ASCONF waited 1.09 s in the first case (one run). Of three leftovers that we traced in the second, two had lost DATA on
+the live path as well. The third had lost its INIT, and so believed in a round trip of 3 s.
 
 ## Set-Primary on top of adoption
 
@@ -68,5 +77,10 @@ inflate that window by holding SACKs back. We will not cheat congestion control 
 
 ## Cases with no cure
 
-[docs/steering.md](../docs/steering.md#what-no-gateway-can-shorten) lists them. One guess there was wrong. We had put a 4 s stall on a lossy network
-down to a lost probe. In the run that we traced, the probe had been answered, and the *retransmission* was lost. That can happen as well.
+[docs/steering.md](../docs/steering.md#what-no-gateway-can-shorten) lists them. One earlier guess was incomplete: we had put a 4 s stall on a lossy network
+down to a lost probe. In the run that we traced it was the *retransmission* that was lost.
+
+The soak's 1.6 s is the peer's heartbeat period, 1 s and an RTO. Two more soaks (317 faults, at 0.3 of the rated load) had one stall over
+730 ms, of 1,075. That peer had sent no heartbeat to the returned address in 1.7 s; usrsctp skips one if it sent DATA there less than an
+interval before. Until the next it SACKs to the dead address, whatever the source of our DATA. To send on without those SACKs would
+ignore congestion control, and do nothing for the inbound messages, which wait for the same heartbeat.

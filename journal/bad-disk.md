@@ -12,3 +12,12 @@ peers know exactly which messages were not acknowledged.
 **Now.** A lone primary waits, says so (`journal_awaited`), and tries a new segment each second. The mate's return ends
 the wait too, since a catch-up needs no disk. With a standby in sync a bad journal is still struck from the record, as
 nothing depends on it. Operators who would rather keep the calls can set `journal.optional`. The simulator draws both.
+
+**The retry must be whole before anything leaves.** A failed write leaves a gap, and recovery falls back on the segment
+before it. Output used to go on as soon as the new segment's first batch was synced, so a crash while its snapshot was
+filling lost what had been confirmed since, and the associations too. Now output waits for the whole snapshot, and the
+segment before the gap can be resumed.
+
+**Slow, but not slow enough.** A disk that took 300 ms for each sync was never struck, and a message that needed a dozen
+round trips through a small window stalled for over 3 s (simulator, about 3 in a million single faults). With a standby, a
+disk is now also given up once it has spent 400 ms, more or less on end, above a quarter of the limit.

@@ -175,8 +175,9 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   current_->Abandon();
   // If we took two realms in the wrong order, we have given up on this one, and can only begin again.
   if (IsPast(lineage) && current_->introduced()) StepDown(now);
-  // A lineage that has retired is no sign that the one we leave for it is over.
-  if (IsOffered(now, lineage, Standing::kServing)) past_.push_back(current_->lineage());
+  // A lineage that has retired is no sign that the one we leave for it is over. One that we never owned can
+  // still be taken up.
+  if (current_->introduced() && IsOffered(now, lineage, Standing::kServing)) past_.push_back(current_->lineage());
   if (past_.size() > kLineagesRemembered) past_.pop_front();
 
   if (!current_->introduced()) {

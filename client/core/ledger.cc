@@ -24,6 +24,7 @@ bool Ledger::IsUp(AssociationId id) const {
 
 void Ledger::OnInherited(const frame::Inherited& inherited) {
   if (const auto known = entries_.find(inherited.info.id); known != entries_.end()) {
+    if (known->second.state == State::kUpToCome && !inherited.up_to_come) OnUp(inherited.info);
     known->second.last_inherited = std::max(known->second.last_inherited, inherited.unconfirmed);
     return;
   }
@@ -73,8 +74,8 @@ bool Ledger::OnSendFailed(const mailbox::SendFailed& failed, bool genuine) {
   if (found == entries_.end()) return genuine;
   Entry& entry = found->second;
   const RequestNumber number = failed.send.number;
-  if ((lost_ || !genuine) && number <= entry.last_failed) return false;
-  if (number <= entry.last_inherited) entry.last_failed = number;
+  if (lost_ && (number <= entry.last_failed || !entry.failed_since_loss.insert(number).second)) return false;
+  if (!lost_ && number <= entry.last_inherited) entry.last_failed = number;
 
   const auto send = std::partition_point(entry.unconfirmed.begin(), entry.unconfirmed.end(),
                                          [&](const sctp::Send& earlier) { return earlier.number < number; });
@@ -90,6 +91,7 @@ bool Ledger::OnDown(const mailbox::Down& down, bool genuine) {
   const auto found = entries_.find(down.info.id);
   if (found == entries_.end()) return genuine;
   Entry& entry = found->second;
+  if (!genuine && entry.state == State::kUpToCome) return false;  // Its Up was doubtful too.
   const bool reported = std::exchange(entry.state, lost_ ? State::kReported : State::kEnded) == State::kReported;
   // What has not been reported as failed by now was confirmed, though a takeover may have swallowed the word.
   OnConfirmed(down.info.id, std::max(down.last_queued, entry.last_inherited));

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "core/convert.h"
 #include "core/inbox.h"
 
@@ -53,6 +55,7 @@ class Ledger {
     size_t inherited = 0;
     RequestNumber last_inherited;
     RequestNumber last_failed;
+    std::set<RequestNumber> failed_since_loss;  // One copy may lack what another has.
   };
 
   void Release(AssociationId id, Entry& entry, size_t charge);

@@ -10,6 +10,8 @@ constexpr size_t kMinReceiveBuffer = 4 * kKiB;
 // A node with an earlier epoch is usually a stale primary, which cannot answer. But it may have restarted from an old
 // journal, and only our Attach can tell it so.
 constexpr Duration kWaitForLatestEpoch = 2s;
+// When a lineage ends, a node that is running soon shows its own copy, or that it has none by starting afresh.
+constexpr Duration kWaitForOtherCopy = 250ms;
 
 }  // namespace
 
@@ -32,9 +34,14 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
   Link* link = Choose(now, links);
   if (!link) return;
   if (!IsOn(*link)) {
+    if (link->role().last_genuine) {
+      Abandon();
+      if (AwaitsOtherCopy(now, links)) return;
+    }
     Leave(now);
     Attach(*link, instance);
   }
+  if (!attached_) history_.Compare(now, links);
   // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
   if (!attached_ && is_candidate()) return;
   // A successor that found a checkpoint here would never learn of a loss that this instance has not yet heard of.
@@ -51,10 +58,15 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
 }
 
 Link* Session::Choose(Instant now, std::span<Link> links) {
-  const auto rank = [&](const Link& link) { return std::pair(link.role().epoch, IsOn(link)); };
+  const auto rank = [&](const Link& link) { return std::pair(Extent(link.role()), IsOn(link)); };
   Link* best = nullptr;
   for (Link& link : links) {
     if (link.Offers(lineage_) && (!best || rank(link) > rank(*best))) best = &link;
+  }
+  // What the best copy lacks may be in the other, which must then come first.
+  for (Link& link : links) {
+    const bool retired = link.Offers(lineage_) && link.role().standing == frame::Standing::kRetired;
+    if (retired && history_.FacesHole(best->role()) && !history_.FacesHole(link.role())) best = &link;
   }
   if (best && best->role().epoch < epoch_ && !abandoned_) {
     behind_since_ = std::min(behind_since_, now);
@@ -65,22 +77,21 @@ Link* Session::Choose(Instant now, std::span<Link> links) {
   return best;
 }
 
+bool Session::AwaitsOtherCopy(Instant now, std::span<const Link> links) {
+  comparing_since_ = std::min(comparing_since_, now);
+  return now - comparing_since_ < kWaitForOtherCopy && !AllHaveShown(now, links);
+}
+
 void Session::Attach(Link& link, mailbox::InstanceId instance) {
   link_ = &link;
   generation_ = link.generation();
   attached_ = false;
+  comparing_since_ = kNever;
+  adopted_ = false;
   inherited_.clear();
   committed_there_ = {};
   backlog_.Rewind();
-  if (link.role().last_genuine) Abandon();
-  // A deposed primary's store may end in deliveries that it never replicated, whose numbers its successor has reused.
-  if (salvaged_epoch_ && link.role().epoch > *salvaged_epoch_) {
-    salvaged_epoch_.reset();
-    last_genuine_received_ = last_certain_;
-    rewound_ = true;
-  }
-  cursor_.MoveTo(std::min(last_genuine_received_, link.role().last_genuine.value_or(last_genuine_received_)),
-                 inbox_.pushed());
+  cursor_.MoveTo(history_.Open(link), inbox_.pushed());
   credit_ = 0;  // What the last attachment was given is void, and SpareCredit would count it.
   credit_ = std::max<int64_t>(SpareCredit(), 0);
   AppendRecord(link.output(), frame::Attach{.term = link.role().term,
@@ -141,19 +152,19 @@ void Session::OnAttached(const frame::Attached& attached) {
   attached_ = true;
   maybe_seen_ = attached.maybe_seen;
   send_memory_ = attached.send_memory;
+  const bool commits_are_news = is_candidate() && history_.OnCommitted(attached.committed);
+  if (is_candidate() && attached.committed > cursor_.received()) cursor_.MoveTo(attached.committed, inbox_.pushed());
+
   // We may have had the lineage from a stale copy, or have been deposed and never told.
   const RequestNumber last_known = std::max(accepted_, RequestNumber{first_request_.value - 1});
-  const bool overtaken = introduced_ && abandoned_ && attached.new_owner &&
-                         (attached.last_request > last_known || attached.committed > cursor_.received());
-  if (attached.committed > cursor_.received() && is_candidate()) {
-    cursor_.MoveTo(attached.committed, inbox_.pushed());
-    const DeliveryNumber genuine =
-        std::min(attached.committed, link_->role().last_genuine.value_or(attached.committed));
-    if (genuine > last_genuine_received_) NoteGenuine(genuine);
-  }
+  const RequestNumber claimed_after = attached.new_owner ? attached.last_request : attached.claimed_after;
+  const bool overtaken = introduced_ && abandoned_ && link_->role().epoch >= owned_in_ &&
+                         (commits_are_news || claimed_after > std::max(last_known, recovered_));
+  owned_in_ = std::max(owned_in_, link_->role().epoch);
   if (!std::exchange(introduced_, true)) Introduce(attached);
   if (overtaken) {
     last_request_ = last_known;
+    recovered_ = attached.last_request;
     inbox_.Push({.what = Recovered{attached.checkpoint, Inherit()}, .late = true});
   }
   Accept(attached.last_request);
@@ -161,6 +172,7 @@ void Session::OnAttached(const frame::Attached& attached) {
 
 std::vector<Up> Session::Inherit() {
   joined_late_ = abandoned_ || link_->role().standing == frame::Standing::kRetired;
+  adopted_ = true;
   std::vector<Up> associations;
   for (const frame::Inherited& inherited : std::exchange(inherited_, {})) {
     ledger_.OnInherited(inherited);
@@ -183,15 +195,6 @@ void Session::Introduce(const frame::Attached& attached) {
   if (origin_ == Origin::kSuccessor || link_->role().last_genuine) inbox_.Push({Lost{}});
 }
 
-void Session::NoteGenuine(DeliveryNumber number) {
-  last_genuine_received_ = number;
-  if (link_->role().last_genuine) {
-    salvaged_epoch_ = link_->role().epoch;
-  } else {
-    last_certain_ = number;
-  }
-}
-
 void Session::Accept(RequestNumber through) {
   if (abandoned_) return;
   accepted_ = std::max(accepted_, through);
@@ -201,29 +204,24 @@ void Session::Accept(RequestNumber through) {
 template <typename Content>
 Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size) {
   if (delivery.number != cursor_.received().next()) return Verdict::kNonsense;
-  const frame::Role& role = link_->role();
-  // If we have got into a later epoch's deliveries, whatever a salvaged store has beyond our cursor is a tail that it
-  // never replicated. No peer saw that acknowledged, and the successor may have delivered it under other numbers.
-  const bool genuine = !role.last_genuine || (delivery.number <= *role.last_genuine && role.epoch >= latest_received_);
-  if (genuine) NoteGenuine(delivery.number);
-  const bool retired = role.standing == frame::Standing::kRetired;
-  const bool last_of_retiree = retired && delivery.number == role.last_genuine.value_or(role.last_inherited);
-  if (genuine && (delivery.number > role.last_inherited || last_of_retiree)) latest_received_ = role.epoch;
-  if (std::optional<Event> event = ToEvent(delivery.content, genuine)) {
-    // An earlier instance that outlived the lineage had these notices from its own library.
-    const bool issued_elsewhere = joined_late_ && (event->As<Down>() || event->As<SendFailed>());
-    event->maybe_seen = delivery.number <= maybe_seen_ || issued_elsewhere || rewound_;
+  const Worth worth = history_.Weigh(delivery.number);
+  std::optional<Event> event;
+  if constexpr (std::is_same_v<Content, mailbox::Received>) {
+    const auto& [association, message] = delivery.content;
+    if (history_.Admits(delivery.number, worth, association))
+      event = {ToMessage(association, message), worth != Worth::kGenuine};
+  } else if (worth != Worth::kRepeated) {
+    event = ToEvent(delivery.content, worth == Worth::kGenuine);
+  }
+  if (event) {
+    // An earlier instance that outlived the lineage may have had this from another copy, or from its own library.
+    event->maybe_seen = event->maybe_seen || delivery.number <= maybe_seen_ || joined_late_ || history_.rewound();
     event->late = abandoned_;
     inbox_.Push(std::move(*event));
   }
   cursor_.Advance(inbox_.pushed(), frame_size);
   credit_ -= static_cast<int64_t>(frame_size);
   return Verdict::kFine;
-}
-
-std::optional<Event> Session::ToEvent(const mailbox::Received& received, bool genuine) {
-  if (!genuine) return std::nullopt;
-  return Event{ToMessage(received.association, received.message)};
 }
 
 std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool genuine) {
@@ -234,7 +232,9 @@ std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool genuine) {
 
 std::optional<Event> Session::ToEvent(const mailbox::SendFailed& failed, bool genuine) {
   const bool reported = abandoned_ && first_request_ <= failed.send.number && failed.send.number <= last_request_;
-  if (reported || !ledger_.OnSendFailed(failed, genuine)) return std::nullopt;
+  // An earlier epoch's tail may hold commits that were never accepted. They count only if we go on from one of them.
+  const bool unearthed = !genuine && link_->role().epoch < owned_in_;
+  if (reported || unearthed || !ledger_.OnSendFailed(failed, genuine || adopted_)) return std::nullopt;
   // A deposed primary can fail a send as never sent while its successor is sending it.
   const SendOutcome outcome = link_->role().last_genuine ? SendOutcome::kUnknown : ToOutcome(failed.outcome);
   return Event{SendFailed{ToMessage(failed.association, failed.send.message), failed.send.context, outcome}};

@@ -2,8 +2,8 @@
 
 #include "core/backlog.h"
 #include "core/cursor.h"
+#include "core/history.h"
 #include "core/ledger.h"
-#include "core/link.h"
 
 namespace hitless::client {
 
@@ -49,17 +49,16 @@ class Session {
   // It bids for the mailbox, instead of resuming as its owner.
   bool is_candidate() const { return !introduced_ || abandoned_; }
   Link* Choose(Instant now, std::span<Link> links);
+  bool AwaitsOtherCopy(Instant now, std::span<const Link> links);
   void Attach(Link& link, mailbox::InstanceId instance);
   void OnAttached(const frame::Attached& attached);
   void Introduce(const frame::Attached& attached);
   std::vector<Up> Inherit();  // returns those that the application must be told of
-  void NoteGenuine(DeliveryNumber number);
   void Accept(RequestNumber through);
   bool IsFull(bool for_sends) const;
   int64_t SpareCredit() const;
   template <typename Content>
   Verdict OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size);
-  std::optional<Event> ToEvent(const mailbox::Received& received, bool genuine);
   std::optional<Event> ToEvent(const mailbox::Up& up, bool genuine);
   std::optional<Event> ToEvent(const mailbox::SendFailed& failed, bool genuine);
   std::optional<Event> ToEvent(const mailbox::Down& down, bool genuine);
@@ -68,24 +67,23 @@ class Session {
   Origin origin_;
   const Options& options_;
   Inbox& inbox_;
-  Epoch epoch_;                    // the latest that any node has announced
-  Instant behind_since_ = kNever;  // since when only earlier ones have been on offer
+  Epoch epoch_;                       // the latest that any node has announced
+  Instant behind_since_ = kNever;     // since when only earlier ones have been on offer
+  Instant comparing_since_ = kNever;  // since when a salvaged copy has been on offer
+  Epoch owned_in_;                    // the latest epoch in which the mailbox has been ours
   mailbox::InstanceId former_;
   bool introduced_;
   bool abandoned_;
   bool joined_late_ = false;  // the lineage was over when the mailbox became ours
 
   Cursor cursor_;
-  DeliveryNumber last_genuine_received_;
-  Epoch latest_received_;                // the latest epoch known to have made a delivery that we have received
-  DeliveryNumber last_certain_;          // that came from a store which was not salvaged
-  std::optional<Epoch> salvaged_epoch_;  // of the store that the later ones came from
-  bool rewound_ = false;                 // to last_certain_, so that anything may now come again
+  History history_;
   Ledger ledger_;
   Backlog backlog_;
   RequestNumber first_request_{1};
   RequestNumber last_request_;
   RequestNumber accepted_;
+  RequestNumber recovered_;  // the last request of the checkpoint that the application was given with Recovered
   Bytes checkpoint_;
   size_t send_memory_ = SIZE_MAX;
   bool refused_[2] = {};  // by for_sends
@@ -94,6 +92,7 @@ class Session {
   Link* link_ = nullptr;
   uint64_t generation_ = 0;
   bool attached_ = false;
+  bool adopted_ = false;  // the application has been given this copy's checkpoint
   std::vector<frame::Inherited> inherited_;
   DeliveryNumber maybe_seen_;
   DeliveryNumber committed_there_;

@@ -95,7 +95,8 @@ void Attachment::Welcome(Bytes& out) {
                                     .maybe_seen = position.maybe_seen,
                                     .send_memory = send_memory_,
                                     .checkpoint = resuming_ ? Bytes() : position.checkpoint,
-                                    .new_owner = new_owner_});
+                                    .new_owner = new_owner_,
+                                    .claimed_after = position.claimed_after});
 }
 
 bool Attachment::CanDeliver() const {

@@ -59,6 +59,7 @@ class Delivery {
   explicit Delivery(Received received) : received_(std::move(received)) {}
   explicit Delivery(Notice notice) : notice_(std::make_unique<const Notice>(std::move(notice))) {}
 
+  bool is_notice() const { return notice_ != nullptr; }
   void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
 
   friend bool operator==(const Delivery& a, const Delivery& b) {

@@ -2,11 +2,21 @@
 
 #include <optional>
 
+#include "base/codec.h"
 #include "mailbox/delivery.h"
-#include "mailbox/names.h"
+#include "mailbox/holes.h"
 
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
+
+// What the primary that wrote a mailbox knew of its followers.
+struct Settled {
+  DeliveryNumber through;  // they held the deliveries up to here, so every successor has them
+  bool mirrored = false;   // there was a standby, which may have taken over
+
+  friend bool operator==(const Settled&, const Settled&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.through, self.mirrored); }
+};
 
 // Where an application stands: all of a mailbox but its deliveries.
 struct Position {
@@ -19,11 +29,14 @@ struct Position {
   // The last delivery when the store was salvaged. Later numbers may have meant something else in the lost history.
   DeliveryNumber last_genuine;
   Bytes checkpoint;
+  RequestNumber claimed_after;  // the last request of an earlier owner
+  Settled settled;
+  Holes holes;  // of a salvaged store
 
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.last_genuine,
-          self.checkpoint);
+          self.checkpoint, Appended(self.claimed_after), Appended(self.settled), Appended(self.holes));
   }
 };
 
@@ -38,7 +51,8 @@ struct Offered {
   static constexpr uint8_t kType = 65;
   std::string application;
   DeliveryNumber through;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through); }
+  std::optional<Settled> settled;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, Appended(self.settled)); }
 };
 
 // Requests were carried out. What they did is in other facts of the same turn.
@@ -67,10 +81,15 @@ struct Returned {
 };
 
 // The state is stale or incomplete: skips the deliveries that are missing and flags the rest as maybe seen. It must
-// come before Server::Serve.
+// come before the associations are closed.
 struct Salvaged {
   static constexpr uint8_t kType = 69;
-  static void Fields(auto&, auto&&) {}
+  bool own = false;         // this node made the state, as primary
+  bool shared = false;      // the arbiter has shown that the mate may have more of it
+  bool superseded = false;  // and that the lineage went on without it
+  static void Fields(auto& self, auto&& visit) {
+    visit(Appended(self.own), Appended(self.shared), Appended(self.superseded));
+  }
 };
 
 // Only in snapshots.

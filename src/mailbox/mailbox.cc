@@ -26,19 +26,42 @@ void Mailbox::Append(Delivery delivery) {
 
 void Mailbox::Claim(InstanceId owner) {
   position_.owner = owner;
+  position_.claimed_after = position_.last_request;
   position_.maybe_seen = position_.offered;
 }
 
 void Mailbox::SkipMissing() {
-  position_.committed = before_first();
+  if (!lacks_deliveries()) return;
+  Holes& holes = position_.holes;
+  if (position_.committed > holes.through) holes.after = position_.committed;
+  position_.committed = holes.through = before_first();
   position_.offered = std::max(position_.offered, position_.committed);
 }
 
-void Mailbox::Distrust() { position_.maybe_seen = position_.offered = position_.last_genuine = position_.last; }
+void Mailbox::Distrust(const Salvaged& salvaged) {
+  position_.maybe_seen = position_.offered = position_.last_genuine = position_.last;
+  Holes& holes = position_.holes;
+  const bool shared = !salvaged.own || salvaged.shared || position_.settled.mirrored;
+  holes.skipping = shared ? Skipping::kIfAlone : Skipping::kUnlessBettered;
 
-bool Mailbox::Offer(DeliveryNumber through) {
+  holes.settled = std::max(position_.settled.through, position_.committed);
+  if (!salvaged.own || !position_.settled.mirrored || holes.settled == position_.last) return;
+  // The latest messages may have been acknowledged before they were marked as settled, so without word of a successor
+  // a tail of nothing else stands. One that opens or closes an association may reuse an id, or skip a message.
+  holes.tail_may_skip = salvaged.superseded || HasNoticeAfter(holes.settled);
+  if (salvaged.superseded) holes.skipping = Skipping::kNever;
+}
+
+bool Mailbox::HasNoticeAfter(DeliveryNumber number) const {
+  const auto count = static_cast<ptrdiff_t>(position_.last - std::max(number, before_first()));
+  return std::any_of(deliveries_.end() - count, deliveries_.end(), std::mem_fn(&Delivery::is_notice));
+}
+
+bool Mailbox::Offer(DeliveryNumber through, const std::optional<Settled>& settled) {
   if (through < position_.offered || through > position_.last) return false;
+  if (settled && settled->through > position_.last) return false;
   position_.offered = through;
+  if (settled) position_.settled = *settled;
   return true;
 }
 

@@ -25,8 +25,8 @@ class Mailbox {
   void Append(Delivery delivery);
   void Claim(InstanceId owner);
   void SkipMissing();
-  void Distrust();  // it may be behind what its application has seen
-  [[nodiscard]] bool Offer(DeliveryNumber through);
+  void Distrust(const Salvaged& salvaged);  // it may be behind what its application has seen
+  [[nodiscard]] bool Offer(DeliveryNumber through, const std::optional<Settled>& settled);
   [[nodiscard]] bool CountRequests(RequestNumber through);
   [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
   [[nodiscard]] bool Restate(DeliveryNumber number, Delivery delivery);
@@ -49,6 +49,7 @@ class Mailbox {
 
  private:
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
+  bool HasNoticeAfter(DeliveryNumber number) const;
   void Enter(const Delivery& delivery);
   void Leave(const Delivery& delivery);
 

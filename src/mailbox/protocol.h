@@ -2,9 +2,10 @@
 
 #include <optional>
 
+#include "base/codec.h"
 #include "base/time.h"
 #include "mailbox/delivery.h"
-#include "mailbox/names.h"
+#include "mailbox/holes.h"
 
 // The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
 namespace hitless::mailbox::frame {
@@ -112,8 +113,10 @@ struct Role {
   Epoch epoch;
   DeliveryNumber last_inherited;               // later deliveries were made in this epoch
   std::optional<DeliveryNumber> last_genuine;  // only from a salvaged store: see Position
+  Holes holes;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.standing, self.lineage, self.epoch, self.last_inherited, self.last_genuine);
+    visit(self.term, self.standing, self.lineage, self.epoch, self.last_inherited, self.last_genuine,
+          Appended(self.holes));
   }
 };
 
@@ -149,9 +152,10 @@ struct Attached {
   uint64_t send_memory = 0;  // for this application's unconfirmed sends, in units of sctp::Charge
   Bytes checkpoint;          // only for a new owner
   bool new_owner = false;
+  RequestNumber claimed_after;  // the last request of an earlier owner
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
-          self.new_owner);
+          self.new_owner, Appended(self.claimed_after));
   }
 };
 

@@ -237,7 +237,9 @@ void Server::Announce(const Connection& connection) {
     role.lineage = service_->lineage;
     role.epoch = service_->epoch;
     role.last_inherited = last_inherited_[connection.application];
-    if (service_->store.salvaged()) role.last_genuine = service_->store.PositionOf(connection.application).last_genuine;
+    const Position& position = service_->store.PositionOf(connection.application);
+    if (service_->store.salvaged()) role.last_genuine = position.last_genuine;
+    role.holes = position.holes;
   }
   outbox_.SendNow(connection.id, Encode(role));
 }

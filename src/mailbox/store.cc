@@ -8,8 +8,8 @@ namespace {
 bool IsSane(const Position& position) {
   constexpr DeliveryNumber kUnreachable{uint64_t{1} << 62};
   return position.committed <= position.offered && position.maybe_seen <= position.offered &&
-         position.offered <= position.last && position.last_genuine <= position.last && position.last < kUnreachable &&
-         position.checkpoint.size() <= kMaxCheckpointSize;
+         std::max({position.offered, position.last_genuine, position.settled.through}) <= position.last &&
+         position.last < kUnreachable && position.checkpoint.size() <= kMaxCheckpointSize;
 }
 
 }  // namespace
@@ -24,7 +24,9 @@ bool Store::Change(const Claimed& fact) {
   return true;
 }
 
-bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
+bool Store::Change(const Offered& fact) {
+  return Find(fact.application) && Open(fact.application).Offer(fact.through, fact.settled);
+}
 
 bool Store::Change(const Requested& fact) {
   return Find(fact.application) && Open(fact.application).CountRequests(fact.through);
@@ -40,10 +42,10 @@ bool Store::Change(const Returned& fact) {
   return true;
 }
 
-bool Store::Change(const Salvaged&) {
+bool Store::Change(const Salvaged& fact) {
   for (auto& [application, mailbox] : mailboxes_) {
+    if (!salvaged_) mailbox.Distrust(fact);
     mailbox.SkipMissing();
-    if (!salvaged_) mailbox.Distrust();
   }
   salvaged_ = true;
   return true;

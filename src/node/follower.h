@@ -25,7 +25,9 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder {
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
   const replication::Batch* Seal(Instant awake);
 
-  replication::LogIndex Holds() const { return feed_.Holds(log_.latest()); }
+  replication::LogIndex Holds() const {
+    return feed_.Holds(lacks_ ? replication::LogIndex{lacks_->value - 1} : log_.latest());
+  }
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;

@@ -43,6 +43,7 @@ void Journal::EndTurn() {
   const replication::Batch* batch = follower_->Seal(context_.watch.awake());
   if (failed_at_) {
     if (context_.watch.AwakeSince(*failed_at_) < kRetryAfter) return;
+    mending_ = true;
     StartOver(follower_->feed().sealed());
     batch = follower_->Seal(context_.watch.awake());
   }
@@ -67,7 +68,8 @@ void Journal::OnSynced(uint64_t ticket) {
   const Position position{ticket & ((uint64_t{1} << kPositionBits) - 1)};
   if (failed_at_ || ticket >> kPositionBits < first_segment_) return;
   if (!follower_->feed().OnAcknowledged(position, context_.watch.awake())) return;
-  durable_ = follower_->feed().acknowledged();
+  mending_ = mending_ && !follower_->has_snapshot();
+  if (!mending_) durable_ = follower_->feed().acknowledged();
   if (!stands_alone_ && follower_->has_snapshot()) {
     stands_alone_ = whole_ = true;
     context_.environment.RemoveJournalBefore(segment_);

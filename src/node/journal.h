@@ -20,6 +20,8 @@ class Journal {
   void EndTurn();
 
   const Follower& follower() const { return *follower_; }
+  // Nothing, until a journal that has failed is whole again: recovery would fall back on the segment before the gap.
+  replication::LogIndex Holds() const { return mending_ ? replication::LogIndex{} : follower_->Holds(); }
   uint64_t id() const { return name_.id; }
   pair::JournalProgress progress() const;
   JournalState state() const;
@@ -40,6 +42,7 @@ class Journal {
   size_t segment_size_ = 0;
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   bool whole_ = false;         // some segment's is
+  bool mending_ = false;       // from the retry after a failure until it is whole again
   std::optional<Instant> failed_at_;
   Bytes encoded_;
 };

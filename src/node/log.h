@@ -20,6 +20,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   // The index that covers every fact so far. After this call, the next fact begins another.
   replication::LogIndex EndTurn();
   replication::LogIndex latest() const { return latest_; }
+  bool turn_has_facts() const { return turn_has_facts_; }
   Replica& replica() const { return replica_; }
 
   // Stands for the state that the log began with, so that even output which follows no fact waits for a new follower.

@@ -37,7 +37,10 @@ void Node::ChangeRole() {
   const Instant now = context_.watch.now();
   AnnounceRole(former);
   context_.steering.OnRoleChanged(role_, context_.membership.term().reason);
-  if (primary_) context_.environment.SetFence(fence_ = kLongAgo);
+  if (primary_) {
+    context_.environment.SetFence(fence_ = kLongAgo);
+    primary_->Settle();
+  }
   if (primary_ || retiree_) server_.Withdraw(now);
 
   switch (role_) {

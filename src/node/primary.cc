@@ -179,6 +179,7 @@ Instant Primary::EndTurn() {
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
+  settlement_.EndTurn(Committed(), rules().gating_mate().has_value());
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   if (mate_) mate_->EndTurn();
   if (journal_) journal_->EndTurn();
@@ -219,7 +220,7 @@ LogIndex Primary::Committed() const {
   if (const auto& gating = rules().gating_mate()) {
     committed = mate_ && mate_->incarnation() == *gating ? mate_->follower().Holds() : LogIndex{};
   }
-  return journal_ ? std::min(committed, journal_->follower().Holds()) : committed;
+  return journal_ ? std::min(committed, journal_->Holds()) : committed;
 }
 
 bool Primary::Release() {

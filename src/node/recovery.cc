@@ -12,11 +12,16 @@ void Recovery::Read(uint64_t segment, ByteView piece) {
 }
 
 void Recovery::Take(const replication::SegmentHeader& header) {
+  DropUnreliedOn();
   const pair::JournalMark begins_after{header.name.id, header.after.value};
   const bool whole = latest_ && latest_->replica->whole;
   const bool continues = whole && !damaged_ && latest_->remains.mark == begins_after;
   if (!continues) {
-    if (whole) fallback_ = std::move(latest_);
+    if (whole) {
+      latest_->remains.sound = !damaged_;
+      fallback_ = std::move(latest_);
+    }
+    vouched_ = {};
     latest_ = Found{};
     damaged_ = false;
   }
@@ -24,6 +29,7 @@ void Recovery::Take(const replication::SegmentHeader& header) {
 }
 
 void Recovery::Take(const replication::JournalBatch& batch) {
+  vouched_ = std::max(vouched_, batch.durable);
   misfit_ = misfit_ || !latest_->replica->Apply(batch.facts);
   if (!misfit_) latest_->remains.mark.position = batch.position.value;
 }
@@ -42,13 +48,23 @@ void Recovery::EndSegment() {
   reader_.reset();
 }
 
+// A segment that follows a gap, and never became whole, was either not yet synced or the retry after a failed write.
+// No output has relied on it, so the journal ends before the gap.
+void Recovery::DropUnreliedOn() {
+  if (!fallback_ || !fallback_->remains.sound || latest_->replica->whole || damaged_) return;
+  const pair::JournalMark& end = fallback_->remains.mark;
+  if (latest_->remains.mark.id == end.id && vouched_.value <= end.position) latest_ = std::exchange(fallback_, {});
+}
+
 std::optional<Recovery::Found> Recovery::Finish() {
   if (reader_) EndSegment();
+  DropUnreliedOn();
   if (!latest_) return std::nullopt;
   latest_->remains.sound = latest_->replica->whole && !damaged_;
   if (!latest_->replica->whole) {
     log_.Write(Severity::kAlarm, "journal_incomplete", "The journal's snapshot is not whole, so it cannot be resumed.");
-    if (fallback_ && fallback_->remains.lineage == latest_->remains.lineage) return std::move(fallback_);
+    if (fallback_ && fallback_->remains.lineage == latest_->remains.lineage) latest_ = std::move(fallback_);
+    latest_->remains.sound = false;
   }
   return std::move(latest_);
 }

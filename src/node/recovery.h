@@ -28,11 +28,13 @@ class Recovery {
   void Take(const replication::SegmentHeader& header);
   void Take(const replication::JournalBatch& batch);
   void EndSegment();
+  void DropUnreliedOn();
 
   EventLog& log_;
   std::optional<replication::SegmentReader> reader_;
   std::optional<Found> latest_;
   std::optional<Found> fallback_;  // whole, but followed by a gap
+  replication::Position vouched_;  // the most that a batch of latest_ says was durable
   bool damaged_ = false;           // latest_ lacks something that was once durable
   bool misfit_ = false;            // the rest of this segment cannot be read or applied
 };

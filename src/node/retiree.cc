@@ -9,9 +9,8 @@ Retiree::Retiree(Context& context, Replica& replica) : context_(context), log_(r
   context_.environment.Write(Severity::kAlarm, "salvaging",
                              "This node's state may be old or incomplete, so it resumes no association. Applications "
                              "get what it has, and are told that messages may be missing.");
-  // Closing releases the messages that wait behind a lost one, which a better copy may have. Applications ignore
-  // messages that come after this declaration, so only a copy that may be the last puts it off.
-  if (!context_.membership.may_be_last()) log_.Record(mailbox::Salvaged{});
+  const pair::Provenance& provenance = context_.membership.provenance();
+  log_.Record(mailbox::Salvaged{provenance.own, provenance.shared, provenance.superseded});
 }
 
 std::optional<mailbox::Service> Retiree::Prepare() {
@@ -21,7 +20,6 @@ std::optional<mailbox::Service> Retiree::Prepare() {
     return std::nullopt;
   }
   serving_ = true;
-  if (context_.membership.may_be_last()) log_.Record(mailbox::Salvaged{});
   const pair::Record& term = context_.membership.term();
   journal_.emplace(context_, log_, replication::JournalName{pair::kUnnamedJournal, term.lineage, term.epoch},
                    replication::Position{});
@@ -35,7 +33,7 @@ Instant Retiree::EndTurn() {
   const Instant now = context_.watch.now();
   gate_.EndTurn(log_.EndTurn(), now);
   if (journal_) journal_->EndTurn();
-  const replication::LogIndex committed = journal_ ? journal_->follower().Holds() : log_.latest();
+  const replication::LogIndex committed = journal_ ? journal_->Holds() : log_.latest();
   gate_.Release(committed, now,
                 Overloaded{[](const replication::ToPeer&) {},
                            [&](const replication::ToApplication& out) {

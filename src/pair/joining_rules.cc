@@ -41,16 +41,28 @@ bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& 
   return retired || std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
 }
 
+void Appraise(Remains& remains, Side side, const Record& record) {
+  if (record.lineage.realm != remains.lineage.realm || record.epoch < remains.epoch) return;
+  const bool continues = record.lineage == remains.lineage;
+  const bool had_successor = continues ? record.primary.side != side && record.epoch > remains.epoch
+                                       : record.lineage.first_epoch > remains.epoch.next();
+  Provenance& known = remains.provenance;
+  known.superseded = known.superseded || had_successor;
+  known.shared = known.shared || had_successor || (continues && record.standby);
+}
+
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
-                      const std::optional<Remains>& remains, Duration joining_for) {
+                      const std::optional<Remains>& remains, Instant joined_at, Duration joining_for) {
   if (!arbiter.known()) return Prospect::kWait;
   if (const std::optional<Record>& record = arbiter.record()) {
-    // The record must be the arbiter's own word of late before it costs us a journal, or ends a lineage.
-    const bool confirmed = config.single || (!arbiter.lost() && arbiter.confirmed_at() > kLongAgo);
+    // The record must be the arbiter's own word of late before it costs us a journal, or ends a lineage. After a
+    // pause, the mate's heartbeats are as old as the record.
+    const bool confirmed = config.single || (!arbiter.lost() && arbiter.confirmed_at() >= joined_at);
     if (remains && !confirmed) return Prospect::kWait;
     if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSalvage;
     if (mate.IsAliveAs(record->primary.incarnation)) {
-      return mate.stance().role == Role::kPrimary ? Prospect::kFollow : Prospect::kWait;
+      const bool heard_since = !remains || mate.silence() < joining_for;  // It may have died as it dropped us.
+      return mate.stance().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
     }
     if (!confirmed) return Prospect::kWait;
     if (remains && record->primary.side == config.side && NamesJournal(*record, *remains)) {

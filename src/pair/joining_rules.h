@@ -16,9 +16,12 @@ enum class Prospect {
   kFound,    // nobody has any state: begin a lineage
 };
 
-// `joining_for` is how long the node has been listening for its mate.
+// Notes what `record` says about other copies of the lineage that `side` has the remains of.
+void Appraise(Remains& remains, Side side, const Record& record);
+
+// The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
-                      const std::optional<Remains>& remains, Duration joining_for);
+                      const std::optional<Remains>& remains, Instant joined_at, Duration joining_for);
 
 // Whether the record's primary, on the other machine, has been silent for so long that we give it up.
 bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for);

@@ -10,7 +10,10 @@ constexpr Duration kLoneLease = 2s;
 }  // namespace
 
 Membership::Membership(const Context& context)
-    : context_(context), incarnation_{context.random.Next()}, role_began_at_(context.watch.awake()) {
+    : context_(context),
+      incarnation_{context.random.Next()},
+      role_began_at_(context.watch.awake()),
+      joined_at_(context.watch.now()) {
   if (context_.config.single) context_.arbiter.Accept({.arbiter = 1});
 }
 
@@ -23,7 +26,10 @@ void Membership::Inherit(const Remains& remains) {
 
 bool Membership::Step(const Progress& progress) {
   const auto before = std::pair(role_, incarnation_);
-  if (role_ == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
+  if (role_ == Role::kPrimary || progress.fed) {
+    state_epoch_ = term_.epoch;
+    state_is_own_ = role_ == Role::kPrimary;
+  }
   LearnFromMate();
   WeighStrayArbiter();
   switch (role_) {
@@ -109,9 +115,10 @@ void Membership::ConsiderPromise() {
 
 void Membership::StepJoining() {
   if (is_named_primary()) return Become(Role::kPrimary);
-  switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, in_role_for())) {
+  if (remains_ && record()) Appraise(*remains_, context_.config.side, *record());
+  switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
     case Prospect::kWait:
-      if (context_.arbiter.confirmed_at() == kLongAgo) context_.arbiter.ReadSoon();
+      if (context_.arbiter.confirmed_at() < joined_at_) context_.arbiter.ReadSoon();
       return;
     case Prospect::kFollow:
       return Become(Role::kCatchingUp);
@@ -181,7 +188,10 @@ void Membership::StepPrimary(const Progress& progress) {
 
 void Membership::StepRetired(const Progress& progress) {
   if (progress.proven_stale && !salvaging_) return Retire(/*salvaging=*/true);
-  if (progress.drained) return Rejoin();
+  // An arbiter that forgot the lineage's end has let the mate go on with it, and applications will never come to us.
+  const bool revived = record() && record()->lineage == term_.lineage && record()->epoch >= term_.epoch &&
+                       context_.mate.IsAliveAs(record()->primary.incarnation) && mate_is_primary();
+  if (progress.drained || revived) return Rejoin();
   // The arbiter has forgotten that the lineage has ended, and its primary may only have been paused.
   if (!record() && context_.arbiter.known() && !context_.arbiter.lost())
     context_.arbiter.Swap(Successor(Reason::kEnded));
@@ -204,28 +214,23 @@ void Membership::Become(Role role) {
 
 void Membership::Rejoin() {
   incarnation_ = {context_.random.Next()};
+  joined_at_ = context_.watch.now();
   Become(Role::kJoining);
 }
 
 // The record has gone on without us, but whoever it names may be dead, and our state the best that is left.
 void Membership::StepAside() {
-  const bool was_primary = role_ == Role::kPrimary;
   Rejoin();
-  remains_ = {.lineage = term_.lineage, .epoch = state_epoch_, .mark = {kUnnamedJournal}, .sound = was_primary};
+  remains_ = {
+      .lineage = term_.lineage, .epoch = state_epoch_, .mark = {kUnnamedJournal}, .provenance = {.own = state_is_own_}};
 }
 
 void Membership::Retire(bool salvaging) {
   incarnation_ = {context_.random.Next()};
   salvaging_ = salvaging;
-  may_be_last_ = remains_ && remains_->sound && !HadSuccessor();
+  provenance_ = remains_ ? remains_->provenance : Provenance{.shared = true};
   retired_from_ = term_.lineage;
   Become(Role::kRetired);
-}
-
-// Whether the record shows that another epoch of our lineage came after ours.
-bool Membership::HadSuccessor() const {
-  return record() && record()->lineage.realm == term_.lineage.realm &&
-         record()->lineage.first_epoch != term_.epoch.next();
 }
 
 // The record that begins the next epoch, with this node alone in it; or, for kEnded, with nobody.

@@ -36,8 +36,7 @@ class Membership {
   const Record& term() const { return term_; }
   // Of a retired node: its state may be incomplete, or not the last of its lineage.
   bool salvaging() const { return salvaging_; }
-  // Of one that is salvaging: no better copy of its state is known of.
-  bool may_be_last() const { return may_be_last_; }
+  const Provenance& provenance() const { return provenance_; }  // of one that is salvaging
   // Of a joining node: it keeps what it has until it finds a primary to follow.
   bool has_remains() const { return remains_.has_value(); }
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
@@ -68,7 +67,6 @@ class Membership {
   void StepAside();
   void Retire(bool salvaging);
   Record Successor(Reason reason);
-  bool HadSuccessor() const;
   bool SuspectsPrimary() const;
   bool GrantsLease() const;
 
@@ -87,7 +85,9 @@ class Membership {
   Record term_;
   // Whose log our state is a prefix of. After a switchover, our last facts may never have reached the new primary.
   Epoch state_epoch_;
+  bool state_is_own_ = false;  // we were that primary
   Instant role_began_at_;
+  Instant joined_at_;  // on the real clock
   std::optional<PrimaryRules> primary_;
   std::optional<Remains> remains_;
 
@@ -99,7 +99,7 @@ class Membership {
   bool dismissed_ = false;
   bool corrupt_ = false;
   bool salvaging_ = false;
-  bool may_be_last_ = false;
+  Provenance provenance_;
   bool stray_reported_ = false;
 };
 

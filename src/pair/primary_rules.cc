@@ -145,15 +145,24 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
                       Milliseconds(journal_rest_)));
     }
   }
-  const bool bad = journal && journal->durable.id == journal_id_ &&
-                   (journal->failed || journal->delay > context_.config.slow_journal);
-  journal_troubled_ = bad && can_spare_journal();
+  const bool current = journal && journal->durable.id == journal_id_;
+  const bool bad = current && (journal->failed || journal->delay > context_.config.slow_journal);
+  const bool drags = Drags(current ? journal->delay : 0s);
+  journal_troubled_ = (bad && can_spare_journal()) || (drags && has_standby());
   const bool was_awaiting_disk = std::exchange(awaiting_disk_, bad && !journal_troubled_);
   if (awaiting_disk_ && !was_awaiting_disk) {
     context_.log.Write(
         Severity::kAlarm, "journal_awaited",
         "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
   }
+}
+
+// A message may need a dozen round trips, so a disk that is steadily somewhat slow stalls it as much as a bad one.
+bool PrimaryRules::Drags(Duration journal_delay) {
+  const Duration limit = context_.config.slow_journal;
+  const Duration step = context_.watch.AwakeSince(std::exchange(journal_watched_at_, context_.watch.awake()));
+  journal_drag_ = std::clamp<Duration>(journal_drag_ + (journal_delay > limit / 4 ? step : -step / 8), 0s, 2 * limit);
+  return journal_drag_ > limit && journal_delay > limit / 4;
 }
 
 std::optional<uint64_t> PrimaryRules::journal() const {

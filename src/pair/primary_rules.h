@@ -47,6 +47,7 @@ class PrimaryRules {
   void WatchJournal(const std::optional<JournalProgress>& journal);
   bool MateCannotPromote() const;
   bool MateStraysWithUs() const;
+  bool Drags(Duration journal_delay);
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;
@@ -82,6 +83,8 @@ class PrimaryRules {
   uint64_t next_journal_id_;
   bool journal_troubled_ = false;  // bad, and to be struck from the record
   bool awaiting_disk_ = false;     // bad, and not to be spared
+  Duration journal_drag_{};        // how long it has been somewhat slow of late
+  Instant journal_watched_at_ = context_.watch.awake();
   Duration journal_rest_{};
   Instant journal_rests_until_ = kLongAgo;
 

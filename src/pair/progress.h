@@ -32,12 +32,21 @@ struct Progress {
   bool proven_stale = false;                 // an application or a peer has seen more than this state holds
 };
 
+// What is known of the other copies of a node's state. The arbiter may forget what its records have shown, so nothing
+// here is ever taken back.
+struct Provenance {
+  bool own = true;          // this node made the state as primary, so it may end in facts that nobody else has
+  bool shared = false;      // the mate may hold more of the lineage
+  bool superseded = false;  // the lineage went on without this state
+};
+
 // What a starting node found in its journal, or a node that has lost its say still has in memory.
 struct Remains {
   Lineage lineage;
   Epoch epoch;
   JournalMark mark;
-  bool sound = false;  // all that its epoch's primary revealed, as far as the node can tell
+  bool sound = false;  // a journal with all that its epoch's primary revealed, as far as the node can tell
+  Provenance provenance;
 };
 
 }  // namespace hitless::pair

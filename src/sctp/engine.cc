@@ -105,8 +105,9 @@ void Engine::ProbePeers(Instant now, Side from) {
     if (!tcb) tcb = table.After({});
     parts_->last_probed = tcb->id;
     const IpAddress& peer = tcb->addresses.list.front().ip;
-    // A peer that is closing may have forgotten us, and would answer with an ABORT.
-    if (tcb->state != State::kEstablished || absl::c_linear_search(probed, peer)) continue;
+    // RFC 9260, 8.3: none after our SHUTDOWN or SHUTDOWN ACK. The peer may have forgotten us, and would abort.
+    const bool closing = tcb->state == State::kShutdownSent || tcb->state == State::kShutdownAckSent;
+    if (!tcb->is_up() || closing || absl::c_linear_search(probed, peer)) continue;
     if (!ServiceAddress(context.config, from, peer.family())) continue;
     probed.push_back(peer);
     parts_->roster.Attend(*tcb).Probe(from);

@@ -12,8 +12,8 @@ constexpr ConnectionId kApplication{uint64_t{1} << 32};
 
 IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10.0.0.1" : "10.0.0.2"); }
 
-node::Config ConfigOf(Side side) {
-  return {.pair = {.side = side, .heartbeat_interval = kTick, .afresh_after = 100ms},
+node::Config ConfigOf(Side side, bool journal_always) {
+  return {.pair = {.side = side, .heartbeat_interval = kTick, .afresh_after = 100ms, .journal_always = journal_always},
           .sctp = {.side = side,
                    .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
                    .listeners = {{.port = kServicePort, .application = "echo"}}},
@@ -38,6 +38,7 @@ class SmallPair::Host final : public node::Environment {
   void SendPacket(const sctp::Datagram& datagram) override {
     const auto packet = sim::Packet::Parse(datagram.packet);
     if (packet && packet->Has(sim::ChunkType::kInitAck)) pair_.last_init_ack_ = *packet;
+    if (packet && packet->Has(sim::ChunkType::kSack)) ++pair_.sacks;
   }
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override {
     Bytes bytes(heartbeat.begin(), heartbeat.end());
@@ -69,6 +70,9 @@ class SmallPair::Host final : public node::Environment {
     Tell(side_, [=](node::Node& node, Instant now) { node.OnArbiterReply(now, reply); });
   }
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override {
+    if (pair_.disk_full) {
+      return Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalFailed(now, segment, "it is full"); });
+    }
     Append(journal[segment], bytes);
     Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalSynced(now, ticket); });
   }
@@ -102,7 +106,7 @@ SmallPair::Journal& SmallPair::journal(Side side) { return hosts_[Index(side)]->
 
 void SmallPair::Start(Side side) {
   Host& host = *hosts_[Index(side)];
-  host.node = std::make_unique<node::Node>(ConfigOf(side), host, now_);
+  host.node = std::make_unique<node::Node>(ConfigOf(side, journal_always), host, now_);
   for (const auto& [segment, bytes] : host.journal) {
     host.node->Recover(segment, ByteView(bytes).first(bytes.size() / 2));
     host.node->Recover(segment, ByteView(bytes).subspan(bytes.size() / 2));

@@ -30,6 +30,9 @@ class SmallPair {
   const node::Node& node(Side side) const;
   Journal& journal(Side side);
 
+  bool journal_always = false;
+  bool disk_full = false;
+  size_t sacks = 0;  // that the peer has had
   Hook on_link = [](Bytes&) {};
   Hook on_heartbeat = [](Bytes&) {};
 

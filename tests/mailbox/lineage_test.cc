@@ -20,8 +20,8 @@ class Lineages : public Site {
 
   void ComeBack(Bytes journal, bool salvaged) {
     Reboot(0);
-    a().Retire(now, kFirst, {1}, journal, salvaged);
-    Run(100ms);
+    a().Retire(now, kFirst, {1}, journal, salvaged ? std::optional(Salvaged{.own = true}) : std::nullopt);
+    Run(400ms);
   }
 
   void ExpectDrained() {
@@ -229,7 +229,7 @@ TEST_F(Lineages, InstanceThatNeverOwnedTheLostStateRecoversIt) {
   application = &StartOwner();
   ComeBack(a().replica->log, /*salvaged=*/false);
   Run(300ms);
-  EXPECT_THAT(application->Receive(), ElementsAre("recovered 'state' 1 (late)", "stranded (late)",
+  EXPECT_THAT(application->Receive(), ElementsAre("recovered 'state' 1 (late)", "stranded (late) (seen?)",
                                                   "never sent accepted (late) (seen?)", "down 1 (late) (seen?)"));
   ExpectDrained();
 }

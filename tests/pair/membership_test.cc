@@ -50,6 +50,7 @@ struct Machine {
   bool heard_on_link = true;
   bool reaches_arbiter = true;
   bool disk_full = false;
+  Duration disk_delay{};
   FollowerProgress lag;  // only its delay, backlog and snapshot size
   bool proven_stale = false;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
@@ -86,7 +87,7 @@ class Pair : public testing::Test {
   void RunLoop(Machine& self, const Machine& other) {
     self.watch.Advance(world_.now);
     // A follower that can be heard has everything.
-    Progress progress;
+    Progress progress{.whole = true};
     if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
       progress.follower = {other.membership.self().incarnation,
                            other.heard_on_link,
@@ -99,7 +100,7 @@ class Pair : public testing::Test {
     progress.proven_stale = self.proven_stale;
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
-      progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full};
+      progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};
     }
     while (self.membership.Step(progress)) continue;
     while (const auto request = self.arbiter.PollRequest()) {
@@ -315,6 +316,57 @@ TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheJournalIsOptional) {
   Run(10ms);
   EXPECT_EQ(a_->membership.primary()->journal(), std::nullopt);
   EXPECT_NE(world_.store.record->journal.id, journal);
+}
+
+TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups) {
+  a_->config.journal_always = true;
+  const uint64_t journal = world_.store.record->journal.id;
+  a_->disk_delay = a_->config.slow_journal / 2;
+  Run(a_->config.slow_journal / 2);
+  EXPECT_EQ(world_.store.record->journal.id, journal);
+  Run(a_->config.slow_journal);
+  EXPECT_NE(world_.store.record->journal.id, journal);
+}
+
+TEST_F(Pair, DeposedPrimaryRemembersItsSuccessorThoughTheArbiterForgets) {
+  a_->running = false;
+  Run(100ms);
+  b_->running = false;
+  a_->running = true;
+  Run(100ms);
+  ASSERT_TRUE(a_->membership.has_remains());
+  world_.store = {.arbiter = 2};
+  Run(3 * a_->config.afresh_after);
+  ASSERT_EQ(RoleOf(a_), Role::kRetired);
+  EXPECT_TRUE(a_->membership.provenance().own && a_->membership.provenance().superseded);
+}
+
+TEST_F(Pair, DismissedFollowerKeepsItsStateUntilItHasReadTheRecordAgain) {
+  b_->membership.OnStateCorrupt();
+  a_->reaches_arbiter = false;  // so that B stays a follower that the record does not name
+  Run(50ms);
+  ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
+  b_->reaches_arbiter = false;
+  b_->membership.OnDismissed();
+  Run(50ms);
+  EXPECT_TRUE(b_->membership.has_remains());
+}
+
+TEST_F(Pair, RetiredNodeRejoinsAMateThatHasRevivedItsLineage) {
+  b_->running = false;
+  Run(100ms);
+  Reading revived = world_.store;
+  a_->running = false;
+  world_.store = {.arbiter = 2};
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->membership.Inherit({revived.record->lineage, revived.record->epoch});
+  Run(2 * b_->config.afresh_after);
+  ASSERT_EQ(RoleOf(b_), Role::kRetired);
+
+  world_.store = revived;
+  a_->running = true;
+  Run(3s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
 TEST_F(Pair, PromiseLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {

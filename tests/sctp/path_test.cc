@@ -123,5 +123,16 @@ TEST_P(Paths, ProbesGoToDifferentPeersAndCountNoErrors) {
   EXPECT_EQ(Status().paths[0].state, PathState::kActive);
 }
 
+TEST_P(Paths, ProbesGoOnWhileAShutdownWaitsForData) {
+  Connect();
+  Send(1);
+  gateway.engine().Shutdown(id);
+  MaybeHandOver();
+  peer.Take();
+  gateway.engine().ProbePeers(gateway.now(), Side::kB);
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(kHeartbeat), Lines{"HEARTBEAT"});
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

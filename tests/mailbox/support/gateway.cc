@@ -25,10 +25,10 @@ void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
   server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, &*engine_});
 }
 
-void Gateway::Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool salvaged) {
+void Gateway::Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, std::optional<Salvaged> salvaged) {
   Load(now, lineage, log);
-  if (salvaged) replica->Record(Salvaged{});
-  sctp::CloseSome(replica->associations, *replica, SIZE_MAX, salvaged);
+  if (salvaged) replica->Record(*salvaged);
+  sctp::CloseSome(replica->associations, *replica, SIZE_MAX, salvaged.has_value());
   server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, nullptr});
 }
 

@@ -30,7 +30,7 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
 
   // Each takes its state from `log`, and starts afresh if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
-  void Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool salvaged);
+  void Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, std::optional<Salvaged> salvaged);
   void Withdraw(Instant now);
 
   bool serving() const { return engine_.has_value(); }

@@ -41,6 +41,13 @@ void Replica::Arrive(AssociationId id, std::string_view text) {
   Record(sctp::MessageReceived{id, tsn, {Payload(AsBytes(text))}});
 }
 
+void Replica::ArriveBehindHole(AssociationId id, std::string_view text) {
+  const sctp::InboundPosition& inbound = associations.table().Find(id)->inbound;
+  const sctp::HeldChunk chunk{
+      .payload = Payload(AsBytes(text)), .ssn = inbound.next_ssn[0].next(), .beginning = true, .ending = true};
+  Record(sctp::ChunkHeld{id, inbound.received.cumulative() + 2, chunk});
+}
+
 void Replica::Transmit(AssociationId id) {
   const sctp::OutboundPosition& position = associations.table().Find(id)->outbound.position();
   if (position.horizon < position.next) Record(sctp::HorizonMoved{id, position.next});

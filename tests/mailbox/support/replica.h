@@ -19,6 +19,7 @@ class Replica : public Recorder, public sctp::Recorder {
 
   AssociationId Open(const std::string& application = "app", uint32_t send_buffer = 2 * kMiB);
   void Arrive(AssociationId id, std::string_view text);
+  void ArriveBehindHole(AssociationId id, std::string_view text);  // the next but one of its stream
   void Transmit(AssociationId id);
   // The peer acknowledges all that is queued, and this is what it was.
   std::vector<std::string> Confirm(AssociationId id);

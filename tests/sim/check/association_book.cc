@@ -42,6 +42,7 @@ void AssociationBook::OnUp(const client::Up& up, const Occasion& occasion) {
   run_.Require(!occasion.Repeats(account.up_in, circumstances_), "a second Up for association {:x}", up.association);
   account.up = run_.now();
   account.up_in = occasion.transaction;
+  account.came_late = occasion.event.late;
   account.port = up.peer_port;
 }
 
@@ -61,16 +62,26 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
   account.down_in = occasion.transaction;
 }
 
-void AssociationBook::OnInherited(const client::Up& up) {
+void AssociationBook::OnRecovered(const client::Up& up) {
   ApplicationAccount& account = associations_[up.association];
   // A salvaged mailbox records what is consumed, but no checkpoint.
   if (!account.up && circumstances_.broken()) {
     account.up = run_.now();
     account.port = up.peer_port;
   }
-  // A lineage that had been given up can come back, if the arbiter forgets; and so can an association, if a journal
-  // does.
-  if (!account.down || (circumstances_.arbiter_resets == 0 && !circumstances_.MayBeForgotten(account.down_at))) return;
+}
+
+void AssociationBook::OnInherited(const client::Up& up) {
+  OnRecovered(up);
+  OnStillUp(up.association);
+}
+
+void AssociationBook::OnStillUp(client::Association association) {
+  ApplicationAccount& account = associations_[association];
+  // A lineage that had been given up can come back, if the arbiter forgets or its primary never hears; and so can an
+  // association, if a journal forgets.
+  const bool may_come_back = circumstances_.arbiter_resets > 0 || circumstances_.lineage_outlived_its_end;
+  if (!account.down || (!may_come_back && !circumstances_.MayBeForgotten(account.down_at))) return;
   account.revived = true;
   account.down_in = 0;
 }
@@ -108,9 +119,26 @@ bool AssociationBook::IsExplained(Conversation conversation) const {
   if (ending == Ending::kByChoice || ending == Ending::kShutdown) return true;
   if (ending == Ending::kRefused && circumstances_.short_of_memory) return true;
   if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.broken())) return true;
+  // The gateway gave up on a dial that the peer had taken, and the application never heard of it.
+  const bool unused = conversations_[conversation].association == 0;
+  if (!circumstances_.single_faults && ending == Ending::kRestarted && unused && run_.times("event: dial_failed") > 0)
+    return true;
   return AnyMatch(conversation, [](const ApplicationAccount& account) {
     return account.abort_asked || (account.down && IsFailure(account.down->reason));
   });
+}
+
+void AssociationBook::OnAcknowledged(Conversation conversation) {
+  constexpr Duration kUsualTransit = 50ms;
+  PeerAccount& peer = conversations_[conversation];
+  const auto found = circumstances_.afterlife.find(peer.port);
+  if (found == circumstances_.afterlife.end() || run_.now() > found->second.sent_at + kUsualTransit) return;
+  peer.lineage_ended_at = found->second.lineage_ended_at;
+}
+
+// The news that a lineage is lost also covers what its primary, cut off, goes on to acknowledge.
+bool AssociationBook::ToldOfLoss(Conversation conversation, Instant written) const {
+  return ToldOfLossSince(std::min(written, conversations_[conversation].lineage_ended_at));
 }
 
 bool AssociationBook::ToldInboundMayBeMissing(Conversation conversation) const {
@@ -141,7 +169,7 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
     if (account.up && circumstances_.MayBeForgotten(*account.up)) continue;
     const bool forgotten = account.up &&
                            (circumstances_.state_destroyed || *account.up <= circumstances_.last_commit_unknown) &&
-                           ToldOfLossSince(*account.up);
+                           (account.came_late || ToldOfLossSince(*account.up));
     if (account.up && !account.down && !account.down_from_library && !forgotten) up.push_back(id);
   }
   if (up.size() > established.size()) return fmt::format("one of {:x} has ended without a Down", fmt::join(up, ", "));

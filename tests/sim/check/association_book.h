@@ -30,11 +30,15 @@ class AssociationBook {
   Conversation OnBegan(uint16_t peer_port);
   void OnEstablished(Conversation conversation) { conversations_[conversation].established = run_.now(); }
   void OnEnded(Conversation conversation, Ending ending);
+  void OnAcknowledged(Conversation conversation);
 
   void OnUp(const client::Up& up, const Occasion& occasion);
   void OnDown(const client::Down& down, const Occasion& occasion);
   void OnLibraryDown(client::Association association) { associations_[association].down_from_library = true; }
+  void OnRecovered(const client::Up& up);
   void OnInherited(const client::Up& up);
+  // The owner has it up, though another line of checkpoints may have had its Down.
+  void OnStillUp(client::Association association);
   void OnAbortAsked(client::Association association) { associations_[association].abort_asked = true; }
   // The application was told that the gateway has lost its state.
   void OnLossAnnounced() { loss_announced_ = run_.now(); }
@@ -47,6 +51,7 @@ class AssociationBook {
     return circumstances_.MayBeForgotten(conversations_[conversation].established);
   }
   bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= instant; }
+  bool ToldOfLoss(Conversation conversation, Instant written) const;
   bool ToldInboundMayBeMissing(Conversation conversation) const;
   bool ToldSendsMayBeMissing(client::Association association) const;
   // Why the two accounts do not agree yet, given the conversations that the peers have now.
@@ -58,6 +63,7 @@ class AssociationBook {
     Instant established = kNever;
     std::optional<Ending> ending;
     client::Association association = 0;
+    Instant lineage_ended_at = kNever;  // if a primary has acknowledged its messages since
   };
   struct ApplicationAccount {
     uint16_t port = 0;
@@ -66,6 +72,7 @@ class AssociationBook {
     Instant down_at = kNever;
     TransactionNumber up_in = 0;
     TransactionNumber down_in = 0;
+    bool came_late = false;  // from a lineage that was known to be lost
     bool down_from_library = false;
     bool sends_may_be_missing = false;
     bool revived = false;  // inherited by one line of checkpoints after its Down in another

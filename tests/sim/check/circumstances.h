@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/time.h"
 
 namespace hitless::sim {
@@ -18,11 +20,22 @@ struct Circumstances {
   // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
   bool lineage_ended = false;
 
+  // For about as long as the library waits, a primary has served a lineage that was given up: it had not heard so, or
+  // the arbiter had forgotten.
+  bool lineage_outlived_its_end = false;
+  // The last packet that such a primary sent to each peer's port, however briefly it served.
+  struct Afterlife {
+    Instant lineage_ended_at;
+    Instant sent_at;
+  };
+  std::map<uint16_t, Afterlife> afterlife;
+
   // When each of these last happened. Neither excuses anything that began later.
   // A retired node may have taken a commit, and left without anybody living to learn so.
   Instant last_commit_unknown = kLongAgo;
-  // A standby retired. It cannot rule out a better copy, so it keeps back what waits behind a message that it lacks.
-  Instant standby_retired = kLongAgo;
+  // A node salvaged state that it had shared with its mate, and the application could not hear that mate. The mate may
+  // have what fills a hole, so what waits behind one is kept back.
+  Instant salvaged_in_doubt = kLongAgo;
   size_t arbiter_resets = 0;
 
   // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the

@@ -41,6 +41,11 @@ Ledger::Entry& Ledger::Identify(const client::Message& message, bool inbound) {
   return Identify({message.payload, message.payload_protocol, message.stream, message.unordered}, inbound);
 }
 
+void Ledger::OnAcknowledged(uint32_t letter) {
+  entries_[letter].acknowledged = true;
+  book_.OnAcknowledged(entries_[letter].conversation);
+}
+
 void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   Entry& entry = Identify(arrival, false);
   const uint32_t number = entry.letter.number;
@@ -138,13 +143,16 @@ void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occa
   entry.arrived = true;
   run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
                "promise 1: letter {} was consumed twice", number);
-  if (circumstances_.state_destroyed) return;
-  // An association that fails hands over what it has acknowledged, skipping only what it never got.
+  // An association that fails hands over what it has acknowledged, skipping only what it never got or what was
+  // destroyed.
   run_.Require(entry.skipped_in == 0 || !occasion.remembers(entry.skipped_in),
                "promise 1: letter {} came after a later one", number);
   for (uint32_t earlier = entry.previous; earlier != 0 && !entries_[earlier].arrived;
        earlier = entries_[earlier].previous) {
-    run_.Require(!entries_[earlier].acknowledged, "promise 1: letter {} overtook {}", number, earlier);
+    // Another instance may have taken it, in a commit that is yet to come to light. If none does, that fails at the
+    // end.
+    const bool excused = circumstances_.state_destroyed || (circumstances_.lineage_ended && entries_[earlier].seen);
+    run_.Require(!entries_[earlier].acknowledged || excused, "promise 1: letter {} overtook {}", number, earlier);
     entries_[earlier].skipped_in = occasion.transaction;
   }
 }
@@ -175,9 +183,10 @@ bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
   if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
   if (book_.MayBeForgotten(entry.conversation)) return true;
-  const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
+  const bool told =
+      book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLoss(entry.conversation, entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed ||
-                  (entry.written <= circumstances_.standby_retired && IsBehindAHole(entry)));
+                  (entry.written <= circumstances_.salvaged_in_doubt && IsBehindAHole(entry)));
 }
 
 bool Ledger::IsBehindAHole(const Entry& entry) const {

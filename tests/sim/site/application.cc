@@ -56,6 +56,10 @@ void Application::WriteToAll() {
   WakeSoon();
 }
 
+void Application::ReportAssociations() const {
+  for (const auto& [association, streams] : streams_) ledger_.book().OnStillUp(association);
+}
+
 void Application::CloseOne(bool abort) {
   Post(Source::kOperator, [this, abort] {
     const auto association = AnyAssociation();
@@ -87,6 +91,7 @@ Instant Application::Turn() {
   if (reading_) core_.Receive(events, run_.dice.Spread(1, 256));
   for (client::Event& event : events) Handle(std::move(event));
   Finish();
+  if (ledger_.circumstances().lineage_ended) endpoints_.NoteDoubt();
   const Instant deadline = core_.Flush(run_.now());
   return reading_ && core_.readable() ? run_.now() : deadline;
 }
@@ -130,6 +135,7 @@ void Application::HandleNews(const client::Event& event) {
     run_.Trace(name_, "recovered transaction {}", ReadCheckpoint(recovered->checkpoint));
     run_.Count("application: recovered");
     ledger_.OnReal(ReadCheckpoint(recovered->checkpoint));
+    for (const client::Up& up : recovered->associations) ledger_.book().OnRecovered(up);
   }
   if (event.As<client::Lost>()) {
     run_.Trace(name_, "is told that the state is lost");
@@ -139,8 +145,10 @@ void Application::HandleNews(const client::Event& event) {
   if (event.As<client::Deposed>()) {
     run_.Trace(name_, "is deposed");
     run_.Count("application: deposed");
-    // After two resets nothing orders the lineages, and the library may have to return to one that it had given up.
-    run_.Require(commits_ || ledger_.circumstances().arbiter_resets >= 2, "the only instance was deposed");
+    // The library may have to return to a lineage that it had given up: after two resets nothing orders them.
+    const Circumstances& circumstances = ledger_.circumstances();
+    run_.Require(commits_ || circumstances.arbiter_resets >= 2 || circumstances.lineage_outlived_its_end,
+                 "the only instance was deposed");
     Forget();
   }
   if (const auto* refused = event.As<client::Refused>()) throw Violation{"refused: " + refused->reason};

@@ -23,6 +23,7 @@ class Application final : public Program, private Random {
 
   // These do nothing unless it owns the mailbox. The first and last choose an association at random.
   void Write(size_t messages);
+  void ReportAssociations() const;
   void WriteToAll();
   void CloseOne(bool abort);
 

@@ -8,7 +8,7 @@ void Copies::BeforeKill(const Machine& machine) {
   const node::Status status = machine.gateway()->status();
   Journal& journal = journals_[Index(machine.side())];
   const bool whole = status.journal == node::JournalState::kComplete;
-  if (machine.config.pair.single) lone_record_ = status.reading.record;
+  if (machine.config.pair.single && status.reading.record) lone_record_ = status.reading.record;
 
   if (status.role == node::Role::kRetired) {
     if (whole) journal = {.of_retiree = true};
@@ -41,8 +41,11 @@ void Copies::BeforeDiskDamage(const Machine& machine) {
 // A swap that lands after its sender has died can leave the record naming nothing but the dead.
 void Copies::OnSwap() {
   const pair::Record& record = *arbiter_.reading().record;
-  const std::optional<pair::Record>& before = arbiter_.history().rbegin()[1].record;
-  const bool continues = before && before->lineage == record.lineage && before->reason != pair::Reason::kEnded;
+  const auto is_earlier_record = [&](const pair::Reading& earlier) {
+    return earlier.record && earlier.record->lineage == record.lineage &&
+           earlier.record->reason != pair::Reason::kEnded;
+  };
+  const bool continues = std::any_of(arbiter_.history().begin(), arbiter_.history().end() - 1, is_earlier_record);
   if (continues) Audit(record, nullptr);
   if (LastRecords().size() == 1) return;
   circumstances_.lineage_ended = true;

@@ -22,6 +22,7 @@ Gateway::Gateway(Machine& machine)
 }
 
 void Gateway::Recover() {
+  machine_.disk.SyncAll();
   for (const auto& [segment, file] : machine_.disk.files()) {
     ByteView rest = file.bytes;
     do {
@@ -58,11 +59,24 @@ Instant Gateway::Turn() {
   if (std::exchange(has_just_retired_, false) && role() != node::Role::kRetired) {
     machine_.around.circumstances.last_commit_unknown = run_.now();
   }
+  if (role() == node::Role::kPrimary) WatchLineage();
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
     SpringTrap();
   }
   return deadline == kNever ? kNever : machine_.clock.Global(deadline);
+}
+
+void Gateway::WatchLineage() {
+  constexpr Duration kLibrarysPatience = 4500ms;  // a little under its 5 s
+  if (!lineage_) {
+    const pair::Record record = node_->status().reading.record.value();
+    lineage_ = record.lineage;
+    machine_.shares_state = record.standby.has_value();
+  }
+  if (!LineageEndedAt()) return;
+  outliving_since_ = std::min(outliving_since_, run_.now());
+  if (run_.now() - outliving_since_ >= kLibrarysPatience) machine_.around.circumstances.lineage_outlived_its_end = true;
 }
 
 bool Gateway::Wants(Source source) const {
@@ -207,20 +221,28 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
   if (event == "role_changed") OnRoleChanged();
+  if (event == "protected" || event == "unprotected") machine_.shares_state = event == "protected";
   Do(Effect::kEvent, [] {});
 }
 
 void Gateway::OnRoleChanged() {
   Circumstances& circumstances = machine_.around.circumstances;
-  if (role() == node::Role::kRetired) {
-    has_just_retired_ = circumstances.lineage_ended = true;
-    if (was_following_) circumstances.standby_retired = run_.now();
-  }
-  if (role() != node::Role::kJoining)
-    was_following_ = role() == node::Role::kStandby || role() == node::Role::kCatchingUp;
+  if (role() == node::Role::kRetired) has_just_retired_ = circumstances.lineage_ended = true;
+  if (role() == node::Role::kStandby || role() == node::Role::kCatchingUp) machine_.shares_state = true;
+  role_began_at_ = run_.now();
+  outliving_since_ = kNever;
+  lineage_.reset();
+}
+
+std::optional<Instant> Gateway::LineageEndedAt() const {
+  return lineage_ ? machine_.around.arbiter.EndOf(*lineage_) : std::nullopt;
 }
 
 void Gateway::SendPacket(const sctp::Datagram& datagram) {
+  if (const auto ended_at = LineageEndedAt()) {
+    machine_.around.circumstances.afterlife[Packet::Parse(datagram.packet).value().destination_port] = {*ended_at,
+                                                                                                        run_.now()};
+  }
   Do(Effect::kPacket, [this, route = datagram.route, packet = Copy(datagram.packet)] {
     machine_.around.segment.FromMachine(machine_, {route, packet});
   });

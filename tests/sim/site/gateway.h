@@ -31,6 +31,7 @@ class Gateway final : public Program, private node::Environment {
   // From the `count`th next such effect on, nothing that the node does in that turn happens until it is resumed.
   // `spring` is called at the end of the turn, to pause or kill it. So a fault can fall between a check and a send.
   void SetTrap(Effect effect, size_t count, Action spring);
+  Duration in_role_for() const { return run_.now() - role_began_at_; }
   bool has_trap() const { return trap_.has_value(); }
   // Springs it now, between two turns.
   void SpringTrap();
@@ -57,6 +58,8 @@ class Gateway final : public Program, private node::Environment {
   void Recover();
   void NoteWholeJournal();
   void OnRoleChanged();
+  void WatchLineage();
+  std::optional<Instant> LineageEndedAt() const;
   template <typename Function>
   void Do(Effect effect, Function function);
   void Dial(ConnectionId id, Wire wire);
@@ -90,7 +93,9 @@ class Gateway final : public Program, private node::Environment {
   int loop_hold_ups_ = 0;
   bool holding_ = false;
   bool has_just_retired_ = false;
-  bool was_following_ = false;
+  Instant role_began_at_;
+  std::optional<Lineage> lineage_;  // of a primary
+  Instant outliving_since_ = kNever;
   std::vector<Action> held_;
   ConnectionId last_connection_;
   std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;

@@ -50,7 +50,24 @@ void Arbiter::Serve(const pair::ArbiterRequest& request) {
              reading().revision, record.epoch.value, Describe(record.reason), record.lineage.realm,
              record.lineage.first_epoch.value, Describe(record.primary),
              record.standby ? Describe(*record.standby) : "none", record.journal.id & 0xffff, record.journal.position);
+  NoteLineage(request.replacement->lineage);
   on_swap_();
+}
+
+std::optional<Instant> Arbiter::EndOf(const Lineage& lineage) const {
+  for (const auto& [known, end] : lineages_) {
+    if (known == lineage) return end;
+  }
+  return std::nullopt;
+}
+
+void Arbiter::NoteLineage(const Lineage& lineage) {
+  bool is_new = true;
+  for (auto& [known, end] : lineages_) {
+    is_new = is_new && known != lineage;
+    if (known != lineage && !end) end = run_.now();
+  }
+  if (is_new) lineages_.emplace_back(lineage, std::nullopt);
 }
 
 void Arbiter::Wipe() { history_.push_back({.arbiter = run_.dice.Next() | 1}); }

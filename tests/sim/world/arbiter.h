@@ -16,6 +16,8 @@ class Arbiter {
 
   const pair::Reading& reading() const { return history_.back(); }
   const std::vector<pair::Reading>& history() const { return history_; }
+  // When a record of another lineage first followed one of this lineage, if one has.
+  std::optional<Instant> EndOf(const Lineage& lineage) const;
 
   // Both give it a new identity, as the runbook does.
   void Wipe();
@@ -23,11 +25,13 @@ class Arbiter {
 
  private:
   void Serve(const pair::ArbiterRequest& request);
+  void NoteLineage(const Lineage& lineage);
 
   Run& run_;
   Fabric& fabric_;
   Action on_swap_;
   std::vector<pair::Reading> history_;
+  std::vector<std::pair<Lineage, std::optional<Instant>>> lineages_;  // each with its end
 };
 
 }  // namespace hitless::sim

@@ -28,6 +28,10 @@ class Disk {
   void RemoveBefore(uint64_t segment);
   const Files& files() const { return files_; }
 
+  // As the host does before it reads a journal, which a process that crashed may have left in the page cache.
+  void SyncAll() {
+    for (auto& [segment, file] : files_) file.synced = file.bytes.size();
+  }
   // Some of what the process had queued reaches the page cache.
   void OnProcessDied();
   // Of what was not synced, any prefix stays, perhaps with zeros or rubbish after it.

@@ -1,0 +1,90 @@
+#include "core/history.h"
+
+namespace hitless::client {
+
+bool AllHaveShown(Instant now, std::span<const Link> links) {
+  return std::all_of(links.begin(), links.end(), [&](const Link& link) {
+    return link.IsAlive(now) && link.role().standing != frame::Standing::kNone;
+  });
+}
+
+DeliveryNumber History::Open(const Link& link) {
+  link_ = &link;
+  role_ = link.role();
+  // A store that could not tell that it had a successor may end in deliveries whose numbers the successor has reused.
+  if (unsettled_epoch_ && role_.epoch > *unsettled_epoch_) {
+    unsettled_epoch_.reset();
+    reached_ = last_settled_;
+    rewound_ = true;
+  }
+  behind_hole_ = FacesHole(role_);
+  last_word_ = false;
+  return std::min(reached_, role_.last_genuine.value_or(reached_));
+}
+
+void History::Compare(Instant now, std::span<const Link> links) {
+  if (!salvaged()) return;
+  const auto is_better = [&](const Link& other) {
+    return other.Offers(role_.lineage) && Extent(other.role()) > Extent(role_);
+  };
+  const bool bettered = role_.epoch < latest_epoch_ || *role_.last_genuine < reached_ ||
+                        std::any_of(links.begin(), links.end(), is_better);
+  const bool alone = links.size() > 1 && AllHaveShown(now, links);
+  using enum mailbox::Skipping;
+  const mailbox::Skipping skipping = role_.holes.skipping;
+  last_word_ =
+      !bettered && !passed_over_.contains(copy()) && (skipping == kUnlessBettered || (skipping == kIfAlone && alone));
+}
+
+bool History::OnCommitted(DeliveryNumber committed) {
+  if (salvaged()) {
+    if (committed <= last_doubtful_[copy()]) return false;  // by ourselves
+    committed = std::min(committed <= role_.holes.through ? role_.holes.after : committed, *role_.last_genuine);
+    if (role_.holes.tail_may_skip) committed = std::min(committed, role_.holes.settled);
+  }
+  if (committed <= reached_) return false;
+  Reach(committed);
+  behind_hole_ = FacesHole(role_);
+  return true;
+}
+
+Worth History::Weigh(DeliveryNumber number) {
+  // Once we are into a later epoch's deliveries, whatever an earlier one's store has beyond them was never replicated.
+  if (salvaged() && (number > *role_.last_genuine || role_.epoch < latest_epoch_ || (MaySkip(number) && !last_word_))) {
+    if (!last_word_) passed_over_.insert(copy());
+    DeliveryNumber& last = last_doubtful_[copy()];
+    if (number <= last) return Worth::kRepeated;
+    last = number;
+    return Worth::kDoubtful;
+  }
+  Reach(number);
+  const bool retired = role_.standing == frame::Standing::kRetired;
+  const bool last_of_retiree = retired && number == role_.last_genuine.value_or(role_.last_inherited);
+  if (number > role_.last_inherited || last_of_retiree) latest_epoch_ = role_.epoch;
+  return Worth::kGenuine;
+}
+
+bool History::Admits(DeliveryNumber number, Worth worth, AssociationId association) {
+  if (worth == Worth::kRepeated || (worth == Worth::kDoubtful && !last_word_)) return false;
+  if (MaySkip(number)) skipped_by_.try_emplace(association, copy());
+  if (skipped_by_.empty()) return true;
+  const auto skipped = skipped_by_.find(association);
+  return skipped == skipped_by_.end() || skipped->second == copy();
+}
+
+bool History::MaySkip(DeliveryNumber number) const {
+  const bool in_tail = role_.holes.tail_may_skip && number > role_.holes.settled;
+  return salvaged() && (behind_hole_ || in_tail || number > *role_.last_genuine);
+}
+
+void History::Reach(DeliveryNumber number) {
+  reached_ = number;
+  if (salvaged() && number > role_.holes.settled) {
+    unsettled_epoch_ = role_.epoch;
+  } else {
+    last_settled_ = number;
+    unsettled_epoch_.reset();
+  }
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,23 @@
+#include "node/settlement.h"
+
+namespace hitless::node {
+
+void Settlement::EndTurn(replication::LogIndex committed, bool mirrored) {
+  if (std::exchange(mirrored_, mirrored) != mirrored || log_.turn_has_facts()) Note(committed);
+}
+
+void Settlement::Note(replication::LogIndex committed) {
+  for (const auto& [application, mailbox] : log_.replica().mailboxes.mailboxes()) {
+    const mailbox::Position& position = mailbox.position();
+    mailbox::Settled settled{position.settled.through, mirrored_};
+    if (settled.through < position.last) {
+      std::deque<Mark>& marks = unsettled_[application];
+      if (marks.empty() || marks.back().last < position.last) marks.push_back({log_.latest(), position.last});
+      for (; !marks.empty() && marks.front().index <= committed; marks.pop_front())
+        settled.through = marks.front().last;
+    }
+    if (settled != position.settled) log_.Record(mailbox::Offered{application, position.offered, settled});
+  }
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,172 @@
+// Two copies of one lost lineage, in every order.
+
+#include "mailbox/snapshot.h"
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+constexpr Salvaged kLonePrimary{.own = true};
+constexpr Salvaged kStandby{.own = false};
+constexpr Salvaged kDeposedPrimary{.own = true, .shared = true, .superseded = true};
+
+// One association, whose Up the application has committed. Then both machines fall silent.
+class Salvage : public Site {
+ protected:
+  Salvage() : id(a().replica->Open()), application(&StartOwner()) {
+    application->Receive();
+    application->Commit({}, "state");
+    Run();
+    machines[0].silent = machines[1].silent = true;
+    state.Replay(a().replica->log);
+  }
+
+  void ComeBack(size_t machine, const Bytes& log, Salvaged salvaged, Epoch epoch = {1}) {
+    Reboot(machine);
+    machines[machine].gateway->Retire(now, kFirst, epoch, log, salvaged);
+  }
+
+  // Runs until the application has taken all that is on offer, and returns the messages among it.
+  Lines Messages() {
+    Lines messages;
+    for (int round = 0; round < 12; ++round) {
+      Run(100ms);
+      for (const std::string& line : application->Receive()) {
+        if (line.starts_with('#')) messages.push_back(line.substr(0, line.find(' ')));
+      }
+    }
+    return messages;
+  }
+
+  void Settle() {
+    const Position& position = state.mailboxes.PositionOf("app");
+    state.Record(Offered{"app", position.offered, Settled{position.last, /*mirrored=*/true}});
+  }
+
+  // A journal that has the state as it is now, but none of the deliveries that wait.
+  Bytes JournalStillFilling() const {
+    Replica journal;
+    journal.Record(sctp::Founded{.next_id = id});
+    journal.Record(sctp::ImageRestated{state.associations.table().Find(id)->ToImage()});
+    const Snapshot positions_only(state.mailboxes, journal);
+    return journal.log;
+  }
+
+  Bytes With(const Bytes& log, std::string_view message) const {
+    Replica copy;
+    copy.Replay(log);
+    copy.Arrive(id, message);
+    return copy.log;
+  }
+
+  // The state once the hole that `ArriveBehindHole` left is filled.
+  Bytes WithHoleFilled(std::string_view message) const {
+    Replica copy;
+    copy.Replay(With(state.log, message));
+    const sctp::Tsn held = copy.associations.table().Find(id)->held.chunks().begin()->first;
+    copy.Record(sctp::MessageAssembled{id, {held, held}});
+    return copy.log;
+  }
+
+  AssociationId id;
+  Application* application;
+  Replica state;
+};
+
+TEST_F(Salvage, DeposedPrimarysTailNeverOvertakesWhatItsSuccessorAcknowledged) {
+  state.Arrive(id, "#1");
+  state.ArriveBehindHole(id, "#3");
+  Settle();
+  const Bytes successor = WithHoleFilled("#2");
+  sctp::RecordClose(*state.associations.table().Find(id), state, sctp::CloseReason::kPeerAborted);
+  ComeBack(0, state.log, kDeposedPrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#1"));
+  ComeBack(1, successor, kLonePrimary, {2});
+  EXPECT_THAT(Messages(), ElementsAre("#2", "#3"));
+}
+
+TEST_F(Salvage, PrimaryThatNeverHeardOfASuccessorKeepsBackATailThatClosedAnAssociation) {
+  state.ArriveBehindHole(id, "#2");
+  Settle();
+  sctp::RecordClose(*state.associations.table().Find(id), state, sctp::CloseReason::kPeerAborted);
+  ComeBack(0, state.log, {.own = true});
+  EXPECT_THAT(Messages(), IsEmpty());
+  EXPECT_TRUE(a().replica->mailboxes.drained());
+}
+
+TEST_F(Salvage, MessagesThatWereNotYetMarkedAsSettledStandIfNoSuccessorIsKnownOf) {
+  Settle();
+  ComeBack(0, With(state.log, "#1"), {.own = true});
+  EXPECT_THAT(Messages(), ElementsAre("#1"));
+}
+
+TEST_F(Salvage, HoleInOneCopyIsFilledByAnotherThatComesLater) {
+  state.Arrive(id, "#1");
+  ComeBack(0, JournalStillFilling(), kLonePrimary);
+  EXPECT_THAT(Messages(), IsEmpty());
+  ComeBack(1, With(state.log, "#2"), kStandby);
+  EXPECT_THAT(Messages(), ElementsAre("#1", "#2"));
+}
+
+TEST_F(Salvage, CopyThatFillsTheBetterOnesHoleIsReadFirst) {
+  state.Arrive(id, "#1");
+  ComeBack(0, With(JournalStillFilling(), "#2"), kLonePrimary);
+  Run(100ms);
+  ComeBack(1, state.log, kStandby);
+  EXPECT_THAT(Messages(), ElementsAre("#1", "#2"));
+}
+
+TEST_F(Salvage, StandbyGivesWhatWaitsBehindAHoleOnceItsMateHasShownThatItHasNothing) {
+  state.ArriveBehindHole(id, "#2");
+  ComeBack(0, state.log, kStandby);
+  Run(100ms);
+  Reboot(1);
+  b().Serve(now, kSecond, kSecond.first_epoch);
+  EXPECT_THAT(Messages(), ElementsAre("#2"));
+}
+
+TEST_F(Salvage, StandbyLeavesAHoleForItsSilentMateToFill) {
+  state.ArriveBehindHole(id, "#2");
+  ComeBack(0, state.log, kStandby);
+  EXPECT_THAT(Messages(), IsEmpty());
+  ComeBack(1, WithHoleFilled("#1"), kLonePrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#1", "#2"));
+}
+
+TEST_F(Salvage, WorseCopyAddsNothingToABetterOne) {
+  state.ArriveBehindHole(id, "#2");
+  ComeBack(0, WithHoleFilled("#1"), kLonePrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#1", "#2"));
+  ComeBack(1, state.log, kLonePrimary);
+  EXPECT_THAT(Messages(), IsEmpty());
+}
+
+TEST_F(Salvage, AssociationThatHasSkippedAMessageNeverGetsItLater) {
+  state.ArriveBehindHole(id, "#2");
+  ComeBack(0, state.log, kLonePrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#2"));
+  ComeBack(1, WithHoleFilled("#1"), kLonePrimary);
+  EXPECT_THAT(Messages(), IsEmpty());
+}
+
+TEST_F(Salvage, NodeThatRestartsWhileHandingOverRepeatsNothing) {
+  state.ArriveBehindHole(id, "#2");
+  ComeBack(0, state.log, kLonePrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#2"));
+  ComeBack(0, state.log, kLonePrimary);
+  EXPECT_THAT(Messages(), IsEmpty());
+}
+
+TEST_F(Salvage, OwnerThatWasNeverToldOfItsDepositionRecoversItsTwinsCheckpoint) {
+  state.Record(Claimed{"app", {2}});
+  state.Record(Requested{"app", {5}});
+  state.Record(Committed{"app", {1}, Bytes{'t', 'w', 'i', 'n'}});
+  // The mailbox is given back to it, but a change of role swallows the answer.
+  state.Record(Claimed{"app", a().replica->mailboxes.PositionOf("app").owner});
+  ComeBack(0, state.log, kLonePrimary);
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound?", "recovered 'twin' 1 (late)"));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

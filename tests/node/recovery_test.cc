@@ -1,0 +1,91 @@
+#include "node/recovery.h"
+
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+struct Silence : EventLog {
+  void Write(Severity, std::string_view, std::string_view) override {}
+};
+
+Recovery::Found Recover(const fuzz::SmallPair::Journal& journal) {
+  Silence log;
+  Recovery recovery(log);
+  for (const auto& [segment, bytes] : journal) recovery.Read(segment, bytes);
+  return recovery.Finish().value();
+}
+
+void SendWhole(fuzz::SmallPair& pair, uint32_t tag, uint32_t tsn, size_t size = 4) {
+  Bytes value = sim::Writer{}.U32(tsn).U16(0).U16(0).U32(3).bytes;
+  value.resize(value.size() + size);
+  constexpr uint8_t kFlags = sim::kUnordered | sim::kFirstFragment | sim::kLastFragment;
+  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kData, kFlags, value});
+}
+
+// A lone primary that holds more than one turn can restate, and whose disk fails one write.
+class FailedWrite : public ::testing::Test {
+ protected:
+  FailedWrite() {
+    constexpr uint32_t kHeld = 1500;
+    pair.Start(Side::kA);
+    pair.RunFor(2s);
+    tag = pair.Open(Side::kA).value();
+    for (uint32_t tsn = 1; tsn <= kHeld; ++tsn) SendWhole(pair, tag, tsn, 1000);
+    pair.RunFor(1s);
+    pair.disk_full = true;
+    SendWhole(pair, tag, kHeld + 1);
+    pair.RunFor(100ms);
+    pair.disk_full = false;
+    sacks = pair.sacks;
+    while (pair.node(Side::kA).status().journal == JournalState::kFailed) pair.RunFor(1ms);
+  }
+
+  JournalState state() const { return pair.node(Side::kA).status().journal; }
+
+  fuzz::SmallPair pair;
+  uint32_t tag = 0;
+  size_t sacks = 0;
+};
+
+TEST_F(FailedWrite, NothingIsAcknowledgedUntilTheJournalIsWholeAgain) {
+  for (; state() == JournalState::kFilling; pair.RunFor(1ms)) ASSERT_EQ(pair.sacks, sacks);
+  pair.RunFor(50ms);
+  EXPECT_GT(pair.sacks, sacks);
+}
+
+TEST_F(FailedWrite, CrashDuringTheRetryResumesFromBeforeTheFailure) {
+  pair.RunFor(1ms);
+  ASSERT_EQ(state(), JournalState::kFilling);
+  for (int crash = 0; crash < 2; ++crash) {
+    pair.Kill(Side::kA);
+    pair.Start(Side::kA);
+    while (pair.node(Side::kA).role() == Role::kJoining) pair.RunFor(1ms);
+    ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
+    ASSERT_EQ(pair.node(Side::kA).status().associations, 1);
+  }
+}
+
+TEST(Settlement, JournalShowsWhereAPrimaryThatWasCutOffPartedFromItsStandby) {
+  fuzz::SmallPair pair;
+  pair.journal_always = true;
+  pair.Start(Side::kA);
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  const uint32_t tag = pair.Open(Side::kA).value();
+  SendWhole(pair, tag, 1);
+  pair.RunFor(100ms);
+  pair.Kill(Side::kB);
+  for (const uint32_t tsn : {2, 3}) {
+    SendWhole(pair, tag, tsn);
+    pair.RunFor(1ms);
+  }
+  const mailbox::Position position = Recover(pair.journal(Side::kA)).replica->mailboxes.PositionOf("echo");
+  EXPECT_EQ(position.last.value, 4);  // with the Up
+  EXPECT_EQ(position.settled, (mailbox::Settled{{2}, /*mirrored=*/true}));
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -17,9 +17,13 @@ churn, 2.5 s after the standby's return, six associations stalled until the dead
 | Delete it and add it, in one chunk | usrsctp probes at once. A peer that refused only the adding would lose the address |
 | **Add first; if that is accepted and no probe comes, delete and add** | |
 
-Deleting had been ruled out because it strands messages in Linux. It cannot do so for an address that nothing was ever sent to.
+Deleting had been ruled out because it strands messages in Linux. It cannot do so for an address that no DATA was ever sent to.
 The invitation rides on an ordinary Set-Primary and is not replicated, so no format changed, and a successor never
 has to delete the address that it sends from. We cannot see whether our *answer* to a probe arrived, so a steered peer's first probe is answered twice.
+
+Reading the source again showed two slips in the first version. usrsctp forgets a deleted address's UDP port, and a listener may have no
+other, so a heartbeat from that address now follows. (Such a peer's prompt probe is lost, and it gains nothing; not run.) And we took *any* packet to the
+address for proof that the peer had probed it, though it answers to unconfirmed addresses too. `hitless status` had believed the same.
 
 **Result,** with `stock` usrsctp peers and three seeds:
 

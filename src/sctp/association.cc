@@ -52,6 +52,7 @@ void Association::FlushReceiver(Bundler& bundler) {
 Outcome Association::Flush() {
   const bool resuming = repeat_at_ <= context_.now;
   if (resuming) RepeatResumption();
+  if (steerer_.PollGreeting() && sends_heartbeats()) Probe(Other(context_.config.side));
   sender_.ExpireTimers();
   closer_.ExpireTimer();
   if (takes_data()) {

@@ -14,6 +14,13 @@ bool IsLoneHeartbeat(const wire::Chunks& chunks) {
   return !chunks.empty() && chunks.front().type() == ChunkType::kHeartbeat && chunks.without_front().empty();
 }
 
+// A peer answers to any of our addresses. It shows that it has confirmed one, or is about to, only by what it sends
+// there unasked, or in the handshake: nothing is left of a packet that held only a COOKIE ECHO.
+bool ShowsAddressInUse(const wire::Chunks& chunks) {
+  return chunks.empty() || chunks.Find(ChunkType::kData) || chunks.Find(ChunkType::kHeartbeat) ||
+         chunks.Find(ChunkType::kCookieAck);
+}
+
 }  // namespace
 
 void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
@@ -110,7 +117,8 @@ void Dispatcher::LearnFrom(const Tcb& tcb, const Incoming& incoming) {
     addresses.list[*source].udp_port = incoming.route.remote_udp_port;
     context_.recorder.Record(AddressesChanged{tcb.id, addresses});
   }
-  if (const auto side = SideOf(context_.config, incoming.route.local); side && !tcb.steering.HasReached(*side)) {
+  const auto side = SideOf(context_.config, incoming.route.local);
+  if (side && !tcb.steering.HasReached(*side) && ShowsAddressInUse(incoming.chunks)) {
     Steering steering = tcb.steering;
     steering.sides_reached |= 1 << Index(*side);
     context_.recorder.Record(SteeringChanged{tcb.id, steering});

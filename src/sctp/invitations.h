@@ -19,7 +19,7 @@ class Invitations {
 
   explicit Invitations(Instant now) : not_before_(now + kOwnProbePatience) {}
 
-  // The peer has sent nothing to that address, so deleting it strands nothing.
+  // The peer has sent no DATA to that address, so deleting it strands nothing.
   static bool AreNeeded(const Control& control, Side mate) {
     return control.state == State::kEstablished && control.steering.offered && !control.steering.HasReached(mate);
   }

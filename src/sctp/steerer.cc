@@ -113,6 +113,7 @@ Outcome Steerer::OnAck(const wire::Asconf& ack) {
   paths_.OnAnswer(paths_.Best());
   const Refusals refusals = RefusalsIn(ack);
   if (invitation_ != Invitations::Kind::kNone) invitations_.OnAnswered(context_.now, refusals.invitation);
+  greeting_due_ = invitation_ == Invitations::Kind::kDeleteAndAdd;
   Conclude(!refusals.set_primary);
   return std::nullopt;
 }

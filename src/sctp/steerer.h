@@ -22,6 +22,9 @@ class Steerer {
   void OnUnrecognized();
   // Sends an unanswered request again without waiting for its timer.
   void Repeat() { retransmit_at_ = kNever; }
+  // Whether the peer should now hear from the mate's address. With the address, usrsctp deletes the UDP port that it
+  // had learnt for it (RFC 6951, 5.4).
+  bool PollGreeting() { return std::exchange(greeting_due_, false); }
 
   void Flush(Bundler& bundler);
   Instant deadline() const { return tcb_.steering.requested ? retransmit_at_ : NextRequestAt(); }
@@ -41,6 +44,7 @@ class Steerer {
   Instant retransmit_at_ = kNever;                           // T-4
   Invitations::Kind invitation_ = Invitations::Kind::kNone;  // in the request that is unanswered
   uint8_t timeouts_ = 0;
+  bool greeting_due_ = false;
 };
 
 }  // namespace hitless::sctp

@@ -163,6 +163,22 @@ TEST_P(Asconf, PeerThatMissedTheMateIsInvitedWhenItReturnsUntilItProbes) {
   EXPECT_EQ(Status().peer_primary, gateway.config.side);
 }
 
+TEST_P(Asconf, DeletedAddressGreetsThePeerWhoseAnswerIsNoProbe) {
+  ConnectWithoutReachingTheMate();
+  SetMateServes(true);
+  gateway.Advance(510ms);
+  AnswerInvitation();
+  gateway.Advance(110ms);
+  AnswerInvitation();
+  peer.Take();
+  peer.route.local = peer.LastPacketWith(kHeartbeat).route.local;
+  EXPECT_NE(peer.route.local, own_address());
+  peer.AnswerHeartbeat();
+  peer.route.local = own_address();
+  gateway.Advance(410ms);
+  EXPECT_EQ(AnswerInvitation(), (Requests{kDeleteAddress, kAddAddress}));
+}
+
 TEST_P(Asconf, PeerThatProbesByItselfIsNotInvited) {
   ConnectWithoutReachingTheMate();
   SetMateServes(true);

@@ -2,10 +2,6 @@
 
 namespace hitless {
 
-struct Payload::JoinedBlock : Block {
-  std::vector<Payload> pieces;
-};
-
 std::span<uint8_t> Payload::Allocate(size_t size) {
   block_ = new (::operator new(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false};
   return {block_->bytes(), size};
@@ -14,26 +10,33 @@ std::span<uint8_t> Payload::Allocate(size_t size) {
 void Payload::Free(Block* block) { block->joined ? delete static_cast<JoinedBlock*>(block) : ::operator delete(block); }
 
 Payload Payload::Join(std::vector<Payload> pieces) {
-  std::erase_if(pieces, [](const Payload& piece) { return piece.empty(); });
   size_t size = 0;
-  for (const Payload& piece : pieces) size += piece.size();
+  for (const Payload& piece : pieces) size += piece.view().size();
   Payload payload;
-  if (size > 0) payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true}, std::move(pieces)};
+  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true}, std::move(pieces)};
   return payload;
 }
 
-std::vector<Payload>& Payload::pieces() const { return static_cast<JoinedBlock*>(block_)->pieces; }
-
-ByteView Payload::Flatten() const {
-  if (pieces().size() > 1) pieces() = {Copy()};
-  return pieces().front().view();
-}
-
-Payload Payload::Copy() const {
+Payload Payload::CopyTogether() const {
   return Build(size(), [&](std::span<uint8_t> whole) {
     auto to = whole.begin();
-    ForEachPiece([&](ByteView piece) { to = std::copy(piece.begin(), piece.end(), to); });
+    for (const Payload& piece : pieces()) to = std::copy(piece.view().begin(), piece.view().end(), to);
   });
+}
+
+Payload Payload::CopyInPieces(size_t piece_size) const {
+  const Payload flat = Flat();
+  std::vector<Payload> cut;
+  cut.reserve((size() + piece_size - 1) / piece_size);
+  for (size_t at = 0; at < size(); at += piece_size) {
+    cut.emplace_back(flat.view().subspan(at, std::min(piece_size, size() - at)));
+  }
+  return Join(std::move(cut));
+}
+
+bool operator==(const Payload& a, const Payload& b) {
+  const Payload flat_a = a.Flat(), flat_b = b.Flat();
+  return std::equal(flat_a.view().begin(), flat_a.view().end(), flat_b.view().begin(), flat_b.view().end());
 }
 
 }  // namespace hitless

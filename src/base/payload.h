@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/assert.h"
 #include "base/bytes.h"
 
 namespace hitless {
@@ -36,27 +37,25 @@ class Payload {
     return payload;
   }
 
-  // Makes a payload of others, which are shared and not copied.
+  // Makes a payload of others that are neither empty nor joined. They are shared, not copied.
   static Payload Join(std::vector<Payload> pieces);
-  // The same bytes in one allocation of their own.
-  Payload Copy() const;
+  // The same bytes in one piece, or in pieces of `piece_size` and a last one that may be shorter.
+  Payload Flat() const { return joined() ? CopyTogether() : *this; }
+  Payload Cut(size_t piece_size) const { return size() <= piece_size ? Flat() : CopyInPieces(piece_size); }
 
   size_t size() const { return block_ ? block_->size : 0; }
   bool empty() const { return size() == 0; }
-  // Costs a joined payload one copy, the first time. ForEachPiece does not.
+  bool joined() const { return block_ && block_->joined; }
   ByteView view() const {
-    if (!block_) return {};
-    return block_->joined ? Flatten() : ByteView(block_->bytes(), block_->size);
+    HITLESS_ASSERT(!joined());
+    return block_ ? ByteView(block_->bytes(), block_->size) : ByteView();
   }
-  void ForEachPiece(auto&& take) const {
-    if (!block_) return;
-    if (!block_->joined) return take(view());
-    for (const Payload& piece : pieces()) take(piece.view());
+  std::span<const Payload> pieces() const {
+    if (joined()) return static_cast<const JoinedBlock*>(block_)->pieces;
+    return {this, block_ ? 1u : 0u};
   }
 
-  friend bool operator==(const Payload& a, const Payload& b) {
-    return std::equal(a.view().begin(), a.view().end(), b.view().begin(), b.view().end());
-  }
+  friend bool operator==(const Payload& a, const Payload& b);
 
  private:
   struct Block {
@@ -65,12 +64,13 @@ class Payload {
     uint32_t joined : 1;
     uint8_t* bytes() { return reinterpret_cast<uint8_t*>(this + 1); }
   };
-
-  struct JoinedBlock;
+  struct JoinedBlock : Block {
+    std::vector<Payload> pieces;
+  };
 
   std::span<uint8_t> Allocate(size_t size);
-  std::vector<Payload>& pieces() const;
-  ByteView Flatten() const;
+  Payload CopyTogether() const;
+  Payload CopyInPieces(size_t piece_size) const;
   static void Free(Block* block);
 
   Block* block_ = nullptr;

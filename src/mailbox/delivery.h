@@ -56,8 +56,11 @@ using Notice = std::variant<Up, SendFailed, Down>;
 // A message or a notice. Millions may wait, nearly all of them messages, so a notice is kept out of line.
 class Delivery {
  public:
-  explicit Delivery(Received received) : received_(std::move(received)) {}
-  explicit Delivery(Notice notice) : notice_(std::make_unique<const Notice>(std::move(notice))) {}
+  explicit Delivery(Received received) : received_(std::move(received)) { Pack(received_.message.payload); }
+  explicit Delivery(Notice notice) {
+    if (auto* const failed = std::get_if<SendFailed>(&notice)) Pack(failed->send.message.payload);
+    notice_ = std::make_unique<const Notice>(std::move(notice));
+  }
 
   bool is_notice() const { return notice_ != nullptr; }
   void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
@@ -67,6 +70,13 @@ class Delivery {
   }
 
  private:
+  // The allocator rounds a large size up by as much as a half. Pieces that fill the size class of a fragment waste
+  // nothing, and fit wherever a fragment has been.
+  static void Pack(Payload& payload) {
+    constexpr size_t kPieceSize = 1528;
+    if (payload.size() > kPieceSize && !payload.joined()) payload = payload.Cut(kPieceSize);
+  }
+
   Received received_;
   std::unique_ptr<const Notice> notice_;
 };

@@ -13,7 +13,7 @@ Payload JoinFragments(ReassemblyQueue::Chunks::iterator begin, ReassemblyQueue::
   fragments.reserve(count);
   for (; begin != end; ++begin) fragments.push_back(begin->second.payload);
   const Payload joined = Payload::Join(std::move(fragments));
-  return joined.size() > (count - 1) * kCrumb ? joined : joined.Copy();
+  return joined.size() > (count - 1) * kCrumb ? joined : joined.Flat();
 }
 
 }  // namespace

@@ -19,6 +19,12 @@ Tsn SendQueue::EndOf(const QueuedSend& queued) const {
   return queued.first_tsn + (size <= fragment_size_ ? 1 : (size + fragment_size_ - 1) / fragment_size_);
 }
 
+QueuedSend SendQueue::Fragmented(QueuedSend queued) const {
+  Payload& payload = queued.send.message.payload;
+  payload = payload.Cut(fragment_size_);
+  return queued;
+}
+
 bool SendQueue::Push(const Send& send) {
   if (!Fits(send.message)) return false;
   QueuedSend queued{.send = send, .first_tsn = position_.next};
@@ -29,7 +35,7 @@ bool SendQueue::Push(const Send& send) {
   position_.next = EndOf(queued);
   position_.last_queued = send.number;
   bytes_ += Charge(send.message.payload.size());
-  sends_.PushBack(std::move(queued));
+  sends_.PushBack(Fragmented(std::move(queued)));
   return true;
 }
 
@@ -39,7 +45,7 @@ bool SendQueue::Restore(const QueuedSend& older) {
   const Tsn oldest = sends_.empty() ? position_.next : sends_.front().first_tsn;
   if (EndOf(older) != oldest || oldest <= position_.acknowledged.next()) return false;
   bytes_ += Charge(older.send.message.payload.size());
-  sends_.PushFront(older);
+  sends_.PushFront(Fragmented(older));
   return true;
 }
 
@@ -77,15 +83,16 @@ wire::Data SendQueue::ChunkAt(Tsn tsn) const {
   const QueuedSend* const queued = SendAt(tsn);
   HITLESS_ASSERT(queued != nullptr);
   const Message& message = queued->send.message;
-  const ByteView rest = message.payload.view().subspan((tsn - queued->first_tsn) * fragment_size_);
+  const std::span<const Payload> fragments = message.payload.pieces();
+  const size_t index = tsn - queued->first_tsn;
   return {.tsn = Wrap(tsn),
           .stream = message.stream,
           .ssn = queued->ssn,
           .payload_protocol = message.payload_protocol,
-          .beginning = tsn == queued->first_tsn,
-          .ending = rest.size() <= fragment_size_,
+          .beginning = index == 0,
+          .ending = index + 1 == fragments.size(),
           .unordered = message.unordered,
-          .payload = rest.first(std::min(rest.size(), fragment_size_))};
+          .payload = fragments[index].view()};
 }
 
 RequestNumber SendQueue::LastConfirmedBy(Tsn cumulative) const {

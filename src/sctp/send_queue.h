@@ -64,6 +64,7 @@ class SendQueue {
 
  private:
   bool Fits(const Message& message) const;
+  QueuedSend Fragmented(QueuedSend queued) const;
   Tsn EndOf(const QueuedSend& queued) const;
 
   OutboundPosition position_;

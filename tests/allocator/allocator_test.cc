@@ -1,11 +1,15 @@
 #include "host/system/allocator.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <fstream>
 #include <random>
 
+#include "base/overloaded.h"
+#include "mailbox/delivery.h"
 #include "sctp/reassembly_queue.h"
+#include "sctp/send_queue.h"
 
 namespace hitless::host {
 namespace {
@@ -66,6 +70,29 @@ TEST(Allocator, AssemblingMessagesWhoseFragmentsCameMingledTakesNoMoreMemory) {
     for (sctp::ReassemblyQueue& queue : queues) messages.push_back(queue.Take({{1}, {kFragments}}));
     return Resident() < before + kHeld / 20;
   });
+}
+
+// Sizes just past a power of two are those that the allocator rounds up the most.
+TEST(Allocator, LargeMessagesOfAwkwardSizesTakeLittleMoreThanTheirCharge) {
+  const auto allocated = [](const Payload& payload) {
+    constexpr size_t kHeader = 8;
+    size_t bytes = 0;
+    for (const Payload& piece : payload.pieces()) {
+      bytes += malloc_usable_size(const_cast<uint8_t*>(piece.view().data()) - kHeader);
+    }
+    return bytes;
+  };
+  for (size_t size = 2048; size <= kMiB; size *= 2) {
+    const sctp::Message message{Payload(Bytes(size))};
+    sctp::SendQueue queue({.next_ssn = {{}}}, /*fragment_size=*/1444);
+    ASSERT_TRUE(queue.Push({.message = message}));
+    EXPECT_LT(allocated(queue.sends().front().send.message.payload), 1.1 * sctp::Charge(size));
+    mailbox::Delivery(mailbox::Received{{}, message})
+        .Visit(Overloaded{[&](const mailbox::Received& kept) {
+                            EXPECT_LT(allocated(kept.message.payload), 1.1 * sctp::Charge(size));
+                          },
+                          [](const auto&) { FAIL(); }});
+  }
 }
 
 }  // namespace

@@ -94,12 +94,13 @@ TEST(IpNetwork, ContainsOnlyItsOwnFamilyAndPrefix) {
 
 TEST(Codec, JoinedPayloadIsItsPiecesInOrder) {
   const Payload plain(AsBytes("fragments"));
-  const Payload joined = Payload::Join({Payload(AsBytes("frag")), Payload(), Payload(AsBytes("ments"))});
+  const Payload joined = Payload::Join({Payload(AsBytes("frag")), Payload(AsBytes("ments"))});
   Bytes from_plain, from_joined;
   Encoder{from_plain}(plain);
   Encoder{from_joined}(joined);
   EXPECT_EQ(from_joined, from_plain);
-  EXPECT_EQ(joined.Copy(), plain);
+  EXPECT_EQ(joined.Flat(), plain);
+  EXPECT_EQ(joined.Cut(4).pieces().back(), Payload(AsBytes("s")));
   EXPECT_EQ(joined, plain);
 }
 

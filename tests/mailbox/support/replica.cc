@@ -56,7 +56,8 @@ void Replica::Transmit(AssociationId id) {
 std::vector<std::string> Replica::Confirm(AssociationId id) {
   const sctp::SendQueue& queue = associations.table().Find(id)->outbound;
   std::vector<std::string> texts;
-  for (size_t i = 0; i < queue.sends().size(); ++i) texts.push_back(Text(queue.sends()[i].send.message.payload.view()));
+  for (size_t i = 0; i < queue.sends().size(); ++i)
+    texts.push_back(Text(queue.sends()[i].send.message.payload.Flat().view()));
   if (texts.empty()) return texts;
   Transmit(id);
   Record(sctp::SendsAcknowledged{id, Previous(queue.position().next), queue.position().last_queued});

@@ -32,8 +32,10 @@ void Inbox::OnDown(const std::string&, AssociationId id, CloseReason reason, May
 
 std::vector<std::string> Inbox::texts() const {
   std::vector<std::string> texts;
-  for (const Message& message : messages)
-    texts.emplace_back(message.payload.view().begin(), message.payload.view().end());
+  for (const Message& message : messages) {
+    const Payload flat = message.payload.Flat();
+    texts.emplace_back(flat.view().begin(), flat.view().end());
+  }
   return texts;
 }
 

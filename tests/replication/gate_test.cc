@@ -80,10 +80,15 @@ TEST(Feed, FollowerHoldsWhatPrecedesItsOldestUnacknowledgedBatch) {
 }
 
 // Sends a snapshot for ten seconds through a first-in, first-out bottleneck.
-class PacerOnALink : public testing::TestWithParam<std::pair<double, Duration>> {};
+struct Bottleneck {
+  double bytes_per_second;
+  Duration round_trip;
+  double live_share = 0;
+};
+class PacerOnALink : public testing::TestWithParam<Bottleneck> {};
 
-TEST_P(PacerOnALink, FillsTheLinkWithoutBuildingAQueue) {
-  const auto [bytes_per_second, round_trip] = GetParam();
+TEST_P(PacerOnALink, FillsWhatLiveTrafficLeavesWithoutBuildingAQueue) {
+  const auto [bytes_per_second, round_trip, live_share] = GetParam();
   Feed feed;
   std::deque<Instant> acknowledgements;
   Instant link_free = kStart;
@@ -94,19 +99,22 @@ TEST_P(PacerOnALink, FillsTheLinkWithoutBuildingAQueue) {
       ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
     }
     const size_t size = feed.snapshot_allowance();
-    feed.open().resize(1);  // Live traffic, too little to count.
+    feed.open().resize(1);  // Only the delay tells the pacer of live traffic.
     feed.Seal(LogIndex{1}, size, now);
     sent += size;
-    link_free = std::max(link_free, now) + Duration(static_cast<int64_t>(1e9 * size / bytes_per_second));
+    link_free =
+        std::max(link_free, now) + Duration(static_cast<int64_t>(1e9 * size / bytes_per_second + live_share * 500e3));
     acknowledgements.push_back(link_free + round_trip);
     if (now > kStart + 5s) late_queue = std::max(late_queue, link_free - now);
   }
-  EXPECT_GT(sent, 0.8 * 10 * bytes_per_second);
-  EXPECT_LT(late_queue, 12ms);
+  EXPECT_GT(sent, 0.8 * 10 * bytes_per_second * (1 - live_share));
+  // The window never closes, and the least one takes long to drain at a small spare rate.
+  EXPECT_LT(late_queue, 12ms + live_share * 20ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(ThinAndFatShortAndLong, PacerOnALink,
-                         testing::Values(std::pair(12.5e6, 200us), std::pair(125e6, 200us), std::pair(125e6, 20ms)));
+                         testing::Values(Bottleneck{12.5e6, 200us}, Bottleneck{125e6, 200us}, Bottleneck{125e6, 20ms},
+                                         Bottleneck{12.5e6, 200us, 0.9}, Bottleneck{125e6, 20ms, 0.9}));
 
 }  // namespace
 }  // namespace hitless::replication

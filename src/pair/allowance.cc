@@ -8,19 +8,28 @@ namespace {
 
 // A network's stalls have a long tail, and the short ones are the warning; see journal/detection.md.
 constexpr int kAllowancePerDelay = 8;
+constexpr int kLimitPerNearMiss = 2;
+constexpr int kLongestNearMiss = 2;            // times the configured limit
 constexpr int kFadingTimePerAllowance = 2500;  // so 240 ms last ten minutes
 
 }  // namespace
+
+void Allowance::OnSilence(Instant now, Duration loop, Duration all) {
+  waited_ = loop;
+  const Duration before = std::exchange(all_silent_for_, all);
+  const bool survived = all < before && before <= kLongestNearMiss * config_.suspect_after;
+  if (survived) RaiseTo(now, kLimitPerNearMiss * before - config_.suspect_after);
+}
 
 void Allowance::OnHeartbeat(Instant now, Instant sent_at) {
   const Duration waited = std::exchange(waited_between_, std::exchange(waited_, 0s));
   const Instant before_silence = std::exchange(sent_at_[0], std::exchange(sent_at_[1], sent_at));
   if (before_silence == kLongAgo || sent_at < before_silence || sent_at - waited >= before_silence) return;
-  RaiseTo(now, kAllowancePerDelay * std::min(waited - (sent_at - before_silence), most_));
+  RaiseTo(now, kAllowancePerDelay * std::min(waited - (sent_at - before_silence), most()));
 }
 
 void Allowance::RaiseTo(Instant now, Duration allowance) {
-  gone_at_ = std::max(gone_at_, now + kFadingTimePerAllowance * std::clamp<Duration>(allowance, 0s, most_));
+  gone_at_ = std::max(gone_at_, now + kFadingTimePerAllowance * std::clamp<Duration>(allowance, 0s, most()));
 }
 
 Duration Allowance::At(Instant now) const {

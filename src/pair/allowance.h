@@ -1,23 +1,27 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
-#include "base/time.h"
+#include "pair/config.h"
 
 namespace hitless::pair {
 
-// How much longer than configured to wait for the mate, because the network has been seen to hold heartbeats up.
+// How much longer than configured to wait for the mate, after silences that turned out to be no failure.
 //
-// Only delay teaches it anything. A pause, a cut or a late loop is a silence too, but it says nothing about the next
-// one, and must not slow down the next takeover. They are told apart by the sender's stamps: after a delay, heartbeats
-// arrive that were made while we were waiting in vain. It takes two such, since the sender may be held up between
-// stamping one and sending it.
+// A *delay* in the network earns much, since a network that stalls briefly will stall for long. It is known by the
+// sender's stamps: afterwards, heartbeats arrive that were made while we were waiting in vain. It takes two such,
+// because the sender may be held up between stamping one and sending it.
+//
+// A *near miss* of any cause, such as a hypervisor that rations the whole machine, earns a margin. A longer pause or
+// cut earns nothing: it was a failure, and must not slow down the next takeover.
 class Allowance {
  public:
-  explicit Allowance(Duration most) : most_(most) {}
+  explicit Allowance(const Config& config) : config_(config) {}
 
-  // Everything that has arrived has been read, and the mate's latest heartbeat came `silence` ago.
-  void OnSilence(Duration silence) { waited_ = silence; }
+  // Everything that has arrived has been read. The mate's loop has been silent for `loop`, and its sentinels too for
+  // `all`.
+  void OnSilence(Instant now, Duration loop, Duration all);
   // `sent_at` is by the mate's clock.
   void OnHeartbeat(Instant now, Instant sent_at);
   // The mate has restarted, so its clock is another.
@@ -28,12 +32,15 @@ class Allowance {
   Duration At(Instant now) const;
 
  private:
-  Duration most_;
+  Duration most() const { return std::max<Duration>(config_.patience - config_.suspect_after, 0s); }
+
+  const Config& config_;
   Instant gone_at_ = kLongAgo;
 
   std::array<Instant, 2> sent_at_{kLongAgo, kLongAgo};  // of the last two heartbeats, the older first
   Duration waited_between_{};                           // those two
   Duration waited_{};                                   // since the later
+  Duration all_silent_for_{};
 };
 
 }  // namespace hitless::pair

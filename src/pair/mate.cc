@@ -5,7 +5,7 @@
 namespace hitless::pair {
 
 Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
-    : config_(config), watch_(watch), allowance_(std::max<Duration>(config.patience - config.suspect_after, 0s)) {
+    : config_(config), watch_(watch), allowance_(config) {
   ours_.sent = {process, kLongAgo};
 }
 
@@ -57,7 +57,8 @@ bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
 }
 
 std::optional<ByteView> Mate::PollHeartbeat(Stance stance) {
-  allowance_.OnSilence(silence());
+  const Duration since_repeat = watch_.AwakeSince(std::max(repeated_at_[0], repeated_at_[1]));
+  allowance_.OnSilence(watch_.now(), silence(), std::min(silence(), since_repeat));
   stance.allowance = allowance();
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && stance == ours_.stance) return std::nullopt;
   ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, stance};

@@ -215,7 +215,14 @@ TEST_F(Pair, AllowanceOutlivesARestartAndFadesInTenMinutes) {
   EXPECT_EQ(b_->mate.allowance(), 0s);
 }
 
-TEST_F(Pair, PausesCutsAndLateLoopsEarnNoAllowance) {
+TEST_F(Pair, NearMissesOfTheWholeMachineEarnAMarginThatKeepsATakeoverUnder100Ms) {
+  const Reading before = world_.store;
+  for (const Duration pause : {15ms, 24ms, 36ms, 60ms}) Flip(a_->running, pause);
+  EXPECT_EQ(world_.store, before);
+  EXPECT_LE(TimeTakeover(), 83ms);
+}
+
+TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoAllowance) {
   Flip(b_->running, 100ms);
   Flip(b_->heard, 100ms);
   b_->vouched_for = true;

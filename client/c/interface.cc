@@ -14,6 +14,7 @@ struct hitless_client {
 namespace {
 
 static_assert(static_cast<int>(Status::kTimedOut) == HITLESS_TIMED_OUT);
+static_assert(static_cast<int>(Status::kStateLost) == HITLESS_STATE_LOST);
 
 std::chrono::nanoseconds ToTimeout(int milliseconds) {
   return milliseconds < 0 ? kForever : std::chrono::milliseconds(milliseconds);

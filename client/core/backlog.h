@@ -23,17 +23,19 @@ class Backlog {
     requests_.push_back({terms, bytes_.size() - before});
   }
 
-  // Tells `inbox` of the requests up to `through`, and forgets them.
-  void Accept(RequestNumber through, Inbox& inbox) {
+  // Forgets the requests up to `through`, and tells `inbox` what they commit. Returns the last one's ticket, or zero.
+  Ticket Settle(RequestNumber through, Inbox& inbox) {
+    Ticket last = 0;
     for (; !requests_.empty() && requests_.front().terms.last <= through; requests_.pop_front()) {
-      inbox.NoteAccepted(requests_.front().terms.ticket);
+      last = requests_.front().terms.ticket;
       inbox.Commit(requests_.front().terms.commits);
       start_ += requests_.front().size;
     }
     written_ = std::max(written_, start_);
-    if (start_ < size()) return;
+    if (start_ < size()) return last;
     bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<ptrdiff_t>(start_));
     written_ -= std::exchange(start_, 0);
+    return last;
   }
 
   void Rewind() { written_ = start_; }

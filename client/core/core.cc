@@ -253,7 +253,8 @@ Result Core::Close(Association association, bool abort) {
 Status Core::Acceptance(Ticket ticket) const {
   if (ticket > last_ticket_) return Status::kInvalid;
   if (ticket <= last_ticket_before_deposition_) return Status::kNotOwner;
-  return ticket <= inbox_.accepted() ? Status::kOk : Status::kTimedOut;
+  if (ticket <= inbox_.accepted()) return Status::kOk;
+  return ticket <= inbox_.settled() ? Status::kStateLost : Status::kTimedOut;
 }
 
 }  // namespace hitless::client

@@ -27,9 +27,9 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   const size_t start = events.size();
   const auto has_room = [&] { return events.size() - start < limit; };
   const auto report_acceptance = [&] {
-    if (!report_acceptance_ || accepted_ == accepted_reported_ || has_own_waiting() || !has_room()) return;
-    accepted_reported_ = accepted_;
-    events.push_back({Accepted{accepted_}});
+    if (!report_acceptance_ || settled() == settled_reported_ || has_own_waiting() || !has_room()) return;
+    settled_reported_ = settled();
+    events.push_back({Accepted{settled()}});
   };
   report_acceptance();
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
@@ -55,7 +55,7 @@ void Inbox::Depose() {
 
 bool Inbox::readable() const {
   return !entries_.empty() || !writable_.empty() || !refused_.empty() ||
-         (report_acceptance_ && accepted_ > accepted_reported_);
+         (report_acceptance_ && settled() > settled_reported_);
 }
 
 }  // namespace hitless::client

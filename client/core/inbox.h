@@ -18,10 +18,12 @@ class Inbox {
   void Push(Event event);
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
   void PushOwn(Event event);
-  // These three have no place, need no commit and jump the queue.
+  // These four have no place, need no commit and jump the queue.
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void NoteAccepted(Ticket ticket) { accepted_ = std::max(accepted_, ticket); }
+  // No gateway has these requests, but the notices that follow Lost account for them.
+  void NoteWrittenOff(Ticket ticket) { written_off_ = std::max(written_off_, ticket); }
 
   void Take(std::vector<Event>& events, size_t limit);
   void Commit(Place through) { committed_ = std::max(committed_, through); }
@@ -32,6 +34,7 @@ class Inbox {
   bool has_own_waiting() const { return taken_ < last_own_; }
   bool owner() const { return owner_; }  // the application has received Resumed, and it still holds
   Ticket accepted() const { return accepted_; }
+  Ticket settled() const { return std::max(accepted_, written_off_); }
   Place pushed() const { return pushed_; }
   Place taken() const { return taken_; }
   Place committed() const { return committed_; }
@@ -52,7 +55,8 @@ class Inbox {
   Place last_own_;
   Place committed_;
   Ticket accepted_ = 0;
-  Ticket accepted_reported_ = 0;
+  Ticket written_off_ = 0;
+  Ticket settled_reported_ = 0;
   bool owner_ = false;
 };
 

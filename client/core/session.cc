@@ -113,7 +113,7 @@ void Session::Abandon() {
   if (std::exchange(abandoned_, true) || !introduced_) return;
   inbox_.PushOwn({Lost{}});
   ledger_.ReportAllFailed();
-  backlog_.Accept(last_request_, inbox_);
+  inbox_.NoteWrittenOff(backlog_.Settle(last_request_, inbox_));
 }
 
 int64_t Session::SpareCredit() const {
@@ -198,7 +198,7 @@ void Session::Introduce(const frame::Attached& attached) {
 void Session::Accept(RequestNumber through) {
   if (abandoned_) return;
   accepted_ = std::max(accepted_, through);
-  backlog_.Accept(through, inbox_);
+  inbox_.NoteAccepted(backlog_.Settle(through, inbox_));
 }
 
 template <typename Content>
@@ -279,7 +279,7 @@ void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sen
       inbox_.PushOwn({SendFailed{ToMessage(send.association, send.message), send.context, SendOutcome::kNeverSent}});
     }
     inbox_.Commit(through);
-    inbox_.NoteAccepted(ticket);
+    inbox_.NoteWrittenOff(ticket);
     return;
   }
   commit.sends.reserve(sends.size());

@@ -200,6 +200,8 @@ const char* Describe(Status status) {
       return "the request is invalid";
     case Status::kNotOwner:
       return "this instance does not own the mailbox";
+    case Status::kStateLost:
+      return "the gateway lost its state first";
     case Status::kTimedOut:
       return "timed out";
   }

@@ -60,10 +60,20 @@ void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
     std::memcpy(bookmark_.data(), checkpoint.data(), checkpoint.size());
   }
   checkpoint_.counts = inherited.counts;
+  checkpoint_.first_id = inherited.first_id;
+  if (inherited.tenure == 0) Renumber(now_ns);
   outbox_.Restore(bookmark_);
   // With the checkpoint gone, the past may have been sent already. No association is open yet, so none of it is
   // offered.
   while (inherited.tenure == 0 && QueueWhatIsDue(now_ns)) continue;
+}
+
+// Once state is lost, another instance may play or have played the same part of the schedule, in a history that we know
+// nothing of. Its messages are not ours, so ours get ids of their own, by the second in which we learnt of the loss.
+void Tenure::Renumber(int64_t now_ns) {
+  constexpr uint64_t kStride = 256 * 65521;  // which leaves the protocol identifier as the schedule derives it
+  if (!orders_.origin_ns || now_ns < *orders_.origin_ns) return;
+  checkpoint_.first_id = kStride * (1 + (now_ns - *orders_.origin_ns) / std::nano::den % 255);
 }
 
 void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
@@ -88,6 +98,7 @@ void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
                          .flags = FlagIf(maybe_sent, peer::kTransmitted)});
   } else if (event.As<client::Lost>() != nullptr) {
     record_.Add(now_ns, {.association = peer::kEveryAssociation, .kind = kStateLost});
+    if (!event.late) Renumber(now_ns);
   } else if (const auto* recovered = event.As<client::Recovered>()) {
     NoteCheckpoint(recovered->checkpoint, kRecovered, now_ns);
     for (const client::Up& old : recovered->associations) directory_.Learn(old);

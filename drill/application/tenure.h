@@ -57,6 +57,7 @@ class Tenure {
   struct Checkpoint {
     uint64_t tenure;
     uint64_t commit;
+    uint64_t first_id;  // added to the schedule's
     Counts counts;
   };
   struct Unconfirmed {
@@ -67,6 +68,7 @@ class Tenure {
 
   Checkpoint NoteCheckpoint(std::span<const uint8_t> bytes, peer::Kind kind, int64_t now_ns);
   void Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns);
+  void Renumber(int64_t now_ns);
   void OnMessage(const client::Message& message, bool maybe_seen, int64_t now_ns);
   void OnDown(const client::Down& down, int64_t now_ns);
   void Note(peer::Entry message, peer::Kind kind, int64_t now_ns);

@@ -53,8 +53,10 @@ bool Tenure::CollectConfirmations() {
   const int64_t began_ns = NowNs();
   Status status = Status::kOk;
   uint64_t confirmed = 0;
-  while (!unconfirmed_.empty() && (status = client_.AwaitAcceptance(unconfirmed_.front().ticket, {})) == Status::kOk) {
-    confirmed = unconfirmed_.front().commit;
+  while (!unconfirmed_.empty()) {
+    status = client_.AwaitAcceptance(unconfirmed_.front().ticket, {});
+    if (status != Status::kOk && status != Status::kStateLost) break;
+    if (status == Status::kOk) confirmed = unconfirmed_.front().commit;
     unconfirmed_bytes_ -= unconfirmed_.front().bytes;
     unconfirmed_.pop_front();
   }
@@ -129,6 +131,7 @@ size_t Tenure::PrepareSends(int64_t now_ns) {
   sends_.clear();
   for (const Outbox::Position position : batch_) {
     peer::Entry message = WithAbsoluteTime(outbox_[position]);
+    message.id += checkpoint_.first_id;
     peer::WritePayload(message, payload);
     sends_.push_back({.association = directory_.OpenAt(message.association),
                       .payload = {payload, message.size},

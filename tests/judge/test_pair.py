@@ -141,6 +141,20 @@ def test_a_twin_may_start_from_nothing_in_a_new_lineage_only_where_restarts_are_
     assert "commit_forgotten" not in pair.judge()["defects"]
 
 
+def test_a_deposed_twin_may_commit_again_only_after_a_loss_and_in_a_new_lineage(pair):
+    deposed = pair.tenures[0]
+    confirmation, late_ns = deposed.last(kind=Kind.COMMIT_CONFIRMED), int(pair.application[-1]["time_ns"])
+    deposed.copy(confirmation, len(deposed.rows) - 1, id=2**31, time_ns=late_ns)
+    pair.expect["restarts"] = "reported"
+    changes = pair.manifest["arbiter"]
+    changes.append({"at_ns": late_ns, "record": changes[-1]["record"] | {"lineage": 1}})
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+    deposed.copy(confirmation, len(deposed.rows) - 2, kind=Kind.STATE_LOST, time_ns=late_ns)
+    assert "commit_forgotten" not in pair.judge()["defects"]
+    changes.pop()
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+
+
 def test_a_failure_notice_is_repeated(pair):
     sent = pair.application.last(kind=Kind.SENT)
     pair.application.copy(sent, kind=Kind.CLOSED)

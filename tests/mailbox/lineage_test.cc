@@ -43,7 +43,18 @@ TEST_F(Lineages, LibraryIssuesTheNoticesWhenBothMachinesForget) {
   Run();
   EXPECT_THAT(application->Receive(),
               ElementsAre("lost", "unknown accepted", "unknown unaccepted", "down 1 inbound?", "up 1"));
-  EXPECT_EQ(application->core.Acceptance(2), Status::kOk);
+}
+
+TEST_F(Lineages, CommitThatNoGatewayHasIsNotCalledSafe) {
+  Begin();
+  application->Commit({}, "unaccepted");
+  StartAfresh();
+  Run();
+  EXPECT_EQ(application->core.Acceptance(1), Status::kOk);
+  EXPECT_EQ(application->core.Acceptance(2), Status::kStateLost);
+  application->Receive();
+  Run();
+  EXPECT_EQ(application->core.Acceptance(2), Status::kOk) << "its checkpoint has been carried over";
 }
 
 TEST_F(Lineages, ConfirmedSendsAreNotInTheNotices) {

@@ -36,7 +36,8 @@ class Client {
   virtual Result Shutdown(Association association) = 0;  // once what is queued has been confirmed
   virtual Result Abort(Association association) = 0;
 
-  // kOk once the request is safe from the failure of any one machine, or is covered by the notices after Lost.
+  // kOk once the request is safe from the failure of any one machine. kStateLost if the gateway lost its state first:
+  // a commit's checkpoint is then in this process alone, until a later request is accepted.
   virtual Status AwaitAcceptance(Ticket ticket, std::chrono::nanoseconds timeout = kForever) = 0;
   // Commits every event received so far, and waits until that and all earlier requests are accepted.
   virtual Status Finish(std::chrono::nanoseconds timeout) = 0;

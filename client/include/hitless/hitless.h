@@ -22,6 +22,7 @@ typedef enum {
   HITLESS_INVALID = 3,
   HITLESS_NOT_OWNER = 4,
   HITLESS_TIMED_OUT = 5,
+  HITLESS_STATE_LOST = 6,
 } hitless_status;
 
 typedef enum {

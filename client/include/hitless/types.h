@@ -54,6 +54,7 @@ enum class Status {
   kInvalid,        // no such stream, an empty message, or one of the limits above
   kNotOwner,       // this instance has not received Resumed, or has been deposed since
   kTimedOut,
+  kStateLost,  // no gateway has the request; the notices that follow Lost account for it
 };
 
 // A request that is not kOk has had no effect.
@@ -134,7 +135,8 @@ struct Recovered {
   std::vector<Up> associations;
 };
 
-// Every request up to `ticket` is safe from the failure of any one machine.
+// Every request up to `ticket` is safe from the failure of any one machine; or, if it was open at the time of a Lost
+// that came before this event, is accounted for by the notices.
 struct Accepted {
   Ticket ticket = 0;
 };

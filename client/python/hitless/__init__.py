@@ -1,6 +1,6 @@
 """The Hitless client library. docs/writing-an-application.md is the guide."""
 
-from .client import Client, Error, InvalidRequest, NoAssociation, NotOwner, QueueFull, TimedOut
+from .client import Client, Error, InvalidRequest, NoAssociation, NotOwner, QueueFull, StateLost, TimedOut
 from .events import (
     Accepted,
     CloseReason,
@@ -35,6 +35,7 @@ __all__ = [
     "Refused",
     "Resumed",
     "SendFailed",
+    "StateLost",
     "TimedOut",
     "Up",
     "Writable",

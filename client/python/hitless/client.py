@@ -32,6 +32,10 @@ class NotOwner(Error):
     """This instance has not received Resumed, or has been deposed since."""
 
 
+class StateLost(Error):
+    """No gateway has the request; the notices that follow Lost account for it."""
+
+
 class TimedOut(Error):
     """The request may still be accepted."""
 
@@ -42,6 +46,7 @@ _ERRORS = {
     native.INVALID: InvalidRequest,
     native.NOT_OWNER: NotOwner,
     native.TIMED_OUT: TimedOut,
+    native.STATE_LOST: StateLost,
 }
 
 

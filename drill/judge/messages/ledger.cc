@@ -62,6 +62,11 @@ void Ledger::EnterUncommitted(const peer::Record& record) {
   accounts_[record.entry.association].glimpsed.Insert(record.entry.id);
 }
 
+void Ledger::EnterPassedOver(const peer::Record& record) {
+  const Kind kind = record.entry.kind;
+  played_ += kind == Kind::kSent || kind == Kind::kNotOffered || kind == Kind::kDropped;
+}
+
 void Ledger::EnterRelaunch(const std::vector<uint32_t>& associations, Time time) {
   for (const uint32_t association : associations) {
     Account& account = accounts_[association];

@@ -44,6 +44,8 @@ class Ledger {
   // Enters a record that has taken effect. `host` is where it was written, as a fault would name it.
   void Enter(const peer::Record& record, const std::string& host);
   void EnterUncommitted(const peer::Record& record);
+  // Of a commit that no gateway took, but that a fork's checkpoint covers: the schedule will not come back to it.
+  void EnterPassedOver(const peer::Record& record);
   // The process that held those associations has been started again.
   void EnterRelaunch(const std::vector<uint32_t>& associations, Time time);
   // The application has been told that the gateway knows nothing of its past.

@@ -41,6 +41,7 @@ class TenureReader {
   void Read() {
     BinaryFile<Record> file(tenure_.path);
     while (const Record* record = file.Next()) {
+      if (!tenure_.Covers(*record) || IsHeirsBusiness(record->entry)) continue;
       if (record->entry.kind != drill::kCommitConfirmed) {
         open_.push_back(*record);
       } else if (!tenure_.inherited || record->entry.id <= *tenure_.inherited) {
@@ -57,10 +58,17 @@ class TenureReader {
       const bool needs_commit =
           tenure_.inherited || (run_.application_is_local && record.entry.kind == Kind::kReceived);
       needs_commit ? ledger_.EnterUncommitted(record) : ledger_.Enter(record, host_);
+      if (tenure_.until != kNever) ledger_.EnterPassedOver(record);
     }
   }
 
  private:
+  // A fork begins with its library's notices. They list sends that the heir took over, or that never took effect.
+  bool IsHeirsBusiness(const peer::Entry& entry) {
+    in_new_lineage_ = in_new_lineage_ || entry.kind == Kind::kUp || entry.kind == drill::kRecovered;
+    return !in_new_lineage_ && entry.kind == Kind::kSendFailed && (entry.flags & peer::kTransmitted) != 0;
+  }
+
   void Settle(uint64_t commit, Time time) {
     for (; settled_ < commit && !open_.empty(); open_.pop_front()) {
       Record& record = open_.front();
@@ -81,6 +89,7 @@ class TenureReader {
   const std::string host_ = run_.application_is_local ? Ledger::kEitherMachine : "application";
   std::deque<Record> open_;
   uint64_t settled_ = 0;
+  bool in_new_lineage_ = !tenure_.forked;
 };
 
 }  // namespace

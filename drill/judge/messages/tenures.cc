@@ -12,16 +12,17 @@ using peer::Entry;
 using peer::Record;
 
 template <typename Predicate>
-std::optional<Entry> FindEntry(const Tenure& tenure, Predicate matches) {
+std::optional<Record> FindRecord(const Tenure& tenure, Predicate matches) {
   BinaryFile<Record> file(tenure.path);
   while (const Record* record = file.Next()) {
-    if (matches(record->entry)) return record->entry;
+    if (tenure.Covers(*record) && matches(record->entry)) return *record;
   }
   return std::nullopt;
 }
 
-bool HasConfirmedCommit(const Tenure& tenure) {
-  return FindEntry(tenure, [](const Entry& entry) { return entry.kind == drill::kCommitConfirmed; }).has_value();
+bool HasConfirmedCommit(const Tenure& tenure, uint64_t after = 0) {
+  const auto confirms = [&](const Entry& entry) { return entry.kind == drill::kCommitConfirmed && entry.id > after; };
+  return FindRecord(tenure, confirms).has_value();
 }
 
 bool Names(const Entry& checkpoint, const Tenure& tenure) {
@@ -31,7 +32,7 @@ bool Names(const Entry& checkpoint, const Tenure& tenure) {
 std::optional<uint64_t> FindRecoveredCommit(const Tenure& lost, std::span<const Tenure> later) {
   const auto recovers = [&](const Entry& entry) { return entry.kind == drill::kRecovered && Names(entry, lost); };
   for (const Tenure& tenure : later) {
-    if (const std::optional<Entry> recovered = FindEntry(tenure, recovers)) return recovered->size;
+    if (const std::optional<Record> recovered = FindRecord(tenure, recovers)) return recovered->entry.size;
   }
   return std::nullopt;
 }
@@ -46,6 +47,29 @@ bool MayHaveLostCheckpoint(const Run& run, const Tenure& tenure) {
   };
   return run.arbiter.empty() ||
          std::adjacent_find(run.arbiter.begin(), run.arbiter.end(), begins_lineage) != run.arbiter.end();
+}
+
+// An instance may sleep through its twin's whole tenure and the loss of that lineage, so that nobody is left to depose
+// it. It then owns the next lineage, with nothing of its twin's checkpoint: to us, a new tenure that starts afresh.
+std::optional<Tenure> SplitOffFork(Tenure& tenure, const Tenure& heir) {
+  Tenure fork{.path = tenure.path, .resumed = heir.resumed, .forked = true};
+  const auto loss = FindRecord(fork, [](const Entry& entry) { return entry.kind == drill::kStateLost; });
+  if (!loss) return std::nullopt;
+  fork.resumed = {loss->time_ns, {.id = tenure.resumed.entry.id}};
+  if (!HasConfirmedCommit(fork, heir.resumed.entry.size)) return std::nullopt;
+  tenure.until = TimeOf(loss->time_ns);
+  return fork;
+}
+
+void AddForks(std::vector<Tenure>& tenures) {
+  for (size_t index = 0, count = tenures.size(); index < count; ++index) {
+    const auto succeeds = [&](const Tenure& heir) {
+      return Names(heir.resumed.entry, tenures[index]) && HasConfirmedCommit(heir);
+    };
+    const auto heir = std::find_if(tenures.begin(), tenures.end(), succeeds);
+    if (heir == tenures.end()) continue;
+    if (const std::optional<Tenure> fork = SplitOffFork(tenures[index], *heir)) tenures.push_back(*fork);
+  }
 }
 
 // From the last back through the checkpoints. A tenure that is passed over left no commit behind.
@@ -78,6 +102,7 @@ std::vector<Tenure> FindTenures(const Run& run) {
     if (first->entry.kind != drill::kResumed) throw std::runtime_error(path.string() + " is not a tenure's record");
     tenures.push_back({path, *first});
   }
+  AddForks(tenures);
   std::sort(tenures.begin(), tenures.end(), [](auto& a, auto& b) { return a.resumed.time_ns < b.resumed.time_ns; });
   // An instance that slept through its whole term begins its tenure last of all, and can commit nothing.
   while (tenures.size() > 1 && !HasConfirmedCommit(tenures.back())) tenures.pop_back();

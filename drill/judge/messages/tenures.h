@@ -9,10 +9,17 @@ namespace hitless::judge {
 struct Tenure {
   std::filesystem::path path;
   peer::Record resumed;
+  Time until = kNever;  // What the file holds from then on is another tenure's.
+  bool forked =
+      false;  // It is that other: its instance had been succeeded without knowing, and then outlived the heir.
   bool starts_afresh = false;  // Its predecessors' checkpoint was lost.
   Time succeeded = kNever;     // When the next one that counts began.
   // The last of its commits that took effect. Nothing if no one can say: it is the last, or its state was destroyed.
   std::optional<uint64_t> inherited;
+
+  bool Covers(const peer::Record& record) const {
+    return (!forked || record.time_ns >= resumed.time_ns) && TimeOf(record.time_ns) < until;
+  }
 };
 
 // In the order in which they began.

@@ -23,6 +23,7 @@ come first.
 - [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
+- [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
 - [peers-timers](peers-timers.md): What a gateway can truthfully do about the peer's timers, and what it cannot.
 - [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.

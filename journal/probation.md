@@ -54,3 +54,15 @@ for the previous version to refuse.
 
 [docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too, and no peer
 that testifies.
+
+The forgotten association is the one item that is not beyond all remedy. While its peer lives, it sends packets under a tag of ours, and
+a tag could carry a signature. We did not build that. Sixteen bits of signature let a blind attacker end every association with 65,536
+packets. A heartbeat that overtakes its COOKIE ECHO bears such a tag innocently, and so does the peer of an association whose tombstone we have
+dropped. And it would not help once that peer has given up, which it has after most restores.
+
+## Measured
+
+The independent check's four cases (stock usrsctp, 20 associations, the application restarted) were silent losses or wedges, and now end in a
+reported restart. Its good journals still resume with no event. `--class rollback` passed 15,000 of 15,000 seeds, of which 3,101 were
+exposed by a peer and 904 by an application. In the others nothing was forgotten, or the associations ended unproven and said so, or
+it was of the kinds that are left.

@@ -11,11 +11,11 @@ The failures were of these kinds:
 | --- | --- | --- |
 | gap-SACKed messages lost when their association failed | the engine discarded what waited behind the hole | they are delivered before the failure |
 | the gateway dials, and the standby's address is never confirmed | the first primary dialed before its standby had joined, so the peer's only heartbeat to it went unanswered, in 30 of 30 associations | a primary that inherits nothing waits 1.5 s before it dials |
-| after a fresh start, usrsctp accepts sends and never transmits them | it was restarted by our INIT with data outstanding | the same wait, in which it learns of the loss by an ABORT |
+| after a fresh start, usrsctp accepts sends and never transmits them | it was restarted by our INIT with data outstanding | the same wait was too short for slow timers; see [twins-after-a-loss](twins-after-a-loss.md) |
 | a peer aborts its own graceful close | usrsctp's shutdown guard is five times RTO.Max, 0.6 s for `carrier`, and the close met a stall | none |
 | a `stock` peer stalls for 3.08 s on an association that opened as the primary died | probably RTO.Initial, as it has no round-trip sample yet. Run again, the same seed missed that moment and passed | none |
-| with local twins and every copy destroyed, a deposed twin wakes and takes over from its stale position | not found | open |
-| the same workload, when the other twin wins: a commit confirmed to the deposed twin is not inherited | it had been told that the state was lost. After that, the library's "accepted" means only that the notices cover it, and the drill's application records it as confirmed | open, in the drill |
+| with local twins and every copy destroyed, a deposed twin wakes and takes over from its stale position | by design; see [twins-after-a-loss](twins-after-a-loss.md) | the judge follows it |
+| the same workload, when the other twin wins: a commit confirmed to the deposed twin is not inherited | it had been told that the state was lost. After that, the library's "accepted" means only that the notices cover it, and the drill's application records it as confirmed | the library says `kStateLost` |
 
 ## The soak
 

@@ -10,8 +10,7 @@ namespace hitless::node {
 namespace {
 
 // A peer probes the standby's address once, straight after the handshake, and usrsctp not again for half a minute. So
-// the standby gets time to join. It also lets a peer find out that an old association is gone: usrsctp that learns it
-// from our INIT, with data outstanding, never sends on the new one.
+// the standby gets time to join.
 constexpr Duration kBeforeFirstDial = 1500ms;
 
 // A peer fast-retransmits what it lost at an adopted address only while it goes on sending there. Set-Primary still

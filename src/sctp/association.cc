@@ -21,7 +21,6 @@ Association::Association(Context& context, const Tcb& tcb)
       probation_(tcb.probation.inbound ? std::make_unique<InboundProbation>() : nullptr) {}
 
 void Association::Resume(uint8_t repeats) {
-  ++context_.counters.associations_resumed;
   repeats_left_ = repeats + 1;
   repeat_at_ = kLongAgo;
 }

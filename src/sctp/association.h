@@ -16,7 +16,8 @@ class Association {
   Association(const Association&) = delete;
   Association& operator=(const Association&) = delete;
 
-  // For one inherited from a predecessor: say where we stand without being asked, now and `repeats` times later.
+  // For one that the peer may know from before our time: say where we stand without being asked, now and `repeats`
+  // times later.
   void Resume(uint8_t repeats);
 
   // The packet's verification tag is right.

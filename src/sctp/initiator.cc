@@ -78,7 +78,9 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   if (chunk.type() == ChunkType::kInitAck && !echoed) {
     OnInitAck(tcb, incoming);
   } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
-    roster_.Establish(tcb.ToImage(), context_.stamp());
+    // Our INIT may have restarted an association that the peer still had. usrsctp then goes on counting what it had in
+    // flight, and sends nothing until a SACK makes it count again.
+    roster_.Attend(roster_.Establish(tcb.ToImage(), context_.stamp())).Resume(/*repeats=*/2);
     return true;
   } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {
     // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.

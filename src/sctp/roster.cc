@@ -38,6 +38,7 @@ Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
   Entry* entry = FindEntry(tcb.id);
   if (!entry) {
     entry = &Add(tcb);
+    ++context_.counters.associations_resumed;
     entry->association.Resume(repeats_if_resumed);
   }
   Prefetch(*entry);

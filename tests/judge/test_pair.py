@@ -141,6 +141,18 @@ def test_a_twin_may_start_from_nothing_in_a_new_lineage_only_where_restarts_are_
     assert "commit_forgotten" not in pair.judge()["defects"]
 
 
+def test_a_twin_may_start_from_an_old_checkpoint_only_if_told_of_a_loss_and_in_a_new_lineage(pair):
+    heir = pair.tenures[1]
+    heir[0]["size"] //= 2
+    pair.expect["restarts"] = "reported"
+    heir.copy(0, kind=Kind.STATE_LOST)
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+    begin_lineage(pair, epoch=2)
+    assert "commit_forgotten" not in pair.judge()["defects"]
+    heir.remove(1)
+    assert pair.judge()["defects"]["commit_forgotten"] > 0
+
+
 def test_a_deposed_twin_may_commit_again_only_after_a_loss_and_in_a_new_lineage(pair):
     deposed = pair.tenures[0]
     confirmation, late_ns = deposed.last(kind=Kind.COMMIT_CONFIRMED), int(pair.application[-1]["time_ns"])

@@ -29,6 +29,15 @@ TEST_P(Dialing, HandshakeKeepsItsTagThroughEveryStep) {
   EXPECT_EQ(gateway.counters.dials, 1u);
 }
 
+TEST_P(Dialing, PeerThatWeMayHaveRestartedGetsASackUnasked) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kCookieAck));
+  gateway.Advance(2s);
+  EXPECT_EQ(peer.Take(kSack), Lines(3, "SACK 0"));
+}
+
 TEST_P(Dialing, GivesUpAndDialsAgainWithANewTag) {
   StartDialing();
   peer.Take();

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <numeric>
+#include <set>
 
 #include "application/entries.h"
 #include "judge/evidence/binary_file.h"
@@ -63,10 +64,12 @@ class TenureReader {
   }
 
  private:
-  // A fork begins with its library's notices. They list sends that the heir took over, or that never took effect.
+  // A fork begins with its library's notices. Earlier sends were taken over by the heir, or never took effect.
   bool IsHeirsBusiness(const peer::Entry& entry) {
     in_new_lineage_ = in_new_lineage_ || entry.kind == Kind::kUp || entry.kind == drill::kRecovered;
-    return !in_new_lineage_ && entry.kind == Kind::kSendFailed && (entry.flags & peer::kTransmitted) != 0;
+    if (in_new_lineage_) return false;
+    if (entry.kind == Kind::kSent) own_sends_.emplace(entry.association, entry.id);
+    return entry.kind == Kind::kSendFailed && !own_sends_.contains({entry.association, entry.id});
   }
 
   void Settle(uint64_t commit, Time time) {
@@ -90,6 +93,7 @@ class TenureReader {
   std::deque<Record> open_;
   uint64_t settled_ = 0;
   bool in_new_lineage_ = !tenure_.forked;
+  std::set<std::pair<uint32_t, uint64_t>> own_sends_;  // Until then.
 };
 
 }  // namespace

@@ -37,6 +37,13 @@ std::optional<uint64_t> FindRecoveredCommit(const Tenure& lost, std::span<const 
   return std::nullopt;
 }
 
+// It was given no checkpoint; or one from a stale copy, and was told so before anything else.
+bool IsToldOfLoss(const Tenure& heir) {
+  if (heir.resumed.entry.due_ns == 0) return true;
+  const auto first = FindRecord(heir, [](const Entry& entry) { return entry.kind != drill::kResumed; });
+  return first && first->entry.kind == drill::kStateLost;
+}
+
 // Only a new lineage starts without the checkpoint. A gateway with no arbiter leaves no record to hold it to.
 bool MayHaveLostCheckpoint(const Run& run, const Tenure& tenure) {
   if (!run.expect.restarts_allowed) return false;
@@ -78,12 +85,13 @@ void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
     Tenure& tenure = tenures[index];
     const Record& resumed = tenures[heir].resumed;
     tenure.succeeded = TimeOf(resumed.time_ns);
-    if (Names(resumed.entry, tenure)) {
-      tenure.inherited = resumed.entry.size;
-      heir = index;
-    } else if (resumed.entry.due_ns == 0 && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure)) {
+    const uint64_t named_commit = Names(resumed.entry, tenure) ? resumed.entry.size : 0;
+    if (IsToldOfLoss(tenures[heir]) && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure, named_commit)) {
       tenures[heir].starts_afresh = true;
       tenure.inherited = FindRecoveredCommit(tenure, tenures.subspan(heir));
+      heir = index;
+    } else if (Names(resumed.entry, tenure)) {
+      tenure.inherited = resumed.entry.size;
       heir = index;
     } else {
       tenure.inherited = 0;

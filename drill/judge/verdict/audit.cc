@@ -111,9 +111,11 @@ void AuditTotals(const Run& run, Direction direction, const Ledger& sender, cons
   if (!sender_killed) findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
 }
 
-bool LosesMemory(const Run& run, const std::string& machine, Time time) {
+// A machine that has come back since the record named it is another incarnation, and holds nothing.
+bool LosesMemory(const Run& run, const std::string& machine, Time named, Time time) {
   return std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
-    return fault.IsLethal() && fault.host == machine && fault.begin <= time + kTogether && time < fault.end;
+    return fault.IsLethal() && fault.host == machine && fault.begin <= time + kTogether &&
+           (time < fault.end || named < fault.begin);
   });
 }
 
@@ -126,7 +128,8 @@ bool DestroysEveryCopy(const Run& run, const Fault& fault) {
   const ArbiterRecord& record = *(next - 1);
   if (!record.standby) return fault.host == record.primary.node && (fault.action == "wipe" || fault.end == kNever);
   // While the record names a standby, the two memories are all there is.
-  return LosesMemory(run, record.primary.node, fault.begin) && LosesMemory(run, record.standby->node, fault.begin);
+  return LosesMemory(run, record.primary.node, record.seen, fault.begin) &&
+         LosesMemory(run, record.standby->node, record.seen, fault.begin);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@ using ByteView = std::span<const uint8_t>;
 
 inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
+inline constexpr size_t kCacheLine = 64;
 
 inline void Append(Bytes& to, ByteView from) { to.insert(to.end(), from.begin(), from.end()); }
 

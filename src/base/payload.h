@@ -54,6 +54,7 @@ class Payload {
     if (joined()) return static_cast<const JoinedBlock*>(block_)->pieces;
     return {this, block_ ? 1u : 0u};
   }
+  void Prefetch() const { __builtin_prefetch(block_); }
 
   friend bool operator==(const Payload& a, const Payload& b);
 

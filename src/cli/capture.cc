@@ -8,6 +8,7 @@
 #include "cli/selection.h"
 #include "host/system/clock.h"
 #include "host/system/process.h"
+#include "wire/train.h"
 
 // The packets are copied by the kernel to this process, so the gateway's loop has no part in it and cannot be slowed.
 namespace hitless::cli {
@@ -90,9 +91,15 @@ absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::op
     if (result == 0) pcap_dump_flush(file);  // for a reader at the other end of a pipe
     if (ferror(pcap_dump_file(file))) break;
     if (result == 0 || header->caplen < link_header) continue;
-    if (flows && !BelongsTo(*flows, ByteView(frame, header->caplen).subspan(link_header))) continue;
-    pcap_dump(reinterpret_cast<uint8_t*>(file), header, frame);
-    ++kept;
+    const auto keep = [&](ByteView bytes) {
+      if (kept == limit || (flows && !BelongsTo(*flows, bytes.subspan(link_header)))) return;
+      const pcap_pkthdr own = {header->ts, static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(bytes.size())};
+      pcap_dump(reinterpret_cast<uint8_t*>(file), &own, bytes.data());
+      ++kept;
+    };
+    const std::vector<Bytes> uncoupled = wire::UncoupleTrain({frame, header->caplen}, link_header);
+    if (uncoupled.empty()) keep({frame, header->caplen});
+    for (const Bytes& each : uncoupled) keep(each);
   }
   if (pcap_dump_flush(file) == 0 && !ferror(pcap_dump_file(file))) return kept;
   return absl::DataLossError("cannot write all of " + options.file);

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "sctp/engine.h"
+#include "sctp/prefetch.h"
 #include "sctp/store.h"
 
 namespace hitless::mailbox {
@@ -49,8 +50,9 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
   if (commit.checkpoint && commit.checkpoint->size() > kMaxCheckpointSize) {
     return Refusal{Fault::kMalformed, "a checkpoint is too large"};
   }
-  for (const frame::Outgoing& outgoing : commit.sends) {
-    if (Outcome refusal = Check(outgoing)) return refusal;
+  for (size_t index = 0; index < commit.sends.size(); ++index) {
+    if (index % sctp::kLookAhead == 0) Expect(std::span(commit.sends).subspan(index));
+    if (Outcome refusal = Check(commit.sends[index])) return refusal;
   }
 
   for (const frame::Outgoing& outgoing : commit.sends) Queue(outgoing);
@@ -112,6 +114,12 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   return {};
 }
 
+void Requests::Expect(std::span<const frame::Outgoing> sends) const {
+  absl::InlinedVector<AssociationId, sctp::kLookAhead> ids;
+  for (size_t i = 0; i < std::min(sends.size(), sctp::kLookAhead); ++i) ids.push_back(sends[i].association);
+  if (service_.engine) service_.engine->Expect(ids);
+}
+
 void Requests::Queue(const frame::Outgoing& outgoing) {
   last_ = last_.next();
   ++counters_.sends;
@@ -128,8 +136,12 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
   ++counters_.commits;
   reopened_.clear();
   for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
-    mailbox_.at(number).Visit(
-        Overloaded{[&](const Received& received) { reopened_.push_back(received.association); }, [](const auto&) {}});
+    const auto note = [&](const Received& received) {
+      reopened_.push_back(received.association);
+      received.message.payload.Prefetch();
+      service_.associations.table().ExpectId(received.association);
+    };
+    mailbox_.at(number).Visit(Overloaded{note, [](const auto&) {}});
   }
   service_.recorder.Record(Committed{application_, through, checkpoint});
   if (!service_.engine) return;

@@ -27,6 +27,7 @@ class Requests {
   Outcome CheckNext(RequestNumber number) const;
   Outcome Check(const frame::Outgoing& outgoing) const;
   Outcome CheckConsumed(DeliveryNumber through) const;
+  void Expect(std::span<const frame::Outgoing> sends) const;
   void Queue(const frame::Outgoing& outgoing);
   void Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
 

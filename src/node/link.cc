@@ -12,7 +12,16 @@ void Link::Send(ConnectionId id, const link::Message& message) {
   encoded_.clear();
   AppendRecord(encoded_, message);
   environment_.Send(id, encoded_);
-  if (encoded_.capacity() > 4 * kMiB) encoded_ = Bytes();
+}
+
+// Writes the record's head by hand, so that the facts can follow from where they lie.
+void Link::SendFacts(ConnectionId id, const link::Facts& batch) {
+  const auto size = static_cast<uint32_t>(batch.facts.size());
+  constexpr uint32_t kRest = sizeof link::Facts::kType + sizeof batch.epoch + sizeof batch.position + sizeof size;
+  encoded_.clear();
+  Encoder{encoded_}(kRest + size, link::Facts::kType, batch.epoch, batch.position, size);
+  environment_.Send(id, encoded_);
+  environment_.Send(id, batch.facts);
 }
 
 bool Link::Offer(ConnectionId id, const link::Message& message) {

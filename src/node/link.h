@@ -109,6 +109,8 @@ class Link {
 
   bool IsOpen(ConnectionId id) const { return streams_.contains(id); }
   void Send(ConnectionId id, const link::Message& message);
+  // The same, without a copy of the facts.
+  void SendFacts(ConnectionId id, const link::Facts& batch);
   // For packets, which may be lost: returns false, rather than queue one where it would hold up the log.
   bool Offer(ConnectionId id, const link::Message& message);
   void Close(ConnectionId id);

@@ -31,7 +31,7 @@ void MateFeed::EndTurn() {
 
 void MateFeed::Send(const replication::Batch& batch) {
   if (!session()) return;
-  context_.link.Send(session_.connection, link::Facts{epoch_, batch.position, batch.facts});
+  context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts});
   ++context_.counters.link_batches;
   context_.counters.link_bytes += batch.facts.size();
 }

@@ -30,10 +30,13 @@ void Node::FinishRecovery() {
   context_.membership.Inherit(found->remains);
 }
 
-void Node::OnPacket(Instant now, const sctp::Datagram& datagram) {
+void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
-  if (primary_) primary_->OnPacket(datagram);
-  if (standby_) standby_->OnPacket(datagram);
+  if (primary_) primary_->engine().Expect(datagrams);
+  for (const sctp::Datagram& datagram : datagrams) {
+    if (primary_) primary_->OnPacket(datagram);
+    if (standby_) standby_->OnPacket(datagram);
+  }
 }
 
 void Node::OnInputDeferred(Instant now) {

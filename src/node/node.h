@@ -28,7 +28,7 @@ class Node final : private mailbox::Outbox {
   // The disk would not give up the rest of the segment that is being recovered.
   void OnSegmentUnreadable();
 
-  void OnPacket(Instant now, const sctp::Datagram& datagram);
+  void OnPackets(Instant now, std::span<const sctp::Datagram> datagrams);
   // The host is leaving peers' packets unread, or ours unsent, for reasons of its own. So their silence means nothing.
   void OnInputDeferred(Instant now);
   void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);

@@ -9,20 +9,18 @@ const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, Instant now) {
   sealed_ = sealed_.next();
   backlog_ += open_.size();
   pacer_.OnSent(snapshot_bytes);
-  // The batch gets a copy of exactly its size, and `open_` keeps its room unless a rare turn made that huge.
-  constexpr size_t kKeptRoom = 2 * kMiB;
-  Bytes facts = open_.capacity() > kKeptRoom ? std::exchange(open_, {}) : Bytes(open_);
-  open_.clear();
+  Bytes facts = TakeContent(open_, spares_, unacknowledged_.size());
   return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, now, snapshot_bytes});
 }
 
 bool Feed::OnAcknowledged(Position position, Instant now) {
   if (position > sealed_) return false;
   for (; acknowledged_ < position; unacknowledged_.pop_front()) {
-    const Batch& batch = unacknowledged_.front();
+    Batch& batch = unacknowledged_.front();
     acknowledged_ = batch.position;
     backlog_ -= batch.facts.size();
     pacer_.OnAcknowledged(batch.snapshot_bytes, now - batch.sealed_at);
+    spares_.Give(std::move(batch.facts));
   }
   return true;
 }

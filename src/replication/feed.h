@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "base/bytes.h"
+#include "base/spare_buffers.h"
 #include "base/time.h"
 #include "replication/pacer.h"
 #include "replication/position.h"
@@ -45,6 +45,7 @@ class Feed {
 
  private:
   Bytes open_;
+  SpareBuffers spares_;
   std::deque<Batch> unacknowledged_;
   size_t backlog_ = 0;
   Position sealed_;

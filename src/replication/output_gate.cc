@@ -9,16 +9,14 @@ void OutputGate::Hold(const Output& output) { AppendRecord(open_, output); }
 void OutputGate::EndTurn(LogIndex needs, Instant now) {
   if (open_.empty()) return;
   HITLESS_ASSERT(turns_.empty() || turns_.back().needs <= needs);
-  bytes_ += open_.capacity();
-  turns_.push_back({needs, now, std::exchange(open_, std::move(spare_))});
-  open_.clear();
+  turns_.push_back({needs, now, TakeContent(open_, spares_, turns_.size())});
+  bytes_ += turns_.back().outputs.capacity();
 }
 
 void OutputGate::DropOldest() {
-  constexpr size_t kLargestSpare = 256 * kKiB;
   Bytes& outputs = turns_.front().outputs;
   bytes_ -= outputs.capacity();
-  if (outputs.capacity() <= kLargestSpare) spare_ = std::move(outputs);
+  spares_.Give(std::move(outputs));
   turns_.pop_front();
 }
 

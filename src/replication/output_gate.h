@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/names.h"
+#include "base/spare_buffers.h"
 #include "replication/position.h"
 #include "sctp/datagram.h"
 
@@ -13,7 +14,7 @@ namespace hitless::replication {
 struct ToPeer {
   static constexpr uint8_t kType = 1;
   sctp::Datagram datagram;
-  static void Fields(auto& self, auto&& visit) { visit(self.datagram); }
+  static void Fields(auto& self, auto&& visit) { visit(self.datagram, self.datagram.may_wait); }
 };
 
 struct ToApplication {
@@ -63,7 +64,7 @@ class OutputGate {
   void DropOldest();
 
   Bytes open_;
-  Bytes spare_;  // a released turn's buffer, so that a steady load allocates nothing
+  SpareBuffers spares_;
   std::deque<Turn> turns_;
   size_t bytes_ = 0;
 };

@@ -34,6 +34,7 @@ class Association {
 
   const Tcb& tcb() const { return tcb_; }
   const Paths& paths() const { return paths_; }
+  const Sender& sender() const { return sender_; }
 
  private:
   // The progress through one packet.

@@ -35,8 +35,9 @@ ByteView PacketBuilder::Seal() {
   return wire::SealPacket(buffer_);
 }
 
-wire::Writer& Bundler::Add(const Route& route, wire::ChunkType type, size_t size) {
+wire::Writer& Bundler::Add(const Route& route, wire::ChunkType type, size_t size, bool may_wait) {
   if (route != route_ || !HasRoomFor(type, size)) EndPacket();
+  may_wait_ = may_wait && (may_wait_ || !packet_);
   if (!packet_) {
     route_ = route;
     packet_.emplace(control_, context_.packet);
@@ -54,7 +55,7 @@ void Bundler::AddCause(const Route& route, wire::ChunkType type, wire::CauseCode
 }
 
 void Bundler::EndPacket() {
-  if (packet_) context_.Send(route_, packet_->Seal());
+  if (packet_) context_.Send(route_, packet_->Seal(), may_wait_);
   packet_.reset();
 }
 

@@ -33,7 +33,7 @@ class Bundler {
   ~Bundler() { EndPacket(); }
 
   // Makes room for a chunk of `size` bytes, which the caller then writes.
-  wire::Writer& Add(const Route& route, wire::ChunkType type, size_t size);
+  wire::Writer& Add(const Route& route, wire::ChunkType type, size_t size, bool may_wait = false);
 
   void AddChunk(const Route& route, wire::ChunkType type, ByteView value = {});
   // An ERROR or an ABORT with one cause.
@@ -47,6 +47,7 @@ class Bundler {
   const Control& control_;
   Route route_;
   std::optional<PacketBuilder> packet_;
+  bool may_wait_ = false;  // every chunk of that packet
 };
 
 }  // namespace hitless::sctp

@@ -35,14 +35,15 @@ struct Context {
   Instant steer_from = kLongAgo;
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Bytes packet;                        // the one being built
+  size_t narrow_windows = 0;           // receive windows last advertised as less than half open
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   bool condemned = false;
 
   CookieStamp stamp() const { return {epoch, now - started}; }
 
-  void Send(const Route& route, ByteView sealed_packet) {
+  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false) {
     ++counters.packets_sent;
-    sink.Send({route, sealed_packet});
+    sink.Send({route, sealed_packet, may_wait});
   }
 
   // Answers from the address that was written to. `write_chunks` is handed a wire::Writer.

@@ -20,6 +20,8 @@ struct Route {
 struct Datagram {
   Route route;
   ByteView packet;
+  // Only a routine SACK: nobody is held up if it waits a few milliseconds for company. The link does not carry this.
+  bool may_wait = false;
 
   static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet); }
 };

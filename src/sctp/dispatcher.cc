@@ -2,7 +2,6 @@
 
 #include "sctp/addresses.h"
 #include "sctp/out_of_the_blue.h"
-#include "sctp/prefetch.h"
 
 namespace hitless::sctp {
 
@@ -62,7 +61,6 @@ void Dispatcher::Dispatch(Incoming& incoming) {
   }
 
   const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
-  if (tcb) Prefetch(*tcb);
   if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
   if (tcb->is_up()) return Deliver(*tcb, incoming);
   if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E

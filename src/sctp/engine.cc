@@ -14,7 +14,6 @@ namespace hitless::sctp {
 struct Engine::Parts {
   const Tcb* FindIfUp(AssociationId id) const {
     const Tcb* const tcb = context.store.table().Find(id);
-    if (tcb) Prefetch(*tcb);
     return tcb && tcb->is_up() ? tcb : nullptr;
   }
 
@@ -33,6 +32,25 @@ Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& record
     : parts_(new Parts{{config, store, recorder, sink, random, log, counters, epoch, now, now}}) {}
 
 Engine::~Engine() = default;
+
+void Engine::Expect(std::span<const Datagram> datagrams) const {
+  const TcbTable& table = parts_->context.store.table();
+  absl::InlinedVector<uint64_t, kLookAhead> keys;
+  for (const Datagram& datagram : datagrams) {
+    if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
+    const Incoming incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)};
+    table.ExpectKey(keys.emplace_back(incoming.identity().key()));
+  }
+  absl::InlinedVector<const Tcb*, kLookAhead> found;
+  for (const uint64_t key : keys) {
+    if (const Tcb* const tcb = table.FindByKey(key)) __builtin_prefetch(&found.emplace_back(tcb)->id);
+  }
+  absl::InlinedVector<AssociationId, kLookAhead> ids;
+  for (const Tcb* tcb : found) ids.push_back(tcb->id);
+  Expect(ids);
+}
+
+void Engine::Expect(std::span<const AssociationId> ids) const { parts_->roster.Expect(ids); }
 
 void Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
   parts_->context.now = now;
@@ -59,6 +77,7 @@ void Engine::Abort(AssociationId id) {
 }
 
 void Engine::OnWindowOpened(AssociationId id) {
+  if (parts_->context.narrow_windows == 0) return;
   // One that has not been resumed yet will tell its window when it is.
   const Association* const association = parts_->roster.Find(id);
   if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());

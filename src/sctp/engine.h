@@ -22,6 +22,10 @@ class Engine {
          EventLog& log, Counters& counters, Instant now);
   ~Engine();
 
+  // Hints of what is about to be asked of it, which make that faster.
+  void Expect(std::span<const Datagram> datagrams) const;
+  void Expect(std::span<const AssociationId> ids) const;
+
   void OnPacket(Instant now, const Datagram& datagram, Arrival arrival);
 
   // The caller has checked with Store::SendingOf that the association is open and has that stream, and that the

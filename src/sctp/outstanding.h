@@ -34,6 +34,8 @@ class Outstanding {
     return tsn < first_ || chunks_[tsn - first_].status == Status::kGapAcknowledged;
   }
 
+  void Prefetch() const { chunks_.PrefetchEnds(); }
+
   // The earliest lost TSN, or else the horizon.
   Tsn NextToSend();
   void OnSent(Tsn tsn, size_t size, size_t path);

@@ -1,14 +1,16 @@
 #pragma once
 
-#include <cstddef>
+#include "base/bytes.h"
 
+// With thousands of associations, each is cold when its packet comes, and the engine's time goes on waiting for memory,
+// one pointer after another. So it looks ahead over a few dozen, one step for all of them before the next, and the
+// waits overlap. Nothing that it does depends on this.
 namespace hitless::sctp {
 
-// With thousands of associations, each is cold when its packet comes. This asks for all of its cache lines at once,
-// instead of waiting for one after another.
+inline constexpr size_t kLookAhead = 32;
+
 template <typename T>
 void Prefetch(const T& object) {
-  constexpr size_t kCacheLine = 64;
   for (size_t offset = 0; offset < sizeof object; offset += kCacheLine) {
     __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
   }

@@ -40,14 +40,15 @@ bool ReceiveWindow::IsClogged() const {
 uint32_t ReceiveWindow::Advertise() {
   advertised_ = IsAtCeiling() ? 0 : static_cast<uint32_t>(Room());
   credit_ = std::max(credit_, advertised_);
+  context_.narrow_windows -= std::exchange(narrow_, advertised_ < tcb_.group.receive_window / 2);
+  context_.narrow_windows += narrow_;
   return advertised_;
 }
 
 // Each update at least doubles the window, which avoids a silly window and a stream of updates alike.
 bool ReceiveWindow::DeservesUpdate() const {
-  const size_t half = tcb_.group.receive_window / 2;
-  return advertised_ < half && !IsAtCeiling() &&
-         Room() >= std::min(half, std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket));
+  const size_t doubled = std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket);
+  return narrow_ && !IsAtCeiling() && Room() >= std::min<size_t>(tcb_.group.receive_window / 2, doubled);
 }
 
 bool ReceiveWindow::Admit(Tsn tsn, size_t size) {

@@ -8,9 +8,12 @@ namespace hitless::sctp {
 class ReceiveWindow {
  public:
   ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { Advertise(); }
+  ReceiveWindow(const ReceiveWindow&) = delete;
+  ~ReceiveWindow() { context_.narrow_windows -= narrow_; }
 
   // The a_rwnd for a SACK that is about to be sent.
   uint32_t Advertise();
+  bool narrow() const { return narrow_; }  // as last advertised
   // Whether the window has opened enough to be worth a SACK of its own.
   bool DeservesUpdate() const;
 
@@ -31,6 +34,7 @@ class ReceiveWindow {
   Context& context_;
   const Tcb& tcb_;
   uint32_t advertised_ = 0;
+  bool narrow_ = false;
   // What is left of the most generous window that we have advertised. The window itself can shrink faster than the
   // peer expects, through our own bookkeeping or when a large message completes, but we keep our word.
   uint32_t credit_ = 0;

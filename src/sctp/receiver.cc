@@ -15,10 +15,14 @@ constexpr size_t kBytesPerSack = 2000;
 
 Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler) {
   sack_due_ = true;
+  peer_waits_ = peer_waits_ || data.immediate || incoming.replayed();
   last_source_ = incoming.route.remote;
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
-  if (tsn <= received.highest()) hole_watch_.OnRetransmission();
+  if (tsn <= received.highest()) {
+    hole_watch_.OnRetransmission();
+    peer_waits_ = true;
+  }
 
   if (received.Contains(tsn)) {
     if (incoming.replayed()) return std::nullopt;  // The peer sent it only once.
@@ -91,10 +95,18 @@ void Receiver::WriteSack(Bundler& bundler) {
   for (const wire::Tsn duplicate : duplicates_) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
-  sack.Write(bundler.Add(paths_.RouteTo(reply_path()), wire::ChunkType::kSack, sack.size()));
+  const Route route = paths_.RouteTo(reply_path());
+  sack.Write(bundler.Add(route, wire::ChunkType::kSack, sack.size(), IsRoutine(sack)));
   duplicates_.clear();
   bytes_since_sack_ = 0;
-  sack_due_ = false;
+  sack_due_ = peer_waits_ = false;
+}
+
+// It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.
+bool Receiver::IsRoutine(const wire::Sack& sack) const {
+  return !peer_waits_ && bytes_since_sack_ > 0 && bytes_since_sack_ < tcb_.max_fragment_size() &&
+         tcb_.inbound.received.ranges().empty() && sack.duplicates.empty() && !window_.narrow() &&
+         tcb_.state == State::kEstablished;
 }
 
 }  // namespace hitless::sctp

@@ -20,7 +20,7 @@ class Receiver {
   // After each packet that held DATA. Sends a SACK if the peer needs more of them than one a turn.
   void OnPacketEnd(Bundler& bundler);
 
-  void RequestSack() { sack_due_ = true; }
+  void RequestSack() { sack_due_ = peer_waits_ = true; }
   bool window_update_due() const { return window_.DeservesUpdate(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
@@ -37,6 +37,7 @@ class Receiver {
 
   Outcome Take(Tsn tsn, const wire::Data& data);
   void WriteSack(Bundler& bundler);
+  bool IsRoutine(const wire::Sack& sack) const;
 
   Context& context_;
   const Tcb& tcb_;
@@ -49,6 +50,7 @@ class Receiver {
   size_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
   bool sack_due_ = false;
+  bool peer_waits_ = false;  // for that SACK, as far as we can tell
 };
 
 }  // namespace hitless::sctp

@@ -20,6 +20,12 @@ class Ring {
   const T& operator[](size_t index) const { return slots_[SlotOf(index)]; }
   const T& front() const { return (*this)[0]; }
 
+  void PrefetchEnds() const {
+    if (slots_.empty()) return;
+    __builtin_prefetch(&slots_[head_]);
+    __builtin_prefetch(&slots_[(head_ + size_) % slots_.size()]);
+  }
+
   void PushBack(T value) {
     MakeRoom();
     ++size_;

@@ -41,7 +41,6 @@ Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
     ++context_.counters.associations_resumed;
     entry->association.Resume(repeats_if_resumed);
   }
-  Prefetch(*entry);
   Enqueue(*entry);
   return entry->association;
 }
@@ -49,6 +48,39 @@ Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
 const Association* Roster::Find(AssociationId id) const {
   const Entry* const entry = FindEntry(id);
   return entry ? &entry->association : nullptr;
+}
+
+void Roster::Expect(std::span<const AssociationId> ids) const {
+  const TcbTable& table = context_.store.table();
+  for (const AssociationId id : ids) {
+    entries_.Prefetch(id);
+    table.ExpectId(id);
+  }
+  absl::InlinedVector<const Association*, kLookAhead> found;
+  for (const AssociationId id : ids) {
+    const Entry* const entry = FindEntry(id);
+    if (!entry) continue;
+    Prefetch(*entry);
+    Prefetch(*table.Find(id));
+    found.push_back(&entry->association);
+  }
+  for (const Association* association : found) {
+    const Tcb& tcb = association->tcb();
+    __builtin_prefetch(tcb.inbound.next_ssn.data());
+    __builtin_prefetch(tcb.outbound.position().next_ssn.data());
+    tcb.outbound.sends().PrefetchEnds();
+    association->sender().outstanding().Prefetch();
+  }
+  for (const Association* association : found) {
+    const Ring<QueuedSend>& sends = association->tcb().outbound.sends();
+    if (!sends.empty()) sends.front().send.message.payload.Prefetch();
+  }
+}
+
+void Roster::ExpectQueued() const {
+  absl::InlinedVector<AssociationId, kLookAhead> ids;
+  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) ids.push_back(queue_[i]);
+  Expect(ids);
 }
 
 void Roster::Enqueue(Entry& entry) {
@@ -99,8 +131,10 @@ Instant Roster::Flush() {
   const uint64_t messages_before = counters.messages_received;
   size_t sends_returned = 0;
   bool closed = false;
-  for (size_t left = std::min(queue_.size(), kAssociationsPerTurn);
-       left > 0 && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn; --left) {
+  const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
+  for (size_t done = 0; done < queued && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn;
+       ++done) {
+    if (done % kLookAhead == 0) ExpectQueued();
     Entry* const found = FindEntry(queue_.PopFront());
     if (!found) continue;
     Entry& entry = *found;

@@ -23,6 +23,9 @@ class Roster {
   // Ends an association, up or not. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);
 
+  // Looks ahead over up to kLookAhead associations that are about to be needed, if they exist.
+  void Expect(std::span<const AssociationId> ids) const;
+
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
   Instant Flush();
 
@@ -38,6 +41,7 @@ class Roster {
   Entry* FindEntry(AssociationId id) const;
   Entry& Add(const Tcb& tcb);
   void Enqueue(Entry& entry);
+  void ExpectQueued() const;
   void Schedule(Entry& entry);
   void Report(const Tcb& tcb, const Ending& ending);
 

@@ -24,6 +24,7 @@ class Sender {
   // Returns whether it stopped only to give other associations their turn.
   bool Flush(Bundler& bundler);
   Instant deadline() const;
+  const Outstanding& outstanding() const { return outstanding_; }
 
   // Sends the successor's probe again, if no SACK has come.
   void RepeatProbe();

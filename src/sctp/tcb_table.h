@@ -36,6 +36,9 @@ class TcbTable {
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
+  // These ask the cache for what Find and FindByKey will read.
+  void ExpectId(AssociationId id) const { by_id_.Prefetch(id); }
+  void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
 
   // Whether association `id` could have this identity and these addresses without taking any from another.
   bool IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const;

@@ -17,7 +17,7 @@ std::optional<Packet> Packet::Parse(ByteView bytes) {
   if (bytes.size() <= CommonHeader::kSize) return std::nullopt;
   const auto chunks = Chunks::Parse(bytes.subspan(CommonHeader::kSize));
   if (!chunks) return std::nullopt;
-  return Packet{{Load16(bytes, 0), Load16(bytes, 2), {Load32(bytes, 4)}}, *chunks};
+  return Packet{CommonHeader::Read(bytes), *chunks};
 }
 
 bool HasValidChecksum(ByteView packet) {

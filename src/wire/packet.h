@@ -13,6 +13,8 @@ struct CommonHeader {
   uint16_t destination_port = 0;
   VerificationTag tag;
 
+  // The packet has at least kSize bytes.
+  static CommonHeader Read(ByteView packet) { return {Load16(packet, 0), Load16(packet, 2), {Load32(packet, 4)}}; }
   CommonHeader Reply(VerificationTag reply_tag) const { return {destination_port, source_port, reply_tag}; }
   friend bool operator==(const CommonHeader&, const CommonHeader&) = default;
 };

@@ -11,14 +11,8 @@ class Writer {
   explicit Writer(Bytes& out) : out_(out) {}
 
   void Put8(uint8_t value) { out_.push_back(value); }
-  void Put16(uint16_t value) {
-    Put8(static_cast<uint8_t>(value >> 8));
-    Put8(static_cast<uint8_t>(value));
-  }
-  void Put32(uint32_t value) {
-    Put16(static_cast<uint16_t>(value >> 16));
-    Put16(static_cast<uint16_t>(value));
-  }
+  void Put16(uint16_t value) { PutAsItLies(__builtin_bswap16(value)); }
+  void Put32(uint32_t value) { PutAsItLies(__builtin_bswap32(value)); }
   void Put(ByteView bytes) { Append(out_, bytes); }
   void Pad() {
     while (out_.size() % 4 != 0) Put8(0);
@@ -44,6 +38,8 @@ class Writer {
   size_t size() const { return Padded(out_.size()); }
 
  private:
+  void PutAsItLies(auto value) { Put({reinterpret_cast<const uint8_t*>(&value), sizeof value}); }
+
   // Padding goes before an item and not after, because a length excludes that of its last part (RFC 9260, 3.2).
   void Nest(uint16_t type, auto&& write_value) {
     Pad();

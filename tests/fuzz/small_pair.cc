@@ -159,7 +159,8 @@ void SmallPair::Converse(Side side) {
 
 void SmallPair::FromPeer(Side side, uint32_t tag, sim::Chunk chunk) {
   const Bytes packet = sim::Packet{kPeerPort, kServicePort, tag, {std::move(chunk)}}.Build();
-  hosts_[Index(side)]->node->OnPacket(now_, {{AddressOf(side), *IpAddress::Parse("10.0.1.1"), 9899}, packet});
+  const sctp::Datagram datagram{{AddressOf(side), *IpAddress::Parse("10.0.1.1"), 9899}, packet};
+  hosts_[Index(side)]->node->OnPackets(now_, {&datagram, 1});
 }
 
 void SmallPair::SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequence, uint8_t flags) {

@@ -1,5 +1,7 @@
 #include "host/packets/peer_network.h"
 
+#include <random>
+
 #include "base/codec.h"
 #include "loopback_pair.h"
 
@@ -13,13 +15,28 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
     EXPECT_TRUE(b_.Open(ConfigOf(Side::kB)).ok());
   }
 
+  bool Flushed() {
+    a_.sender().Flush(Now());
+    return a_.sender().backlog() == 0;
+  }
+
+  // What tells associations apart, and then a number.
+  static Bytes PacketOf(uint64_t association, size_t number, size_t size = 24) {
+    Bytes packet;
+    Encoder{packet}(association, uint64_t{0}, number);
+    packet.resize(size);
+    return packet;
+  }
+
   const sctp::Route a_to_b_ = {Address(5), Address(6), Ports().sctp_udp};
   std::vector<Bytes> received_;
   sctp::Route last_route_;
   PeerNetwork a_{GetParam(), loop_, log_, nullptr};
-  PeerNetwork b_{GetParam(), loop_, log_, [this](const sctp::Datagram& datagram) {
-                   last_route_ = datagram.route;
-                   received_.emplace_back(datagram.packet.begin(), datagram.packet.end());
+  PeerNetwork b_{GetParam(), loop_, log_, [this](std::span<const sctp::Datagram> datagrams) {
+                   for (const sctp::Datagram& datagram : datagrams) {
+                     last_route_ = datagram.route;
+                     received_.emplace_back(datagram.packet.begin(), datagram.packet.end());
+                   }
                  }};
 };
 
@@ -28,13 +45,12 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderThroughSmallTurnsAndLargeOnes) {
   for (int round = 0; round < 20; ++round) {
     for (const int turn : {1, 140, 2, 30, 1}) {
       for (int i = 0; i < turn; ++i) {
-        const size_t number = sent.size();
-        Encoder{sent.emplace_back()}(number);
+        sent.push_back(PacketOf(1, sent.size(), 24 + sent.size() % 7 / 3 * 100));
         a_.Send({a_to_b_, sent.back()}, 0);
       }
-      a_.sender().Flush();
+      Flushed();
     }
-    ASSERT_TRUE(RunUntil([&] { return !a_.sender().Flush() && received_.size() == sent.size(); }));
+    ASSERT_TRUE(RunUntil([&] { return Flushed() && received_.size() == sent.size(); }));
   }
   EXPECT_TRUE(received_ == sent);
   EXPECT_EQ(last_route_, (sctp::Route{Address(6), Address(5), Ports().sctp_udp}));
@@ -44,22 +60,62 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesIt
   std::vector<Bytes> sent;
   for (const Instant end = Now() + 200ms; Now() < end;) {
     for (int i = 0; i < 150; ++i) {
-      const size_t number = sent.size();
-      Encoder{sent.emplace_back()}(number);
+      sent.push_back(PacketOf(1, sent.size(), 24 + sent.size() % 7 / 3 * 100));
       a_.Send({a_to_b_, sent.back()}, 0);
     }
-    while (a_.sender().backlog() > 0) a_.sender().Flush();
+    while (!Flushed()) continue;
     ASSERT_TRUE(RunUntil([&] { return received_.size() == sent.size(); }));
     std::this_thread::sleep_for(3ms);
   }
   EXPECT_TRUE(received_ == sent);
 }
 
+TEST_P(PeerNetworkTest, TrainsOfMixedSizesArriveAsTheyWereSentAndInEachAssociationsOrder) {
+  std::mt19937 random(7);
+  std::vector<Bytes> sent;
+  const Instant start = Now();  // Time stands still, so that the load is heavy on any machine.
+  for (size_t number = 0; number < 20'000; ++number) {
+    constexpr std::array<size_t, 5> kSizes = {28, 28, 280, 1472, 3000};
+    sent.push_back(PacketOf(random() % 12, number, kSizes[random() % kSizes.size()]));
+    a_.Send({a_to_b_, sent.back()}, 0);
+    if (number % 100 != 99) continue;
+    const auto arrived = [&] {
+      a_.sender().Flush(start);
+      return received_.size() == sent.size();
+    };
+    ASSERT_TRUE(RunUntil(arrived));
+  }
+  EXPECT_TRUE(received_ != sent) << "nothing was sorted by size";
+  const auto by_association = [](const Bytes& a, const Bytes& b) { return a[0] < b[0]; };
+  std::stable_sort(sent.begin(), sent.end(), by_association);
+  std::stable_sort(received_.begin(), received_.end(), by_association);
+  EXPECT_TRUE(received_ == sent);
+}
+
+TEST_P(PeerNetworkTest, PacketInNoHurryWaitsOnlyForABusyPeerAndNotForLong) {
+  PacketSender& sender = a_.sender();
+  const Bytes packet = PacketOf(1, 0);
+  const Instant start = Now();
+  // Returns when the sender wants to be flushed again.
+  const auto send = [&](Duration at, bool may_wait) {
+    a_.Send({a_to_b_, packet, may_wait}, 0);
+    return sender.Flush(start + at);
+  };
+  EXPECT_EQ(send(0ms, true), kNever);
+  EXPECT_EQ(send(1ms, false), kNever);
+  EXPECT_LE(send(2ms, true), start + 7ms);
+  EXPECT_EQ(sender.backlog(), 1);
+  EXPECT_EQ(send(3ms, false), kNever);
+  EXPECT_EQ(sender.backlog(), 0);
+  EXPECT_EQ(sender.Flush(send(4ms, true)), kNever);
+  EXPECT_TRUE(RunUntil([&] { return received_.size() == 5; }));
+}
+
 TEST_P(PeerNetworkTest, PacketThatTheKernelRefusesHoldsUpNoOther) {
   const Bytes too_large(70'000), largest(65'000, 7);
   a_.Send({a_to_b_, too_large}, 0);
   a_.Send({a_to_b_, largest}, 0);
-  ASSERT_TRUE(RunUntil([&] { return !a_.sender().Flush() && !received_.empty(); }));
+  ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
   EXPECT_TRUE(received_.front() == largest);
   EXPECT_EQ(a_.sender().packets_lost(), 1);
 }
@@ -69,7 +125,7 @@ TEST_P(PeerNetworkTest, LivePacketDoesNotQueueBehindInits) {
   init[12] = 1;
   for (int i = 0; i < 100; ++i) a_.Send({a_to_b_, init}, 0);
   a_.Send({a_to_b_, data}, 0);
-  while (a_.sender().backlog() > 0) a_.sender().Flush();
+  while (!Flushed()) continue;
   ASSERT_TRUE(RunUntil([&] { return received_.size() == 101; }));
   EXPECT_LT(std::find(received_.begin(), received_.end(), data) - received_.begin(), 50);
 }
@@ -80,7 +136,7 @@ TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
   EXPECT_FALSE(a_.Lags(start));
   EXPECT_FALSE(a_.Lags(start + 5ms));
   EXPECT_TRUE(a_.Lags(start + 20ms));
-  while (a_.sender().backlog() > 0) a_.sender().Flush();
+  while (!Flushed()) continue;
   EXPECT_FALSE(a_.Lags(start + 25ms));
 }
 

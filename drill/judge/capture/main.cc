@@ -1,4 +1,5 @@
 // hitless-capture: records what enters the peers' network, for the judge. See docs/judge.md.
+#include <net/ethernet.h>
 #include <pcap/pcap.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +9,7 @@
 #include <optional>
 
 #include "judge/capture/ring.h"
+#include "wire/train.h"
 
 namespace hitless::judge {
 namespace {
@@ -32,12 +34,19 @@ class PcapFile {
   }
 
   void Write(const Frame& frame) {
-    const auto size = static_cast<uint32_t>(frame.bytes.size());
-    const pcap_pkthdr header{{frame.time_ns / std::nano::den, frame.time_ns % std::nano::den}, size, size};
-    pcap_dump(reinterpret_cast<u_char*>(dumper_.get()), &header, frame.bytes.data());
+    const auto uncoupled =
+        frame.segment_size != 0 ? wire::UncoupleTrain(frame.bytes, ETHER_HDR_LEN) : std::vector<Bytes>();
+    if (uncoupled.empty()) Write(frame.time_ns, frame.bytes);
+    for (const Bytes& each : uncoupled) Write(frame.time_ns, each);
   }
 
  private:
+  void Write(int64_t time_ns, ByteView bytes) {
+    const auto size = static_cast<uint32_t>(bytes.size());
+    const pcap_pkthdr header{{time_ns / std::nano::den, time_ns % std::nano::den}, size, size};
+    pcap_dump(reinterpret_cast<u_char*>(dumper_.get()), &header, bytes.data());
+  }
+
   static constexpr int kLargestFrame = 1 << 18;
   std::unique_ptr<pcap_t, decltype(&pcap_close)> format_{
       pcap_open_dead_with_tstamp_precision(DLT_EN10MB, kLargestFrame, PCAP_TSTAMP_PRECISION_NANO), pcap_close};

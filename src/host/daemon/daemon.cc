@@ -13,7 +13,7 @@ namespace {
 
 // Peers' packets and applications' bytes are taken at most this often. Each round of them wakes the mate, an
 // application and a helper, which costs as much as ten messages do. What comes after a quiet spell does not wait.
-constexpr Duration kGatherFor = 400us;
+constexpr Duration kGatherFor = 500us;
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
 constexpr Duration kInputPerTurn = 3000us;
 // Within the 10 s that the service manager gives us.
@@ -46,7 +46,8 @@ absl::Status Daemon::Run(int stop_signals) {
     const Instant due = std::min(deadline, stop_at_);
     Wait(due, loaded_at + kGatherFor);
     const Instant woke = Now();
-    if (loop_.Dispatch(input_per_turn)) loaded_at = woke;
+    // What the standby has just acknowledged should not wait behind more load.
+    if (loop_.Dispatch(input_per_turn, [this] { gateway_.Turn(); })) loaded_at = woke;
     deadline = gateway_.Turn();
     duty_cycle_->EndTurn(due, woke);
   }

@@ -11,11 +11,12 @@ constexpr int kMaxHeartbeatRounds = 3;
 
 // With this many packets waiting to be sent, the engine makes no more. What it has to say meanwhile shares packets, so
 // the busier the machine, the cheaper a message. Input goes on: unread SACKs would only cause retransmissions.
-constexpr size_t kPauseEngineAt = 256;
+constexpr size_t kPauseEngineAt = 512;
 // Only a flood of packets that are answered at once gets this far.
 constexpr size_t kPauseInputAt = 8192;
 constexpr Duration kLongestEnginePause = 20ms;
 constexpr Duration kBacklogPoll = 200us;
+constexpr Duration kHelperPoll = 1ms;  // Under the load that needs a helper, input comes sooner.
 
 }  // namespace
 
@@ -35,7 +36,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
                     [this](uint64_t segment, std::string why) {
                       loop_.Post([this, segment, why] { node_.OnJournalFailed(Now(), segment, why); });
                     }}),
-      peers_(config.shards, loop, log, [this](const sctp::Datagram& datagram) { node_.OnPacket(Now(), datagram); }),
+      peers_(config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); }),
       connections_(loop, log, *this),
       node_(config.node, *this, Now()) {}
 
@@ -75,11 +76,13 @@ Instant Gateway::Turn() {
   if (peers_.Lags(now) || heed() != Urgency::kLoad) node_.OnInputDeferred(now);
   const bool backlogged = PausesEngine(now);
   node_.SetPacketsBacklogged(backlogged);
-  const Instant deadline = node_.Turn(now);
+  Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
-  connections_.Flush(Party::kMate);
-  connections_.Flush(Party::kApplication);
-  if (peers_.sender().Flush()) return now;
+  const auto helper = [this](std::function<void()> chore) { return peers_.sender().pool().Offer(std::move(chore)); };
+  connections_.Flush(Party::kMate, helper);
+  connections_.Flush(Party::kApplication, helper);
+  deadline = std::min(deadline, peers_.sender().Flush(now));
+  if (connections_.awaits_helper()) deadline = std::min(deadline, Now() + kHelperPoll);
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }
 

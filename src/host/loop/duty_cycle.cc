@@ -74,7 +74,7 @@ void DutyCycle::NoteDelay(Duration overslept, Duration worked) {
 }
 
 void DutyCycle::Reschedule(Instant now, Duration held_up) {
-  if (held_up >= lease_ / 6) held_up_at_ = now;
+  if (held_up >= lease_ / 2) held_up_at_ = now;
   const bool wanted = now - held_up_at_ < kRealtimeFor;
   if (wanted != realtime_ && SetRealtimePriority(pthread_self(), wanted ? priority_ : 0)) realtime_ = wanted;
 }

@@ -22,12 +22,16 @@ bool EventLoop::Wait(Instant deadline, Urgency heed) {
   return ready_count_ > 0;
 }
 
-bool EventLoop::Dispatch(Duration budget) {
+bool EventLoop::Dispatch(Duration budget, const std::function<void()>& between) {
   budget_ = budget;
+  size_t controls = 0;
   for (size_t i = 0; i < ready_count_; ++i) {
     const auto* watch = static_cast<Watch*>(ready_[i].data.ptr);
-    if (watch && watch->urgency_ == Urgency::kControl) Call(*watch);
+    if (!watch || watch->urgency_ != Urgency::kControl) continue;
+    Call(*watch);
+    ++controls;
   }
+  if (between && controls > 0 && controls < ready_count_) between();
   // The first source of load is always served, and each takes its turn at being first.
   ++rotation_;
   const Instant until = Now() + budget;

@@ -25,9 +25,10 @@ class EventLoop {
   // Sleeps until `deadline`, or until something at least as urgent as `heed` is ready.
   // Returns false in the first case.
   bool Wait(Instant deadline, Urgency heed);
-  // Calls the handlers of what Wait found: all control, then the load until `budget` is spent. Each works in small
-  // slices, at least one, and is called again after the next Wait if it has left something. True if there was load.
-  bool Dispatch(Duration budget = 1s);
+  // Calls the handlers of what Wait found: all control, then `between` if there is both, then the load until `budget`
+  // is spent. Each works in small slices, at least one, and is called again after the next Wait if it has left
+  // something. True if there was load.
+  bool Dispatch(Duration budget = 1s, const std::function<void()>& between = nullptr);
   // Whether the running handler, if it is due `percent` of the budget, may begin another slice. Time is the measure,
   // because on a crowded host any count is too many.
   bool has_time(int percent) const { return Now() < handler_began_ + budget_ * percent / 100; }

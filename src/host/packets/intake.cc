@@ -12,17 +12,19 @@ constexpr size_t kLendAtPacketsPerTurn = 96;
 constexpr Duration kLoanReviewEvery = 20ms;
 constexpr size_t kFewestPerReview = 1500;  // 75,000 a second
 // Between reads. A helper that waited on the socket instead would have to be woken for every packet.
-constexpr Duration kHelperNap = 100us;
-constexpr size_t kMaxUnreadBytes = 4 * kMiB;
+constexpr Duration kHelperNap = 200us;
+constexpr size_t kMaxUnreadBytes = 8 * kMiB;
+constexpr size_t kUsualBundleSize = 12 * kKiB;
 
 }  // namespace
 
 Intake::Intake(const PeerSocket& socket, bool may_lend, EventLoop& loop, ReceiveSpace& space,
-               const PacketHandler& handler)
+               const PacketHandler& handler, SendPool& senders)
     : socket_(socket),
       loop_(loop),
       space_(space),
       handler_(handler),
+      senders_(senders),
       bundles_watch_(loop, bundles_.descriptor(), Urgency::kLoad, [this] { ReadBundles(); }) {
   if (may_lend) helper_.emplace("receive", [this](std::span<Loan>) { Borrow(); });
   WatchSocket();
@@ -53,12 +55,13 @@ void Intake::ReadBundles() {
     const Bytes bundle = std::move(taken_.front());
     taken_.pop_front();
     if (bundle.empty()) WatchSocket();
-    for (Decoder decoder(bundle); !decoder.rest().empty();) {
-      sctp::Datagram datagram;
-      decoder(datagram);
-      handler_(datagram);
-    }
-    unread_bytes_ -= bundle.size();
+    // Another core wrote it.
+    for (size_t at = 0; at < bundle.size(); at += kCacheLine) __builtin_prefetch(&bundle[at]);
+    std::array<sctp::Datagram, ReceiveSpace::kSlots> datagrams;
+    size_t count = 0;
+    for (Decoder decoder(bundle); !decoder.rest().empty(); ++count) decoder(datagrams[count]);
+    if (count > 0) handler_(std::span(datagrams).first(count));
+    unread_bytes_ -= bundle.capacity();
     if (!taken_.empty() && !loop_.has_time(kPacketsPercent)) return bundles_.Ring();
   }
 }
@@ -71,17 +74,27 @@ void Intake::Borrow() {
       const size_t count = unread_bytes_ < kMaxUnreadBytes ? BundleSome(space) : 0;
       packets += count;
       helper_read_at_ = Now();
-      if (count < ReceiveSpace::kSlots) std::this_thread::sleep_for(kHelperNap);
+      if (count < ReceiveSpace::kSlots) Pause();
     }
   }
   bundles_.Push({});
 }
 
+void Intake::Pause() {
+  const Instant until = Now() + kHelperNap;
+  while (senders_.HelpOut()) {
+    if (Now() >= until) return;
+  }
+  std::this_thread::sleep_for(until - Now());
+}
+
 size_t Intake::BundleSome(ReceiveSpace& space) {
   Bytes bundle;
-  const size_t count = socket_.Receive(PeerSocket::Queue::kEstablished, space,
-                                       [&](const sctp::Datagram& datagram) { Encoder{bundle}(datagram); });
-  unread_bytes_ += bundle.size();
+  const size_t count = socket_.Receive(PeerSocket::Queue::kEstablished, space, [&](auto datagrams) {
+    bundle.reserve(kUsualBundleSize);
+    for (const sctp::Datagram& datagram : datagrams) Encoder{bundle}(datagram);
+  });
+  unread_bytes_ += bundle.capacity();
   if (count > 0) bundles_.Push(std::move(bundle));
   return count;
 }

@@ -1,33 +1,31 @@
 #pragma once
 
 #include "host/system/socket.h"
-#include "sctp/datagram.h"
 
 namespace hitless::host {
 
-struct OutgoingPacket {
+// All that the kernel is told about a packet, but its bytes.
+struct Envelope {
   int socket;
   uint32_t mark;  // SO_MARK; zero for none
   SocketAddress destination;
+
+  friend bool operator==(const Envelope&, const Envelope&) = default;
+};
+
+struct OutgoingPacket {
+  Envelope envelope;
   ByteView content;
 };
 
-// Packets on their way to the kernel, first in, first out.
+// Packets on their way to the kernel, first in, first out. A list is filled and then emptied, never both at once, so
+// that it cannot grow for ever.
 class PacketList {
  public:
-  static constexpr size_t kSlice = 32;
-
-  struct Outcome {
-    size_t taken = 0;
-    size_t lost = 0;  // of those
-    int error = 0;    // why
-  };
-
   void Add(const OutgoingPacket& packet);
-  // Takes up to kSlice packets off the front, with one system call. It never waits: a packet that the kernel refuses
-  // is lost, as it could be anywhere on its way.
-  Outcome SendSlice();
-  void Clear();
+  // Leaves `others` empty.
+  void TakeAll(PacketList& others);
+  void DropFront(size_t count);
 
   OutgoingPacket operator[](size_t index) const;
   size_t size() const { return entries_.size() - first_; }
@@ -35,9 +33,7 @@ class PacketList {
 
  private:
   struct Entry {
-    int socket;
-    uint32_t mark;
-    SocketAddress destination;
+    Envelope envelope;
     uint32_t size;
     size_t offset;
   };

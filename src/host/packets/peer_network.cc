@@ -30,12 +30,12 @@ bool UsesBareIp(const sctp::Config& config) {
 PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler)
     : loop_(loop),
       log_(log),
-      has_helpers_(shards > 1),
-      handler_([this, handler = std::move(handler)](const sctp::Datagram& datagram) {
-        ++received_;
-        handler(datagram);
+      has_receiver_(shards > 2),
+      handler_([this, handler = std::move(handler)](std::span<const sctp::Datagram> datagrams) {
+        received_ += datagrams.size();
+        handler(datagrams);
       }),
-      sender_(shards - 1, log) {}
+      sender_(shards - 1 - has_receiver_, log) {}
 
 absl::Status PeerNetwork::Open(const Config& config) {
   const sctp::Config& sctp = config.node.sctp;
@@ -55,7 +55,7 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
   absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, log_);
   if (!socket.ok()) return socket.status();
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
-  intakes_.emplace_back(opened, has_helpers_, loop_, space_, handler_);
+  intakes_.emplace_back(opened, has_receiver_, loop_, space_, handler_, sender_.pool());
   for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
     handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
                                     [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
@@ -79,7 +79,7 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
     const uint16_t port = datagram.route.transport == sctp::Transport::kUdp ? datagram.route.remote_udp_port : 0;
-    sender_.Queue({socket->descriptor(), mark, {datagram.route.remote, port}, datagram.packet});
+    sender_.Queue({{socket->descriptor(), mark, {datagram.route.remote, port}}, datagram.packet}, datagram.may_wait);
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +

@@ -32,15 +32,15 @@ class PeerNetwork {
 
   EventLoop& loop_;
   EventLog& log_;
-  const bool has_helpers_;
+  const bool has_receiver_;  // a thread of its own for each busy socket; the other shards but the loop send
   PacketHandler handler_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
   std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
   std::deque<PeerSocket> sockets_;
+  PacketSender sender_;
   std::deque<Intake> intakes_;
   std::deque<Watch> handshake_watches_;
-  PacketSender sender_;
   uint64_t marked_ = 0;  // so many packets had been queued
   Instant marked_at_;
 };

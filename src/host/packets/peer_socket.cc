@@ -140,7 +140,9 @@ absl::Status PeerSocket::HeedPacketTooBig() {
 
 size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const {
   const size_t filled = space.Fill(descriptor(queue));
-  for (size_t slot = 0; slot < filled; ++slot) handler(Unwrap(space.sender(slot), space.content(slot)));
+  std::array<sctp::Datagram, ReceiveSpace::kSlots> datagrams;
+  for (size_t slot = 0; slot < filled; ++slot) datagrams[slot] = Unwrap(space.sender(slot), space.content(slot));
+  if (filled > 0) handler(std::span(datagrams).first(filled));
   return filled;
 }
 

@@ -8,7 +8,7 @@
 
 namespace hitless::host {
 
-using PacketHandler = std::function<void(const sctp::Datagram&)>;
+using PacketHandler = std::function<void(std::span<const sctp::Datagram>)>;
 
 // Room for the packets of one system call, each of any size that IP can reassemble.
 class ReceiveSpace {

@@ -6,54 +6,83 @@
 namespace hitless::host {
 namespace {
 
-constexpr size_t kBacklogPerThread = 16;
+// What costs is the first packet to a peer. This many take under half a millisecond.
+constexpr unsigned kLanesPerThread = 20;
+constexpr unsigned kLanesWorthHelp = 4;
+// Enough that the busiest peer keeps up, though it is served only once in a round.
+constexpr size_t kPacketsPerClaim = 128;
+
+constexpr uint64_t Bit(unsigned number) { return uint64_t{1} << number; }
 
 }  // namespace
 
-SendPool::SendPool(unsigned threads, std::function<void(const PacketList::Outcome&)> on_sent)
-    : on_sent_(std::move(on_sent)) {
-  while (threads_.size() < threads)
-    pthread_setname_np(threads_.emplace_back([this] { Run(); }).native_handle(), "send");
+SendPool::SendPool(unsigned threads, std::function<void(const SendOutcome&)> on_sent)
+    : on_sent_(std::move(on_sent)), helpers_(std::min(threads, kLanes - 1)) {
+  for (unsigned number = 0; Helper & helper : helpers_) {
+    helper.thread = std::thread([this, number, &helper] { Run(number, helper.wake); });
+    pthread_setname_np(helper.thread.native_handle(), "send");
+    ++number;
+  }
 }
 
 SendPool::~SendPool() {
   stopping_ = true;
-  for (size_t i = 0; i < threads_.size(); ++i) wake_.Release();
-  for (std::thread& thread : threads_) thread.join();
+  for (Helper& helper : helpers_) helper.wake.Release();
+  for (Helper& helper : helpers_) helper.thread.join();
 }
 
-void SendPool::Submit(PacketList& packets) {
+void SendPool::Submit(unsigned lane, PacketList& packets) {
   backlog_ += packets.size();
-  LaneSet filled = 0;
-  for (size_t i = 0; i < packets.size(); ++i) {
-    const OutgoingPacket packet = packets[i];
-    const unsigned lane = Crc32c(packet.destination.address().octets) % kLanes;
+  {
     const std::lock_guard lock(lanes_[lane].mutex);
-    lanes_[lane].packets.Add(packet);
-    filled |= LaneSet{1} << lane;
+    lanes_[lane].submitted.TakeAll(packets);
   }
-  packets.Clear();
-  waiting_ |= filled;
-  WakeOneIfNeeded();
+  waiting_ |= Bit(lane);
 }
 
+unsigned SendPool::lanes_unserved() const { return static_cast<unsigned>(std::popcount(waiting_ & ~claimed_)); }
+
+// Always the first that sleeps, whose caches are the warmest.
 void SendPool::WakeOneIfNeeded() {
-  size_t awake = awake_;
-  const bool needed = awake < threads_.size() && backlog_ > awake * kBacklogPerThread && (waiting_ & ~claimed_) != 0;
-  // If the count has just changed, whoever changed it will look for work after this.
-  if (needed && awake_.compare_exchange_strong(awake, awake + 1)) wake_.Release();
+  uint64_t awake = awake_;
+  const auto sleeper = static_cast<unsigned>(std::countr_one(awake));
+  const size_t work = lanes_unserved() + chore_count_;
+  const bool needed = sleeper < helpers_.size() && work > std::popcount(awake) * kLanesPerThread;
+  // If the set has just changed, whoever changed it will look for work after this.
+  if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) helpers_[sleeper].wake.Release();
 }
 
-void SendPool::Run() {
-  PacketList spare;
-  for (wake_.Acquire(); !stopping_; wake_.Acquire()) {
-    while (const std::optional<unsigned> lane = Claim()) {
+void SendPool::Run(unsigned number, Semaphore& wake) {
+  for (wake.Acquire(); !stopping_; wake.Acquire()) {
+    do {
       WakeOneIfNeeded();
-      Serve(*lane, spare);
-    }
-    --awake_;
+    } while (DoChore() || ServeOne());
+    awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
+}
+
+bool SendPool::Offer(std::function<void()> chore) {
+  if (asleep()) return false;
+  {
+    const std::lock_guard lock(chores_mutex_);
+    chores_.push_back(std::move(chore));
+    ++chore_count_;
+  }
+  WakeOneIfNeeded();  // in case the last has just gone to sleep
+  return true;
+}
+
+bool SendPool::DoChore() {
+  if (chore_count_ == 0) return false;
+  std::unique_lock lock(chores_mutex_);
+  if (chores_.empty()) return false;
+  const std::function<void()> chore = std::move(chores_.front());
+  chores_.pop_front();
+  --chore_count_;
+  lock.unlock();
+  chore();
+  return true;
 }
 
 // Goes round the lanes, so that none waits for long.
@@ -61,26 +90,40 @@ std::optional<unsigned> SendPool::Claim() {
   while (const LaneSet free = waiting_ & ~claimed_) {
     const unsigned first = next_lane_;
     const unsigned lane = (first + std::countr_zero(std::rotr(free, static_cast<int>(first)))) % kLanes;
-    const LaneSet just_it = LaneSet{1} << lane;
-    if (claimed_.fetch_or(just_it) & just_it) continue;
-    waiting_ &= ~just_it;
+    if (claimed_.fetch_or(Bit(lane)) & Bit(lane)) continue;
     next_lane_ = (lane + 1) % kLanes;
     return lane;
   }
   return std::nullopt;
 }
 
-void SendPool::Serve(unsigned lane, PacketList& spare) {
-  {
-    const std::lock_guard lock(lanes_[lane].mutex);
-    std::swap(spare, lanes_[lane].packets);
+bool SendPool::HelpOut() {
+  if (DoChore()) return true;
+  if (lanes_unserved() < kLanesWorthHelp || !ServeOne()) return false;
+  WakeOneIfNeeded();  // for what came to that lane meanwhile
+  return true;
+}
+
+bool SendPool::ServeOne() {
+  const std::optional<unsigned> number = Claim();
+  if (!number) return false;
+  Lane& lane = lanes_[*number];
+  if (lane.under_way.empty()) {
+    const std::lock_guard lock(lane.mutex);
+    lane.under_way.TakeAll(lane.submitted);
   }
-  while (!spare.empty()) {
-    const PacketList::Outcome outcome = spare.SendSlice();
+  for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty();) {
+    const SendOutcome outcome = SendSome(lane.under_way, in_trains_);
     on_sent_(outcome);
+    sent += outcome.taken;
     backlog_ -= outcome.taken;
   }
-  claimed_ &= ~(LaneSet{1} << lane);
+  if (lane.under_way.empty()) {
+    const std::lock_guard lock(lane.mutex);
+    if (lane.submitted.empty()) waiting_ &= ~Bit(*number);
+  }
+  claimed_ &= ~Bit(*number);
+  return true;
 }
 
 }  // namespace hitless::host

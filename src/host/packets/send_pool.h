@@ -1,14 +1,18 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <thread>
 
-#include "host/packets/packet_list.h"
+#include "host/packets/trains.h"
 #include "host/system/mutex.h"
 #include "host/system/semaphore.h"
 
 namespace hitless::host {
+
+inline constexpr unsigned kLanes = 64;
+using LaneSet = uint64_t;
 
 // Threads that send packets for the loop.
 //
@@ -17,40 +21,54 @@ namespace hitless::host {
 // packet, so the loop wakes at most one, and that one calls for help if it needs it.
 class SendPool {
  public:
-  // `on_sent` is called on the pool's threads.
-  SendPool(unsigned threads, std::function<void(const PacketList::Outcome&)> on_sent);
+  // `on_sent` is called on the thread that sent.
+  SendPool(unsigned threads, std::function<void(const SendOutcome&)> on_sent);
   ~SendPool();
 
-  // Takes all the packets.
-  void Submit(PacketList& packets);
+  // Takes all the packets. They wait for one of the two calls below.
+  void Submit(unsigned lane, PacketList& packets);
+  void WakeOneIfNeeded();
+  // Has a thread run it before any more packets. Returns false, and does not, if that would mean waking one.
+  bool Offer(std::function<void()> chore);
+  // Sends some on the caller's thread. Returns false if there were none that nobody else is sending.
+  bool ServeOne();
+  // The same for any thread with a moment to spare, if the pool is behind.
+  bool HelpOut();
 
+  void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
   size_t backlog() const { return backlog_; }
-  bool has_threads() const { return !threads_.empty(); }
+  unsigned lanes_unserved() const;
+  bool has_threads() const { return !helpers_.empty(); }
+  bool asleep() const { return awake_ == 0; }
 
  private:
-  using LaneSet = uint64_t;
-  static constexpr unsigned kLanes = 64;
-
   struct alignas(64) Lane {
     Mutex mutex;
-    PacketList packets;
+    PacketList submitted;
+    PacketList under_way;  // for whoever has claimed the lane
+  };
+  struct Helper {
+    Semaphore wake;
+    std::thread thread;
   };
 
-  void WakeOneIfNeeded();
-  void Run();
+  void Run(unsigned number, Semaphore& wake);
+  bool DoChore();
   std::optional<unsigned> Claim();
-  void Serve(unsigned lane, PacketList& spare);
 
-  const std::function<void(const PacketList::Outcome&)> on_sent_;
+  const std::function<void(const SendOutcome&)> on_sent_;
   std::array<Lane, kLanes> lanes_;
+  Mutex chores_mutex_;
+  std::deque<std::function<void()>> chores_;
+  std::atomic<size_t> chore_count_ = 0;
   std::atomic<LaneSet> waiting_ = 0;
   std::atomic<LaneSet> claimed_ = 0;
   std::atomic<unsigned> next_lane_ = 0;
   std::atomic<size_t> backlog_ = 0;
-  std::atomic<size_t> awake_ = 0;  // or about to be
+  std::atomic<uint64_t> awake_ = 0;  // a bit for each helper that is, or is about to be
+  std::atomic<bool> in_trains_ = false;
   std::atomic<bool> stopping_ = false;
-  Semaphore wake_;
-  std::vector<std::thread> threads_;
+  std::deque<Helper> helpers_;
 };
 
 }  // namespace hitless::host

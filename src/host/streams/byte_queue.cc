@@ -7,7 +7,8 @@ namespace hitless::host {
 void ByteQueue::Push(ByteView bytes) {
   size_ += bytes.size();
   while (!bytes.empty()) {
-    if (blocks_.empty() || blocks_.back().size() == kBlockSize) blocks_.emplace_back().reserve(kBlockSize);
+    if (blocks_.empty() || blocks_.back().size() == kBlockSize)
+      blocks_.emplace_back(spares_.Take()).reserve(kBlockSize);
     const size_t taken = std::min(bytes.size(), kBlockSize - blocks_.back().size());
     Append(blocks_.back(), bytes.first(taken));
     bytes = bytes.subspan(taken);
@@ -18,7 +19,10 @@ void ByteQueue::Pop(size_t size) {
   HITLESS_ASSERT(size <= size_);
   size_ -= size;
   popped_ += size;
-  for (; blocks_.size() > 1 && popped_ >= kBlockSize; popped_ -= kBlockSize) blocks_.pop_front();
+  for (; blocks_.size() > 1 && popped_ >= kBlockSize; popped_ -= kBlockSize) {
+    spares_.Give(std::move(blocks_.front()));
+    blocks_.pop_front();
+  }
   if (size_ == 0 && !blocks_.empty()) {
     blocks_.front().clear();  // The last block is kept for the next turn.
     popped_ = 0;

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "base/bytes.h"
+#include "base/spare_buffers.h"
 
 namespace hitless::host {
 
@@ -24,6 +24,7 @@ class ByteQueue {
 
  private:
   std::deque<Bytes> blocks_;
+  SpareBuffers spares_;
   size_t popped_ = 0;  // of the first block
   size_t size_ = 0;
 };

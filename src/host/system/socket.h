@@ -3,6 +3,8 @@
 #include <absl/status/statusor.h>
 #include <netinet/in.h>
 
+#include <cstring>
+
 #include "base/address.h"
 #include "host/system/file_descriptor.h"
 
@@ -22,6 +24,10 @@ class SocketAddress {
   sockaddr* raw() { return &any_; }
   const sockaddr* raw() const { return &any_; }
   socklen_t size() const { return family() == AF_INET ? sizeof v4_ : sizeof v6_; }
+
+  friend bool operator==(const SocketAddress& a, const SocketAddress& b) {
+    return std::memcmp(a.raw(), b.raw(), a.size()) == 0;
+  }
 
  private:
   union {

@@ -103,7 +103,10 @@ void Gateway::Do(Effect effect, Function function) {
 }
 
 void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
-  Post(Source::kPeers, [this, route, packet = std::move(packet)] { node_->OnPacket(machine_.now(), {route, packet}); });
+  Post(Source::kPeers, [this, route, packet = std::move(packet)] {
+    const sctp::Datagram datagram{route, packet};
+    node_->OnPackets(machine_.now(), {&datagram, 1});
+  });
 }
 
 void Gateway::OnJournalSynced(uint64_t ticket) {

@@ -46,6 +46,7 @@ class Result(NamedTuple):
     quiet_p99_ms: float | None = None
     held_mb: float | None = None  # When the primary died.
     most_held_mb: float | None = None
+    resent: int | None = None  # DATA chunks that the gateways sent again, in the whole run.
     complaint: str | None = None  # The judge's first. The terse form leaves it out.
 
     @property

@@ -88,7 +88,8 @@ def _held(report, status):
     held_mb = {each["at_s"]: (each["inbound_bytes"] + each["outbound_bytes"]) / 2**20 for each in seconds}
     death_s = min((fault["at_s"] for fault in report["faults"] if fault["target"] == "primary"), default=0)
     last_s = max((at_s for at_s in held_mb if at_s < death_s), default=None)
-    return {"held_mb": held_mb.get(last_s), "most_held_mb": max(held_mb.values(), default=0)}
+    most_mb = max(held_mb.values(), default=0)
+    return {"held_mb": held_mb.get(last_s), "most_held_mb": most_mb, "resent": report["gateway_retransmissions"]}
 
 
 def _round(value):

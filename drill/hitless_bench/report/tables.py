@@ -94,7 +94,7 @@ def memory_bound_mb(held_mb):
 
 def held(results):
     columns = {"held_mb": "held at the fault, MB", "takeover_ms": "takeover, ms", "redundant_s": "redundant after, s"}
-    columns |= {"most_held_mb": "most held, MB", "rss_mb": "peak memory, MB"}
+    columns |= {"resent": "chunks resent", "most_held_mb": "most held, MB", "rss_mb": "peak memory, MB"}
     rows = []
     for kind in holdings.KINDS:
         for gigabytes in holdings.GIGABYTES:

@@ -9,7 +9,7 @@ void Settlement::EndTurn(replication::LogIndex committed, bool mirrored) {
 void Settlement::Note(replication::LogIndex committed) {
   for (const auto& [application, mailbox] : log_.replica().mailboxes.mailboxes()) {
     const mailbox::Position& position = mailbox.position();
-    mailbox::Settled settled{position.settled.through, mirrored_};
+    mailbox::Settled settled{position.settled.through, mirrored_.value_or(position.settled.mirrored)};
     if (settled.through < position.last) {
       std::deque<Mark>& marks = unsettled_[application];
       if (marks.empty() || marks.back().last < position.last) marks.push_back({log_.latest(), position.last});

@@ -28,7 +28,7 @@ class Settlement {
   };
 
   Log& log_;
-  bool mirrored_ = false;
+  std::optional<bool> mirrored_;                       // What the inherited state says is a predecessor's word.
   std::map<std::string, std::deque<Mark>> unsettled_;  // by application; the limit on the backlog bounds them
 };
 

@@ -44,11 +44,13 @@ bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& 
 void Appraise(Remains& remains, Side side, const Record& record) {
   if (record.lineage.realm != remains.lineage.realm || record.epoch < remains.epoch) return;
   const bool continues = record.lineage == remains.lineage;
-  const bool had_successor = continues ? record.primary.side != side && record.epoch > remains.epoch
-                                       : record.lineage.first_epoch > remains.epoch.next();
+  const bool mate_went_on = continues && record.primary.side != side && record.epoch > remains.epoch;
+  const bool somebody_went_on = !continues && record.lineage.first_epoch > remains.epoch.next();
+  // That may have been we ourselves, if we resumed from this journal and died before we wrote to it.
+  const bool resumable = remains.mark.id != kUnnamedJournal;
   Provenance& known = remains.provenance;
-  known.superseded = known.superseded || had_successor;
-  known.shared = known.shared || had_successor || (continues && record.standby);
+  known.superseded = known.superseded || mate_went_on || (somebody_went_on && !resumable);
+  known.shared = known.shared || mate_went_on || somebody_went_on || (continues && record.standby);
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

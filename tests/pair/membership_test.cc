@@ -348,6 +348,16 @@ TEST_F(Pair, DeposedPrimaryRemembersItsSuccessorThoughTheArbiterForgets) {
   EXPECT_TRUE(a_->membership.provenance().own && a_->membership.provenance().superseded);
 }
 
+TEST(Appraise, EpochThatLeftNoTraceMayHaveBeenTheJournalsOwnResumption) {
+  const Record afresh{.epoch = {3}, .lineage = {.first_epoch = {3}}, .primary = {Side::kB}};
+  Remains journal{.lineage = {.first_epoch = {1}}, .epoch = {1}, .mark = {.id = 7}};
+  Remains memory{.lineage = journal.lineage, .epoch = {1}, .mark = {kUnnamedJournal}};
+  Appraise(journal, Side::kA, afresh);
+  Appraise(memory, Side::kA, afresh);
+  EXPECT_TRUE(journal.provenance.shared && !journal.provenance.superseded);
+  EXPECT_TRUE(memory.provenance.superseded);
+}
+
 TEST_F(Pair, DismissedFollowerKeepsItsStateUntilItHasReadTheRecordAgain) {
   b_->membership.OnStateCorrupt();
   a_->reaches_arbiter = false;  // so that B stays a follower that the record does not name

@@ -128,19 +128,6 @@ bool AssociationBook::IsExplained(Conversation conversation) const {
   });
 }
 
-void AssociationBook::OnAcknowledged(Conversation conversation) {
-  constexpr Duration kUsualTransit = 50ms;
-  PeerAccount& peer = conversations_[conversation];
-  const auto found = circumstances_.afterlife.find(peer.port);
-  if (found == circumstances_.afterlife.end() || run_.now() > found->second.sent_at + kUsualTransit) return;
-  peer.lineage_ended_at = found->second.lineage_ended_at;
-}
-
-// The news that a lineage is lost also covers what its primary, cut off, goes on to acknowledge.
-bool AssociationBook::ToldOfLoss(Conversation conversation, Instant written) const {
-  return ToldOfLossSince(std::min(written, conversations_[conversation].lineage_ended_at));
-}
-
 bool AssociationBook::ToldInboundMayBeMissing(Conversation conversation) const {
   return AnyMatch(conversation,
                   [](const auto& account) { return account.down && account.down->inbound_may_be_missing; });

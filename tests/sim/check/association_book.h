@@ -30,7 +30,6 @@ class AssociationBook {
   Conversation OnBegan(uint16_t peer_port);
   void OnEstablished(Conversation conversation) { conversations_[conversation].established = run_.now(); }
   void OnEnded(Conversation conversation, Ending ending);
-  void OnAcknowledged(Conversation conversation);
 
   void OnUp(const client::Up& up, const Occasion& occasion);
   void OnDown(const client::Down& down, const Occasion& occasion);
@@ -50,8 +49,7 @@ class AssociationBook {
   bool MayBeForgotten(Conversation conversation) const {
     return circumstances_.MayBeForgotten(conversations_[conversation].established);
   }
-  bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= instant; }
-  bool ToldOfLoss(Conversation conversation, Instant written) const;
+  bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= circumstances_.LossDatesFrom(instant); }
   bool ToldInboundMayBeMissing(Conversation conversation) const;
   bool ToldSendsMayBeMissing(client::Association association) const;
   // Why the two accounts do not agree yet, given the conversations that the peers have now.
@@ -63,7 +61,6 @@ class AssociationBook {
     Instant established = kNever;
     std::optional<Ending> ending;
     client::Association association = 0;
-    Instant lineage_ended_at = kNever;  // if a primary has acknowledged its messages since
   };
   struct ApplicationAccount {
     uint16_t port = 0;

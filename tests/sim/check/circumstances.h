@@ -23,12 +23,8 @@ struct Circumstances {
   // For about as long as the library waits, a primary has served a lineage that was given up: it had not heard so, or
   // the arbiter had forgotten.
   bool lineage_outlived_its_end = false;
-  // The last packet that such a primary sent to each peer's port, however briefly it served.
-  struct Afterlife {
-    Instant lineage_ended_at;
-    Instant sent_at;
-  };
-  std::map<uint16_t, Afterlife> afterlife;
+  // However briefly: from the end of the lineage to its primary's last turn.
+  std::map<Instant, Instant> afterlives;
 
   // When each of these last happened. Neither excuses anything that began later.
   // A retired node may have taken a commit, and left without anybody living to learn so.
@@ -48,6 +44,13 @@ struct Circumstances {
   Instant flowing_since;
 
   bool MayBeForgotten(Instant revealed) const { return forgotten_from <= revealed && revealed <= forgotten_until; }
+  // The news that a lineage is lost also covers what its primary, cut off, goes on to do.
+  Instant LossDatesFrom(Instant instant) const {
+    for (const auto& [ended_at, served_until] : afterlives) {
+      if (ended_at <= instant && instant <= served_until) return ended_at;
+    }
+    return instant;
+  }
   bool broken() const { return state_destroyed || lineage_ended; }
 };
 

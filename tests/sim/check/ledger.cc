@@ -41,11 +41,6 @@ Ledger::Entry& Ledger::Identify(const client::Message& message, bool inbound) {
   return Identify({message.payload, message.payload_protocol, message.stream, message.unordered}, inbound);
 }
 
-void Ledger::OnAcknowledged(uint32_t letter) {
-  entries_[letter].acknowledged = true;
-  book_.OnAcknowledged(entries_[letter].conversation);
-}
-
 void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   Entry& entry = Identify(arrival, false);
   const uint32_t number = entry.letter.number;
@@ -183,8 +178,7 @@ bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
   if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
   if (book_.MayBeForgotten(entry.conversation)) return true;
-  const bool told =
-      book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLoss(entry.conversation, entry.written);
+  const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed ||
                   (entry.written <= circumstances_.salvaged_in_doubt && IsBehindAHole(entry)));
 }

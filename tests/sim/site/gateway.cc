@@ -74,7 +74,9 @@ void Gateway::WatchLineage() {
     lineage_ = record.lineage;
     machine_.shares_state = record.standby.has_value();
   }
-  if (!LineageEndedAt()) return;
+  const std::optional<Instant> ended_at = machine_.around.arbiter.EndOf(*lineage_);
+  if (!ended_at) return;
+  machine_.around.circumstances.afterlives[*ended_at] = run_.now();
   outliving_since_ = std::min(outliving_since_, run_.now());
   if (run_.now() - outliving_since_ >= kLibrarysPatience) machine_.around.circumstances.lineage_outlived_its_end = true;
 }
@@ -237,15 +239,7 @@ void Gateway::OnRoleChanged() {
   lineage_.reset();
 }
 
-std::optional<Instant> Gateway::LineageEndedAt() const {
-  return lineage_ ? machine_.around.arbiter.EndOf(*lineage_) : std::nullopt;
-}
-
 void Gateway::SendPacket(const sctp::Datagram& datagram) {
-  if (const auto ended_at = LineageEndedAt()) {
-    machine_.around.circumstances.afterlife[Packet::Parse(datagram.packet).value().destination_port] = {*ended_at,
-                                                                                                        run_.now()};
-  }
   Do(Effect::kPacket, [this, route = datagram.route, packet = Copy(datagram.packet)] {
     machine_.around.segment.FromMachine(machine_, {route, packet});
   });

@@ -59,7 +59,6 @@ class Gateway final : public Program, private node::Environment {
   void NoteWholeJournal();
   void OnRoleChanged();
   void WatchLineage();
-  std::optional<Instant> LineageEndedAt() const;
   template <typename Function>
   void Do(Effect effect, Function function);
   void Dial(ConnectionId id, Wire wire);

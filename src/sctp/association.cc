@@ -32,12 +32,20 @@ void Association::RepeatResumption() {
   repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);
 }
 
-// A peer whose COOKIE ACK died with our predecessor may repeat its COOKIE ECHO to that address alone. Any other peer
+// A peer that is still in its handshake would not answer the heartbeat.
+void Association::Probe(Side from) {
+  if (MayLackCookieAck(from)) {
+    const Route route = RouteBetween(context_.config, from, tcb_.identity, tcb_.addresses.list[paths_.Best()]);
+    Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+  }
+  heartbeats_.Probe(from);
+}
+
+// A peer whose COOKIE ACK was lost with the other side may repeat its COOKIE ECHO to that address alone. Any other peer
 // discards the chunk (RFC 9260, 5.2.5).
-bool Association::MayLackCookieAck() const {
+bool Association::MayLackCookieAck(Side from) const {
   const std::vector<Ssn>& next_ssn = tcb_.inbound.next_ssn;
-  return !tcb_.steering.HasReached(context_.config.side) &&
-         tcb_.outbound.position().last_confirmed == RequestNumber{} &&
+  return !tcb_.steering.HasReached(from) && tcb_.outbound.position().last_confirmed == RequestNumber{} &&
          std::all_of(next_ssn.begin(), next_ssn.end(), [](Ssn ssn) { return ssn == Ssn{}; });
 }
 
@@ -60,7 +68,7 @@ Outcome Association::Flush() {
   if (!paths_.peer_unreachable()) {
     // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
     Bundler bundler(context_, tcb_);
-    if (resuming && takes_data() && MayLackCookieAck()) {
+    if (resuming && takes_data() && MayLackCookieAck(context_.config.side)) {
       bundler.AddChunk(paths_.RouteTo(paths_.Best()), wire::ChunkType::kCookieAck);
     }
     if (steers()) steerer_.Flush(bundler);

@@ -24,7 +24,7 @@ class Association {
   Outcome OnPacket(const Incoming& incoming);
   void Shutdown() { closer_.Begin(); }
   void RepeatShutdownAck() { closer_.Remind(); }
-  void Probe(Side from) { heartbeats_.Probe(from); }
+  void Probe(Side from);
   bool window_update_due() const { return receiver_.window_update_due(); }
 
   // Acts on the timers, and sends all that is due.
@@ -67,7 +67,7 @@ class Association {
 
   // association.cc
   void RepeatResumption();
-  bool MayLackCookieAck() const;
+  bool MayLackCookieAck(Side from) const;
   void FlushReceiver(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.

@@ -118,9 +118,18 @@ TEST_P(Paths, ProbesGoToDifferentPeersAndCountNoErrors) {
   MaybeHandOver();
   gateway.engine().ProbePeers(gateway.now(), Side::kB);
   gateway.Advance(5s);
-  ASSERT_EQ(peer.Take(), Lines(3, "HEARTBEAT"));
-  EXPECT_EQ(peer.taken[2].route, (Route{kSideB, Ip("10.0.0.3"), 9899}));
+  ASSERT_EQ(peer.Take(kHeartbeat), Lines(3, "HEARTBEAT"));
+  EXPECT_EQ(peer.LastPacketWith(kHeartbeat).route, (Route{kSideB, Ip("10.0.0.3"), 9899}));
   EXPECT_EQ(Status().paths[0].state, PathState::kActive);
+}
+
+TEST_P(Paths, ProbeFromTheOtherSideAlsoEndsAHandshakeThatMayBeStuck) {
+  Connect();
+  peer.Take();
+  gateway.engine().ProbePeers(gateway.now(), Side::kB);
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ACK", "HEARTBEAT"}));
+  EXPECT_EQ(peer.taken[0].route.local, kSideB);
 }
 
 TEST_P(Paths, ProbesGoOnWhileAShutdownWaitsForData) {

@@ -13,6 +13,8 @@ constexpr size_t kLineagesRemembered = 16;
 // Time for a node that serves to be heard, before we settle for one that has retired.
 constexpr Duration kWaitForServingNode = 250ms;
 constexpr Duration kDeadlockPatience = 5s;
+// Before we vouch for a commit that no node has accepted: as long as a node waits for a silent mate, by default.
+constexpr Duration kStrandedPatience = 15s;
 
 bool HasValidSize(const Outgoing& message) {
   return !message.payload.empty() && message.payload.size() <= kMaxMessageSize;
@@ -128,8 +130,9 @@ void Core::BreakDeadlock(Instant now) {
   // We left one lineage for another, which has vanished, and the first is served after all.
   const bool astray = vanished && serving;
   waiting_since_ = stranded || misled || astray ? std::min(waiting_since_, now) : kNever;
-  if (waiting_since_ > now - kDeadlockPatience) return;
-  if (stranded && !astray) return inbox_.Commit(last_commit_);
+  const bool only_stranded = stranded && !astray;
+  if (waiting_since_ > now - (only_stranded ? kStrandedPatience : kDeadlockPatience)) return;
+  if (only_stranded) return inbox_.Commit(last_commit_);
   const Lineage next = astray ? serving->role().lineage : lineage;  // a copy: stepping down may hang up on that link
   current_->Abandon();
   StepDown(now);

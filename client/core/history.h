@@ -50,6 +50,7 @@ class History {
 
   DeliveryNumber reached_;                // the last genuine delivery given, or committed by another instance
   Epoch latest_epoch_;                    // known to have made one of those
+  Epoch latest_opened_;                   // of any copy, whether or not it had a delivery for us
   DeliveryNumber last_settled_;           // of those on which every copy agrees
   std::optional<Epoch> unsettled_epoch_;  // of the store that the later ones came from
   bool rewound_ = false;                  // to last_settled_, so that anything may now come again

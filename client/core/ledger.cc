@@ -22,9 +22,15 @@ bool Ledger::IsUp(AssociationId id) const {
   return found != entries_.end() && (found->second.state == State::kUp || found->second.state == State::kClosing);
 }
 
+bool Ledger::IsReported(AssociationId id) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() && found->second.state == State::kReported;
+}
+
 void Ledger::OnInherited(const frame::Inherited& inherited) {
   if (const auto known = entries_.find(inherited.info.id); known != entries_.end()) {
     if (known->second.state == State::kUpToCome && !inherited.up_to_come) OnUp(inherited.info);
+    known->second.failed_since_loss.clear();  // The same numbers may name other sends in this copy.
     known->second.last_inherited = std::max(known->second.last_inherited, inherited.unconfirmed);
     return;
   }

@@ -18,6 +18,7 @@ class Ledger {
   // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
   Status Admit(const Outgoing& outgoing);
   bool IsUp(AssociationId id) const;
+  bool IsReported(AssociationId id) const;  // as down, since the lineage was lost
   size_t queued() const { return queued_; }
 
   void OnInherited(const frame::Inherited& inherited);

@@ -114,6 +114,7 @@ void Session::Abandon() {
   inbox_.PushOwn({Lost{}});
   ledger_.ReportAllFailed();
   inbox_.NoteWrittenOff(backlog_.Settle(last_request_, inbox_));
+  committed_there_ = {};  // A commit that was never written has gone with the backlog.
 }
 
 int64_t Session::SpareCredit() const {
@@ -225,7 +226,8 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
 }
 
 std::optional<Event> Session::ToEvent(const mailbox::Up& up, bool genuine) {
-  if (!genuine) return std::nullopt;
+  // A journal that has forgotten the end of a dial's handshake makes the association a second time.
+  if (!genuine || ledger_.IsReported(up.info.id)) return std::nullopt;
   ledger_.OnUp(up.info);
   return Event{ToUp(up.info)};
 }

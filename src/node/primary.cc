@@ -19,6 +19,9 @@ constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 
 using replication::LogIndex;
 
+// One that is only cut off goes on opening associations, which an application may hear of when it is salvaged.
+constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
+
 // Input waits in the kernel while this much is uncommitted.
 constexpr size_t kBacklogLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
@@ -47,7 +50,10 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
     journal_.emplace(context_, log_, replication::JournalName{term_.journal.id, term_.lineage, term_.epoch},
                      *journal_after);
   }
-  if (term_.reason == pair::Reason::kTakeover) predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
+  if (term_.reason == pair::Reason::kTakeover) {
+    predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
+    log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
+  }
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now());

@@ -12,7 +12,7 @@ namespace hitless::sctp {
 
 using Secret = std::array<uint8_t, 32>;
 
-// The first fact of a lineage, and of a snapshot.
+// The first fact of a lineage, and of a snapshot. Later on it only skips ids.
 struct Founded {
   static constexpr uint8_t kType = 1;
   Secret secret{};  // signs cookies

@@ -163,6 +163,30 @@ TEST_F(Lineages, RetiredNodeWithItsWholeJournalGivesExactOutcomes) {
   ExpectDrained();
 }
 
+TEST_F(Lineages, RetiredNodeIsDrainedThoughTheLastCommitWasStillUnwrittenWhenTheLineageWasLeft) {
+  Begin({.auto_commit = false});
+  ComeBack(a().replica->log, /*salvaged=*/false);
+  application->Receive();
+  b().Serve(now, kSecond, kSecond.first_epoch);
+  Run(1ms);  // The news has arrived, and is acted on with the next flush.
+  application->Commit({}, "done");
+  Run(100ms);
+  EXPECT_TRUE(a().replica->mailboxes.drained());
+}
+
+TEST_F(Lineages, AssociationThatAnOldJournalOpensAgainIsReportedOnce) {
+  Begin();
+  Replica forgetful;
+  forgetful.Replay(a().replica->log);
+  a().replica->Open();
+  Run();
+  application->Receive();
+  forgetful.Arrive(id, "under the number of the Up");
+  forgetful.Open();
+  ComeBack(forgetful.log, /*salvaged=*/true);
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "down 2 inbound?"));
+}
+
 TEST_F(Lineages, OldJournalRepeatsNothingAndCallsNothingNeverSent) {
   Begin();
   a().replica->Arrive(id, "in the journal");

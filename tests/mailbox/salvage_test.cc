@@ -94,6 +94,19 @@ TEST_F(Salvage, PrimaryThatNeverHeardOfASuccessorKeepsBackATailThatClosedAnAssoc
   EXPECT_TRUE(a().replica->mailboxes.drained());
 }
 
+TEST_F(Salvage, LaterEpochThatHadNothingToGiveStillOutranksATail) {
+  state.ArriveBehindHole(id, "#2");
+  Settle();
+  Replica successor;
+  successor.Replay(a().replica->log);
+  ComeBack(1, successor.log, kLonePrimary, {2});
+  Messages();
+  b().Serve(now, kSecond, kSecond.first_epoch);
+  sctp::RecordClose(*state.associations.table().Find(id), state, sctp::CloseReason::kPeerAborted);
+  ComeBack(0, state.log, {.own = true});
+  EXPECT_THAT(Messages(), IsEmpty());
+}
+
 TEST_F(Salvage, MessagesThatWereNotYetMarkedAsSettledStandIfNoSuccessorIsKnownOf) {
   Settle();
   ComeBack(0, With(state.log, "#1"), {.own = true});

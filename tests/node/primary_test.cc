@@ -37,5 +37,18 @@ TEST(Primary, HolesThatFillAtOnceAreAssembledOverSeveralTurns) {
   EXPECT_EQ(assembled, kMessages);
 }
 
+TEST(Primary, SuccessorDoesNotReuseAnIdThatItsPredecessorGaveOutAlone) {
+  fuzz::SmallPair pair;
+  pair.Start(Side::kA);
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  pair.Open(Side::kA);  // Its last packet is read, but the turn never ends.
+  const AssociationId unreplicated = pair.node(Side::kA).Describe({}, 1).at(0).id;
+  pair.Kill(Side::kA);
+  pair.RunFor(1s);
+  pair.Open(Side::kB);
+  EXPECT_NE(pair.node(Side::kB).Describe({}, 1).at(0).id, unreplicated);
+}
+
 }  // namespace
 }  // namespace hitless::node

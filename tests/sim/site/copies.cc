@@ -1,8 +1,23 @@
 #include "site/copies.h"
 
+#include "replication/journal_format.h"
 #include "site/gateway.h"
 
 namespace hitless::sim {
+namespace {
+
+bool HoldsJournal(const Disk& disk, uint64_t id) {
+  for (const auto& [segment, file] : disk.files()) {
+    ByteView bytes = file.bytes;
+    const auto first = TakeRecord(bytes);
+    const auto entry = first ? replication::DecodeEntry(segment, *first) : std::nullopt;
+    const auto* header = entry ? std::get_if<replication::SegmentHeader>(&*entry) : nullptr;
+    if (header && header->name.id == id) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 void Copies::BeforeKill(const Machine& machine) {
   const node::Status status = machine.gateway()->status();
@@ -13,7 +28,9 @@ void Copies::BeforeKill(const Machine& machine) {
   if (status.role == node::Role::kRetired) {
     if (whole) journal = {.of_retiree = true};
     const auto records = LastRecords();
-    const auto names_it = [&](const pair::Record& record) { return record.journal.id == journal.id; };
+    const auto names_it = [&](const pair::Record& record) {
+      return record.journal.id == journal.id && HoldsJournal(machine.disk, record.journal.id);
+    };
     if (!journal.of_retiree && std::none_of(records.begin(), records.end(), names_it)) NoteDestroyed();
     return;
   }

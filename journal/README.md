@@ -7,7 +7,7 @@ come first.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
-- [held-state](held-state.md): What made turns long with gigabytes held, two causes cured and one not.
+- [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
 - [salvage](salvage.md): Two copies of a lost lineage, and the one rule that keeps their messages in order.

@@ -54,6 +54,7 @@ million payloads, and went on allocating and freeing while a second freed them. 
 
 We had expected mimalloc to win, as it frees across threads without a lock. But it leaves the work to the thread that
 allocated, which would have caused a takeover in every run. jemalloc costs 19% more memory at this message size.
+It had stalls of its own when gigabytes drained: see [held-state](held-state.md#the-allocator).
 
 ## The journal's files
 

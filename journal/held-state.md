@@ -1,10 +1,12 @@
-# Gigabytes held: what made a turn long
+# Gigabytes held: long turns, and where the memory went
 
 **The problem.** The first `make held` ran six drills at once on one machine. Nothing was lost, but five of the eight
 runs with 2 GB or more had false takeovers, and two takeovers took 137 and 210 ms. With out-of-order or half-reassembled
 data, memory peaked at up to 1.9 times the bytes held. It was tempting to blame the crowding. One drill alone on eight
 cores showed that at least the false takeovers and the memory were ours: the `stalled` lines of the log had turns of up
-to 558 ms, and a mate waits 30. The long turns came when the queues drained, and had three causes.
+to 558 ms, and a mate waits 30. The long turns came when the queues drained, and had three causes. The first
+two were soon mended. After that, 6 of the benchmark's 48 runs still had a needless change of primary, and 6 exceeded the
+limit on memory. On slower machines, 18 of 51 runs of `out-of-order-1` failed.
 
 ## Every hole fills at once
 
@@ -30,38 +32,76 @@ A lone primary that drained 3 GB of sends had turns of 21 to 89 ms in six runs o
 showed page faults under `memmove`, but not the caller. The gate was the suspect: it holds up to 64 MB behind a slow
 sync, and released it all in one turn. Now it releases 2 MB a turn. In three more runs no turn was above 11 ms.
 
-## The allocator's lock, which is not cured
+## The allocator
 
-Sampling the loop's thread caught it waiting 66 ms for a lock while jemalloc's background thread was runnable. We took
-that for a priority inversion, and gave the thread a real-time priority. That guards against a busy neighbour, but it was
-not the main cause. Draining 2 GB of unread messages, the loop waits for a lock with or without it: longest turns of 36 ms
-and one false takeover in six runs with, 21 ms and none in six without. Our guess is that the thread merges all the
-pages freed since its last pass without letting go of the lock.
+Sampling the loop's thread had caught it waiting 66 ms for a lock. A small program showed the same with no gateway around
+it: allocate 2 GB, then free 1 MB every half millisecond, and note the longest step. One run each on crowded cores, in ms:
 
-A shorter decay gives each pass less to do. With `MALLOC_CONF=dirty_decay_ms:1000` in the environment, six such runs had
-no false takeover and no turn above 11 ms, and nor did six with 250. But with 1000, draining sends had turns of 16 to
-20 ms, against 11 with the default, and one half-reassembled run had one of 31 ms. It is not the default yet: that needs
-the whole benchmark again.
-
-## Where it stands
-
-All 48 runs at `7182c6dc44` are in [performance](../docs/performance.md#gigabytes-held). They ran one at a time on nine
-virtual machines of eight cores, whose processors are not all alike. No message was wrong and no association restarted.
-
-| offered, GB | takeover, ms: least | median | most |
+| | 8,000 B, in order | 8,000 B, shuffled | 1,444 B, shuffled |
 | --- | --- | --- | --- |
-| 0 | 33 | 36 | 38 |
-| 1 | 35 | 40 | 47 |
-| 2 | 35 | 38 | 53 |
-| 4 | 37 | 42 | 47 |
+| as it was | 62 | 19 | 271 |
+| `dirty_decay_ms:1000` | 71 | 21 | 15 |
+| slabs of 24 KB | 12 | 5.6 | 146 |
+| the same, and no purge by the thread that frees (kept) | 4.9 | 7.8 | 7.1 |
+| the same slabs, and memory never given back | 1.1 | 1.8 | 2.8 |
 
-- **Six runs failed**, each by one needless change of primary while the queues drained. Four were takeovers, 1.1 to
-  2.4 s after the draining began, which fits the allocator's lock. In two, behind the drill's withholding wire, the
-  primary gave way because the peers seemed to answer only its mate. We have not found out why.
-- **Six runs exceeded the limit on memory**, by 2 to 6%: five half-reassembled with 2 GB or more, and one out-of-order.
-  A run outside the benchmark exceeded it by 13%. Unread and unacknowledged data stay under 80% of it.
-- Out-of-order data reaches only 1,373 MB however much is offered, so it is not measured beyond that.
+So there were two stalls. jemalloc does not merge a free slab under 16 KB with its neighbours until it purges, and then it
+merges a quarter of a million under one lock. And once a free range reaches 8 MB, the thread that freed last purges it
+there and then, background thread or not: `strace` showed the main thread in `madvise` for 39 ms at a time. The option
+`oversize_threshold:0` did not stop that, because the main thread's arena ignores it; `mallctl` does.
 
-**A wrong guess.** We blamed the memory on jemalloc keeping freed fragments' pages for ten seconds. With one second,
-the half-reassembled peak was 2,958 and 2,858 MB, against 2,848 to 3,235 with ten. What is left may be the slabs:
-fragments of different messages share one, which is freed only when the last of those is whole. That is not verified.
+Never giving memory back is the smoothest. But the process would then always show its high-water mark, which hides a leak
+from the soak and from the operator. What is kept is not perfect: 250-byte payloads, freed in random order at 4,000 a
+step, still gave 33 ms. No queue of ours is freed like that.
+
+**Wrong guesses.** A shorter decay, which looked promising in six drills, only moves the stall. And we had taken the lock for
+a priority inversion, and made jemalloc's thread real-time. That let a purge take a core from our own threads for as long
+as it lasted. It now has the same ordinary share as they do.
+
+## Giving way to a mate that was no better off
+
+In a few runs the primary decided that it had lost the peers' network. We had suspected the drill's withholding wire. A
+log of each round of the inquiry, beside the length of the queue for sending, showed something else: 3,500 packets had been
+waiting 250 ms for the helper thread that sends them. Our own probes were among them. The mate's go over the link instead,
+and were answered, three of three in each round.
+
+The rule already said that silence counts only while we are listening. It also needs that we have spoken. Now an inquiry
+begins again whenever a packet has waited 10 ms inside the process, to be sent or to be read (`PeerNetwork::Lags`).
+
+## Where the bytes went
+
+jemalloc's own figures for `half-reassembled-2`, with 2,010 MB held, in MB:
+
+| | allocated | in slabs that are in use | free, not yet purged | resident |
+| --- | --- | --- | --- | --- |
+| before the holes fill | 2,133 | 2,135 | 12 | 2,205 |
+| 2 s later | 1,883 | 2,422 | 175 | 2,570 |
+| 4 s later | 1,506 | 1,979 | 925 | 2,802 |
+
+Holding cost only 10%. The rest came with draining, while less and less was allocated. Each message was copied to fresh
+memory, because the slabs of its fragments were pinned by fragments of other messages, or were free but not merged. No
+setting cures the pinning, so the copy went: an assembled message is the list of its fragments (`Payload::Join`).
+
+Then we tried awkward sizes, which the benchmark's 8,000 bytes had spared us. jemalloc has four sizes to each doubling, and
+adds a page from 16 KB on. So a large message is now always held in pieces: a send as the fragments that it will leave in,
+a delivery in pieces of the same size class. Peak memory as a share of 1.3 × held + 200 MB, one run each:
+
+| | at first | not copied | and in pieces |
+| --- | --- | --- | --- |
+| half-reassembled, 4 GB | 105% | 83% | 81% |
+| unread, 8,000 B, 4 GB | 79% | 82% | 82% |
+| unacknowledged, 8,192 B, 2 GB | | 93% | 82% |
+| unacknowledged, 16,400 B, 2 GB | | **106%** | 82% |
+| unread, 16,400 B, 2 GB | | 91% | 80% |
+| unacknowledged, 1,024 B, 4 GB | | | 93% |
+| unread, 1,017 B, 4 GB | | | 93% |
+
+The last two are the worst case that is left: one piece, just too large for its class. It is rounded up by a quarter,
+which is inside the limit however much is held. Finer classes would need an allocator of our own, safe across threads; we
+did not build one. Nor does anything move a payload. So a load that frees most of one small size but leaves a few in every
+slab, and then fills up with another size, can still exceed the limit.
+
+## Out-of-order data stopped at 1,373 MB
+
+That is 512 chunks for each of 2,000 associations, which is all that usrsctp keeps outstanding. It was never our limit. The
+benchmark now uses 8,000 associations for that kind.

@@ -31,6 +31,23 @@ delay (`replication/pacer.h`).
 used 25% of the link (307 MB in 10 s): one such batch takes 4.2 ms to serialise, which the pacer took for a queue. At
 128 KB a turn the same test uses over 80% and queues under 12 ms.
 
+**A link that is nearly full.** With live traffic at 90% of a capped link, a mate took 10 s to catch up in one drill, and in
+another had not after 22 s. We suspected the pacer, but its unit test shows it taking what is left. The snapshot had long
+been sent. What remained was the backlog of the live log from a burst, which drains only at the spare rate, and which told of
+messages that had all been consumed. So the mate now starts again once it is too late to be a standby and its backlog is twice the size of a
+new snapshot. That is the journal's rule for compaction. The same two drills then took 4.0 s, for 3.4 s of which the application
+was not reading, and 1.3 s. An abandoned catch-up also no longer lengthens the mate's probation: it had held up nobody.
+
+Beside its payload, a message costs the link 32 bytes inbound and up to 90 outbound: a quarter more at the rated load. By
+our count, variable-length integers would save about a tenth of the link. That would be a second format, to be negotiated
+through a rolling upgrade, and we did not build it.
+
+**A link that is not the limit.** With two cores for each machine a snapshot goes at 400 to 900 MB/s, and keeps both loops
+busy. On our virtual machines it drops to about 250 MB/s after 2 GB, with the mate 80% in the kernel; touching fresh huge pages
+is as slow for any program there, so we take it for the host's page faults. We tried prefetching the payloads, and holding
+back the journal's snapshot while the mate's could use the loop. Seconds to redundancy with 1 GB, the mean of eight runs on
+six machines: 1.76 as it is, 1.73 prefetching, 1.64 holding back, 1.57 with both. Runs differ by more than that, and neither was kept.
+
 **What remains.** From the drop of the mate until the journal's snapshot is whole, the oldest held payloads have one
 copy. That is milliseconds at rated load and seconds with full windows. A crash in that time is salvaged and reported,
 never resumed.

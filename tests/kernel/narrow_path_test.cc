@@ -36,7 +36,7 @@ class NarrowPath : public Site {
     ReceiveSpace space;
     return Eventually([&] {
       sendto(sender.descriptor(), packet.data(), packet.size(), 0, destination.raw(), destination.size());
-      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](const sctp::Datagram&) {}) > 0;
+      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](std::span<const sctp::Datagram>) {}) > 0;
     });
   }
 

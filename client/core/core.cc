@@ -104,8 +104,7 @@ void Core::FollowLineages(Instant now) {
   for (const Link& link : links_) {
     const Lineage lineage = link.role().lineage;
     if (link.role().standing != Standing::kRetired || (current_ && current_->lineage() == lineage)) continue;
-    const auto has_it = [&](const auto& session) { return session->lineage() == lineage; };
-    if (owner && std::none_of(abandoned_.begin(), abandoned_.end(), has_it)) {
+    if (owner && !HasAbandoned(lineage)) {
       abandoned_.push_back(std::make_unique<Session>(lineage, Session::Origin::kLatecomer, options_, inbox_));
     } else if (!owner && !waiting) {
       only_retired = true;
@@ -150,15 +149,20 @@ const Link* Core::FindAlive(Instant now, Standing standing) const {
 bool Core::Supersedes(Instant now, const Lineage& lineage) const {
   if (!current_) return true;
   const Lineage& current = current_->lineage();
-  if (lineage.realm == current.realm) return lineage.first_epoch > current.first_epoch;
+  if (lineage.realm == current.realm) return lineage.first_epoch > current.first_epoch && !HasAbandoned(lineage);
   if (IsOffered(now, current, Standing::kServing)) return false;
   return !IsPast(lineage) || IsOffered(now, current, Standing::kRetired);
 }
 
+bool Core::HasAbandoned(const Lineage& lineage) const {
+  const auto has_it = [&](const auto& session) { return session->lineage() == lineage; };
+  return std::any_of(abandoned_.begin(), abandoned_.end(), has_it);
+}
+
 bool Core::IsPast(const Lineage& lineage) const {
-  return std::any_of(past_.begin(), past_.end(), [&](const Lineage& past) {
-    return past.realm == lineage.realm && past.first_epoch >= lineage.first_epoch;
-  });
+  return HasAbandoned(lineage) || std::any_of(past_.begin(), past_.end(), [&](const Lineage& past) {
+           return past.realm == lineage.realm && past.first_epoch >= lineage.first_epoch;
+         });
 }
 
 bool Core::IsOffered(Instant now, const Lineage& lineage, Standing standing) const {

@@ -37,6 +37,7 @@ class Core {
   void BreakDeadlock(Instant now);
   const Link* FindAlive(Instant now, frame::Standing standing) const;
   bool Supersedes(Instant now, const Lineage& lineage) const;
+  bool HasAbandoned(const Lineage& lineage) const;
   bool IsPast(const Lineage& lineage) const;
   bool IsOffered(Instant now, const Lineage& lineage, frame::Standing standing) const;
   void MoveOn(Instant now, const Lineage& lineage);

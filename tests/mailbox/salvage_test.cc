@@ -170,6 +170,19 @@ TEST_F(Salvage, NodeThatRestartsWhileHandingOverRepeatsNothing) {
   EXPECT_THAT(Messages(), IsEmpty());
 }
 
+TEST_F(Salvage, LineageThatWasFirstMetAsSalvageIsNotBegunAgainWhenItsPrimaryWakes) {
+  Reboot(0);
+  a().Serve(now, kSecond, kSecond.first_epoch);
+  a().replica->Arrive(a().replica->Open(), "#1");
+  machines[0].silent = true;
+  Reboot(1);
+  b().Retire(now, kSecond, kSecond.first_epoch, a().replica->log, kStandby);
+  EXPECT_THAT(Messages(), ElementsAre("#1"));
+  machines[0].silent = false;
+  Run(1s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
 TEST_F(Salvage, OwnerThatWasNeverToldOfItsDepositionRecoversItsTwinsCheckpoint) {
   state.Record(Claimed{"app", {2}});
   state.Record(Requested{"app", {5}});

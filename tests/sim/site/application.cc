@@ -145,10 +145,10 @@ void Application::HandleNews(const client::Event& event) {
   if (event.As<client::Deposed>()) {
     run_.Trace(name_, "is deposed");
     run_.Count("application: deposed");
-    // The library may have to return to a lineage that it had given up: after two resets nothing orders them.
+    // The library may have to return to a lineage that it had given up. Nothing orders two realms that both serve.
     const Circumstances& circumstances = ledger_.circumstances();
-    run_.Require(commits_ || circumstances.arbiter_resets >= 2 || circumstances.lineage_outlived_its_end,
-                 "the only instance was deposed");
+    const bool unordered = circumstances.arbiter_resets >= (circumstances.afterlives.empty() ? 2 : 1);
+    run_.Require(commits_ || unordered || circumstances.lineage_outlived_its_end, "the only instance was deposed");
     Forget();
   }
   if (const auto* refused = event.As<client::Refused>()) throw Violation{"refused: " + refused->reason};

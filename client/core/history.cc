@@ -11,7 +11,6 @@ bool AllHaveShown(Instant now, std::span<const Link> links) {
 DeliveryNumber History::Open(const Link& link) {
   link_ = &link;
   role_ = link.role();
-  latest_opened_ = std::max(latest_opened_, role_.epoch);
   // A store that could not tell that it had a successor may end in deliveries whose numbers the successor has reused.
   if (unsettled_epoch_ && role_.epoch > *unsettled_epoch_) {
     unsettled_epoch_.reset();
@@ -23,13 +22,13 @@ DeliveryNumber History::Open(const Link& link) {
   return std::min(reached_, role_.last_genuine.value_or(reached_));
 }
 
-void History::Compare(Instant now, std::span<const Link> links) {
+void History::Compare(Instant now, std::span<const Link> links, Epoch owned_in) {
   if (!salvaged()) return;
   const auto is_better = [&](const Link& other) {
     return other.Offers(role_.lineage) && Extent(other.role()) > Extent(role_);
   };
-  const bool bettered = role_.epoch < latest_opened_ || *role_.last_genuine < reached_ ||
-                        std::any_of(links.begin(), links.end(), is_better);
+  const bool bettered =
+      role_.epoch < owned_in || *role_.last_genuine < reached_ || std::any_of(links.begin(), links.end(), is_better);
   const bool alone = links.size() > 1 && AllHaveShown(now, links);
   using enum mailbox::Skipping;
   const mailbox::Skipping skipping = role_.holes.skipping;

@@ -29,8 +29,9 @@ class History {
 
   // Begins to read the copy at `link`, and returns the number to read on from.
   DeliveryNumber Open(const Link& link);
-  // Decides from what every node says whether that copy has the last word.
-  void Compare(Instant now, std::span<const Link> links);
+  // Decides from what every node says whether that copy has the last word. `owned_in` is the latest epoch that has
+  // answered an Attach: one that was only announced may have left no state.
+  void Compare(Instant now, std::span<const Link> links, Epoch owned_in);
   // The copy's mailbox is committed up to here. Returns whether that takes in deliveries that we were never given.
   bool OnCommitted(DeliveryNumber committed);
 
@@ -50,7 +51,6 @@ class History {
 
   DeliveryNumber reached_;                // the last genuine delivery given, or committed by another instance
   Epoch latest_epoch_;                    // known to have made one of those
-  Epoch latest_opened_;                   // of any copy, whether or not it had a delivery for us
   DeliveryNumber last_settled_;           // of those on which every copy agrees
   std::optional<Epoch> unsettled_epoch_;  // of the store that the later ones came from
   bool rewound_ = false;                  // to last_settled_, so that anything may now come again

@@ -41,7 +41,7 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
     Leave(now);
     Attach(*link, instance);
   }
-  if (!attached_) history_.Compare(now, links);
+  if (!attached_) history_.Compare(now, links, owned_in_);
   // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
   if (!attached_ && is_candidate()) return;
   // A successor that found a checkpoint here would never learn of a loss that this instance has not yet heard of.

@@ -107,6 +107,16 @@ TEST_F(Salvage, LaterEpochThatHadNothingToGiveStillOutranksATail) {
   EXPECT_THAT(Messages(), IsEmpty());
 }
 
+TEST_F(Salvage, ResumptionThatDiedBeforeItWroteAnythingOutranksNothing) {
+  state.ArriveBehindHole(id, "#2");
+  Reboot(0);
+  a().Serve(now, kFirst, {2}, state.log);
+  a().gate_shut = true;
+  Run(100ms);
+  ComeBack(0, state.log, kLonePrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#2"));
+}
+
 TEST_F(Salvage, MessagesThatWereNotYetMarkedAsSettledStandIfNoSuccessorIsKnownOf) {
   Settle();
   ComeBack(0, With(state.log, "#1"), {.own = true});

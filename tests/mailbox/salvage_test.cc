@@ -114,6 +114,7 @@ TEST_F(Salvage, ResumptionThatDiedBeforeItWroteAnythingOutranksNothing) {
   a().gate_shut = true;
   Run(100ms);
   ComeBack(0, state.log, kLonePrimary);
+  Run(2s);  // The library first waits for the later epoch.
   EXPECT_THAT(Messages(), ElementsAre("#2"));
 }
 

@@ -34,9 +34,14 @@ used 25% of the link (307 MB in 10 s): one such batch takes 4.2 ms to serialise,
 **A link that is nearly full.** With live traffic at 90% of a capped link, a mate took 10 s to catch up in one drill, and in
 another had not after 22 s. We suspected the pacer, but its unit test shows it taking what is left. The snapshot had long
 been sent. What remained was the backlog of the live log from a burst, which drains only at the spare rate, and which told of
-messages that had all been consumed. So the mate now starts again once it is too late to be a standby and its backlog is twice the size of a
-new snapshot. That is the journal's rule for compaction. The same two drills then took 4.0 s, for 3.4 s of which the application
-was not reading, and 1.3 s. An abandoned catch-up also no longer lengthens the mate's probation: it had held up nobody.
+messages that had all been consumed. So a mate that is too late to be a standby now starts again once its backlog is twice
+the size of a new snapshot. That is the journal's rule for compaction. An abandoned catch-up also no longer lengthens the
+mate's probation: it had held up nobody.
+
+At first the rule acted at once, and that was a mistake. On a link with a round trip of 60 ms, TCP's slow start alone makes
+such a backlog, and each new connection began it again: the mate never caught up. Now the first attempt may be late for a
+second, and each further one for twice as long. The two drills take 4.1 s, for 3.4 s of which the application is not
+reading, and 2.6 s. With 9 MB that stay held and about 8 Mbit/s to spare, it takes 9.4 s, as it should.
 
 Beside its payload, a message costs the link 32 bytes inbound and up to 90 outbound: a quarter more at the rated load. By
 our count, variable-length integers would save about a tenth of the link. That would be a second format, to be negotiated
@@ -47,6 +52,11 @@ busy. On our virtual machines it drops to about 250 MB/s after 2 GB, with the ma
 is as slow for any program there, so we take it for the host's page faults. We tried prefetching the payloads, and holding
 back the journal's snapshot while the mate's could use the loop. Seconds to redundancy with 1 GB, the mean of eight runs on
 six machines: 1.76 as it is, 1.73 prefetching, 1.64 holding back, 1.57 with both. Runs differ by more than that, and neither was kept.
+
+When 4 GB of holes fill before the mate has them, each message is restated as it is assembled, faster than the mate takes it.
+At 64 MB of backlog the catch-up is abandoned, and it ends only once the queues have shrunk. Writing four times as much to the link in
+a turn cut the abandoned attempts from 22 in six runs to 6, but not the time: 16.1 s against 16.7. Making the peers wait for
+the mate might, but that is just what a catch-up must not do.
 
 **What remains.** From the drop of the mate until the journal's snapshot is whole, the oldest held payloads have one
 copy. That is milliseconds at rated load and seconds with full windows. A crash in that time is salvaged and reported,

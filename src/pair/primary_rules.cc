@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kCandidateBacklogLimit = 64 * kMiB;
 constexpr Duration kCandidatePatience = 10s;  // without one acknowledgement; the transfer as a whole has no limit
+constexpr Duration kLatenessBorneAtFirst = 1s;
 constexpr Duration kRestAfterAbandoning = 500ms;
 constexpr Duration kSwitchoverPatience = 2s;
 constexpr Duration kForgivenAfter = 60s;
@@ -19,6 +20,8 @@ PrimaryRules::PrimaryRules(const Context& context)
     : context_(context),
       behind_at_(context.watch.awake()),
       admitted_at_(context.watch.awake()),
+      lateness_borne_(kLatenessBorneAtFirst),
+      prompt_at_(context.watch.awake()),
       journal_id_(record().journal.id),
       next_journal_id_(context.random.Next()),
       unhindered_at_(context.watch.awake()) {
@@ -40,6 +43,7 @@ void PrimaryRules::Step(const Progress& progress) {
 
 // Admission, step one: once a follower has the snapshot and keeps up, gate output on it.
 void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& follower) {
+  if (!follower || follower->delay <= context_.config.slow_standby) prompt_at_ = context_.watch.awake();
   if (!follower || Dismisses(follower->incarnation)) return;
   if (IsHopeless(*follower)) {
     context_.log.Write(Severity::kWarning, "catch_up_abandoned",
@@ -47,6 +51,7 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
     Dismiss(follower->incarnation);
     behind_at_ = context_.watch.awake();
     closed_until_ = context_.watch.awake() + kRestAfterAbandoning;
+    lateness_borne_ = Doubled(lateness_borne_);
     return;
   }
   const bool keeps_up = follower->linked && follower->has_snapshot &&
@@ -61,9 +66,11 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
 }
 
 // A backlog drains only at the link's spare rate, and mostly tells of messages that have long since been consumed. Once
-// it is larger than a new snapshot, starting again is the shorter way.
+// it is larger than a new snapshot, starting again is the shorter way. But a new connection is slow at first, and may
+// only need more time. Each attempt gets twice as much, so that one ends on any link that has room.
 bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
-  const bool outrun = candidate.delay > context_.config.slow_standby && candidate.backlog > 2 * candidate.snapshot_size;
+  const bool outrun =
+      context_.watch.AwakeSince(prompt_at_) > lateness_borne_ && candidate.backlog > 2 * candidate.snapshot_size;
   return outrun || candidate.backlog > kCandidateBacklogLimit || candidate.delay > kCandidatePatience;
 }
 
@@ -73,6 +80,7 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
   if (record().standby && !admitted_) {
     admitted_ = true;
     admitted_at_ = context_.watch.awake();
+    lateness_borne_ = kLatenessBorneAtFirst;
     context_.log.Write(Severity::kInfo, "protected", "The standby is in sync: the pair is protected.");
   }
 

@@ -77,6 +77,8 @@ class PrimaryRules {
   Duration probation_{};
   Instant behind_at_;
   Instant admitted_at_;
+  Duration lateness_borne_;  // for so long a candidate may be too late to be a standby
+  Instant prompt_at_;
   Instant closed_until_ = kLongAgo;
 
   uint64_t journal_id_;

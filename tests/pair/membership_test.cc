@@ -301,7 +301,7 @@ TEST_F(Pair, StandbyDroppedForAMomentsSlownessServesProbation) {
 TEST_F(Pair, CatchUpStartsAgainOnlyOnceANewSnapshotIsShorterThanTheBacklog) {
   b_ = std::make_unique<Machine>(world_, Side::kB);
   b_->lag = {.delay = 1s, .backlog = 10 * kMiB, .snapshot_size = 100 * kMiB};
-  Run(1s);
+  Run(2s);
   const Incarnation candidate = b_->membership.self().incarnation;
   ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
   EXPECT_FALSE(a_->membership.primary()->Dismisses(candidate));
@@ -309,6 +309,18 @@ TEST_F(Pair, CatchUpStartsAgainOnlyOnceANewSnapshotIsShorterThanTheBacklog) {
   b_->lag.snapshot_size = kMiB;
   Run(1ms);
   EXPECT_TRUE(a_->membership.primary()->Dismisses(candidate));
+}
+
+TEST_F(Pair, CatchUpEndsOnALinkWhoseEveryConnectionIsSlowAtFirst) {
+  int attempts = 0;
+  do {
+    b_ = std::make_unique<Machine>(world_, Side::kB);
+    b_->lag = {.delay = 1s, .backlog = kMiB};
+    Run(3s);
+    b_->lag = {};
+    Run(1s);
+  } while (++attempts < 5 && RoleOf(b_) != Role::kStandby);
+  EXPECT_EQ(attempts, 3);
 }
 
 TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheJournalIsOptional) {

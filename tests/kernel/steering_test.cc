@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "host/kernel/interface.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -73,6 +74,18 @@ TEST_P(SteeringTest, HandingAnAddressBackLosesNoPacket) {
   EXPECT_TRUE(Eventually([&] { return !Has(b_, kA); }));
   EXPECT_TRUE(Has(b_, kB));
   PeerReaches(at_a_, kA);
+}
+
+TEST_P(SteeringTest, AddressReceivesAsSoonAsItHasBeenAdded) {
+  a_.Enter();
+  auto interface = Interface::Open("eth0");
+  const IpNetwork network = ConfigOf(Side::kA).service[0].front();
+  for (int count = 0; count < 50; ++count) {
+    ASSERT_TRUE(interface->AddAddress(network).ok());
+    Send(at_a_, kA, kA);
+    ASSERT_EQ(Count(at_a_, 1), 1);
+    ASSERT_TRUE(interface->RemoveAddress(network.address).ok());
+  }
 }
 
 TEST_P(SteeringTest, AddressThatWasGivenUpIsNotClaimedWhileItLingers) {

@@ -8,7 +8,9 @@
 #include <sys/ioctl.h>
 
 #include <cstring>
+#include <thread>
 
+#include "host/system/clock.h"
 #include "host/system/errors.h"
 
 namespace hitless::host::kernel {
@@ -18,6 +20,7 @@ namespace {
 constexpr uint64_t kResolutionIntervalMs = 40;
 constexpr uint32_t kResolutionAttempts = 25;
 constexpr uint32_t kResolutionQueue = 4 * kMiB;
+constexpr Duration kLocalRouteWithin = 20ms;  // an interface that is down never gets one
 
 uint8_t AddressFamily(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }
 
@@ -81,14 +84,9 @@ absl::StatusOr<Interface> Interface::Open(const std::string& name) {
   return Interface(name, index, std::move(socket));
 }
 
-int Interface::Request(Message& message, std::vector<IpNetwork>* addresses) {
-  struct Listing {
-    int index;
-    std::vector<IpNetwork>* addresses;
-  } listing{index_, addresses};
-  const auto collect = [](const nlmsghdr* entry, void* data) {
-    const auto& into = *static_cast<Listing*>(data);
-    if (const auto address = AddressIn(entry, into.index)) into.addresses->push_back(*address);
+int Interface::Request(Message& message, OnEntry on_entry) {
+  const auto relay = [](const nlmsghdr* entry, void* data) {
+    (*static_cast<OnEntry*>(data))(entry);
     return MNL_CB_OK;
   };
 
@@ -99,7 +97,7 @@ int Interface::Request(Message& message, std::vector<IpNetwork>* addresses) {
     const ssize_t size = mnl_socket_recvfrom(socket_.get(), buffer.data(), buffer.size());
     if (size < 0) return errno;
     if (reinterpret_cast<nlmsghdr*>(buffer.data())->nlmsg_seq != sequence_) continue;  // the rest of a broken dump
-    const int result = mnl_cb_run(buffer.data(), size, sequence_, 0, addresses ? +collect : nullptr, &listing);
+    const int result = mnl_cb_run(buffer.data(), size, sequence_, 0, relay, &on_entry);
     if (result != MNL_CB_OK) return result == MNL_CB_STOP ? 0 : errno;
   }
 }
@@ -107,8 +105,22 @@ int Interface::Request(Message& message, std::vector<IpNetwork>* addresses) {
 absl::Status Interface::AddAddress(const IpNetwork& network) {
   auto message = Message::About(network, index_, RTM_NEWADDR, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL);
   const int error = Request(message);
+  if (error == 0 && network.address.family() == Family::kIpv6) AwaitLocalRoute(network.address);
   if (error == 0 || error == EEXIST) return absl::OkStatus();
   return SystemError("add " + network.ToString() + " to " + name_, error);
+}
+
+// Linux leaves a new IPv6 address's route to a worker thread, and drops the packets that come before that has run.
+void Interface::AwaitLocalRoute(const IpAddress& address) {
+  for (const Instant give_up = Now() + kLocalRouteWithin; Now() < give_up; std::this_thread::sleep_for(50us)) {
+    Message lookup(RTM_GETROUTE, NLM_F_ACK, rtmsg{.rtm_family = AF_INET6, .rtm_dst_len = 128});
+    mnl_attr_put(lookup.get(), RTA_DST, address.bytes().size(), address.bytes().data());
+    bool local = false;
+    Request(lookup, [&](const nlmsghdr* route) {
+      local = static_cast<const rtmsg*>(mnl_nlmsg_get_payload(route))->rtm_type == RTN_LOCAL;
+    });
+    if (local) return;
+  }
 }
 
 absl::Status Interface::RemoveAddress(const IpAddress& address) {
@@ -117,7 +129,9 @@ absl::Status Interface::RemoveAddress(const IpAddress& address) {
   for (int attempt = 0; attempt < 10 && error == EINTR; ++attempt) {
     Message list(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AddressFamily(address.family())});
     present.clear();
-    error = Request(list, &present);
+    error = Request(list, [&](const nlmsghdr* entry) {
+      if (const auto network = AddressIn(entry, index_)) present.push_back(*network);
+    });
   }
   for (const IpNetwork& network : present) {
     if (network.address != address || error != 0) continue;

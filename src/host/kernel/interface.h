@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -34,8 +35,10 @@ class Interface {
   class Message;
 
   Interface(std::string name, int index, Socket socket);
-  // Returns an errno. `addresses` collects what a dump lists for this interface.
-  int Request(Message& message, std::vector<IpNetwork>* addresses = nullptr);
+  using OnEntry = std::function<void(const nlmsghdr*)>;
+  int Request(
+      Message& message, OnEntry on_entry = [](const nlmsghdr*) {});  // returns an errno
+  void AwaitLocalRoute(const IpAddress& address);
 
   std::string name_;
   int index_;

@@ -121,11 +121,11 @@ void Gateway::SendHeartbeat(pair::Network network, ByteView heartbeat) {
 
 void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   HITLESS_ASSERT(arbiter_);
-  arbiter_->Ask(request, [this, id = request.id](absl::StatusOr<pair::Reading> reading) {
-    const pair::ArbiterReply reply = {id, reading.ok() ? std::optional(*reading) : std::nullopt};
-    loop_.Post([this, reply] { node_.OnArbiterReply(Now(), reply); });
-    if (!reading.ok())
-      log_.Write(Severity::kWarning, "arbiter_request_failed", std::string(reading.status().message()));
+  arbiter_->Ask(request, [this, request](absl::StatusOr<pair::Reading> reading) {
+    loop_.Post([this, request, reading = std::move(reading)] {
+      if (!reading.ok()) complaints_.OnFailure(Now(), request, reading.status());
+      node_.OnArbiterReply(Now(), {request.id, reading.ok() ? std::optional(*reading) : std::nullopt});
+    });
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/arbiter/arbiter.h"
+#include "host/daemon/arbiter_complaints.h"
 #include "host/heartbeat_socket.h"
 #include "host/journal/journal.h"
 #include "host/kernel/kernel.h"
@@ -73,6 +74,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   Instant heard_until_ = kLongAgo;
   Instant engine_ran_at_ = kLongAgo;
+  ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;
   node::Node node_;

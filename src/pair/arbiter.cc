@@ -71,7 +71,7 @@ void Arbiter::NoteFailure() {
 
 void Arbiter::OnReply(const ArbiterReply& reply) {
   const bool was_swap = swap_ && swap_->id == reply.id;
-  if (!was_swap && !(read_ && read_->id == reply.id)) return;
+  if (!was_swap && !(read_ && read_->id == reply.id)) return OnLateReply(reply);
   const Pending request = *std::exchange(was_swap ? swap_ : read_, std::nullopt);
   if (!reply.reading) {
     if (was_swap) swap_failed_at_ = watch_.now();
@@ -98,6 +98,14 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
     }
     stray_ = reading;
   }
+}
+
+// An arbiter that a whole fleet has fallen upon answers everything late. A node that waited for a prompt answer would
+// go on asking, and help to keep it that slow. So a late one counts, if all that it does is to continue what we trust.
+void Arbiter::OnLateReply(const ArbiterReply& reply) {
+  if (!reply.reading || !reply.reading->record || !record() || stray_) return;
+  const Reading& reading = *reply.reading;
+  if (reading.arbiter == trusted_.arbiter && reading.record->arbiter == reading.arbiter) Learn(reading);
 }
 
 bool Arbiter::Continues(const Reading& reading, const Pending& request) const {

@@ -59,6 +59,7 @@ class Arbiter {
   Pending Begin();
   void Expire(std::optional<Pending>& pending);
   void NoteFailure();
+  void OnLateReply(const ArbiterReply& reply);
   bool Continues(const Reading& reading, const Pending& request) const;
   uint64_t sequence() const { return record() ? record()->sequence : 0; }
 

@@ -157,6 +157,25 @@ TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
   EXPECT_EQ(RoleOf(b_), Role::kRetired);
 }
 
+TEST_F(Pair, StandbyTakesOverOnAnAnswerThatComesAfterItHasAskedAgain) {
+  a_->running = b_->reaches_arbiter = false;
+  Run(3 * b_->config.arbiter_timeout);
+  const auto swap = std::find_if(b_->delayed.begin(), b_->delayed.end(), [](auto& each) { return each.replacement; });
+  world_.Apply(*swap);
+  b_->arbiter.OnReply({swap->id, world_.store});
+  Run(1ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(Pair, LateAnswerFromAnotherStoreIsIgnored) {
+  const Reading before = b_->arbiter.reading();
+  Reading other = before;
+  other.arbiter = other.record->arbiter = 2;
+  ++other.record->sequence;
+  b_->arbiter.OnReply({0, other});
+  EXPECT_EQ(b_->arbiter.reading(), before);
+}
+
 TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
   EXPECT_LE(TimeTakeover(), a_->config.suspect_after + 3ms);
   EXPECT_LT(a_->membership.fence(), world_.now);

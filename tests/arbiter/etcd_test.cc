@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
+#include "host/arbiter/etcd_cluster.h"
 #include "host/arbiter/etcd_store.h"
 #include "host/system/clock.h"
 #include "servers.h"
@@ -32,6 +34,28 @@ TEST(Etcd, SwapGetsPastStuckReadsAndAFrozenMember) {
     etcd.Signal(member, SIGCONT);
     std::this_thread::sleep_for(500ms);
   }
+}
+
+// The first swap is forwarded to the frozen leader and lost. Nobody has to ask a third time.
+TEST(Etcd, SwapThatIsRepeatedDuringAnElectionLandsWhenThatEnds) {
+  Etcd etcd(3, /*tls=*/false, "--heartbeat-interval 10 --election-timeout 300 --pre-vote");
+  etcd.Start();
+  const auto arbiter = Must(Connect(etcd.ConfigFor("pair")));
+  const pair::Reading reading = Must(arbiter->Read());
+  etcd.Signal(etcd.Leader(), SIGSTOP);
+  arbiter->Ask({0, reading, RecordOfEpoch(1)}, [](auto) {});
+  EXPECT_EQ(Must(TrySwap(*arbiter, reading, RecordOfEpoch(1))).record, RecordOfEpoch(1));
+}
+
+TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {
+  std::atomic<int> asked = 0;
+  EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}});
+  cluster.Ask(
+      1ms, [&](EtcdMember&, EtcdMember::Done) { ++asked; }, [](auto) {});
+  std::this_thread::sleep_for(250ms);
+  EXPECT_EQ(asked, 2);
+  std::this_thread::sleep_for(500ms);
+  EXPECT_EQ(asked, 3);
 }
 
 TEST(Etcd, MemberWithoutAMajorityAnswersNoRead) {

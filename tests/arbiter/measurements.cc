@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "host/system/clock.h"
+#include "pair/config.h"
 #include "servers.h"
 
 namespace hitless::host::arbiter {
@@ -72,6 +73,63 @@ TEST(Measure, DISABLED_SwapsAsEachMemberFreezes) {
     etcd.Signal(member, SIGCONT);
     std::this_thread::sleep_for(1s);
   }
+}
+
+// Asks as a standby does: from its suspicion onwards, again after each failure or timeout.
+Duration TimeTakeover(Arbiter& arbiter, const pair::Reading& reading) {
+  const pair::Config node;
+  const Instant start = Now();
+  const pair::Record record = RecordOfEpoch(reading.record ? reading.record->epoch.value + 1 : 1);
+  const auto landed = std::make_shared<std::atomic<bool>>(false);
+  for (std::this_thread::sleep_for(node.suspect_after);; std::this_thread::sleep_for(10ms)) {
+    const auto failed = std::make_shared<std::atomic<bool>>(false);
+    arbiter.Ask({0, reading, record}, [landed, failed](auto result) { *(result.ok() ? landed : failed) = true; });
+    for (const Instant expiry = Now() + node.arbiter_timeout; !*failed && Now() < expiry;) {
+      std::this_thread::sleep_for(5ms);
+      if (*landed) return Now() - start;
+    }
+  }
+}
+
+TEST(Measure, DISABLED_TakeoverAsTheLeaderFreezes) {
+  for (const char* timers :
+       {"--heartbeat-interval 100 --election-timeout 1000", "--heartbeat-interval 25 --election-timeout 250 --pre-vote",
+        "--heartbeat-interval 10 --election-timeout 150 --pre-vote"}) {
+    Etcd etcd(3, /*tls=*/true, timers);
+    etcd.Start();
+    const auto arbiter = Must(Connect(etcd.ConfigFor("pair")));
+    std::vector<Duration> samples;
+    while (samples.size() < 25) {
+      std::this_thread::sleep_for(3s);  // for what was stuck to time out
+      const pair::Reading reading = Must(arbiter->Read());
+      const size_t leader = etcd.Leader();
+      etcd.Signal(leader, SIGSTOP);
+      samples.push_back(TimeTakeover(*arbiter, reading));
+      etcd.Signal(leader, SIGCONT);
+    }
+    Report(timers, samples);
+  }
+}
+
+// Run it on few cores, so that etcd is the limit.
+TEST(Measure, DISABLED_CrowdTakesOverAsAFollowerFreezes) {
+  Etcd etcd(3, /*tls=*/true, "--heartbeat-interval 10 --election-timeout 150 --pre-vote");
+  etcd.Start();
+  std::vector<std::unique_ptr<Arbiter>> clients;
+  std::vector<pair::Reading> readings;
+  while (clients.size() < 300) {
+    clients.push_back(Must(Connect(etcd.ConfigFor(fmt::format("pair-{}", clients.size())))));
+    readings.push_back(Must(clients.back()->Read()));
+  }
+  std::this_thread::sleep_for(8s);  // for the connections to be warmed
+  etcd.Signal((etcd.Leader() + 1) % 3, SIGSTOP);
+  std::vector<Duration> samples(clients.size());
+  std::vector<std::jthread> pairs;
+  for (size_t index = 0; index < clients.size(); ++index) {
+    pairs.emplace_back([&, index] { samples[index] = TimeTakeover(*clients[index], readings[index]); });
+  }
+  pairs.clear();
+  Report("300 pairs", samples);
 }
 
 }  // namespace

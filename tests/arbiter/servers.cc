@@ -6,6 +6,8 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <fstream>
+
 #include "host/arbiter/store.h"
 #include "host/system/entropy.h"
 
@@ -74,7 +76,7 @@ Config Embedded::ConfigFor(const std::string& pair) const {
   return config;
 }
 
-Etcd::Etcd(size_t members, bool tls) : tls_(tls), members_(members) {
+Etcd::Etcd(size_t members, bool tls, std::string timers) : tls_(tls), timers_(std::move(timers)), members_(members) {
   if (tls) Run(fmt::format(kMakeCertificates, host_));
 }
 
@@ -96,8 +98,8 @@ void Etcd::Start() {
   for (size_t member = 0; member < members_.size(); ++member) {
     const std::string command = fmt::format(
         "cd {0} && exec etcd {1} --listen-peer-urls http://{2}:{3} --listen-client-urls {4} "
-        "--advertise-client-urls {4} --heartbeat-interval 30 --election-timeout 300 --bcrypt-cost 4 {5} 2>>log",
-        folder_.string(), Membership(member), host_, 12380 + 10 * member, ClientUrl(member),
+        "--advertise-client-urls {4} {5} --bcrypt-cost 4 {6} 2>>log",
+        folder_.string(), Membership(member), host_, 12380 + 10 * member, ClientUrl(member), timers_,
         tls_ ? "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth" : "");
     members_[member] = fork();
     if (members_[member] != 0) continue;
@@ -112,6 +114,16 @@ void Etcd::Start() {
 }
 
 void Etcd::Signal(size_t member, int signal) const { kill(members_.at(member), signal); }
+
+size_t Etcd::Leader() const {
+  Run(Etcdctl() + "endpoint status --cluster | grep '^[^,]*,[^,]*,[^,]*,[^,]*, true' | cut -d, -f1 >leader");
+  std::string url;
+  std::ifstream(folder_ / "leader") >> url;
+  for (size_t member = 0; member < members_.size(); ++member) {
+    if (ClientUrl(member) == url) return member;
+  }
+  throw std::runtime_error("etcd has no leader");
+}
 
 void Etcd::Kill() {
   for (pid_t& member : members_) {

@@ -50,7 +50,8 @@ class Embedded : public Server, EventLog {
 
 class Etcd : public Server {
  public:
-  explicit Etcd(size_t members = 1, bool tls = false);
+  explicit Etcd(size_t members = 1, bool tls = false,
+                std::string timers = "--heartbeat-interval 30 --election-timeout 300");
   ~Etcd() override { Kill(); }
 
   void Start() override;
@@ -59,6 +60,7 @@ class Etcd : public Server {
   Config ConfigFor(const std::string& pair) const override;
 
   void Signal(size_t member, int signal) const;
+  size_t Leader() const;
   std::string Etcdctl() const;  // the command, with what it needs to connect
 
  private:
@@ -66,6 +68,7 @@ class Etcd : public Server {
   std::string Membership(size_t member) const;
 
   const bool tls_;
+  const std::string timers_;
   std::string token_ = "first";
   std::vector<pid_t> members_;
 };

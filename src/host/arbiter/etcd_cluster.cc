@@ -17,6 +17,8 @@ using Json = nlohmann::json;
 constexpr Duration kWarmEvery = 20s;  // to twice that: well within a token's five minutes, and a firewall's memory
 constexpr int kWarmConnections = 2;   // to each member: one for a read that is stuck, and one for the swap
 constexpr Duration kFirstWarmWithin = 5s;
+// If a majority is silent, etcd is busy or cannot answer at all, and asking the others at once only makes it busier.
+constexpr Duration kPatienceWithMajority = 500ms;
 
 // So that gateways which started together do not all come together.
 Duration RandomUpTo(Duration longest) { return Duration(RandomNumber() % longest.count()); }
@@ -75,7 +77,8 @@ void EtcdCluster::Ask(Duration patience, Attempt attempt, EtcdMember::Done done)
 void EtcdCluster::TryNext(const std::shared_ptr<Call>& call) {
   if (!call->done || call->started == members_.size()) return;
   const size_t member = (call->first + call->started++) % members_.size();
-  loop_.After(call->patience, [this, call] { TryNext(call); });
+  const bool asked_majority = call->started > members_.size() / 2;
+  loop_.After(asked_majority ? kPatienceWithMajority : call->patience, [this, call] { TryNext(call); });
   call->attempt(members_[member],
                 [this, call, member](absl::StatusOr<Json> result) { OnAttemptEnded(call, member, std::move(result)); });
 }

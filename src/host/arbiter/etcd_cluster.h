@@ -15,7 +15,7 @@ class EtcdCluster {
   static absl::Status Check(const Config& config);
   explicit EtcdCluster(const Config& config);
 
-  // From any thread. Another member joins in whenever one fails, and after each `patience`.
+  // From any thread. Another member joins in whenever one fails, and up to a majority after each `patience`.
   void Ask(Duration patience, Attempt attempt, EtcdMember::Done done);
   // Soon after the first answer, sends every member `read` now and then, which keeps connections and the token alive.
   void KeepWarm(std::string read);

@@ -1,5 +1,6 @@
 #include "host/arbiter/etcd_member.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
@@ -41,23 +42,35 @@ uint64_t NumberAt(const Json& object, const char* path) {
 }
 
 void EtcdMember::Transact(std::string transaction, Done done) {
-  PostLoggedIn({url_ + kTransactPath, std::move(transaction)}, std::move(done));
+  PostLoggedIn({url_ + kTransactPath, transaction}, [this, transaction, done](absl::StatusOr<Json> result) {
+    // An election fails the reads that were waiting for it, at the very moment when they could be answered.
+    absl::EndsWith(result.status().message(), "leader changed") ? Transact(transaction, done) : done(std::move(result));
+  });
 }
 
 void EtcdMember::Poll(std::string read, Done done) {
-  if (std::exchange(polling_, true)) return done(absl::UnavailableError(url_ + ": an earlier read is unanswered"));
+  if (std::exchange(polling_, true)) return done(Silence());
   Transact(std::move(read), [this, done = std::move(done)](absl::StatusOr<Json> result) {
     polling_ = false;
+    if (awaiting_poll_) std::exchange(awaiting_poll_, nullptr)(result.status());
     done(std::move(result));
   });
 }
+
+// Only the latest caller waits, so that an election does not end in a burst of swaps that say the same.
+void EtcdMember::AwaitPoll(std::string read, std::function<void(absl::Status)> done) {
+  if (!polling_) Poll(std::move(read), [](absl::StatusOr<Json>) {});
+  if (const auto earlier = std::exchange(awaiting_poll_, std::move(done))) earlier(Silence());
+}
+
+absl::Status EtcdMember::Silence() const { return absl::UnavailableError(url_ + ": no answer yet"); }
 
 void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, int reads_left) {
   // It may take more than one read, since another request can be quicker to the connection that a read has opened.
   const auto read_and_retry = [this, make, read, done, reads_left] {
     if (reads_left == 0) return done(absl::UnavailableError(url_ + ": it keeps no connection open"));
-    Poll(read, [this, make, read, done, reads_left](absl::StatusOr<Json> result) {
-      if (!result.ok()) return done(result);
+    AwaitPoll(read, [this, make, read, done, reads_left](absl::Status status) {
+      if (!status.ok()) return done(status);
       in_doubt_ = false;
       TransactKnowingCluster(make, read, done, reads_left - 1);
     });

@@ -33,6 +33,8 @@ class EtcdMember {
   void TransactKnowingCluster(Make make, std::string read, Done done, int reads_left = 4);
 
  private:
+  void AwaitPoll(std::string read, std::function<void(absl::Status)> done);  // the one under way, or else a new one
+  absl::Status Silence() const;
   void PostLoggedIn(HttpRequest request, Done done);
   void DoubtToken();
   void LogIn(std::function<void(absl::Status)> done);
@@ -45,6 +47,7 @@ class EtcdMember {
   std::vector<std::function<void(absl::Status)>> awaiting_login_;
   Instant doubted_at_ = kLongAgo;
   bool polling_ = false;
+  std::function<void(absl::Status)> awaiting_poll_;
   bool in_doubt_ = false;  // the latest swap has had no answer, and no read has been answered for its sake since
 };
 

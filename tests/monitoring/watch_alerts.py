@@ -1,6 +1,8 @@
 #!/usr/bin/python3
 """Runs a drill of long troubles beside a real Prometheus, and checks that the right alerts fire and then end.
 
+Every query of the dashboard must also be accepted, and find data.
+
     sudo tests/monitoring/watch_alerts.py build/bin
 
 It takes six minutes, because the rules are used as shipped. So `make test` leaves it out.
@@ -8,6 +10,7 @@ It takes six minutes, because the rules are used as shipped. So `make test` leav
 
 import contextlib
 import json
+import math
 import subprocess
 import sys
 import tempfile
@@ -58,9 +61,17 @@ class Prometheus(subprocess.Popen):
         super().__init__([*self._enter, "prometheus", *options])
 
     def firing(self):
-        query = ["promtool", "query", "instant", "-o", "json", "http://127.0.0.1:9090", 'ALERTS{alertstate="firing"}']
-        answer = subprocess.run(self._enter + query, capture_output=True, text=True).stdout
-        return {sample["metric"]["alertname"] for sample in json.loads(answer or "[]")}
+        return {sample["metric"]["alertname"] for sample in self._query("instant", 'ALERTS{alertstate="firing"}')}
+
+    def draws_a_line(self, query):
+        """Whether a panel that shows the last ten minutes would have a number to draw."""
+        lines = self._query("range", query, f"--start={time.time() - 600}", "--step=5s")
+        return any(math.isfinite(float(value)) for line in lines for _, value in line["values"])
+
+    def _query(self, kind, query, *options):
+        """Nothing, if Prometheus refuses the query or is not up yet."""
+        command = ["promtool", "query", kind, "-o", "json", *options, "http://127.0.0.1:9090", query]
+        return json.loads(subprocess.run(self._enter + command, capture_output=True, text=True).stdout or "[]")
 
 
 def _watch(drill, prometheus):
@@ -85,12 +96,17 @@ def main(programs):
         prometheus = running.enter_context(Prometheus(folder, network))
         running.callback(prometheus.terminate)
         fired, firing = _watch(drill, prometheus)
+        queries = shipped.dashboard_queries()
+        blank = [query for query in queries if not prometheus.draws_a_line(query)]
 
     failures = [f"{alert} did not fire." for alert in _MUST_FIRE - fired]
     failures += [f"{alert} fired for no reason." for alert in fired - _MUST_FIRE - _MAY_FIRE]
     failures += [f"{alert} outlasted its trouble." for alert in firing & _MUST_FIRE_AND_END]
+    failures += [f"The dashboard draws nothing for {query}" for query in blank]
     failures += ["The drill failed."] if drill.returncode else []
-    print("\n".join(failures) or "The right alerts fired.")
+    print(
+        "\n".join(failures) or f"The right alerts fired, and all {len(queries)} of the dashboard's queries found data."
+    )
     return bool(failures)
 
 

@@ -3,6 +3,7 @@
 PRESET ?= release
 BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
+COMPILE = cmake --build $(BUILD) -j $(JOBS)
 CTEST = ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
@@ -11,7 +12,7 @@ SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
 all: setup
 	cmake --preset $(PRESET)
-	cmake --build $(BUILD) -j $(JOBS)
+	$(COMPILE)
 
 setup:
 	@tools/setup.sh
@@ -20,10 +21,19 @@ demo: all
 	$(BUILD)/bin/hitless-drill drill/demo.toml --scale auto --html $(BUILD)/demo.html
 	@echo "The report, with its plots: file://$(abspath $(BUILD)/demo.html)"
 
-# The drills run in real time, so they wait until the tests that keep a core busy are done.
-test: all
-	$(CTEST) --label-exclude drills
-	$(CTEST) --label-regex drills
+# The tests labelled `waits`, such as the drills, run in real time, so none that keeps a core busy runs beside them. But a
+# small machine plays them one by one and is mostly idle meanwhile, so there the other tests are compiled in the gaps.
+test: setup
+	cmake --preset $(PRESET)
+ifneq ($(filter 1 2 3 4 5,$(JOBS)),)
+	$(COMPILE) --target programs
+	tools/in-the-gaps.sh '$(COMPILE) --target all build_fuzzers' $(CTEST) --label-regex waits
+	$(COMPILE)
+else
+	$(COMPILE)
+	$(CTEST) --label-regex waits
+endif
+	$(CTEST) --label-exclude waits
 
 # These measure what docs/results/ lacks for this commit, and rewrite the tables. BENCH holds options of hitless-bench.
 bench stalls held acceptance: all

@@ -36,6 +36,16 @@ Two more savings were tried and left:
   explained. A suite that fails now and then is worse than a slow one.
 - *The fuzzers at `-O0`* build faster (the engine in 16 s instead of 41), but would try fewer inputs in their few seconds.
 
+**Later: compile while the drills wait.** With 88 tests it took 16 min 53 s: 302 s to build, 149 s to build the fuzzers, 258 s for
+the other tests and 298 s for the drills, during which both cores were mostly idle. No one file stood out; the dearest took 43 s.
+So a small machine now builds only the programs first, and compiles the tests and the fuzzers at idle priority while the drills
+play. That gave 13 min 18 s. Three more suites that mostly wait joined the drills, which gave **12 min 40 s**, with no test or
+compiler option changed. A large machine gains little from it, and builds everything first as before.
+
+The first of those two runs failed, though not in the gaps: handing an IPv6 address back lost one packet, as it then did in 10 of
+200 tries. Linux adds a new IPv6 address's local route from a worker thread, and we announced the address before that had run.
+The gateway now waits for the route, and lost none in 200.
+
 ## The unit's privileges
 
 `systemd-analyze security` says what a unit forbids, and not whether the program still works, least of all one that
@@ -88,5 +98,4 @@ In a real drill under Debian's Prometheus (`tests/monitoring/watch_alerts.py`), 
 
 The script's first list of what should fire forgot the last. The rule was right.
 
-The last timing of `make test`, from a clean clone: on two cores with an empty compiler cache, all 88 tests passed in
-16 min 31 s, while other work ran on the machine's other cores. On 32 cores it takes about 5 minutes.
+At the end of that drill, the same Prometheus is asked each of the dashboard's 31 queries. It accepted all, and each had numbers to draw.

@@ -5,7 +5,7 @@ function(hitless_drill name workload)
   add_test(NAME drills/${name}
     COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/hitless-drill ${CMAKE_CURRENT_SOURCE_DIR}/${workload}.toml ${ARGN}
             --cores 0)  # Several run at once, and would all reserve the same ones.
-  set_tests_properties(drills/${name} PROPERTIES LABELS drills PROCESSORS 3 TIMEOUT 180)
+  set_tests_properties(drills/${name} PROPERTIES LABELS "drills;waits" PROCESSORS 3 TIMEOUT 180)
 endfunction()
 
 file(GLOB workloads CONFIGURE_DEPENDS *.toml)

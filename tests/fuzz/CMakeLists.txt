@@ -21,8 +21,10 @@ if(HITLESS_FUZZ)
   add_custom_target(fuzzers)
 else()
   set(fuzz_build ${PROJECT_SOURCE_DIR}/build/fuzz)
-  add_test(NAME build_fuzzers WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
-           COMMAND sh -c "${CMAKE_COMMAND} --preset fuzz && ${CMAKE_COMMAND} --build build/fuzz --target fuzzers -j $(nproc)")
+  add_custom_target(build_fuzzers WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} VERBATIM
+    COMMAND ${CMAKE_COMMAND} --preset fuzz
+    COMMAND sh -c "${CMAKE_COMMAND} --build ${fuzz_build} --target fuzzers -j `nproc`")
+  add_test(NAME build_fuzzers COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target build_fuzzers)
   set_tests_properties(build_fuzzers PROPERTIES FIXTURES_SETUP fuzzers RUN_SERIAL ON)
 endif()
 

@@ -22,6 +22,7 @@ come first.
 - [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
 - [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
+- [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.

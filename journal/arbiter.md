@@ -28,7 +28,8 @@ and client certificates.
 - **What this does not cure** is the loss of the leader. In two of the three freezes a lone swap was never answered, and
   landed only when it was asked again after the client's 2 s limit; we take those to be the leader. The node therefore asks again
   every 250 ms without waiting, and a takeover that coincides with the leader's death takes an election longer.
-  A fleet that does so can swamp a small etcd: [soak-and-fleet](soak-and-fleet.md#over-three-sites) has what that changed.
+  A fleet that does so can swamp a small etcd: [soak-and-fleet](soak-and-fleet.md#over-three-sites) has what that changed, and
+  [losing-a-site](losing-a-site.md) how the election was made short.
 
 **Identity.** The plan was etcd's cluster id. But that id is a hash of the members' addresses and the cluster's token,
 so a cluster that is wiped and started as before keeps it, and its revisions begin again: an old swap could fit. A

@@ -88,9 +88,7 @@ connection of its own, and a connection costs etcd a TLS handshake. So the slowe
 Now a node has at most one read waiting at each member, reads slow down as an outage lasts, and a member that has left
 a swap unanswered gets the next only after it has answered a read. A swap's first attempt goes out as it did before.
 
-What remains is etcd's election: nobody takes over without a leader. With etcd's default election timeout of a second,
-losing the leader together with the primaries costs more than the most impatient peers allow. We did not try a shorter
-timeout. While a swap is failing, the node also logs a warning every 10 ms.
+What remained was the loss of etcd's leader together with the primaries: see [losing-a-site](losing-a-site.md).
 
 ### On one machine
 

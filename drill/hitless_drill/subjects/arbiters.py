@@ -11,6 +11,9 @@ from ..site.program import Program
 from ..waiting import require
 from . import configuration
 
+# As docs/deployment.md tells operators to set them. Nobody takes over while etcd has no leader.
+ETCD_ELECTIONS = {"heartbeat-interval": "10", "election-timeout": "150", "pre-vote": "true"}
+
 
 class _Watch(Program):
     """Hands each line of JSON that the program prints to `on_object`."""
@@ -81,10 +84,11 @@ class EtcdArbiter(_Arbiter):
         self._settings = etcd_settings(members, keys)
         self._peer_urls = [f"https://{address}:{2380 + 10 * index}" for index, address in enumerate(members)]
         self._seen = set()
+        local = [index for index, address in enumerate(members) if address == here]
+        # A watch on another machine's member would hang if that fell silent, and see takeovers long after they happened.
+        self._local_endpoints = [self._settings["endpoints"][index] for index in local]
         self.members = [
-            Program(f"etcd member{index}", self._member(index), setting.log(f"etcd-member{index}"))
-            for index, address in enumerate(members)
-            if address == here
+            Program(f"etcd member{index}", self._member(index), setting.log(f"etcd-member{index}")) for index in local
         ]
         again_and_again = ["sh", "-c", 'while :; do "$@"; sleep 0.05; done', "watch"]  # It gives up in an election.
         watch = again_and_again + self._etcdctl("watch", "--rev", "1", "--prefix", "/hitless/pairs/")
@@ -118,6 +122,7 @@ class EtcdArbiter(_Arbiter):
         command += ["--listen-client-urls", client, "--advertise-client-urls", client]
         command += ["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]
         command += ["--initial-cluster", ",".join(f"member{each}={url}" for each, url in enumerate(self._peer_urls))]
+        command += [f"--{option}={value}" for option, value in ETCD_ELECTIONS.items()]
         for side in ("--", "--peer-"):
             command += [
                 f"{side}cert-file",
@@ -130,7 +135,7 @@ class EtcdArbiter(_Arbiter):
 
     def _etcdctl(self, *words):
         settings = self._settings
-        command = ["etcdctl", "--endpoints", ",".join(settings["endpoints"]), "--dial-timeout", "60s"]
+        command = ["etcdctl", "--endpoints", ",".join(self._local_endpoints), "--dial-timeout", "60s"]
         command += ["--cacert", settings["ca_file"], "--cert", settings["certificate_file"]]
         return [*command, "--key", settings["private_key_file"], "--write-out", "json", *words]
 

@@ -12,8 +12,9 @@ template <typename Key, typename Value>
 class SplitMap {
  public:
   const Value* Find(const Key& key) const {
-    const auto& part = parts_[PartOf(key)];
-    const auto found = part.find(key);
+    const size_t hash = absl::Hash<Key>{}(key);
+    const auto& part = parts_[hash >> (64 - kPartBits)];
+    const auto found = part.find(key, hash);
     return found == part.end() ? nullptr : &found->second;
   }
   void Prefetch(const Key& key) const { parts_[PartOf(key)].prefetch(key); }

@@ -1,4 +1,5 @@
 #include "host/packets/peer_socket.h"
+#include "host/packets/trains.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -36,7 +37,7 @@ class NarrowPath : public Site {
     ReceiveSpace space;
     return Eventually([&] {
       sendto(sender.descriptor(), packet.data(), packet.size(), 0, destination.raw(), destination.size());
-      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](std::span<const sctp::Datagram>) {}) > 0;
+      return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) > 0;
     });
   }
 
@@ -46,6 +47,20 @@ class NarrowPath : public Site {
 IN_BOTH_FAMILIES(NarrowPath);
 
 TEST_P(NarrowPath, CarriesFullSizePacketsOverUdp) { EXPECT_TRUE(FullSizePacketArrives(sctp::Transport::kUdp)); }
+
+TEST_P(NarrowPath, TrainThatDoesNotFitTheInterfaceGoesPacketByPacket) {
+  a_.Run("ip link set eth0 mtu 1280");
+  const auto udp = sctp::Transport::kUdp;
+  const PeerSocket sender = Open(a_, Address(kA), udp), receiver = Open(far_, Beyond(2), udp);
+  ASSERT_TRUE(Eventually([&] {
+    PacketList train;
+    for (int i = 0; i < 3; ++i)
+      train.Add({{sender.descriptor(), 0, {*IpAddress::Parse(Beyond(2)), kUdpPort}}, Bytes(1452)});
+    EXPECT_EQ(SendSome(train, /*in_trains=*/true).lost, 0);
+    ReceiveSpace space;
+    return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) >= 3;
+  }));
+}
 
 TEST_P(NarrowPath, CarriesFullSizePacketsDirectlyOverIp) { EXPECT_TRUE(FullSizePacketArrives(sctp::Transport::kIp)); }
 

@@ -16,7 +16,6 @@ constexpr size_t kPauseEngineAt = 512;
 constexpr size_t kPauseInputAt = 8192;
 constexpr Duration kLongestEnginePause = 20ms;
 constexpr Duration kBacklogPoll = 200us;
-constexpr Duration kHelperPoll = 1ms;  // Under the load that needs a helper, input comes sooner.
 
 }  // namespace
 
@@ -78,11 +77,9 @@ Instant Gateway::Turn() {
   node_.SetPacketsBacklogged(backlogged);
   Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
-  const auto helper = [this](std::function<void()> chore) { return peers_.sender().pool().Offer(std::move(chore)); };
-  connections_.Flush(Party::kMate, helper);
-  connections_.Flush(Party::kApplication, helper);
+  connections_.Flush(Party::kMate);
+  connections_.Flush(Party::kApplication);
   deadline = std::min(deadline, peers_.sender().Flush(now));
-  if (connections_.awaits_helper()) deadline = std::min(deadline, Now() + kHelperPoll);
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }
 

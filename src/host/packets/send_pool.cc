@@ -46,8 +46,7 @@ unsigned SendPool::lanes_unserved() const { return static_cast<unsigned>(std::po
 void SendPool::WakeOneIfNeeded() {
   uint64_t awake = awake_;
   const auto sleeper = static_cast<unsigned>(std::countr_one(awake));
-  const size_t work = lanes_unserved() + chore_count_;
-  const bool needed = sleeper < helpers_.size() && work > std::popcount(awake) * kLanesPerThread;
+  const bool needed = sleeper < helpers_.size() && lanes_unserved() > std::popcount(awake) * kLanesPerThread;
   // If the set has just changed, whoever changed it will look for work after this.
   if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) helpers_[sleeper].wake.Release();
 }
@@ -56,33 +55,10 @@ void SendPool::Run(unsigned number, Semaphore& wake) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
       WakeOneIfNeeded();
-    } while (DoChore() || ServeOne());
+    } while (ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
-}
-
-bool SendPool::Offer(std::function<void()> chore) {
-  if (asleep()) return false;
-  {
-    const std::lock_guard lock(chores_mutex_);
-    chores_.push_back(std::move(chore));
-    ++chore_count_;
-  }
-  WakeOneIfNeeded();  // in case the last has just gone to sleep
-  return true;
-}
-
-bool SendPool::DoChore() {
-  if (chore_count_ == 0) return false;
-  std::unique_lock lock(chores_mutex_);
-  if (chores_.empty()) return false;
-  const std::function<void()> chore = std::move(chores_.front());
-  chores_.pop_front();
-  --chore_count_;
-  lock.unlock();
-  chore();
-  return true;
 }
 
 // Goes round the lanes, so that none waits for long.
@@ -98,7 +74,6 @@ std::optional<unsigned> SendPool::Claim() {
 }
 
 bool SendPool::HelpOut() {
-  if (DoChore()) return true;
   if (lanes_unserved() < kLanesWorthHelp || !ServeOne()) return false;
   WakeOneIfNeeded();  // for what came to that lane meanwhile
   return true;

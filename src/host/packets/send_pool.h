@@ -28,8 +28,6 @@ class SendPool {
   // Takes all the packets. They wait for one of the two calls below.
   void Submit(unsigned lane, PacketList& packets);
   void WakeOneIfNeeded();
-  // Has a thread run it before any more packets. Returns false, and does not, if that would mean waking one.
-  bool Offer(std::function<void()> chore);
   // Sends some on the caller's thread. Returns false if there were none that nobody else is sending.
   bool ServeOne();
   // The same for any thread with a moment to spare, if the pool is behind.
@@ -53,14 +51,10 @@ class SendPool {
   };
 
   void Run(unsigned number, Semaphore& wake);
-  bool DoChore();
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;
   std::array<Lane, kLanes> lanes_;
-  Mutex chores_mutex_;
-  std::deque<std::function<void()>> chores_;
-  std::atomic<size_t> chore_count_ = 0;
   std::atomic<LaneSet> waiting_ = 0;
   std::atomic<LaneSet> claimed_ = 0;
   std::atomic<unsigned> next_lane_ = 0;

@@ -11,6 +11,11 @@ function(hitless_layer name)
   add_library(hitless_${name} STATIC ${sources})
   target_include_directories(hitless_${name} PUBLIC ${include})
   target_link_libraries(hitless_${name} PUBLIC ${ARGN})
+  if(HITLESS_WHOLE_PROGRAM AND NOT name STREQUAL cli)
+    target_compile_options(hitless_${name} PRIVATE -O3 -flto -ffat-lto-objects
+                           # At this level GCC 12 sees overruns in its own strings and vectors that cannot happen.
+                           -Wno-array-bounds -Wno-restrict -Wno-stringop-overflow -Wno-stringop-overread)
+  endif()
   set_target_properties(hitless_${name} PROPERTIES UNITY_BUILD_MODE GROUP)
   foreach(source ${sources})
     cmake_path(GET source PARENT_PATH parent)

@@ -5,6 +5,12 @@ option(HITLESS_FUZZ "Instrument for libFuzzer and build the fuzz targets (needs 
 # of one folder must therefore not define the same name, even in unnamed namespaces.
 option(CMAKE_UNITY_BUILD "Compile the files of a folder as one" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+# It adds a tenth to the highest load, and five minutes of one core to the build. A small machine has use for neither.
+execute_process(COMMAND nproc OUTPUT_VARIABLE cores OUTPUT_STRIP_TRAILING_WHITESPACE)
+if(cores GREATER_EQUAL 8 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT HITLESS_SANITIZE)
+  set(worth_it ON)
+endif()
+option(HITLESS_WHOLE_PROGRAM "Optimise the gateway across its layers, when it is linked" ${worth_it})
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -18,6 +24,9 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 # Designated initialisers that leave the other fields at their defaults are the house style.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-semantic-interposition)
 
+if(HITLESS_WHOLE_PROGRAM)
+  add_link_options(-fno-lto)  # The layers' objects hold ordinary code too, and all but the gateway link that.
+endif()
 if(HITLESS_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=address,undefined)

@@ -55,7 +55,12 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
     if (Outcome refusal = Check(commit.sends[index])) return refusal;
   }
 
-  for (const frame::Outgoing& outgoing : commit.sends) Queue(outgoing);
+  for (size_t index = 0; index < commit.sends.size(); ++index) {
+    constexpr size_t kStillWarm = 128;
+    if (index % sctp::kLookAhead == 0 && commit.sends.size() > kStillWarm)
+      Expect(std::span(commit.sends).subspan(index));
+    Queue(commit.sends[index]);
+  }
   Consume(commit.through, commit.checkpoint);
   last_ = last_.next();
   return {};

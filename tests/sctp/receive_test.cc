@@ -18,6 +18,22 @@ TEST_P(Receive, OneSackAnswersAWholeTurnAtOnce) {
   EXPECT_EQ(inbox().messages[3].payload_protocol, 46u);
 }
 
+TEST_P(Receive, OnlyASackThatHoldsUpNobodyMayWait) {
+  const auto may_wait = [&](const Script& chunks) {
+    peer.Send(chunks);
+    peer.Take();
+    return peer.LastPacketWith(kSack).may_wait;
+  };
+  Connect();
+  EXPECT_TRUE(may_wait(peer.Data(1, "routine")));
+  EXPECT_FALSE(may_wait(peer.Data(1, "routine"))) << "a duplicate";
+  EXPECT_FALSE(may_wait(peer.Data(2, "asked for", {.ssn = {1}, .immediate = true})));
+  EXPECT_FALSE(may_wait(peer.Data(4, "behind a hole")));
+  EXPECT_FALSE(may_wait(peer.Data(3, "fills it")));
+  EXPECT_FALSE(may_wait(peer.Data(5, std::string(800, 'x')) + peer.Data(6, std::string(800, 'x'))));
+  EXPECT_TRUE(may_wait(peer.Data(7, "routine again")));
+}
+
 TEST_P(Receive, BulkDataIsSackedEverySecondPacket) {
   Connect();
   MaybeHandOver();

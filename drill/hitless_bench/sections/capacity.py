@@ -6,12 +6,13 @@ from . import search
 
 # Messages a second, both ways together.
 RATES = [1000 * each for each in (10, 15, 20, 25, 30, 40, 50, 60, 70, 80, 100, 120, 140, 170, 200, 240, 280)]
-RATES += [1000 * each for each in (320, 360, 400, 460, 530, 600, 700, 800, 1000, 1200)]
+RATES += [1000 * each for each in (300, 330, 360, 400, 460, 530, 600, 700, 800, 1000, 1200)]
 SHARDS = (1, 2, 4, 8)
 P99_MS = 10
 
-_GUESS = {"pair": 200_000, "first": 100_000, "single": 200_000, "baseline": 30_000}
+_GUESS = {"pair": 300_000, "first": 50_000, "single": 330_000, "baseline": 30_000}
 _FAILOVER_ATTEMPTS = 4
+_STEADY_S = 15  # The load comes on all at once, and its first tenth of a second would be the p99 of a short run.
 _FLOOD = 1_000_000
 
 
@@ -53,12 +54,12 @@ def _unscaled_rate_of(result):
 def _steady_step(session, subject, run):
     """A later run starts where the one before it ended."""
     before = best(session.earlier(section="capacity"), "steady", subject=subject, run=run - 1)
-    start, stride = (_unscaled_rate_of(before), 1) if before else (_GUESS[subject], 4)
+    start, stride = (_unscaled_rate_of(before), 1) if before else (_GUESS[subject], 1)
     return search.highest(lambda at: _holds(session, subject, run, RATES[at]), len(RATES), RATES.index(start), stride)
 
 
 def _holds(session, subject, run, rate):
-    steady = _surge(rate, duration_s=5, fault=[], expect={"p99_ms": P99_MS, "takeovers": 0})
+    steady = _surge(rate, duration_s=_STEADY_S, fault=[], expect={"p99_ms": P99_MS, "takeovers": 0})
     return session.measure(Trial("capacity", f"steady-{rate // 1000}k", subject, steady, session.pinned()), run).passed
 
 

@@ -15,7 +15,7 @@ namespace {
 // application and a helper, which costs as much as ten messages do. What comes after a quiet spell does not wait.
 constexpr Duration kGatherFor = 500us;
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
-constexpr Duration kInputPerTurn = 3000us;
+constexpr Duration kInputPerTurn = 2000us;
 // Within the 10 s that the service manager gives us.
 constexpr Duration kStopPatience = 8s;
 // The successor needs us while it takes up its role: we relay for it, and it gates on us. If it is stopping too, we

@@ -11,7 +11,7 @@ constexpr int kMaxHeartbeatRounds = 3;
 
 // With this many packets waiting to be sent, the engine makes no more. What it has to say meanwhile shares packets, so
 // the busier the machine, the cheaper a message. Input goes on: unread SACKs would only cause retransmissions.
-constexpr size_t kPauseEngineAt = 512;
+constexpr size_t kPauseEngineAt = 1024;
 // Only a flood of packets that are answered at once gets this far.
 constexpr size_t kPauseInputAt = 8192;
 constexpr Duration kLongestEnginePause = 20ms;

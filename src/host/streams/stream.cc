@@ -6,6 +6,8 @@ namespace hitless::host {
 namespace {
 
 constexpr size_t kBlocksPerWrite = 8;
+constexpr size_t kBytesPerWrite = kBlocksPerWrite * ByteQueue::kBlockSize;
+constexpr size_t kWorthItsOwnRecord = 8 * kKiB;
 
 bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
 
@@ -25,12 +27,25 @@ ByteView Stream::Read(Scratch& scratch) {
   return plain;
 }
 
-void Stream::Flush() {
-  ByteQueue& ready = tls_ ? tls_->encrypted() : outgoing_;
-  while (tls_ && !outgoing_.empty() && ready.size() < kBlocksPerWrite * ByteQueue::kBlockSize) {
+// What is large is encrypted from where it lies, if it would be by the next Flush anyway. That spares a copy.
+void Stream::Send(ByteView bytes) {
+  if (!tls_ || bytes.size() < kWorthItsOwnRecord || backlog() + bytes.size() > kBytesPerWrite) {
+    return outgoing_.Push(bytes);
+  }
+  EncryptSome();
+  outgoing_.empty() ? tls_->Encrypt(bytes) : outgoing_.Push(bytes);
+}
+
+void Stream::EncryptSome() {
+  while (!outgoing_.empty() && tls_->encrypted().size() < kBytesPerWrite) {
     tls_->Encrypt(outgoing_.front());
     outgoing_.Pop(outgoing_.front().size());
   }
+}
+
+void Stream::Flush() {
+  if (tls_) EncryptSome();
+  ByteQueue& ready = tls_ ? tls_->encrypted() : outgoing_;
   std::array<iovec, kBlocksPerWrite + 2> parts;
   const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = ready.Gather(parts)};
   const ssize_t written = ready.empty() ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);

@@ -27,7 +27,7 @@ class Stream {
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
 
-  void Send(ByteView bytes) { outgoing_.Push(bytes); }
+  void Send(ByteView bytes);
   // Writes once, a bounded amount.
   void Flush();
   size_t backlog() const { return outgoing_.size() + (tls_ ? tls_->encrypted().size() : 0); }
@@ -35,6 +35,8 @@ class Stream {
   int descriptor() const { return socket_.get(); }
 
  private:
+  void EncryptSome();
+
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   ByteQueue outgoing_;

@@ -71,7 +71,9 @@ void Gateway::Record(const Fact& fact) {
 }
 
 void Gateway::Send(const Datagram& datagram) {
-  gated_.push_back({datagram.route, {datagram.packet.begin(), datagram.packet.end()}});
+  gated_.push_back({.route = datagram.route,
+                    .bytes = {datagram.packet.begin(), datagram.packet.end()},
+                    .may_wait = datagram.may_wait});
 }
 
 void Gateway::SendAfterBarrier(const Datagram& datagram) {

@@ -53,6 +53,7 @@ struct SentPacket {
   Route route;
   Bytes bytes;
   bool after_barrier = false;
+  bool may_wait = false;
 };
 
 // A pair on virtual time: an engine, its store, and a standby's store that it can hand over to.

@@ -34,3 +34,36 @@ Only the last was built.
 waited on them. In the one that we traced, a late Stale Cookie error had made the peer drop a good cookie, which was still in our queue and
 was accepted. usrsctp keeps its own tag for the next attempt, so RFC 9260, 5.2.4 C has us discard the newer cookie. Such an association
 fails, and is reported, when our retransmissions run out. It takes a stale cookie, which the third fault had supplied.
+
+**Result.** Three runs of 128,000 afterwards, on 20 and 30 cores of a busy host: no association failed or restarted, and no message
+was lost. Their worst stalls were 9 to 31 s, with the peers short of processor time. So the aim is still missed, for the reason below.
+
+## Why 50,000 associations stall for 2.6 s
+
+We had expected a `quick` peer to need one RTO. The captures show three parts.
+
+| | |
+| --- | --- |
+| 2 s | At a timeout usrsctp resends only what is older than its round-trip estimate. A younger message stays on the dead path until the doubled timeout, even though that path is no longer used. SACKs cannot reach it: misses count only within a path |
+| 0.15 to 0.45 s | Its clock counts sleeps, so on a busy host 2 s take 2.16 to 2.44 s |
+| 0.3 to 0.5 s, **ours** | That estimate. An idle association has only its handshake to go by, which makes it 1.1 times the COOKIE ECHO's wait |
+
+The peers offer a handshake every 10 µs. One costs the loop about 17 µs, and keeps two sending threads busy as well, so the last
+of 50,000 cookies waits 0.35 s. At 128,000 it waits 1.5 s or more, and the estimate then exceeds RTO.Min and stretches the timers too. The
+loop's profile is flat: reading 12%, writing to the link and the application 12%, page faults 6%, and no function above 4%.
+
+| attempt | cores: all, a machine's | associations over 1.9 s | worst stall, s | unchanged |
+| --- | --- | --- | --- | --- |
+| the peers dial five times slower, to find the floor | 20, 4 | 64 | 2.46 | 527; 2.72 s |
+| UDP trains whenever sending is behind, sorted by peer | 30, 4 | 999 to 1,605 | 2.58 to 2.96 | 828 to 1,050; 2.55 to 2.65 s |
+| send a late COOKIE ACK from the *standby's* address | 30, 4 | 163 | 2.63 | the same |
+| the same | 20, 3 | 907, 867 | 2.60, 2.61 | 2,897, 2,941; 3.19, 3.14 s |
+
+Other work shared the host, so a tenth of a second means little. Five more runs, in which that work had the machines' own cores, waited 2.7 to 31 s.
+
+The last attempt works, because usrsctp books the sample against the address that answered. **We did not keep it.** By its source, usrsctp then also
+takes the dialled address for one that has missed a heartbeat, and while that path carries traffic it sends none to clear the mark. A peer
+without quick failover would double that path's RTO every half minute for the rest of the association's life, and pay a second for it
+at a failure, in order that a `quick` peer save half of one in the first minutes after an avalanche. A stateful firewall would drop the packet, too.
+
+So this stall is explained and not cut. It shrinks by 55 ms for each microsecond saved on a handshake, and the peers' heartbeats wear the estimate down over some minutes.

@@ -73,6 +73,11 @@ misstate something to the peer, and were tried only to learn what even that woul
 those, 15 to 20 send nothing more within that second. The gateway does not know that their message exists, and a SACK can report only a hole
 that has something behind it. Only hearing the packet helps, which is shadowing.
 
+The busiest association used to be among those that waited, and so set the p99. It fills its congestion window within the gap, and can then send
+nothing to reveal the hole. A routine SACK now waits up to 4 ms, for other reasons, so the successor nearly always has something new to acknowledge, which
+makes room. With 3,600 messages/s on one of twenty associations, the worst stall was 1,015 to 1,034 ms in eight runs before that change, and
+110 to 173 ms in seven of eight after it.
+
 **The 700 ms is three timeouts,** which the capture shows at 100, 304 and 714 ms. The slowest message is delivered 20 to 25 ms after the
 third, as the backlog drains. We guessed that our first SACK, at 40 ms, restarted the peer's timer; it does not. What does help
 is the peer's own setting. With an initial congestion window of 100 packets, all that falls due before the first timeout is

@@ -87,7 +87,8 @@ inflate that window by holding SACKs back. We will not cheat congestion control 
 ## Cases with no cure
 
 [docs/steering.md](../docs/steering.md#what-no-gateway-can-shorten) lists them. One earlier guess was incomplete: we had put a 4 s stall on a lossy network
-down to a lost probe. In the run that we traced it was the *retransmission* that was lost.
+down to a lost probe. In the run that we traced it was the *retransmission* that was lost. Deleting the dead address would spare
+a peer with ASCONF the detour, but we can never know that it has nothing on its way there, and Linux would strand that.
 
 The soak's 1.6 s is the peer's heartbeat period, 1 s and an RTO. Two more soaks (317 faults, at 0.3 of the rated load) had one stall over
 730 ms, of 1,075. That peer had sent no heartbeat to the returned address in 1.7 s; usrsctp skips one if it sent DATA there less than an

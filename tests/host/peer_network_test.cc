@@ -20,10 +20,10 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
     return a_.sender().backlog() == 0;
   }
 
-  // What tells associations apart, and then a number.
-  static Bytes PacketOf(uint64_t association, size_t number, size_t size = 24) {
+  // The ports, a tag that changes as it does when an association is opened again, and then a number.
+  static Bytes PacketOf(uint32_t association, size_t number, size_t size = 24) {
     Bytes packet;
-    Encoder{packet}(association, uint64_t{0}, number);
+    Encoder{packet}(association, static_cast<uint32_t>(number % 3), uint64_t{0}, number);
     packet.resize(size);
     return packet;
   }

@@ -16,18 +16,18 @@ constexpr size_t kLargestInTrain = 1472;
 
 using Packets = std::span<const OutgoingPacket>;
 
-// The ports and the verification tag (RFC 9260, 3.1).
-uint64_t AssociationOf(ByteView packet) {
-  uint64_t header = 0;
-  std::memcpy(&header, packet.data(), std::min(packet.size(), sizeof header));
-  return header;
+// The ports (RFC 9260, 3.1). Not the tag as well: a new association's INIT must not overtake the old one's last words.
+uint32_t AssociationOf(ByteView packet) {
+  uint32_t ports = 0;
+  std::memcpy(&ports, packet.data(), std::min(packet.size(), sizeof ports));
+  return ports;
 }
 
 // Returns the first packets that share a socket. If `sorted`: each association's first, from large to small, then each
 // one's second.
 Packets Marshal(const PacketList& list, bool sorted, std::span<OutgoingPacket, kMaxPacketsAtOnce> space) {
   struct Place {
-    uint64_t association;
+    uint32_t association;
     size_t round;
     size_t size;
     size_t index;

@@ -8,6 +8,12 @@
 
 namespace hitless::node {
 
+// The ways in which the host can be behind with the peers' packets.
+struct Overload {
+  bool lagging = false;     // Theirs lie unread, or ours unsent. So their silence means nothing.
+  bool backlogged = false;  // So many wait to be sent that the engine should make no more than it must.
+};
+
 // The parts of a node that last as long as its process, whatever its role.
 struct Context {
   Context(Config settings, Environment& world, Instant now)
@@ -24,7 +30,7 @@ struct Context {
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   uint64_t next_segment = 1;  // of the journal
-  bool packets_backlogged = false;
+  Overload overload;
 };
 
 }  // namespace hitless::node

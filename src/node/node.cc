@@ -39,11 +39,6 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   }
 }
 
-void Node::OnInputDeferred(Instant now) {
-  context_.watch.Advance(now);
-  if (primary_) primary_->OnInputDeferred();
-}
-
 void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
   if (!context_.mate.OnHeartbeat(network, heartbeat)) ++context_.counters.malformed_from_mate;

@@ -29,8 +29,6 @@ class Node final : private mailbox::Outbox {
   void OnSegmentUnreadable();
 
   void OnPackets(Instant now, std::span<const sctp::Datagram> datagrams);
-  // The host is leaving peers' packets unread, or ours unsent, for reasons of its own. So their silence means nothing.
-  void OnInputDeferred(Instant now);
   void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);
   void OnSegmentAnswered(Instant now);
   void OnArbiterReply(Instant now, const pair::ArbiterReply& reply);
@@ -51,8 +49,8 @@ class Node final : private mailbox::Outbox {
   Instant Turn(Instant now);
   // While this is false, the host leaves peers' packets and applications' bytes in the kernel.
   bool WantsInput() const;
-  // While the host has many packets still to send, the engine makes no more than it must. The host keeps turning.
-  void SetPacketsBacklogged(bool backlogged) { context_.packets_backlogged = backlogged; }
+  // It holds until the next call, and the host keeps turning meanwhile.
+  void SetOverload(Overload overload) { context_.overload = overload; }
 
   // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
   std::optional<std::string> Switchover(Instant now);

@@ -150,14 +150,15 @@ Instant Primary::ProcessQueued() {
 Instant Primary::FlushEngine() {
   Listen();
   engine_->SetMateServes(context_.watch.now(), MateServes());
-  if (context_.packets_backlogged) return kNever;
+  if (context_.overload.backlogged) return kNever;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now()) : kNever;
 }
 
 // A primary that has lost the peers' network gives way.
 void Primary::Listen() {
-  if (!wants_input() || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
+  const bool listening = wants_input() && !context_.overload.lagging;
+  if (!listening || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
   const Side side = context_.config.pair.side;
   hearing_.SetMateCanProbe(context_.mate.stance().holds_own_address);
   switch (hearing_.Poll(context_.mate.stance().probe_answers, context_.mate.allowance())) {
@@ -288,11 +289,12 @@ bool Primary::keeps_up() const {
   return queued_.empty() && wants_input() && context_.watch.AwakeSince(received_at_) < kRecently;
 }
 
-bool Primary::wants_input() const {
+bool Primary::IsBackedUp() const {
   const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
   const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
-  return std::max(for_mate, for_journal) < kBacklogLimit && gate_.bytes() < kGateLimit &&
-         assembled_this_turn_ < kAssembledPerTurn;
+  return std::max(for_mate, for_journal) >= kBacklogLimit || gate_.bytes() >= kGateLimit;
 }
+
+bool Primary::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }
 
 }  // namespace hitless::node

@@ -26,7 +26,6 @@ class Primary final : private sctp::PacketSink {
   void Hold(const replication::Output& output) { gate_.Hold(output); }
 
   void OnPacket(const sctp::Datagram& datagram);
-  void OnInputDeferred() { hearing_.OnPeerHeard(); }
   // Returns false for a message that breaks the protocol.
   bool OnLinkMessage(ConnectionId id, const link::Message& message);
 
@@ -41,7 +40,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<Session> HandOver();
 
   pair::Progress progress() const;
-  bool wants_input() const;
+  bool wants_input() const { return !IsBackedUp() && !HasSpentTurn(); }
   bool keeps_up() const;
   bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
@@ -55,6 +54,10 @@ class Primary final : private sctp::PacketSink {
 
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // Too much waits to be committed or released. It lasts until a follower has caught up.
+  bool IsBackedUp() const;
+  // It has done all the reassembly that one turn may. The next turn goes on.
+  bool HasSpentTurn() const;
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
   void Listen();

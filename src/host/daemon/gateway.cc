@@ -72,9 +72,8 @@ void Gateway::OnReconfigured() {
 
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
-  if (peers_.Lags(now) || heed() != Urgency::kLoad) node_.OnInputDeferred(now);
   const bool backlogged = PausesEngine(now);
-  node_.SetPacketsBacklogged(backlogged);
+  node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad, .backlogged = backlogged});
   Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
   connections_.Flush(Party::kMate);

@@ -135,7 +135,7 @@ std::optional<uint64_t> Gateway::whole_journal() {
 }
 
 void Gateway::SetBacklogged(bool backlogged) {
-  Post(Source::kOperator, [this, backlogged] { node_->SetPacketsBacklogged(backlogged); });
+  Post(Source::kOperator, [this, backlogged] { node_->SetOverload({.backlogged = backlogged}); });
 }
 
 void Gateway::AskForSwitchover() {

@@ -16,7 +16,6 @@ class RecordStream {
 
   // An empty or oversized record was announced, so the stream has lost its framing for good.
   bool broken() const { return broken_; }
-  bool between_records() const { return partial_.empty() || partial_returned_; }
   void set_max_record_size(size_t size) { max_record_size_ = size; }
 
  private:

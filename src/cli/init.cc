@@ -6,8 +6,8 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "host/arbiter/etcd_store.h"
-#include "host/system/entropy.h"
 #include "host/system/errors.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::cli {
 namespace {

@@ -16,7 +16,13 @@ enum class Role : uint8_t {
   kRetired,  // hands applications what is left of a lineage that has ended, then joins
 };
 
-const char* ToString(Role role);
+inline constexpr std::array kRoleNames = {"joining", "catching-up", "standby", "primary", "retired"};
+
+// A mate of another version may name a role that we do not know.
+constexpr const char* ToString(Role role) {
+  const auto index = static_cast<size_t>(role);
+  return index < kRoleNames.size() ? kRoleNames[index] : "unknown";
+}
 
 // All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
 struct Stance {

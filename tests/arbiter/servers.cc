@@ -9,7 +9,7 @@
 #include <fstream>
 
 #include "host/arbiter/store.h"
-#include "host/system/entropy.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::host::arbiter {
 namespace {

@@ -59,7 +59,6 @@ TEST(RecordStream, FindsTheSameRecordsInPiecesOfAnySize) {
         EXPECT_EQ(std::get<0>(*DecodeRecord<std::variant<Old>>(*raw)).port, next++);
     }
     EXPECT_EQ(next, 20);
-    EXPECT_TRUE(stream.between_records());
   }
 }
 

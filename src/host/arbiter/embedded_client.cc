@@ -5,9 +5,9 @@
 #include <mutex>
 
 #include "host/arbiter/embedded_protocol.h"
-#include "host/system/entropy.h"
 #include "host/system/errors.h"
 #include "host/system/poller.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::host::arbiter {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
-#include "host/system/entropy.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::host::arbiter {
 namespace {

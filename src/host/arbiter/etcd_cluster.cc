@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter/arbiter.h"
-#include "host/system/entropy.h"
 #include "host/system/errors.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::host::arbiter {
 namespace {

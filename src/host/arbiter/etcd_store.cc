@@ -7,7 +7,7 @@
 
 #include "host/arbiter/etcd_cluster.h"
 #include "host/arbiter/store.h"
-#include "host/system/entropy.h"
+#include "host/system/secure_random.h"
 
 // The identity is the cluster's id, xor a random salt that is kept beside the record. Neither is enough alone: a
 // snapshot restored into a new cluster keeps the salt, and a cluster that is wiped and started as before keeps its id.

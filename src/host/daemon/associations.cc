@@ -11,8 +11,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kPageSize = 128;
 constexpr Duration kCensusLife = 1s;
-constexpr std::array kStates = {"cookie-wait",   "cookie-echoed",     "established",      "shutdown-pending",
-                                "shutdown-sent", "shutdown-received", "shutdown-ack-sent"};
 
 Json PathsOf(const sctp::AssociationStatus& association) {
   Json paths = Json::array();
@@ -32,7 +30,7 @@ Json Describe(const Report& report, const sctp::AssociationStatus& association, 
   const std::optional<Side> side = association.peer_primary;
   return {
       {"id", association.id.value},
-      {"state", kStates.at(static_cast<size_t>(association.state))},
+      {"state", ToString(association.state)},
       {"application", association.application},
       {"group", association.group},
       {"transport", association.transport == sctp::Transport::kUdp ? "udp" : "ip"},

@@ -62,7 +62,7 @@ class Scrape {
 
 void AddPair(const Report& report, Scrape& scrape) {
   const node::Status& status = report.status;
-  scrape.OneOf("role", "This node's role", "role", kRoleNames, status.role);
+  scrape.OneOf("role", "This node's role", "role", pair::kRoleNames, status.role);
   scrape.OneOf("journal_state", "The state of the journal", "state", kJournalStateNames, status.journal);
   scrape.Gauge("fenced", "Whether the kernel's fence is in place", report.fenced);
   if (report.machines.size() == 1) return;  // A single gateway must not look like a pair in trouble.

@@ -74,7 +74,7 @@ std::string Report::ToJson() const {
                {"single", machines.size() == 1},
                {"version", HITLESS_VERSION},
                {"started_ms", started.time_since_epoch() / 1ms},
-               {"role", Name(kRoleNames, status.role)}};
+               {"role", ToString(status.role)}};
   AddRecord(*this, json);
   json.update({
       {"protected", status.is_protected},

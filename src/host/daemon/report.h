@@ -4,7 +4,6 @@
 
 namespace hitless::host {
 
-inline constexpr std::array kRoleNames = {"joining", "catching-up", "standby", "primary", "retired"};
 inline constexpr std::array kJournalStateNames = {"off", "filling", "complete", "failed"};
 inline constexpr std::array kNetworkNames = {"link", "management"};
 

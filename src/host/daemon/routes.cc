@@ -74,8 +74,7 @@ class Routes {
 
  private:
   static AdminReply RoleIs(const Report& report, node::Role role) {
-    const Json body = {{"role", kRoleNames.at(static_cast<size_t>(report.status.role))},
-                       {"protected", report.status.is_protected}};
+    const Json body = {{"role", ToString(report.status.role)}, {"protected", report.status.is_protected}};
     return {report.status.role == role ? 200 : 503, body.dump()};
   }
 

@@ -9,8 +9,8 @@
 
 #include "base/assert.h"
 #include "host/kernel/identity.h"
-#include "host/system/entropy.h"
 #include "host/system/errors.h"
+#include "host/system/secure_random.h"
 
 namespace hitless::host::kernel {
 

@@ -16,4 +16,7 @@ class SecureRandom : public Random {
   size_t left_ = 0;
 };
 
+// For any thread that needs one now and then.
+inline uint64_t RandomNumber() { return SecureRandom().Next(); }
+
 }  // namespace hitless::host

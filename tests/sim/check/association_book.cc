@@ -25,14 +25,16 @@ bool IsFailure(CloseReason reason) {
 }  // namespace
 
 Conversation AssociationBook::OnBegan(uint16_t peer_port) {
-  conversations_.push_back({peer_port});
+  conversations_.push_back({.port = peer_port, .failed_dials_before = FailedDials()});
   return conversations_.size() - 1;
 }
 
 void AssociationBook::OnEnded(Conversation conversation, Ending ending) {
   run_.Trace("book", "conversation {} ended by {}", conversation, Describe(ending));
   run_.Count(fmt::format("peer: ended by {}", Describe(ending)));
-  conversations_[conversation].ending = ending;
+  PeerAccount& peer = conversations_[conversation];
+  peer.ending = ending;
+  peer.met_failed_dial = FailedDials() > peer.failed_dials_before;
   run_.Require(!circumstances_.single_faults || IsExplained(conversation),
                "promise 3: conversation {} ended by {}, which nobody asked for", conversation, Describe(ending));
 }
@@ -120,8 +122,8 @@ bool AssociationBook::IsExplained(Conversation conversation) const {
   if (ending == Ending::kRefused && circumstances_.short_of_memory) return true;
   if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.broken())) return true;
   // The gateway gave up on a dial that the peer had taken, and the application never heard of it.
-  const bool unused = conversations_[conversation].association == 0;
-  if (!circumstances_.single_faults && ending == Ending::kRestarted && unused && run_.times("event: dial_failed") > 0)
+  const PeerAccount& peer = conversations_[conversation];
+  if (!circumstances_.single_faults && ending == Ending::kRestarted && peer.association == 0 && peer.met_failed_dial)
     return true;
   return AnyMatch(conversation, [](const ApplicationAccount& account) {
     return account.abort_asked || (account.down && IsFailure(account.down->reason));

@@ -58,6 +58,8 @@ class AssociationBook {
  private:
   struct PeerAccount {
     uint16_t port = 0;
+    uint64_t failed_dials_before = 0;
+    bool met_failed_dial = false;  // the gateway gave one up while this lasted
     Instant established = kNever;
     std::optional<Ending> ending;
     client::Association association = 0;
@@ -79,6 +81,7 @@ class AssociationBook {
 
   // Whether `test` holds for an association that is, or for all we know may be, this conversation.
   bool AnyMatch(Conversation conversation, const std::function<bool(const ApplicationAccount&)>& test) const;
+  uint64_t FailedDials() const { return run_.times("event: dial_failed"); }
   bool IsExplained(Conversation conversation) const;
 
   Run& run_;

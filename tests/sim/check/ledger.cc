@@ -177,7 +177,7 @@ void Ledger::CheckStall(const Entry& entry) {
 bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
   if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
-  if (book_.MayBeForgotten(entry.conversation)) return true;
+  if (book_.MayBeForgotten(entry.conversation) && entry.written <= circumstances_.forgotten_until) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
   return told && (!entry.acknowledged || circumstances_.state_destroyed ||
                   (entry.written <= circumstances_.salvaged_in_doubt && IsBehindAHole(entry)));

@@ -28,9 +28,7 @@ void Copies::BeforeKill(const Machine& machine) {
   if (status.role == node::Role::kRetired) {
     if (whole) journal = {.of_retiree = true};
     const auto records = LastRecords();
-    const auto names_it = [&](const pair::Record& record) {
-      return record.journal.id == journal.id && HoldsJournal(machine.disk, record.journal.id);
-    };
+    const auto names_it = [&](const pair::Record& record) { return record.journal.id == journal.id; };
     if (!journal.of_retiree && std::none_of(records.begin(), records.end(), names_it)) NoteDestroyed();
     return;
   }
@@ -45,6 +43,12 @@ void Copies::BeforeKill(const Machine& machine) {
     const pair::Member member{machine.side(), status.incarnation};
     if (record.primary == member || record.standby == member || stepped_aside) Audit(record, &machine);
   }
+}
+
+// It may have erased that journal since, to follow its mate. But what it has now, it must keep until it has another.
+void Copies::OnRetired(const Machine& machine) {
+  std::optional<uint64_t>& id = journals_[Index(machine.side())].id;
+  if (id && !HoldsJournal(machine.disk, *id)) id.reset();
 }
 
 void Copies::BeforeDiskDamage(const Machine& machine) {

@@ -15,6 +15,7 @@ class Copies {
       : run_(run), arbiter_(arbiter), machines_(machines), circumstances_(circumstances) {}
 
   void BeforeKill(const Machine& machine);
+  void OnRetired(const Machine& machine);
   void BeforeDiskDamage(const Machine& machine);
   void OnSwap();
 

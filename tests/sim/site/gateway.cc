@@ -1,5 +1,6 @@
 #include "site/gateway.h"
 
+#include "site/copies.h"
 #include "site/segment.h"
 
 namespace hitless::sim {
@@ -232,7 +233,10 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
 
 void Gateway::OnRoleChanged() {
   Circumstances& circumstances = machine_.around.circumstances;
-  if (role() == node::Role::kRetired) has_just_retired_ = circumstances.lineage_ended = true;
+  if (role() == node::Role::kRetired) {
+    has_just_retired_ = circumstances.lineage_ended = true;
+    machine_.around.copies.OnRetired(machine_);
+  }
   if (role() == node::Role::kStandby || role() == node::Role::kCatchingUp) machine_.shares_state = true;
   role_began_at_ = run_.now();
   outliving_since_ = kNever;

@@ -10,6 +10,7 @@
 
 namespace hitless::sim {
 
+class Copies;
 class Gateway;
 class Segment;
 
@@ -31,6 +32,7 @@ class Machine {
     Arbiter& arbiter;
     Segment& segment;
     Circumstances& circumstances;
+    Copies& copies;
     Defect defect;
   };
 

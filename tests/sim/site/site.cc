@@ -16,7 +16,7 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
     if (side == Side::kB && plan.config.pair.single) break;
     node::Config config = plan.config;
     config.pair.side = config.sctp.side = side;
-    const Machine::Surroundings around{run, fabric, arbiter, segment, circumstances, defect};
+    const Machine::Surroundings around{run, fabric, arbiter, segment, circumstances, copies, defect};
     Machine& machine = machines_.emplace_back(around, config, plan.clocks[Index(side)], plan.fenced);
     machine.disk.SetLatency(plan.disk_latency);
     machines.push_back(&machine);

@@ -127,6 +127,22 @@ def test_a_sacked_message_may_be_missing_only_if_every_copy_was_destroyed_and_th
         run.assert_finds(sacked_but_lost=1)
 
 
+@pytest.mark.parametrize("named_again", [False, True])
+def test_a_standby_that_has_restarted_is_no_copy_until_the_record_names_it_again(run, named_again):
+    run.expect["restarts"] = "reported"
+    fail_association(run, lose_inbound(run)["association"], flags=Flag.MAY_BE_MISSING)
+    end_ns = run.manifest["end_ns"]
+    for incarnation, before_ms in [(1, 900), (2, 300)][: 1 + named_again]:
+        members = {"primary": {"node": "a", "incarnation": 1}, "standby": {"node": "b", "incarnation": incarnation}}
+        record = {"epoch": 1, "lineage": 1} | members
+        run.manifest["arbiter"].append({"at_ns": end_ns - before_ms * MS, "record": record})
+    run.manifest["faults"] += [
+        {"do": "kill", "host": "b", "begin_ns": end_ns - 700 * MS, "end_ns": end_ns - 500 * MS},
+        {"do": "wipe", "host": "a", "begin_ns": end_ns},
+    ]
+    assert run.judge()["defects"].get("sacked_but_lost", 0) == named_again
+
+
 def test_an_accepted_send_is_neither_received_nor_listed(run):
     lose_outbound(run, run.steady_association())
     assert run.assert_finds(accepted_but_lost=1)["lost"] == 1

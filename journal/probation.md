@@ -65,4 +65,6 @@ dropped. And it would not help once that peer has given up, which it has after m
 The independent check's four cases (stock usrsctp, 20 associations, the application restarted) were silent losses or wedges, and now end in a
 reported restart. Its good journals still resume with no event. `--class rollback` passed 15,000 of 15,000 seeds, of which 3,101 were
 exposed by a peer and 904 by an application. In the others nothing was forgotten, or the associations ended unproven and said so, or
-it was of the kinds that are left.
+it was of the kinds that are left. A later 100,000 seeds had three failures. One is a forgotten end of an association, which is in that list but which the
+simulator does not excuse. The other two (a peer left without an association, and an acknowledged message not delivered) stopped occurring when other
+changes landed, before we had traced them.

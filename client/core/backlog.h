@@ -23,19 +23,19 @@ class Backlog {
     requests_.push_back({terms, bytes_.size() - before});
   }
 
-  // Forgets the requests up to `through`, and tells `inbox` what they commit. Returns the last one's ticket, or zero.
-  Ticket Settle(RequestNumber through, Inbox& inbox) {
-    Ticket last = 0;
+  // Forgets the requests up to `through`, and returns their terms taken together.
+  Terms Settle(RequestNumber through) {
+    Terms settled;
     for (; !requests_.empty() && requests_.front().terms.last <= through; requests_.pop_front()) {
-      last = requests_.front().terms.ticket;
-      inbox.Commit(requests_.front().terms.commits);
+      const Terms& terms = requests_.front().terms;
+      settled = {terms.last, terms.ticket, std::max(settled.commits, terms.commits)};
       start_ += requests_.front().size;
     }
     written_ = std::max(written_, start_);
-    if (start_ < size()) return last;
+    if (start_ < size()) return settled;
     bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<ptrdiff_t>(start_));
     written_ -= std::exchange(start_, 0);
-    return last;
+    return settled;
   }
 
   void Rewind() { written_ = start_; }

@@ -194,10 +194,12 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
     current_ = std::make_unique<Session>(lineage, Session::Origin::kSuccessor, options_, inbox_);
     return;
   }
-  const Bytes& checkpoint = abandoned_.emplace_back(std::move(current_))->checkpoint();
+  const Session& old = *abandoned_.emplace_back(std::move(current_));
   current_ = std::make_unique<Session>(lineage, Session::Origin::kIncumbent, options_, inbox_);
   current_->SetFormerName(former_instance_);
-  if (!checkpoint.empty()) current_->Commit(last_ticket_, inbox_.committed(), {}, checkpoint);
+  // What open commits had consumed stays in the old mailbox until their checkpoint is safe, for a twin may depose us.
+  if (old.checkpoint().empty()) return inbox_.Commit(old.written_off_commits());
+  current_->Commit(last_ticket_, std::max(inbox_.committed(), old.written_off_commits()), {}, old.checkpoint());
 }
 
 void Core::StepDown(Instant now) {

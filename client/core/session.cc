@@ -35,7 +35,10 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
   if (!link) return;
   if (!IsOn(*link)) {
     if (link->role().last_genuine) {
+      const bool was_current = !abandoned_;
       Abandon();
+      // No lineage may follow until this store is drained.
+      if (was_current) inbox_.Commit(written_off_commits_);
       if (AwaitsOtherCopy(now, links)) return;
     }
     Leave(now);
@@ -113,7 +116,9 @@ void Session::Abandon() {
   if (std::exchange(abandoned_, true) || !introduced_) return;
   inbox_.PushOwn({Lost{}});
   ledger_.ReportAllFailed();
-  inbox_.NoteWrittenOff(backlog_.Settle(last_request_, inbox_));
+  const Backlog::Terms open = backlog_.Settle(last_request_);
+  inbox_.NoteWrittenOff(open.ticket);
+  written_off_commits_ = open.commits;
   committed_there_ = {};  // A commit that was never written has gone with the backlog.
 }
 
@@ -199,7 +204,9 @@ void Session::Introduce(const frame::Attached& attached) {
 void Session::Accept(RequestNumber through) {
   if (abandoned_) return;
   accepted_ = std::max(accepted_, through);
-  inbox_.NoteAccepted(backlog_.Settle(through, inbox_));
+  const Backlog::Terms accepted = backlog_.Settle(through);
+  inbox_.NoteAccepted(accepted.ticket);
+  inbox_.Commit(accepted.commits);
 }
 
 template <typename Content>

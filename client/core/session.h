@@ -44,6 +44,7 @@ class Session {
   bool abandoned() const { return abandoned_; }
   bool IsUp(AssociationId id) const { return ledger_.IsUp(id); }
   const Bytes& checkpoint() const { return checkpoint_; }
+  Place written_off_commits() const { return written_off_commits_; }
 
  private:
   // It bids for the mailbox, instead of resuming as its owner.
@@ -85,6 +86,7 @@ class Session {
   RequestNumber accepted_;
   RequestNumber recovered_;  // the last request of the checkpoint that the application was given with Recovered
   Bytes checkpoint_;
+  Place written_off_commits_;  // what the commits that were open at Abandon would have consumed
   size_t send_memory_ = SIZE_MAX;
   bool refused_[2] = {};  // by for_sends
 

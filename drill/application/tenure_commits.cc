@@ -138,7 +138,7 @@ size_t Tenure::PrepareSends(int64_t now_ns) {
                       .stream = message.stream,
                       .payload_protocol = message.protocol,
                       .unordered = (message.flags & peer::kUnordered) != 0,
-                      .context = message.id});
+                      .context = uint64_t{message.association} << 32 | message.id});
     payload += message.size;
     message.kind = Kind::kSent;
     if (message.due_ns <= held_until_ns_ || outbox_.WasBlocked(position)) message.flags |= peer::kWaited;

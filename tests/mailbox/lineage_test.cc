@@ -57,6 +57,22 @@ TEST_F(Lineages, CommitThatNoGatewayHasIsNotCalledSafe) {
   EXPECT_EQ(application->core.Acceptance(2), Status::kOk) << "its checkpoint has been carried over";
 }
 
+TEST_F(Lineages, MessageStaysInTheOldMailboxUntilTheCommitThatConsumedItIsSafe) {
+  Begin();
+  a().replica->Arrive(id, "taken");
+  Run();
+  const Bytes journal = a().replica->log;
+  application->Receive();
+  application->Commit({}, "unaccepted");
+  StartAfresh();
+  Run();
+  ComeBack(journal, /*salvaged=*/false);
+  Kill(*application);  // before it has taken the notices, so the checkpoint was not carried over
+  Application& successor = Start();
+  Run(1s);
+  EXPECT_THAT(successor.Receive(), ::testing::Contains(::testing::HasSubstr("taken")));
+}
+
 TEST_F(Lineages, ConfirmedSendsAreNotInTheNotices) {
   Begin();
   a().replica->Confirm(id);
@@ -170,6 +186,9 @@ TEST_F(Lineages, RetiredNodeIsDrainedThoughTheLastCommitWasStillUnwrittenWhenThe
   b().Serve(now, kSecond, kSecond.first_epoch);
   Run(1ms);  // The news has arrived, and is acted on with the next flush.
   application->Commit({}, "done");
+  Run(100ms);
+  EXPECT_FALSE(a().replica->mailboxes.drained()) << "no gateway has the checkpoint yet";
+  application->Receive();  // the notices, after which it is carried over
   Run(100ms);
   EXPECT_TRUE(a().replica->mailboxes.drained());
 }

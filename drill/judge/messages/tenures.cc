@@ -4,6 +4,7 @@
 
 #include "application/entries.h"
 #include "judge/evidence/binary_file.h"
+#include "judge/verdict/audit.h"
 
 namespace hitless::judge {
 namespace {
@@ -29,12 +30,17 @@ bool Names(const Entry& checkpoint, const Tenure& tenure) {
   return static_cast<uint64_t>(checkpoint.due_ns) == tenure.resumed.entry.id;
 }
 
-std::optional<uint64_t> FindRecoveredCommit(const Tenure& lost, std::span<const Tenure> later) {
-  const auto recovers = [&](const Entry& entry) { return entry.kind == drill::kRecovered && Names(entry, lost); };
+std::optional<uint64_t> FindRecoveredCommit(const Run& run, const Tenure& lost, std::span<const Tenure> later) {
+  std::optional<uint64_t> best;
+  const auto improves = [&](const Entry& entry) {
+    return entry.kind == drill::kRecovered && Names(entry, lost) && entry.size > best;
+  };
   for (const Tenure& tenure : later) {
-    if (const std::optional<Record> recovered = FindRecord(tenure, recovers)) return recovered->entry.size;
+    while (const std::optional<Record> recovered = FindRecord(tenure, improves)) best = recovered->entry.size;
   }
-  return std::nullopt;
+  // With every good copy destroyed, a stale one may come back. It says nothing of the commits that came after it.
+  const bool stale = best && LastDestruction(run) != Time::min() && HasConfirmedCommit(lost, *best);
+  return stale ? std::nullopt : best;
 }
 
 // It was given no checkpoint; or one from a stale copy, and was told so before anything else.
@@ -88,7 +94,7 @@ void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
     const uint64_t named_commit = Names(resumed.entry, tenure) ? resumed.entry.size : 0;
     if (IsToldOfLoss(tenures[heir]) && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure, named_commit)) {
       tenures[heir].starts_afresh = true;
-      tenure.inherited = FindRecoveredCommit(tenure, tenures.subspan(heir));
+      tenure.inherited = FindRecoveredCommit(run, tenure, tenures.subspan(heir));
       heir = index;
     } else if (Names(resumed.entry, tenure)) {
       tenure.inherited = resumed.entry.size;

@@ -48,6 +48,8 @@ for the previous version to refuse.
 - **A dial that was still waiting for its INIT ACK** seemed to have nothing to forget, so it was exempt. In the lost moment it had
   become an association and carried a message, whose TSN we then used again. Nothing is exempt now.
 - **An honest application was refused** for overrunning a send queue: it had had confirmations that we had forgotten.
+- **A send that had arrived came back as never sent.** The library repeated a request whose acceptance it had not heard, and the association had
+  ended meanwhile. What is returned from an association of the journal's time is now of unknown outcome.
 - **Associations that were opened in the lost moment** are in no journal, and so on no probation. See below.
 
 ## What is left

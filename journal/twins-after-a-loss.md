@@ -18,7 +18,7 @@ with twins, and churn, stopped readers and arbiter faults among them.
 
 ## Not mended
 
-- In 3 workloads, a few usrsctp associations that our dial restarted still never sent again. Our guess is that they had messages queued and
+- In 2 workloads that we traced, a few usrsctp associations that our dial restarted still never sent again. Our guess is that they had messages queued and
   not yet sent. Nothing on the wire tells such a peer from an idle one.
 - A stale copy hands over, flagged as maybe seen, a few messages that a dead instance had committed later (4 workloads). The judge calls those
   duplicates, and we left it so. To withhold them would lose messages whenever that instance had *not* got that far.
@@ -26,3 +26,6 @@ with twins, and churn, stopped readers and arbiter faults among them.
   the blue, just as if its SHUTDOWN COMPLETE had been lost. Every message was acknowledged both ways, so the application hears of a shutdown, and the
   judge misses a notice of failure. We tried calling it an abort if it answered our first SHUTDOWN ACK. That cured three of five, and on a
   network that loses and duplicates it called a graceful close an abort, so it was taken out.
+- Four more workloads in which the gateway dials failed at the end, and were not traced. Three look like the first item; in the other a message waited 46 s.
+
+About 740 workloads were run in all, on the code as it changed. Of the last 80, 77 passed.

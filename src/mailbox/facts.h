@@ -71,13 +71,16 @@ struct Committed {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, self.checkpoint); }
 };
 
-// A send that no association could take comes back as never sent.
+// A send that no association could take comes back.
 struct Returned {
   static constexpr uint8_t kType = 68;
   std::string application;
   AssociationId association;
   sctp::Send send;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.association, self.send); }
+  bool may_have_left = false;  // it may be the repeat of a request that a journal has forgotten
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.application, self.association, self.send, Appended(self.may_have_left));
+  }
 };
 
 // The state is stale or incomplete: skips the deliveries that are missing and flags the rest as maybe seen. It must

@@ -133,7 +133,8 @@ void Requests::Queue(const frame::Outgoing& outgoing) {
     service_.engine->Send(outgoing.association, std::move(send));
   } else {
     ++counters_.sends_returned;
-    service_.recorder.Record(Returned{application_, outgoing.association, std::move(send)});
+    const bool may_have_left = outgoing.association < service_.first_since_journal;
+    service_.recorder.Record(Returned{application_, outgoing.association, std::move(send), may_have_left});
   }
 }
 

@@ -182,7 +182,7 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   if (new_owner) {
     ++counters_.owner_changes;
     const DeliveryNumber inherited = last_inherited_[application];
-    if (service_->from_journal && inherited > service_->store.PositionOf(application).offered) {
+    if (service_->first_since_journal && inherited > service_->store.PositionOf(application).offered) {
       service_->recorder.Record(Offered{application, inherited});
     }
     service_->recorder.Record(Claimed{application, attach.instance});

@@ -26,8 +26,10 @@ struct Service {
   Store& store;
   sctp::Store& associations;
   Recorder& recorder;
-  sctp::Engine* engine;       // null once retired: the node only hands over what is left, and sends fail as never sent
-  bool from_journal = false;  // which may have forgotten offering what it holds
+  sctp::Engine* engine;  // null once retired: the node only hands over what is left, and sends fail as never sent
+  // Set if the state is from a journal, which may have forgotten offering what it holds, or sending to associations
+  // before this.
+  std::optional<AssociationId> first_since_journal;
 };
 
 }  // namespace hitless::mailbox

@@ -38,7 +38,8 @@ bool Store::Change(const Committed& fact) {
 
 bool Store::Change(const Returned& fact) {
   if (!Find(fact.application)) return false;
-  OnSendFailed(fact.application, fact.association, fact.send, sctp::SendOutcome::kNeverSent);
+  OnSendFailed(fact.application, fact.association, fact.send,
+               fact.may_have_left ? sctp::SendOutcome::kUnknown : sctp::SendOutcome::kNeverSent);
   return true;
 }
 

@@ -42,7 +42,10 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
       queued_(std::move(legacy.packets)),
       hearing_(context.watch) {
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::Found(context_.environment));
-  if (journal_after) replica.associations.PutOnProbation(context_.environment);
+  if (journal_after) {
+    replica.associations.PutOnProbation(context_.environment);
+    first_since_journal_ = replica.associations.next_id();
+  }
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
@@ -65,13 +68,8 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
 }
 
 mailbox::Service Primary::service() {
-  return {term_.lineage,
-          term_.epoch,
-          log_.replica().mailboxes,
-          log_.replica().associations,
-          log_,
-          &*engine_,
-          term_.reason == pair::Reason::kResumed};
+  return {term_.lineage, term_.epoch, log_.replica().mailboxes, log_.replica().associations,
+          log_,          &*engine_,   first_since_journal_};
 }
 
 void Primary::OnPacket(const sctp::Datagram& datagram) {

@@ -78,6 +78,7 @@ class Primary final : private sctp::PacketSink {
   Settlement settlement_{log_};
   std::optional<MateFeed> mate_;
   std::optional<Journal> journal_;
+  std::optional<AssociationId> first_since_journal_;  // if the replica was recovered from one
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::LogIndex released_;

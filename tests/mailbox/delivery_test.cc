@@ -133,6 +133,19 @@ TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   EXPECT_EQ(application.Send(id, "after"), Status::kNoAssociation);
 }
 
+TEST_F(Sends, OneThatAJournalMayHaveForgottenIsNotCalledNeverSent) {
+  const AssociationId id = a().replica->Open();
+  Application& application = StartOwner();
+  application.Receive();
+  a().first_since_journal = id.next();
+  a().Withdraw(now);
+  a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
+  a().End(id);
+  application.Send(id, "repeated");
+  Run(100ms);
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));
+}
+
 TEST_F(Sends, InvalidOnesAreRefusedByTheLibrary) {
   const AssociationId id = a().replica->Open();
   EXPECT_EQ(Start({.application = "other"}).Send(id, "early"), Status::kNotOwner);

@@ -47,6 +47,7 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   std::unique_ptr<Replica> replica;
   std::map<ConnectionId, Pipe> pipes;
   bool gate_shut = false;
+  std::optional<AssociationId> first_since_journal;  // for the next Serve
   ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
 
  private:

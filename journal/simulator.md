@@ -90,21 +90,49 @@ Each was changed only after the trace showed that no product could have met it.
 A review found that the excuses for an unknown last commit and for a retired standby lasted for the rest of the run. They now
 cover only what was written before the event; of 30,000 seeds, the same two fail as before (19399, 29905).
 
-One is a real limit, not a wrong check. A *standby* that has to salvage keeps back SACKed messages that wait behind one
-that it lacks, and says that messages may be missing. I tried releasing them: 9 of 60,000 runs then had messages out of
-order, because a better copy turned up afterwards.
+## Millions of seeds
+
+Two failures in 100,000 seeds looked like two bugs. Two million seeds of the same code (42f56a4) failed 46 times, and each
+mend uncovered rarer ones. Half were one problem, which [salvage](salvage.md) describes. The others:
+
+| what happened | mend |
+| --- | --- |
+| The primary died with a COOKIE ACK unsent, and the peer repeated its COOKIE ECHO to that address alone: 3,049 ms. | The survivor sends one unprompted. |
+| A mute primary never gave way, because its only peer was still in the handshake, or its only association was waiting to shut down. | The standby's probe carries a COOKIE ACK, and probes go on until our SHUTDOWN. |
+| A steadily slow disk stalled large messages, and a crash after a failed write was not resumed. | [bad-disk](bad-disk.md) |
+| A node gave up the only copy to follow a dead primary: on heartbeats that had waited out its pause, or on a straggler. | It reads the record again and hears the mate again first. A record that is only hearsay is not confirmed. |
+| An instance that was deposed and never told missed its twin's commits, because a change of role swallowed *new owner*. | The mailbox remembers where the last owner began. |
+| A retired node was never drained: its lineage had been revived, or the last commit was dropped unwritten. | It rejoins; the library says what is consumed again. |
+| The library vouched after 5 s for a commit that no node had, and the node came back. | 15 s, as long as a node waits for its mate. |
+| Notices were lost or repeated between two copies, or two sessions of one lineage. | Failed sends are remembered one by one, and there is one session. |
+
+**Stricter checks.** Stream order is now checked even after state has been destroyed. A standby may keep back what waits
+behind a hole only while the application cannot hear its mate; it used to be excused always.
+
+**Checks that were widened**, each for a story in which the product cannot know better:
+
+- That excuse now also covers a primary which had a standby. The alternative is a message out of order.
+- `Lost` covers what a primary that is cut off does after its lineage has ended, and a late `Up`.
+- The only instance may be deposed, and an association may outlive its `Down`, if an ended lineage is served for as long as the
+  library waits, or if two realms serve at once.
+- A peer may see a restart of an association that carried nothing, if the gateway had given up on a dial.
+- A message may overtake one that another instance has seen. That one must still be consumed in the end.
+- In the noisy class, a fault that waited in ambush until the load had cost the pair its standby counts as a second one.
+
+**The model was wrong** too: the associations in `Recovered` did not count as up, the disk was not synced at recovery
+as the host does, and three ways of destroying the last copy went unnoticed.
+
+| code | seeds | failed |
+| --- | --- | --- |
+| 42f56a4 | 2,000,000 | 46 |
+| aa42f12, with the rule for salvage | 2,000,000 | 5 |
+| two rounds of mends, on fresh seeds | 2,000,000 each | 5, then 3 |
+| 49f36e2, fresh seeds | 2,000,000, and 500,000 each of `single` and `noisy` | 0 |
 
 ## Still open
 
-A deposed primary that is cut off goes on receiving, and its state grows a tail that nobody replicated or acknowledged.
-If it has to salvage while its successor is away, it hands that tail over too, flagged late and maybe seen. In seeds 85106
-and 19399 the tail had skipped a message that the successor had SACKed, so a stream came out of order. The check is
-unchanged, and one or two seeds in 100,000 fail it. The mend would be to cut the tail at the last commit, which the primary would have to
-track for each mailbox.
-
-Seed 29905 also ends with a late, flagged message out of order, after both nodes had salvaged. Its cause is not yet known.
-
-The last full runs, on 3115707: seeds 1 to 100,000 gave 99,998 passes, and those two failures. 100,000 further seeds with
-single faults only (`--class single --seed 1000001`) gave 99,999. In seed 1017059 the primary was paused with a COOKIE ACK
-unsent, and the model's peer repeated its COOKIE ECHO only to that address, so the first message waited 3,049 ms. Nothing
-was lost. A survivor could send the COOKIE ACK unprompted; it does not yet.
+- About one `single` run in a million stalls for a little over 3 s with no failover at all: a backlog of 19 KB messages crosses
+  a peer's 8 KB window at one chunk for each round trip. The check and the workload are unchanged.
+- `--class rollback` failed 4 of 160,000. In two, a salvaged tail had an association under the id that the successor had given
+  to another; probably a dial, which has its id before its handshake. In one, a new instance got from the second copy a
+  message that its predecessor had had to skip. In one, a forgotten message went unreported.

@@ -121,7 +121,10 @@ bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
 
 void Arbiter::Learn(const Reading& reading) {
   if (!reading.record) return;
-  if (!record()) return Accept(reading);
+  if (!record()) {
+    confirmed_at_ = kLongAgo;  // All that the arbiter has confirmed is that it holds none.
+    return Accept(reading);
+  }
   const bool same_realm = reading.record->lineage.realm == record()->lineage.realm;
   if (same_realm && reading.record->sequence > sequence()) Accept(reading);
 }

@@ -379,6 +379,16 @@ TEST_F(Pair, DeposedPrimaryRemembersItsSuccessorThoughTheArbiterForgets) {
   EXPECT_TRUE(a_->membership.provenance().own && a_->membership.provenance().superseded);
 }
 
+TEST_F(Pair, RecordThatIsOnlyHearsayIsNotConfirmedByAnEarlierEmptyReading) {
+  const Reading hearsay = std::exchange(world_.store, {.arbiter = 2});
+  a_->running = false;
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(100ms);
+  ASSERT_GT(b_->arbiter.confirmed_at(), kLongAgo);
+  b_->arbiter.Learn(hearsay);
+  EXPECT_EQ(b_->arbiter.confirmed_at(), kLongAgo);
+}
+
 TEST(Appraise, EpochThatLeftNoTraceMayHaveBeenTheJournalsOwnResumption) {
   const Record afresh{.epoch = {3}, .lineage = {.first_epoch = {3}}, .primary = {Side::kB}};
   Remains journal{.lineage = {.first_epoch = {1}}, .epoch = {1}, .mark = {.id = 7}};

@@ -129,6 +129,24 @@ as the host does, and three ways of destroying the last copy went unnoticed.
 | two rounds of mends, on fresh seeds | 2,000,000 each | 5, then 3 |
 | 49f36e2, fresh seeds | 2,000,000, and 500,000 each of `single` and `noisy` | 0 |
 
+## Do the wider checks still bite?
+
+A second reader went through them, and narrowed four. A failed dial excuses only an association that it overlapped. An ambush counts
+as a second fault only if the pair is still unprotected. A forgotten association excuses only what was sent before the rollback. And
+a retired node's journal counts as gone only if it was gone when the node retired. Then bugs were planted, one at a time:
+
+| planted | seeds that failed | unit tests that failed |
+| --- | --- | --- |
+| no probation after a resumption | 187 of 1,500 (`rollback`) | not run |
+| the library reports no failures when it gives up a lineage | 92 of 1,500 | not run |
+| every salvaged copy has the last word | 5 of 16,500 | 5 |
+| a retired node erases its journal before it has written another | 2 of 16,500; **none** before that check was narrowed | not run |
+| a copy that was shared never has the last word | none of 20,000 | 1 |
+| the library does not say `Lost`, but still issues each notice | none of 1,500 | 9 |
+
+So salvage behind a hole is rare here, and rests mostly on its directed tests: none of 20,000 seeds needed the excuse for a message
+that was kept back.
+
 ## Still open
 
 - About one `single` run in a million stalls for a little over 3 s with no failover at all: a backlog of 19 KB messages crosses

@@ -128,6 +128,8 @@ as the host does, and three ways of destroying the last copy went unnoticed.
 | aa42f12, with the rule for salvage | 2,000,000 | 5 |
 | two rounds of mends, on fresh seeds | 2,000,000 each | 5, then 3 |
 | 49f36e2, fresh seeds | 2,000,000, and 500,000 each of `single` and `noisy` | 0 |
+| after other work had landed | seeds 1 to 1,000,000, and 500,000 of `multiple` | 1, the straggler above |
+| with its mend (51a4a11) | seeds 1 to 1,000,000 | 0 |
 
 ## Do the wider checks still bite?
 

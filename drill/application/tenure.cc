@@ -92,9 +92,11 @@ void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
   } else if (const auto* failed = event.As<client::SendFailed>()) {
     ++checkpoint_.counts.send_failed;
     // A send can fail after its association's Down, and so come to a successor that never knew the association.
+    uint32_t index = directory_.IndexOf(failed->message.association);
+    if (index == peer::kEveryAssociation) index = static_cast<uint32_t>(failed->context >> 32);
     const bool maybe_sent = failed->outcome != client::SendOutcome::kNeverSent;
     record_.Add(now_ns, {.id = failed->context & UINT32_MAX,
-                         .association = static_cast<uint32_t>(failed->context >> 32),
+                         .association = index,
                          .kind = Kind::kSendFailed,
                          .flags = FlagIf(maybe_sent, peer::kTransmitted)});
   } else if (event.As<client::Lost>() != nullptr) {

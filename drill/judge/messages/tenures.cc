@@ -39,7 +39,7 @@ std::optional<uint64_t> FindRecoveredCommit(const Run& run, const Tenure& lost, 
     while (const std::optional<Record> recovered = FindRecord(tenure, improves)) best = recovered->entry.size;
   }
   // With every good copy destroyed, a stale one may come back. It says nothing of the commits that came after it.
-  const bool stale = best && LastDestruction(run) != Time::min() && HasConfirmedCommit(lost, *best);
+  const bool stale = best && LastDestruction(run) >= TimeOf(lost.resumed.time_ns) && HasConfirmedCommit(lost, *best);
   return stale ? std::nullopt : best;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sctp/engine.h"
+#include "sctp/prefetch.h"
 
 namespace hitless::node {
 
@@ -32,6 +33,14 @@ class PacketQueue {
 
   void DropBefore(Instant time) {
     while (!empty() && front().arrived_at < time) Pop();
+  }
+
+  // As many from the front as the engine looks ahead over.
+  absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> Upcoming() const {
+    absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
+    for (size_t i = 0; i < std::min(size(), sctp::kLookAhead); ++i)
+      datagrams.push_back({entries_[i].route, entries_[i].packet});
+    return datagrams;
   }
 
   const Entry& front() const { return entries_.front(); }

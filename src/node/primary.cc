@@ -101,11 +101,26 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
   }
   if (!session() || session()->connection != id) return false;
   if (const auto* relay = std::get_if<link::Relay>(&message)) {
-    Receive(relay->datagram, relay->answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kRelayed);
+    Encoder{relayed_}(*relay);
+    if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
     return true;
   }
   const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
   return acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
+}
+
+void Primary::ReceiveRelayed() {
+  absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
+  absl::InlinedVector<sctp::Arrival, sctp::kLookAhead> arrivals;
+  for (Decoder decoder(relayed_); relayed_count_ > 0; --relayed_count_) {
+    link::Relay relay;
+    decoder(relay);
+    datagrams.push_back(relay.datagram);
+    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kRelayed);
+  }
+  engine_->Expect(datagrams);
+  for (size_t i = 0; i < datagrams.size(); ++i) Receive(datagrams[i], arrivals[i]);
+  relayed_.clear();
 }
 
 void Primary::Greet(ConnectionId id, const link::Hello& hello) {
@@ -137,8 +152,10 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
 }
 
 Instant Primary::ProcessQueued() {
+  ReceiveRelayed();
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (count == kQueuedPacketsPerTurn) return context_.watch.now();
+    if (count % sctp::kLookAhead == 0) engine_->Expect(queued_.Upcoming());
     const PacketQueue::Entry& entry = queued_.front();
     Process({entry.route, entry.packet}, entry.arrival);
   }

@@ -58,6 +58,7 @@ class Primary final : private sctp::PacketSink {
   bool IsBackedUp() const;
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;
+  void ReceiveRelayed();
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
   void Listen();
@@ -84,6 +85,8 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
   PacketQueue queued_;
+  Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them
+  size_t relayed_count_ = 0;
   bool leased_ = false;
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   Instant received_at_ = kLongAgo;

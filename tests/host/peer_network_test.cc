@@ -67,6 +67,8 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesIt
     ASSERT_TRUE(RunUntil([&] { return received_.size() == sent.size(); }));
     std::this_thread::sleep_for(3ms);
   }
+  std::this_thread::sleep_for(500ms);
+  EXPECT_FALSE(b_.Hangs(Now())) << "A socket that the loop has yet to take back is no longer the helper's business.";
   EXPECT_TRUE(received_ == sent);
 }
 
@@ -138,6 +140,19 @@ TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
   EXPECT_TRUE(a_.Lags(start + 20ms));
   while (!Flushed()) continue;
   EXPECT_FALSE(a_.Lags(start + 25ms));
+}
+
+TEST_P(PeerNetworkTest, HangsWhileAPeersLaneIsNotServedAndNoLonger) {
+  const Instant start = Now();
+  PacketList packets;
+  packets.Add({{-1, 0, {Address(6), 1}}, Bytes(16)});
+  a_.sender().pool().Submit(0, packets);  // and nobody is woken
+  EXPECT_FALSE(a_.Hangs(start));
+  EXPECT_FALSE(a_.Hangs(start + 100ms));
+  EXPECT_TRUE(a_.Hangs(start + 200ms));
+  EXPECT_TRUE(a_.Hangs(start + 201ms));
+  while (!Flushed()) continue;
+  EXPECT_FALSE(a_.Hangs(start + 202ms));
 }
 
 TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {

@@ -16,6 +16,7 @@ constexpr size_t kPauseEngineAt = 1024;
 constexpr size_t kPauseInputAt = 8192;
 constexpr Duration kLongestEnginePause = 20ms;
 constexpr Duration kBacklogPoll = 200us;
+constexpr Duration kHungHelperPoll = 1ms;
 
 }  // namespace
 
@@ -72,6 +73,7 @@ void Gateway::OnReconfigured() {
 
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
+  if (WaitsForHungHelper(now)) return std::min(peers_.sender().Flush(now), Now() + kHungHelperPoll);
   const bool backlogged = PausesEngine(now);
   node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad, .backlogged = backlogged});
   Instant deadline = node_.Turn(now);
@@ -80,6 +82,16 @@ Instant Gateway::Turn() {
   connections_.Flush(Party::kApplication);
   deadline = std::min(deadline, peers_.sender().Flush(now));
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
+}
+
+// Heartbeats must prove that packets are getting out, so the node stands still with its helper. To the mate that is a
+// loop that hangs.
+bool Gateway::WaitsForHungHelper(Instant now) {
+  const bool hung_before = std::exchange(helper_hangs_, peers_.Hangs(now));
+  if (helper_hangs_ && !hung_before) {
+    log_.Write(Severity::kWarning, "stalled", "A thread that carries packets stands still, so the loop waits for it.");
+  }
+  return helper_hangs_;
 }
 
 bool Gateway::PausesEngine(Instant now) {
@@ -92,6 +104,7 @@ bool Gateway::PausesEngine(Instant now) {
 }
 
 Urgency Gateway::heed() const {
+  if (helper_hangs_) return Urgency::kControl;
   return node_.WantsInput() && peers_.sender().backlog() < kPauseInputAt ? Urgency::kLoad : Urgency::kControl;
 }
 

@@ -41,6 +41,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
  private:
   absl::Status MeetMateAndArbiter();
   Instant HearMateUntilNow();
+  bool WaitsForHungHelper(Instant now);
   bool PausesEngine(Instant now);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
@@ -74,6 +75,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   Instant heard_until_ = kLongAgo;
   Instant engine_ran_at_ = kLongAgo;
+  bool helper_hangs_ = false;
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;

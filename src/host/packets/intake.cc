@@ -77,6 +77,7 @@ void Intake::Borrow() {
       if (count < ReceiveSpace::kSlots) Pause();
     }
   }
+  helper_read_at_ = kNever;
   bundles_.Push({});
 }
 

@@ -22,7 +22,7 @@ class Intake {
   ~Intake() { stopping_ = true; }
 
   // kNever unless the socket is lent.
-  Instant helper_read_at() const { return socket_watch_ ? kNever : helper_read_at_.load(); }
+  Instant helper_read_at() const { return helper_read_at_; }
 
  private:
   struct Loan {};
@@ -45,7 +45,7 @@ class Intake {
   Watch bundles_watch_;
   std::deque<Bytes> taken_;
   std::atomic<size_t> unread_bytes_ = 0;
-  std::atomic<Instant> helper_read_at_;
+  std::atomic<Instant> helper_read_at_ = kNever;
   std::atomic<bool> stopping_ = false;
   std::optional<Worker<Loan>> helper_;
 };

@@ -93,8 +93,25 @@ bool PeerNetwork::Lags(Instant now) {
     marked_ = sender_.packets_queued();
     marked_at_ = now;
   }
-  const auto neglected = [&](const Intake& intake) { return intake.helper_read_at() < now - kLag; };
-  return marked_at_ < now - kLag || std::any_of(intakes_.begin(), intakes_.end(), neglected);
+  return marked_at_ < now - kLag || HasHelperNotReadSince(now - kLag);
+}
+
+bool PeerNetwork::Hangs(Instant now) {
+  constexpr Duration kHang = 200ms;
+  if (now < progress_at_ + kHang) return false;
+  const SendPool::Progress progress = sender_.pool().progress();
+  for (unsigned lane = 0; lane < kLanes; ++lane) {
+    if (progress[lane] && progress[lane] == progress_[lane]) return true;
+  }
+  if (HasHelperNotReadSince(now - kHang)) return true;
+  progress_ = progress;
+  progress_at_ = now;
+  return false;
+}
+
+bool PeerNetwork::HasHelperNotReadSince(Instant time) const {
+  return std::any_of(intakes_.begin(), intakes_.end(),
+                     [&](const Intake& each) { return each.helper_read_at() < time; });
 }
 
 const PeerSocket* PeerNetwork::Find(const IpAddress& local, sctp::Transport transport) const {

@@ -20,12 +20,15 @@ class PeerNetwork {
   void Send(const sctp::Datagram& datagram, uint32_t mark);
   // Whether packets are waiting in this process, either way, as when a helper thread gets no core. Call it every turn.
   bool Lags(Instant now);
+  // Whether a helper has done nothing at all for some peer, or some socket, for a fifth of a second or more.
+  bool Hangs(Instant now);
 
   PacketSender& sender() { return sender_; }
   const PacketSender& sender() const { return sender_; }
   uint64_t packets_received() const { return received_; }
 
  private:
+  bool HasHelperNotReadSince(Instant time) const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
@@ -43,6 +46,8 @@ class PeerNetwork {
   std::deque<Watch> handshake_watches_;
   uint64_t marked_ = 0;  // so many packets had been queued
   Instant marked_at_;
+  SendPool::Progress progress_;
+  Instant progress_at_;
 };
 
 }  // namespace hitless::host

@@ -3,6 +3,8 @@
 #include <bit>
 #include <mutex>
 
+#include "host/system/process.h"
+
 namespace hitless::host {
 namespace {
 
@@ -54,11 +56,22 @@ void SendPool::WakeOneIfNeeded() {
 void SendPool::Run(unsigned number, Semaphore& wake) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
+      MakeWayForLoop();
       WakeOneIfNeeded();
     } while (ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
+}
+
+void SendPool::MakeWayForLoop() const { KeepOffCore(loops_core_, static_cast<int>(helpers_.size()) + 1); }
+
+SendPool::Progress SendPool::progress() const {
+  Progress progress;
+  for (unsigned lane = 0; lane < kLanes; ++lane) {
+    if (waiting_ & Bit(lane)) progress[lane] = lanes_[lane].served;
+  }
+  return progress;
 }
 
 // Goes round the lanes, so that none waits for long.
@@ -74,6 +87,7 @@ std::optional<unsigned> SendPool::Claim() {
 }
 
 bool SendPool::HelpOut() {
+  MakeWayForLoop();
   if (lanes_unserved() < kLanesWorthHelp || !ServeOne()) return false;
   WakeOneIfNeeded();  // for what came to that lane meanwhile
   return true;
@@ -88,9 +102,10 @@ bool SendPool::ServeOne() {
     lane.under_way.TakeAll(lane.submitted);
   }
   for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty();) {
-    const SendOutcome outcome = SendSome(lane.under_way, in_trains_);
+    const SendOutcome outcome = SendSome(lane.under_way, /*in_trains=*/loops_core_ != kNotHeavy);
     on_sent_(outcome);
     sent += outcome.taken;
+    ++lane.served;
     backlog_ -= outcome.taken;
   }
   if (lane.under_way.empty()) {

@@ -33,17 +33,27 @@ class SendPool {
   // The same for any thread with a moment to spare, if the pool is behind.
   bool HelpOut();
 
-  void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
+  // Under heavy load packets go in trains, and the threads leave the caller's core to it: if the loop has to share that
+  // for even a moment it falls behind, and what waits grows cold and costs more.
+  void SetHeavy(bool heavy) { loops_core_ = heavy ? sched_getcpu() : kNotHeavy; }
+
+  // For each lane with packets waiting, a number that changes whenever any are sent.
+  using Progress = std::array<std::optional<uint32_t>, kLanes>;
+  Progress progress() const;
+
   size_t backlog() const { return backlog_; }
   unsigned lanes_unserved() const;
   bool has_threads() const { return !helpers_.empty(); }
   bool asleep() const { return awake_ == 0; }
 
  private:
+  static constexpr int kNotHeavy = -1;
+
   struct alignas(64) Lane {
     Mutex mutex;
     PacketList submitted;
     PacketList under_way;  // for whoever has claimed the lane
+    std::atomic<uint32_t> served = 0;
   };
   struct Helper {
     Semaphore wake;
@@ -51,6 +61,7 @@ class SendPool {
   };
 
   void Run(unsigned number, Semaphore& wake);
+  void MakeWayForLoop() const;
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;
@@ -60,7 +71,7 @@ class SendPool {
   std::atomic<unsigned> next_lane_ = 0;
   std::atomic<size_t> backlog_ = 0;
   std::atomic<uint64_t> awake_ = 0;  // a bit for each helper that is, or is about to be
-  std::atomic<bool> in_trains_ = false;
+  std::atomic<int> loops_core_ = kNotHeavy;
   std::atomic<bool> stopping_ = false;
   std::deque<Helper> helpers_;
 };

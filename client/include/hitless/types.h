@@ -32,8 +32,10 @@ struct Options {
 
   // Each Receive commits what earlier ones returned. If false, only Commit does: call it after every batch.
   bool auto_commit = true;
-  bool report_acceptance = false;           // whether there are Accepted events
-  size_t receive_buffer = 4 << 20;          // bytes of events that may wait in the library
+  bool report_acceptance = false;  // whether there are Accepted events
+  // Bytes of events that may wait in the library. Word of more room travels behind the sends, so with much less than
+  // this a backlog of those starves the deliveries.
+  size_t receive_buffer = 16 << 20;
   std::chrono::milliseconds patience{500};  // with a silent TCP endpoint, before it is dialled again
 };
 

@@ -62,7 +62,23 @@ once kept some clients waiting for 165 s. We take that for the same overload, bu
 Each pair has 5 associations of `tuned` peers, heartbeats every 75 ms and suspicion after 400 ms. Each of the first two sites has
 three 8-core virtual machines for gateways; the peers and applications are in the third. The first site is cut off, and then
 loses power. Takeovers are timed from just before the order to cut. A beacon showed that the cut itself came 170 to 410 ms
-later, so every figure includes that much in which nothing had failed yet. Speeds vary between these machines and between runs.
+later in all runs but one, so every figure includes that much in which nothing had failed yet. Speeds vary between these machines and between runs.
+
+On 28eef34, with all four mends, eight runs in a row. Each carried 120,151 messages, lost none and restarted nothing.
+
+| etcd's cores | leader | takeovers: number, median, worst (ms) | worst stall (ms) | verdict |
+| --- | --- | --- | --- | --- |
+| 8 | lost | 300: 652, 716 | 510 | passed |
+| 8 | lost | 300: 676, 798 | 584 | passed |
+| 8 | lost | 300: 664, 713 | 511 | passed |
+| 8 | second site | 300: 651, 755 | 502 | passed |
+| 8 | third site | 300: 658, 740 | 524 | passed |
+| 2 | lost | 152: 785, 856 | 604 | passed |
+| 2 | lost | 141: 1,564, 1,741 | 737 | **failed** the 1 s limit; but this cut came 970 to 1,020 ms after its order |
+| 2 | lost | 159: 916, 1,191 | 1,015 | **failed** the 1 s limit in 11 pairs |
+
+Where fewer than 300 took over, the other pairs had their primary in the second site, and had to drop a standby instead.
+The earlier round's etcd had two cores; we moved to eight after the failures below, and advise that.
 
 ### On the way there
 

@@ -40,7 +40,7 @@ Two more savings were tried and left:
 the other tests and 298 s for the drills, during which both cores were mostly idle. No one file stood out; the dearest took 43 s.
 So a small machine now builds only the programs first, and compiles the tests and the fuzzers at idle priority while the drills
 play. That gave 13 min 18 s. Three more suites that mostly wait joined the drills, which gave **12 min 40 s**, with no test or
-compiler option changed. A large machine gains little from it, and builds everything first as before.
+compiler option changed; with 93 tests it was 12 min 52 s. A large machine gains little from it, and builds everything first as before.
 
 The first of those two runs failed, though not in the gaps: handing an IPv6 address back lost one packet, as it then did in 10 of
 200 tries. Linux adds a new IPv6 address's local route from a worker thread, and we announced the address before that had run.

@@ -14,7 +14,7 @@ come first.
 - [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
-- [detection](detection.md): How long a silence must last before it counts as a failure.
+- [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.
 - [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.

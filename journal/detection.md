@@ -1,41 +1,139 @@
-# How long to wait before acting on silence
+# Late, slow or gone
 
-**The problem.** The detector's limit is most of a takeover: about 32 of 36 to 45 ms, the rest being the swap and the
-journal's first sync. A wrong suspicion is hitless in itself, but leaves the pair unprotected until the loser has caught
-up: 20 to 100 ms at rated load, half a minute with full windows. A real failure inside that time ends the associations.
+**The problem.** The first detector had one number: 32 ms without a heartbeat from the mate's loop. That was most of a
+takeover, so it was too long. It was also too short, in three ways:
 
-**32 ms, eight heartbeats.** The aim for a takeover was 30 ms, which needs a limit near 20. We left it at 32 and miss the
-aim, because the virtual machines that we measure on hold up a whole process for 10 to 25 ms now and then, with nothing
-else running. `suspect_after_ms` is the operator's to lower on quiet hardware.
+- With every core busy, one half-hour run in three had two false takeovers, from stalls of 64 to 101 ms.
+- While gigabytes drained, [the loop waited for the allocator](held-state.md) and was taken over.
+- Separate machines passed only with the limit raised to 250 ms.
+
+A wrong suspicion is hitless in itself, but leaves the pair unprotected until the loser has caught up: 20 to 100 ms at
+rated load, half a minute with full windows. A real failure inside that time ends the associations, and once did.
+
+## What the silences really were
+
+A probe slept on each core at the highest real-time priority, and another sent a stamped datagram every 4 ms between
+machines. All figures here are from virtual machines of 8 cores, whose processors are not all alike.
+
+| seen | how long | what still runs |
+| --- | --- | --- |
+| one core is taken away, with its timers | 10 to 18 ms a few times an hour; 100 ms about once an hour | the other cores |
+| the host rations the whole machine, at multiples of 100 ms | 12 to 17 ms, in bursts, while every core spins | nothing |
+| the network holds datagrams up, and loses none | over 12 ms every few seconds or minutes, by path; up to 70 now and then; once 561 and 415 | both machines |
+
+We had taken the 100 ms stalls for pauses of the machine, "a pause like any other". They are not: seven cores ran on. No
+one limit suits all three kinds, but each leaves its own evidence.
+
+## A late loop: sentinels
+
+Two threads, each bound to a core, repeat the loop's last heartbeat once it is two intervals old (`host/sentinels.h`). The
+mate believes repeats for `patience_ms`, 250, and then takes the loop for hung. So heartbeats still prove that the data
+path runs, within that bound. Power loss, a kill and a pause silence the sentinels too, and are found at the short limit.
+
+**Why a repeat, and not a message of its own.** Signing one would take OpenSSL and so the allocator, which is one of the
+things that hold the loop up. A repeat is a copy and a system call. It cannot renew a lease, as it echoes nothing new, so
+the fence closes on a late loop just as before. An older mate drops it as a duplicate. Whoever replays one gains 250 ms.
+
+The loop's thread of either node was stopped by a debugger for 40 to 140 ms, twenty times, at rated load:
+
+| | takeovers | worst stall, ms |
+| --- | --- | --- |
+| before (42f56a4) | 12 | 413 |
+| with sentinels | 0 | 160 |
+
+Each sentinel wakes about 235 times a second and uses 0.4 to 0.55% of a core. The cost falls with the rate of heartbeats,
+and a process that is confined to one core has only one. The simulator holds loops up too: with the bound taken out, 2
+seeds of 1,000 break the 3 s promise. The SPIN model needed no change, since any of its timeouts may already fire at any time.
+
+## A network or host that stalls: an allowance
+
+The limit grows after silences that were no failure, up to the same 250 ms, and fades in at most ten minutes
+(`pair/allowance.h`). Each node tells the other, so a restart forgets nothing. `hitless status` shows the present limit.
+
+**Not every survived silence may count.** That was the first idea, but a pause of 120 ms would then make the next real
+takeover slower than the 100 ms that we promise. So there are two rules:
+
+- **Delay** is proved by the sender's stamps, and is never seen on a sound network. It earns eight times its length, because
+  the tail is long and the short stalls come first. It also lengthens the waits before a slow standby is dropped and before
+  a primary that hears no peers gives way.
+- **A near miss** of any cause, up to twice the configured limit, makes the limit twice that silence: 80 ms at most. We had
+  left this out as needless, until the probe showed the rationing above, 3 ms short of a takeover.
+
+A closed link connection cancels the allowance, since the network has just delivered it: a crashed process is found at
+the short limit anywhere. We did not make it end the wait altogether. The lease must be waited out anyway, so that would
+save only the swap, and a reset connection would become a takeover.
+
+**What it cannot do** is foresee the first long stall, or outlast one of more than 250 ms. On a network like this one an
+operator who would rather not have the first should still raise `suspect_after_ms`.
+
+## 20 ms
+
+With late loops vouched for, the limit need only cover the lease's round trip. Thirty power cuts for each row, at rated
+load with shadowing, on three machines; least, median and most:
+
+| `suspect_after_ms` | takeover, ms | worst stall, ms |
+| --- | --- | --- |
+| 32 | 39, 43, 56 | 52, 62, 149 |
+| 24 | 32, 37, 53 | 49, 62, 113 |
+| 20 | 27, 31, 58 | 41, 56, 97 |
+| 20, replaying 256 packets a turn and not 1,024 (kept) | 25, 30.5, 45 | 40, 57, 80 |
+
+We feared that a lease of 20 ms would lapse under load, and had a longer one designed, to be waited out behind a closed
+fence. It did not lapse once in nine runs at 2.5 and 3.7 times the rated load, some of them overloaded, so that was not
+built. With every core busy it lapses about ten times an hour. Lower than 20 is within the rationing's reach. During an upgrade the longer of the two nodes' limits holds.
+
+**The rest of a takeover** is 8 to 12 ms. We had blamed the swap and the journal's first sync, but each takes only about 2 ms.
+A trace showed three turns of replay, of up to 4 ms each, with the first commit waiting for the end of the third. Shorter turns
+gained less than we expected, because the work is the same. What is left is restating 2,000 associations to the journal.
+
+| three seeds each, ms | takeover at da5e44e | at a9d3ed7 | worst stall of each run at da5e44e | at a9d3ed7 |
+| --- | --- | --- | --- | --- |
+| `card-failure` | 31 to 39 | 26 to 31 | 730, 741, 723 | 696, 717, 664 |
+| `process-crash` | 31 to 33 | 24 to 25 | 765, 729, 756 | 706, 706, 709 |
+| `stale-primary` | 23 to 34 | 23 to 34 | 729, 729, 741 | 715, 720, 709 |
+| `shadowing` | 27 to 32 | 28 to 34 | 49, 51, 58 | 53, 91, 68 |
+
+So a takeover is about at its aim of 30 ms, but not always under it, and shadowing mostly misses its 50 ms on 8 cores.
+
+## Half an hour with every core busy
+
+`drill/busy.toml` at rated load with default settings, everything on one machine, and a busy loop for each core. Every run
+carried 108 million messages, with none lost and no restart.
+
+| commit | runs | false takeovers | needless drops of the standby | the loop's longest stall, ms | worst wait of a message, ms |
+| --- | --- | --- | --- | --- | --- |
+| one limit: 2c6cefe, 364e90b | 3 | **2**, 0, 0 | 0, 1, 1 | up to 101 | 319, 487, 155 |
+| one limit: 42f56a4 | 3 | 0 | 0 | 26, 22, 19 | 481, 90, 45 |
+| da5e44e, without near misses | 4 | 0 | 0 | 16, 15, 17, 17 | 34, 37, 585, 451 |
+| ba770c1 | 1 | 0 | 0 | **94**, twice | 620 |
+
+The host was kinder this time, so the old code passed too, and most rows show only that 20 ms is no worse. The run that
+counts is the one at ba770c1: twice the primary's core was gone for 100 ms, and nothing followed. We did not trace the waits of
+about half a second, which came with old code and new.
+
+## Separate machines
+
+Five machines, MTU 1500, rated load, default settings (bed1536). Both of the pair's networks share one tunnel. A power loss
+begins 0.2 to 0.3 s after the machine is cut off, [as before](soak-and-fleet.md#separate-machines). Takeovers are timed from
+the order to strike, which takes up to 0.3 s to carry out.
+
+| run | verdict | needless changes | |
+| --- | --- | --- | --- |
+| the primary loses power, is paused, is partitioned, loses power | passed | none | takeovers in 88, 83, 148 and 240 ms; worst stall 805 ms |
+| the same, another seed | passed | none | 90, 99, 103 and 120 ms; worst stall 769 ms |
+| the standby loses power, then the lone primary for 5 s | **failed** on one wait | one drop of the standby, for 36 ms | It resumed from its journal, and nothing was lost. The wait was the outage itself, 4,990 ms, and our workload had left the limit at 3 s |
+| eight minutes without a fault, on three machines (4a8b795) | passed | none | the limit had risen to 234 ms; the longest silence was 65 ms |
+
+The one drop came 22 s after that pair had first started. The old detector dropped its standby twice in three minutes of the last kind of run.
+
+## What stays from the first detector
 
 **Silence counts only while the listener runs** (`pair/watch.h`). A host that stalls both machines at once then causes
 nothing, and a node that wakes from a pause does not blame its mate.
 
-**What caused the first false takeovers was us.** On an oversubscribed machine a turn that read or sent a fixed number
-of packets took 10 to 30 ms, and one run saw eight changes of primary in 30 s. Turns are now bounded by time.
+**Turns are bounded by time.** On an oversubscribed machine a turn that read or sent a fixed number of packets took 10 to
+30 ms, and one run saw eight changes of primary in 30 s.
 
-**A quiet link is not a dead mate.** The primary first dropped its standby after 32 ms without heartbeats on the link,
-even while it heard them on the management network. On separate virtual machines, whose network stalls single paths for
-30 to 150 ms every few seconds, that happened 250 ms before a real partition of the primary, and all 660 associations
-restarted. A mate that is heard elsewhere now gets `slow_standby_ms` (150). The price is a stall of that length when the
-link is really cut, in place of 35 ms; the failure of a machine is no slower.
-
-**Both limits must exceed what the network does by itself.** Those machines needed `suspect_after_ms = 250`.
-
-## Half an hour with every core busy
-
-`drill/busy.toml` at rated load, with everything on one 8-core virtual machine and a busy loop for each core. Four runs on
-four machines; each carried 108 million messages, with none lost and no restart.
-
-| commit | busy loops | `suspect_after_ms` | false takeovers | needless drops of the standby | worst stall, ms |
-| --- | --- | --- | --- | --- | --- |
-| 2c6cefe | nice 0 | 32 | **2** | 0 | 319 |
-| 2c6cefe | nice 10 | 32 | 0 | 1 | 487 |
-| 364e90b | nice 0 | 32 | 0 | 1 | 155 |
-| 364e90b | nice 0 | 80 | 0 | 0 | 150 |
-
-Nothing changed between those commits that would explain the difference. The stalls that were logged lasted 64 to 101 ms,
-and came with no shorter ones before them. During the last two runs a probe slept on each core at the highest real-time
-priority. At the one event that it was there for, it was held up too, for 65 and 104 ms: so that stall was the hypervisor's or the
-kernel's, and not a lack of priority. From inside it is a pause like any other. On such a host the choice is a hitless
-takeover now and then, or a limit above 100 ms.
+**A quiet link is not a dead mate.** The primary first dropped its standby when the link alone fell silent. That once
+happened 250 ms before a real partition of the primary, and all 660 associations restarted. A mate that is heard elsewhere
+gets `slow_standby_ms` (150). The price is a stall of that length when the link is really cut.

@@ -1,6 +1,7 @@
 # A loop that must never look dead
 
-32 ms of silence is a takeover, so the loop's longest stall matters more than its speed. Drills are as described in
+Until it had [sentinels](detection.md), 32 ms of the loop's silence was a takeover. All traffic still waits for it, so its
+longest stall matters more than its speed. Drills are as described in
 packet-io.md; "crowded" is the same kind of machine with a load average of 30 to 100.
 
 ## Priority

@@ -1,6 +1,6 @@
 # The operator's commands
 
-**The rule:** nothing that an operator does may hold up the loop, since 32 ms of silence is a takeover.
+**The rule:** nothing that an operator does may hold up the loop, since all traffic waits for it.
 
 - **Listing and counting associations** asks the loop for 128 at a time, and formats them on another thread. With 2,000
   associations, `status` took 42 ms and `associations` 130 ms from start to exit, and the loop counted no stall. The count of

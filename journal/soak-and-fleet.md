@@ -61,7 +61,8 @@ to hold up one path for longer than 250 ms, and often for longer than 32. Clocks
 | the same timers and load; the primary loses power, is paused, is partitioned, loses power | **failed** on 22 ICMP unreachables | a virtual machine's "power loss" left its kernel answering, and here there is no fence. Otherwise as the next, with a worst stall of 808 ms |
 | the same, but each power loss begins 0.2 to 0.3 s after the machine is cut off, so that it is silent | passed | all four faults hit the primary. 5.1 million messages, takeovers in 352 to 439 ms, worst stall 733 ms, redundant again within 0.35 s |
 
-So a wrong suspicion costs more than time: it opens a window without protection. The timers must fit the network.
+So a wrong suspicion costs more than time: it opens a window without protection. The timers must fit the network,
+and [now fit themselves](detection.md#separate-machines).
 
 ## The fleet
 

@@ -59,7 +59,7 @@ void PacketSender::WeighLoad(Instant now) {
   constexpr uint64_t kHeavy = 15'000;
   const bool heavy = queued_ - queued_by_then_ >= kHeavy;
   if (!heavy && now < weighed_since_ + kPeriod) return;
-  pool_.SetHeavy(heavy);
+  pool_.set_in_trains(heavy);
   weighed_since_ = now;
   queued_by_then_ = queued_;
 }

@@ -3,8 +3,6 @@
 #include <bit>
 #include <mutex>
 
-#include "host/system/process.h"
-
 namespace hitless::host {
 namespace {
 
@@ -56,15 +54,12 @@ void SendPool::WakeOneIfNeeded() {
 void SendPool::Run(unsigned number, Semaphore& wake) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
-      MakeWayForLoop();
       WakeOneIfNeeded();
     } while (ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
 }
-
-void SendPool::MakeWayForLoop() const { KeepOffCore(loops_core_, static_cast<int>(helpers_.size()) + 1); }
 
 SendPool::Progress SendPool::progress() const {
   Progress progress;
@@ -87,7 +82,6 @@ std::optional<unsigned> SendPool::Claim() {
 }
 
 bool SendPool::HelpOut() {
-  MakeWayForLoop();
   if (lanes_unserved() < kLanesWorthHelp || !ServeOne()) return false;
   WakeOneIfNeeded();  // for what came to that lane meanwhile
   return true;
@@ -102,7 +96,7 @@ bool SendPool::ServeOne() {
     lane.under_way.TakeAll(lane.submitted);
   }
   for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty();) {
-    const SendOutcome outcome = SendSome(lane.under_way, /*in_trains=*/loops_core_ != kNotHeavy);
+    const SendOutcome outcome = SendSome(lane.under_way, in_trains_);
     on_sent_(outcome);
     sent += outcome.taken;
     ++lane.served;

@@ -33,9 +33,7 @@ class SendPool {
   // The same for any thread with a moment to spare, if the pool is behind.
   bool HelpOut();
 
-  // Under heavy load packets go in trains, and the threads leave the caller's core to it: if the loop has to share that
-  // for even a moment it falls behind, and what waits grows cold and costs more.
-  void SetHeavy(bool heavy) { loops_core_ = heavy ? sched_getcpu() : kNotHeavy; }
+  void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
   // For each lane with packets waiting, a number that changes whenever any are sent.
   using Progress = std::array<std::optional<uint32_t>, kLanes>;
@@ -47,8 +45,6 @@ class SendPool {
   bool asleep() const { return awake_ == 0; }
 
  private:
-  static constexpr int kNotHeavy = -1;
-
   struct alignas(64) Lane {
     Mutex mutex;
     PacketList submitted;
@@ -61,7 +57,6 @@ class SendPool {
   };
 
   void Run(unsigned number, Semaphore& wake);
-  void MakeWayForLoop() const;
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;
@@ -71,7 +66,7 @@ class SendPool {
   std::atomic<unsigned> next_lane_ = 0;
   std::atomic<size_t> backlog_ = 0;
   std::atomic<uint64_t> awake_ = 0;  // a bit for each helper that is, or is about to be
-  std::atomic<int> loops_core_ = kNotHeavy;
+  std::atomic<bool> in_trains_ = false;
   std::atomic<bool> stopping_ = false;
   std::deque<Helper> helpers_;
 };

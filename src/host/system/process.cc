@@ -63,14 +63,6 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
 
 void FavourThreads() { setpriority(PRIO_PROCESS, 0, -10); }
 
-void KeepOffCore(int core, int needed) {
-  thread_local int avoided = -1;
-  cpu_set_t cores;
-  if (std::exchange(avoided, core) == core || sched_getaffinity(getpid(), sizeof cores, &cores) != 0) return;
-  if (core >= 0 && CPU_COUNT(&cores) > needed) CPU_CLR(core, &cores);
-  sched_setaffinity(0, sizeof cores, &cores);
-}
-
 void PinCode() {
   dl_iterate_phdr(
       [](dl_phdr_info* object, size_t, void*) {

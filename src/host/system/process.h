@@ -21,10 +21,6 @@ bool SetRealtimePriority(pthread_t thread, int priority);
 // Gives this thread, and those that it starts, nine times an ordinary share of a contended core, if that is permitted.
 void FavourThreads();
 
-// Lets this thread use the cores that the main thread may, but for `core` if that leaves `needed`. A negative one is
-// none.
-void KeepOffCore(int core, int needed);
-
 // Keeps the program's code in memory, if that is permitted: a takeover runs code that has lain unused for months, and
 // must not wait for the disk to bring it back.
 void PinCode();

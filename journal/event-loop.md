@@ -39,7 +39,7 @@ heeds only the mate, the disk and the arbiter for a while. What comes after a qu
 | 500 | 55% | 29.3 | 1.28 | 2.19 |
 | 1,000 | 50% | 27.0 | 1.86 | 3.12 |
 
-It is 400. Waiting for the batch in flight to be acknowledged instead saved 2% of the CPU, and was dropped. With 250, a
+It was 400, and is [now](more-load.md) 500. Waiting for the batch in flight to be acknowledged instead saved 2% of the CPU, and was dropped. With 250, a
 single gateway's p99 was 1.67 ms, so replication added 0.2.
 
 ## The allocator

@@ -1,5 +1,7 @@
 # Sending and receiving the peers' packets
 
+This is the first round of work; [more-load](more-load.md) has the second, which changed some of what is here.
+
 Unless it says otherwise, a figure is one 5 s drill on an otherwise idle virtual machine with 32 AMD EPYC cores: 2,000
 associations, 60 usrsctp peers, 250-byte messages, every one judged. Rates are each way. The association's share of
 the traffic is Zipf 1.0 at 30,000/s and 0.8 above. CPU is the busier machine's, per message in either direction. Single

@@ -9,8 +9,8 @@
 
 namespace hitless::sctp {
 
-// Takes DATA and answers with SACKs (RFC 9260, 6.2). A SACK is never delayed beyond the end of the turn, because delay
-// inflates the peer's RTO, and that is what a failure of our machine costs it.
+// Takes DATA and answers with SACKs (RFC 9260, 6.2). A SACK is made by the end of the turn, because delay inflates the
+// peer's RTO, and that is what a failure of our machine costs it. The host may keep a routine one for a moment more.
 class Receiver {
  public:
   Receiver(Context& context, const Tcb& tcb, const Paths& paths)

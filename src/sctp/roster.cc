@@ -7,7 +7,7 @@
 namespace hitless::sctp {
 namespace {
 
-// These keep a turn to about two milliseconds, the host's sending included.
+// These keep a turn to about two milliseconds.
 constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;

@@ -9,7 +9,7 @@ namespace hitless::host {
 // Sends the packets of each turn. That costs the kernel several times what making them cost us, so all but a few at a
 // time go to helper threads, if there are any.
 //
-// Most of the cost is for the first packet to a peer, and those that follow it at once are almost free. So a packet
+// Most of the cost is for the first packet to a peer, and those that follow it at once cost much less. So a packet
 // that is in no hurry waits a moment for another to the same peer, if that peer is busy enough for one to be likely.
 class PacketSender {
  public:

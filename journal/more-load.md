@@ -1,0 +1,91 @@
+# From 140,000 messages a second towards 300,000
+
+**The problem.** The pair held 140,000/s with a p99 under 10 ms, against a target of 300,000. It spent 28 µs of CPU on a
+message at the rated load, against 22. And `surge`, at 300,000/s, sometimes stalled for many seconds.
+
+Figures are from single drills of 7 to 15 s, with `surge`'s traffic unless they say rated, on 32 virtual cores of which
+each machine had four. Each series had a machine to itself, but not a host: the same drill can differ by a third in the
+loop's speed. So a table compares runs of one series, and only large differences mean anything. The three-run figures
+are in [performance.md](../docs/performance.md).
+
+## A peer costs, and not a packet
+
+We had thought that a packet costs 22 µs. In fact the *first* packet to a peer costs that, in waking it and in cold caches,
+and one that follows at once costs much less. Half of our packets hold only a SACK. So a routine SACK now waits in the
+host, up to 4 ms, until something else goes to the same peer. Routine means that nobody can be waiting for it: less than a
+packet of DATA, in order, with no I bit and a wide window.
+
+| rated load | CPU, µs | p99, ms |
+| --- | --- | --- |
+| no waiting | 29.6 | 1.81 |
+| a SACK waits up to 4 ms | 25.4 | 1.83 |
+| and UDP trains | 27.1 | 1.98 |
+| trains, up to 8 ms | 25.6 | 2.29 |
+| trains, 4 ms, and a second sender only beyond 24 waiting peers, not 12 | 23.7 | 2.12 |
+
+We did not use SCTP's own delayed SACK. An association at the rated load has a message every 70 ms on average, so it would
+have had to wait tens of milliseconds to save anything, and a peer resends after a failure only what is older than its
+estimate of the round trip. A peer has a message every 2 ms. The wait turned out to [help at a failover](peers-timers.md).
+
+Input now gathers for 500 µs and not 400. With 600 the CPU was 21.4 against 22.8, and the p99 2.18 against 1.90.
+
+## Trains
+
+With `UDP_SEGMENT`, packets for one peer go through the kernel as one. They must be of one size, but for the last. Padding
+them would have put chunks on the wire that no peer asked for, so they are sorted instead, keeping each association's order.
+
+At the rated load that saves nothing (above). At 300,000/s, with two sending threads, it halved the system's sends, from
+180,000 a second to 75,000, and the p99 from 83 ms to 39. Its price is that tcpdump on the gateway sees a train as one
+broken packet. So trains run only above 100,000 packets a second, and `hitless capture` uncouples them by their checksums.
+
+Our first version served 40 packets of a peer in each round, and starved the busiest peer. It is 128.
+
+## The loop waits for memory
+
+No function had more than 3% of the loop. An association is 1.3 KB in 21 cache lines, behind three hash tables, and a message
+followed, by our count, 16 pointers, one after another. The engine now looks ahead over 32 packets, sends or associations, and takes each
+step for all of them before the next. Without that, one run at 300,000/s fell over (p50 700 ms against 8) and another had a p50
+of 6.2 ms against 4.3. The log's bytes were copied six times on their way to the kernel, and are now copied three times.
+`-O3` with link-time optimisation was worth about a tenth: a p50 of 3.1 ms against 3.7 at 300,000/s, and at 400,000/s of 19 and 458 ms
+against 986 and 1,128.
+
+What the standby had acknowledged used to wait behind a whole turn of new input. It is now released first. We could not see
+the gain through the noise, and kept it because it is one line.
+
+## The collapse was the application's credit
+
+Past its capacity the pair did not fall behind a little, but by seconds, and nearly all of it inbound. We blamed cold caches, and
+then the share of a turn that packets get. Giving packets strict priority made it *worse*, which was the clue, with one more: in those
+runs the peers had resent almost nothing. Their packets were being read in time. It was the deliveries that waited.
+
+The library gave credit for 4 MB of them, and credit travels in the same stream as the application's sends. Once 4 MB of sends
+queued there, the credit took 100 ms to come round, which allowed 36 MB/s of the 42 needed. Holding back deliveries saves the loop
+almost nothing, so a small deficit became a large one, and the waiting messages made everything cold. With 16 MB, `surge` passed in both of the next two
+runs, where it had failed three of the four before (two of them on a busier host). At 400,000/s the waits are still seconds, and still inbound, but now with
+the peers' timeouts behind them.
+
+## What did not help
+
+| tried | result |
+| --- | --- |
+| Encrypting and writing the streams on a sending thread (a44c14e; removed by 77a4755) | The loop was 5 to 10 points less busy at 300,000/s, but carried no more at 400,000/s (p50 1,296 and 1,544 ms against 900 and 465), and had spikes of 137 to 1,785 ms. The loop must still write the bytes to memory that another core has read. |
+| Keeping the helpers off the loop's core (ab906ac) | p99 17, 31 and 25 ms with it, and 30, 26 and 23 without. |
+| Huge pages for the heap | Better in most of the first comparisons. After the look-ahead, no clear gain, and a fault can stall. |
+| Reading packets before applications, when behind | p50 1,128 and 986 ms at 400,000/s, against 686 and 470. See above. |
+| Real-time scheduling after a delay of 3 ms | It was harmful: at 200,000/s a p99 of 45 ms, against 8.9 without. Our own helpers set it off, and then waited behind the loop. Now that [sentinels](detection.md) vouch for a late loop, it takes 10 ms. |
+| Three senders and a receiver on four cores | One thread too many. Four shards are now the loop, two senders, and a receiver that sends when it has time. |
+| One sender, with `shards = 3` | The smoothest of all at 300,000/s, but a p50 of 5.7 ms and a p99 of 19. |
+
+## What is left
+
+At 300,000/s the p50 is 3 to 4 ms and the p99 13 to 40. The loop is about 90% busy, so every hiccup of the host takes several times
+its length to work off. The first tenth of a second of load is one such, with waits of 40 to 90 ms, whose cause we did not find:
+huge pages did not cure it. That is why the benchmark's steady runs went from 5 s to 15, for every subject.
+
+The next step would have to divide the state machine among threads, and with it [the one log](one-log.md).
+
+## A helper that hangs
+
+An independent check froze one sending thread. The loop went on with its heartbeats, and even excused the peers' silence as its own
+fault, so 112 associations were aborted beside a healthy standby. Now, if any peer's packets stand still for 200 ms, the loop stands still with them,
+and the mate treats it as any loop that hangs.

@@ -66,6 +66,9 @@ void Steerer::Flush(Bundler& bundler) {
   const IpAddress* const primary = AddressOf(*steering.requested);
   if (retransmit_at_ != kNever || !primary) return;
   WriteRequest(bundler, *primary);
+  // The peer may be rejecting our AUTH chunk, and with it the rest of the packet (RFC 4895, 6.3). After a restart,
+  // usrsctp always does.
+  if (std::exchange(unanswered_, true)) bundler.EndPacket();
   // A heartbeat's answer undoes the path's backing off, so a peer that ignores only ASCONF needs its own.
   const Duration rto = paths_[paths_.Best()].rto.value();
   retransmit_at_ = context_.now + std::max(rto, std::min(rto * (1 << timeouts_) / 2, tcb_.group.rto_max));
@@ -131,6 +134,7 @@ void Steerer::Conclude(bool obeyed) {
   context_.recorder.Record(SteeringChanged{tcb_.id, steering});
   retransmit_at_ = kNever;
   timeouts_ = 0;
+  unanswered_ = false;
   invitation_ = Invitations::Kind::kNone;
   if (obeyed) return;
   context_.log.Write(Severity::kWarning, "set_primary_refused",

@@ -44,6 +44,7 @@ class Steerer {
   Instant retransmit_at_ = kNever;                           // T-4
   Invitations::Kind invitation_ = Invitations::Kind::kNone;  // in the request that is unanswered
   uint8_t timeouts_ = 0;
+  bool unanswered_ = false;  // we have sent the request at least once
   bool greeting_due_ = false;
 };
 

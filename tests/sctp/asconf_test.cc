@@ -126,6 +126,18 @@ TEST_P(Asconf, PredecessorsRequestIsFinishedUnchangedBeforeOurOwn) {
   EXPECT_EQ(TakeSetPrimary(), std::pair(unanswered.first.next(), own_address()));
 }
 
+TEST_P(Asconf, NothingTravelsBehindARepeatedRequestSinceThePeerMayRejectItsAuth) {
+  Connect();
+  MaybeHandOverAndObey();
+  gateway.HandOver();
+  gateway.Flush();
+  peer.Take();
+  EXPECT_EQ(peer.LastPacketWith(kSack).bytes, peer.LastPacketWith(kAsconf).bytes);
+  gateway.Advance(100ms);
+  peer.Take();
+  EXPECT_NE(peer.LastPacketWith(kSack).bytes, peer.LastPacketWith(kAsconf).bytes);
+}
+
 TEST_P(Asconf, PeerThatRefusesIsNotAskedAgain) {
   Connect();
   MaybeHandOverAndObey();

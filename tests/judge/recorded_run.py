@@ -11,6 +11,7 @@ import numpy as np
 
 BIN = Path(os.environ["HITLESS_BIN"])
 MS = 1_000_000
+TAG_REFLECTED = 1
 
 RECORD = np.dtype(
     [("time_ns", "<i8"), ("due_ns", "<i8"), ("id", "<u8"), ("association", "<u4"), ("size", "<u4")]
@@ -25,12 +26,14 @@ SIGHTING = np.dtype(
 
 Kind = enum.IntEnum(
     "Kind",
-    dict(SENT=16, NOT_OFFERED=17, SEND_FAILED=19, RECEIVED=20, UP=33, RESTARTED=34, CLOSED=35, LOST=36)
+    dict(CLOSE=3, SENT=16, NOT_OFFERED=17, SEND_FAILED=19, RECEIVED=20, UP=33, RESTARTED=34, CLOSED=35, LOST=36)
     | dict(RESUMED=64, COMMIT_ASKED=65, COMMIT_CONFIRMED=66, STATE_LOST=68),
 )
 Flag = enum.IntEnum("Flag", dict(WAITED=4, CORRUPT=8, MISROUTED=16, TRANSMITTED=32, MAYBE_SEEN=128, MAY_BE_MISSING=128))
 Seen = enum.IntEnum("Seen", "FIRST_CHUNK NEXT_CHUNK ADDRESS UNREACHABLE UNDECODABLE DROPPED END")
-Chunk = enum.IntEnum("Chunk", dict(DATA=0, INIT=1, SACK=3, HEARTBEAT_ACK=5, ABORT=6, SHUTDOWN=7, COMPLETE=14))
+Chunk = enum.IntEnum(
+    "Chunk", dict(DATA=0, INIT=1, SACK=3, HEARTBEAT_ACK=5, ABORT=6, SHUTDOWN=7, SHUTDOWN_ACK=8, COMPLETE=14)
+)
 Origin = enum.IntEnum("Origin", dict(A=0, B=1, PEERS=2))
 
 

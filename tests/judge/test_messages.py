@@ -1,7 +1,7 @@
 """Defects planted in the records of the two ends."""
 
 import pytest
-from recorded_run import MS, Chunk, Flag, Kind, Origin
+from recorded_run import MS, TAG_REFLECTED, Chunk, Flag, Kind, Origin
 
 
 @pytest.fixture(params=["inbound", "outbound"])
@@ -186,6 +186,27 @@ def test_an_association_may_fail_only_if_the_application_is_told(run):
     run.expect["restarts"] = "reported"
     fail_association(run, run.steady_association(), told=False)
     run.assert_finds(unreported_failure=1)
+
+
+@pytest.mark.parametrize("lacking", [None, "order to close", "notice", "completion", "leave to restart"])
+def test_a_close_that_the_peer_gave_up_may_be_told_as_graceful_only_if_the_peer_then_completed_it(run, lacking):
+    run.expect["restarts"] = "none" if lacking == "leave to restart" else "reported"
+    closed = run.application.last(kind=Kind.CLOSED)
+    association = run.application[closed]["association"]
+    peer = run.peer_of(association)
+    peer[peer.last(kind=Kind.CLOSED, association=association)]["kind"] = Kind.LOST
+    if lacking == "order to close":
+        peer.remove(peer.last(kind=Kind.CLOSE, association=association))
+    if lacking == "notice":
+        run.application.remove(closed)
+    if lacking != "completion":
+        completion = run.capture[run.capture.last(type=Chunk.COMPLETE, origin=Origin.PEERS)]
+        asked = run.capture[run.capture.last(type=Chunk.SHUTDOWN_ACK, destination_port=completion["source_port"])]
+        completion["tag"], completion["flags"] = asked["tag"], TAG_REFLECTED
+    if lacking is None:
+        assert run.assert_passes()["restarts"] == 1
+    else:
+        run.assert_finds(**{"restarted" if lacking == "leave to restart" else "unreported_failure": 1})
 
 
 def test_word_that_state_was_lost_covers_only_associations_that_the_application_had_not_heard_of(run):

@@ -146,6 +146,9 @@ void Ledger::EnterEvent(const peer::Record& record) {
   Account& account = accounts_[record.entry.association];
   const Time time = TimeOf(record.time_ns);
   switch (record.entry.kind) {
+    case Kind::kClose:
+      account.closing = account.up;
+      return;
     case Kind::kAbort:
       account.aborting = account.up;
       return;
@@ -176,10 +179,12 @@ void Ledger::End(Account& account, bool abruptly, Time time) {
     for (uint32_t id = first; id < account.next_id; ++id) account.sent_before_failure.Insert(id);
     if (!account.aborting) {
       ++account.failures;
+      account.failed_closes += account.closing;
       account.first_failure = std::min(account.first_failure, time);
     }
   }
   account.up = false;
+  account.closing = false;
   account.aborting = false;
 }
 

@@ -21,13 +21,15 @@ struct Account {
   std::vector<uint32_t> openings;  // For each time that it came up, the first id that could be sent on it.
   uint32_t endings = 0;
   uint32_t abrupt_endings = 0;
-  uint32_t failures = 0;  // The abrupt endings that this end was not told to cause.
+  uint32_t failures = 0;       // The abrupt endings that this end was not told to cause.
+  uint32_t failed_closes = 0;  // The failures that came after this end had been told to close.
   Time first_failure = kNever;
   bool told_of_missing = false;
   uint32_t fresh_starts = 0;  // Times that it was told of a loss of state, and of nothing about this association.
   IdSet unlistable;           // Sends of which it was told that no notice can list them.
 
   bool up = false;
+  bool closing = false;
   bool aborting = false;
   uint32_t next_id = 0;
   absl::flat_hash_map<uint64_t, uint32_t> latest_in_stream;  // By opening and stream.

@@ -56,7 +56,7 @@ class Auditor {
   }
 
   // Promise 3.
-  void AuditLife() {
+  void AuditLife(uint32_t& disowned_shutdowns) {
     if (peer_.openings.empty()) Find(Defect::kNeverUp, 1);
     if (peer_killed_) return;
     // To the far end, even a graceful close can look abrupt: if the SHUTDOWN COMPLETE is lost, the next thing that it
@@ -71,7 +71,10 @@ class Auditor {
                            run_.SecondsInto(std::min(peer_.first_failure, application_.first_failure)));
       });
     } else if (const uint32_t told = application_.abrupt_endings + application_.fresh_starts; peer_.failures > told) {
-      Find(Defect::kUnreportedFailure, peer_.failures - told);
+      const uint32_t told_as_closes =
+          std::min({peer_.failures - told, ClosesThatOnlyThePeerSawFail(), disowned_shutdowns});
+      disowned_shutdowns -= told_as_closes;
+      Find(Defect::kUnreportedFailure, peer_.failures - told - told_as_closes);
     }
     if (peer_.endings == 0 && application_.endings == 0 && !peer_.aborting) {
       Find(Defect::kRefusedWhileUp,
@@ -80,6 +83,15 @@ class Auditor {
   }
 
  private:
+  // A peer that has given up on its SHUTDOWN answers a late SHUTDOWN ACK exactly as one whose SHUTDOWN COMPLETE was
+  // lost (RFC 9260, 8.4). The gateway must take that as the end of a graceful close (8.5.1 C), and can only report it
+  // so.
+  uint32_t ClosesThatOnlyThePeerSawFail() const {
+    const uint32_t seen_by_peer = peer_.endings - peer_.abrupt_endings;
+    const uint32_t reported = application_.endings - application_.abrupt_endings;
+    return std::min(peer_.failed_closes, reported - std::min(reported, seen_by_peer));
+  }
+
   uint64_t Find(Defect defect, Direction direction, const IdSet& ids) {
     audit_.findings.Add(defect, ids.size(), [&] {
       return fmt::format("{} message {} of association {}", kDirectionNames[direction], ids.first(), association_);
@@ -146,11 +158,12 @@ Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application,
   Audit audit{.counts = std::vector<ByDirection<Audit::Counts>>(run.profiles.size()),
               .restarts = std::vector<uint64_t>(run.profiles.size())};
   const bool all_copies_destroyed = LastDestruction(run) != Time::min();
+  std::vector<uint32_t> disowned_shutdowns = wire.disowned_shutdowns;  // Each accounts for one close.
   for (uint32_t association = 0; association < run.associations(); ++association) {
     Auditor auditor(run, association, peers.account(association), application.account(association), audit);
     auditor.AuditInbound(wire.acknowledged[association][kInbound], all_copies_destroyed);
     auditor.AuditOutbound(wire.acknowledged[association][kOutbound], all_copies_destroyed);
-    auditor.AuditLife();
+    auditor.AuditLife(disowned_shutdowns[run.peer_of[association]]);
   }
   AuditTotals(run, kInbound, peers, application, wire, audit.findings);
   AuditTotals(run, kOutbound, application, peers, wire, audit.findings);

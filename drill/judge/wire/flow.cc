@@ -1,6 +1,7 @@
 #include "judge/wire/flow.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hitless::judge {
 namespace {
@@ -30,16 +31,18 @@ Flow::Event Flow::Follow(const Sighting& chunk, Direction direction) {
     const bool is_new = chunk.type == ChunkType::kInit && chunk.initiation.tag != latest_.tags[Opposite(direction)];
     return is_new && IsLive() ? Event::kInit : Event::kStray;
   }
-  if (chunk.tag == latest_.tags[ReflectsTag(chunk) ? Opposite(direction) : direction]) return OnOwnChunk(chunk.type);
+  if (chunk.tag == latest_.tags[ReflectsTag(chunk) ? Opposite(direction) : direction]) {
+    return OnOwnChunk(chunk, direction);
+  }
   if (std::count(past_tags_.begin(), past_tags_.end(), chunk.tag) != 0) return Event::kStray;
   if (chunk.type == ChunkType::kCookieEcho) return OnCookieEcho(chunk.tag, direction);
   // An unused offer's tag is that of a handshake which lost to another (RFC 9260, 5.2).
   return IsLive() && FindOffer(chunk.tag) == nullptr ? Event::kTagChange : Event::kStray;
 }
 
-Flow::Event Flow::OnOwnChunk(ChunkType type) {
+Flow::Event Flow::OnOwnChunk(const Sighting& chunk, Direction direction) {
   const bool was_live = IsLive();
-  switch (type) {
+  switch (chunk.type) {
     case ChunkType::kCookieAck:
       if (latest_.state == State::kOpening) latest_.state = State::kEstablished;
       return Event::kStray;
@@ -49,7 +52,8 @@ Flow::Event Flow::OnOwnChunk(ChunkType type) {
       return Event::kShutdown;
     case ChunkType::kShutdownComplete:
       latest_.state = State::kClosed;
-      return Event::kStray;
+      if (direction == kOutbound || !ReflectsTag(chunk)) return Event::kStray;
+      return std::exchange(latest_.disowned, true) ? Event::kStray : Event::kDisowned;
     case ChunkType::kAbort:
       latest_.state = State::kClosed;
       return was_live ? Event::kAbort : Event::kStray;

@@ -16,12 +16,14 @@ class Flow {
     ByDirection<uint32_t> tags{};  // Those of the packets that travel that way.
     State state = State::kClosed;
     ByDirection<TsnWindow> data;
+    bool disowned = false;
     size_t term = 0;  // The latest in which the gateway has sent DATA or a SACK.
   };
 
   enum class Event {
     kOnAssociation,  // An ordinary chunk of the latest association.
     kStray,          // Part of a handshake, or of an association that is over, or an answer to one.
+    kDisowned,       // The peer, having forgotten it, has completed its shutdown (RFC 9260, 8.4). Given once.
     kAbort,          // These four happened to a live association.
     kInit,
     kTagChange,
@@ -43,7 +45,7 @@ class Flow {
   const Offer* FindOffer(uint32_t tag) const;
   void Remember(const Sighting& initiation);
   Event OnCookieEcho(uint32_t tag, Direction direction);
-  Event OnOwnChunk(ChunkType type);
+  Event OnOwnChunk(const Sighting& chunk, Direction direction);
 
   Association latest_;
   std::vector<Offer> offers_;

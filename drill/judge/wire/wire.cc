@@ -41,6 +41,7 @@ class WireReader {
   WireReader(const Run& run, Time destruction) : run_(run), destruction_(destruction) {
     wire_.acknowledged.resize(run.associations());
     wire_.retransmissions.resize(run.profiles.size());
+    wire_.disowned_shutdowns.resize(run.peers.size());
     wire_.first_output.assign(terms_.size(), kNever);
     wire_.to_address.fill(std::vector<uint32_t>(bins_.count()));
     wire_.from_machine = wire_.to_address;
@@ -100,6 +101,9 @@ class WireReader {
     Flow& flow = flows_[uint64_t{peer} << 32 | ports];
     switch (flow.Follow(chunk, direction)) {
       case Flow::Event::kStray:
+        return;
+      case Flow::Event::kDisowned:
+        ++wire_.disowned_shutdowns[peer];
         return;
       case Flow::Event::kAbort:
         if (direction == kOutbound || !WasToldToAbort(peer)) FindRestart(Defect::kAbort, chunk, peer);

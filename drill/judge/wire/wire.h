@@ -19,6 +19,7 @@ struct Wire {
   ByDirection<uint64_t> messages{};
   std::vector<ByDirection<uint64_t>> retransmissions;  // DATA chunks, by profile.
   std::vector<Time> first_output;                      // DATA or SACK, by term.
+  std::vector<uint32_t> disowned_shutdowns;            // Completed out of the blue, by peer.
   uint64_t packets = 0;
 
   // Packets in each bin of time.

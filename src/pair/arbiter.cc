@@ -86,6 +86,7 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
   if (Continues(reading, request)) {
     if (!record() || (reading.record && reading.record->sequence > sequence())) Accept(reading);
     if (reading == trusted_) {
+      trusted_ = reading;  // The mate's word for it lacks `last_takeover`.
       stray_.reset();
       confirmed_at_ = std::max(confirmed_at_, request.asked_at);
     }
@@ -126,7 +127,10 @@ void Arbiter::Learn(const Reading& reading) {
     return Accept(reading);
   }
   const bool same_realm = reading.record->lineage.realm == record()->lineage.realm;
-  if (same_realm && reading.record->sequence > sequence()) Accept(reading);
+  if (!same_realm || reading.record->sequence <= sequence()) return;
+  const Epoch last_takeover = std::max(record()->last_takeover, reading.record->last_takeover);
+  Accept(reading);
+  trusted_.record->last_takeover = last_takeover;
 }
 
 void Arbiter::Accept(const Reading& reading) {

@@ -44,7 +44,8 @@ bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& 
 void Appraise(Remains& remains, Side side, const Record& record) {
   if (record.lineage.realm != remains.lineage.realm || record.epoch < remains.epoch) return;
   const bool continues = record.lineage == remains.lineage;
-  const bool mate_went_on = continues && record.primary.side != side && record.epoch > remains.epoch;
+  const bool mate_went_on = record.last_takeover > remains.epoch ||
+                            (continues && record.primary.side != side && record.epoch > remains.epoch);
   const bool somebody_went_on = !continues && record.lineage.first_epoch > remains.epoch.next();
   // That may have been we ourselves, if we resumed from this journal and died before we wrote to it.
   const bool resumable = remains.mark.id != kUnnamedJournal;

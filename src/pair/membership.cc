@@ -242,6 +242,7 @@ Record Membership::Successor(Reason reason) {
   next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
   next.reason = reason;
+  if (reason == Reason::kTakeover) next.last_takeover = next.epoch;
   if (reason != Reason::kResumed) next.journal = {.id = context_.random.Next()};
   if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
   return next;

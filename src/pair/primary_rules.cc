@@ -193,7 +193,8 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .primary = *desired.standby,
             .standby = record().primary,
             .journal = {next_journal_id_},
-            .reason = *switchover_};
+            .reason = *switchover_,
+            .last_takeover = record().last_takeover};
   }
   // A journal is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !admitted_ && !context_.config.journal_always;

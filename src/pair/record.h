@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 
 #include "base/names.h"
 
@@ -42,8 +43,16 @@ struct Record {
   std::optional<Member> standby;  // holds every fact that the primary has revealed
   JournalMark journal;
   Reason reason = Reason::kFirstStart;
+  // The latest epoch that began with a takeover, in any lineage of the realm, as far as the writer knew. Only the
+  // arbiter keeps it: an earlier version's heartbeats have no room for it, so it is no part of what two nodes compare.
+  Epoch last_takeover;
 
-  friend bool operator==(const Record&, const Record&) = default;
+  friend bool operator==(const Record& a, const Record& b) {
+    const auto compared = [](const Record& r) {
+      return std::tie(r.sequence, r.arbiter, r.epoch, r.lineage, r.primary, r.standby, r.journal, r.reason);
+    };
+    return compared(a) == compared(b);
+  }
   static void Fields(auto& self, auto&& visit) {
     visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
   }

@@ -399,6 +399,17 @@ TEST(Appraise, EpochThatLeftNoTraceMayHaveBeenTheJournalsOwnResumption) {
   EXPECT_TRUE(memory.provenance.superseded);
 }
 
+TEST_F(Pair, RecordOfALaterLineageStillShowsThatAJournalWasTakenOverFrom) {
+  Remains journal{.lineage = world_.store.record->lineage, .epoch = world_.store.record->epoch, .mark = {.id = 7}};
+  a_->running = false;
+  Run(100ms);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(100ms);
+  ASSERT_NE(world_.store.record->lineage, journal.lineage);
+  Appraise(journal, Side::kA, *world_.store.record);
+  EXPECT_TRUE(journal.provenance.superseded);
+}
+
 TEST_F(Pair, DismissedFollowerKeepsItsStateUntilItHasReadTheRecordAgain) {
   b_->membership.OnStateCorrupt();
   a_->reaches_arbiter = false;  // so that B stays a follower that the record does not name

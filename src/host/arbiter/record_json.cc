@@ -49,6 +49,7 @@ NamedRecord Decode(const Json& json) {
   if (!json.at("standby").is_null()) record.standby = MemberFromJson(json.at("standby"), named.machines);
   record.journal = {json.at("journal").at("id"), json.at("journal").at("position")};
   record.reason = ReasonFromJson(json.at("reason"));
+  record.last_takeover = {json.value("last_takeover", Epoch{}.value)};
   return named;
 }
 
@@ -67,6 +68,7 @@ std::string ToJson(const NamedRecord& named) {
       {"standby", record.standby ? MemberToJson(*record.standby, machines) : Json()},
       {"journal", {{"id", record.journal.id}, {"position", record.journal.position}}},
       {"reason", NameOf(record.reason)},
+      {"last_takeover", record.last_takeover.value},
       {"written_ms", std::chrono::floor<milliseconds>(written_at.time_since_epoch()).count()},
   };
   for (const Machine& machine : machines) json["nodes"].push_back({{"name", machine.name}, {"admin", machine.admin}});

@@ -17,6 +17,13 @@ DeliveryNumber History::Open(const Link& link) {
     reached_ = last_settled_;
     rewound_ = true;
   }
+  // A journal that was put back has been resumed, and has taken new messages under numbers that we have had.
+  if (const auto offered = role_.holes.offered; offered && *offered < last_served_ && role_.epoch > served_in_) {
+    last_served_ = *offered;
+    reached_ = std::min(reached_, *offered);
+    last_settled_ = std::min(last_settled_, *offered);
+    rewound_ = true;
+  }
   behind_hole_ = FacesHole(role_);
   last_word_ = false;
   return std::min(reached_, role_.last_genuine.value_or(reached_));
@@ -59,6 +66,10 @@ Worth History::Weigh(DeliveryNumber number) {
   }
   Reach(number);
   const bool retired = role_.standing == frame::Standing::kRetired;
+  if (!retired) {
+    last_served_ = number;
+    served_in_ = role_.epoch;
+  }
   const bool last_of_retiree = retired && number == role_.last_genuine.value_or(role_.last_inherited);
   if (number > role_.last_inherited || last_of_retiree) latest_epoch_ = role_.epoch;
   return Worth::kGenuine;

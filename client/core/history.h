@@ -53,7 +53,9 @@ class History {
   Epoch latest_epoch_;                    // known to have made one of those
   DeliveryNumber last_settled_;           // of those on which every copy agrees
   std::optional<Epoch> unsettled_epoch_;  // of the store that the later ones came from
-  bool rewound_ = false;                  // to last_settled_, so that anything may now come again
+  DeliveryNumber last_served_;            // the last that a serving node gave us
+  Epoch served_in_;
+  bool rewound_ = false;  // so that anything may now come again
   absl::flat_hash_map<AssociationId, Copy> skipped_by_;
   // By copy, of which an epoch has two at most.
   std::map<Copy, DeliveryNumber> last_doubtful_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/codec.h"
 #include "mailbox/names.h"
 
 namespace hitless::mailbox {
@@ -20,10 +23,13 @@ struct Holes {
   DeliveryNumber settled;      // every copy agrees up to here
   bool tail_may_skip = false;  // what follows is a primary's unreplicated work, and may contradict a successor
   Skipping skipping = Skipping::kNever;
+  // The last delivery that the store remembered offering. An application that has had more had it from a history that
+  // the store has forgotten, and whose numbers it may have used again.
+  std::optional<DeliveryNumber> offered;
 
   friend bool operator==(const Holes&, const Holes&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.after, self.through, self.settled, self.tail_may_skip, self.skipping);
+    visit(self.after, self.through, self.settled, self.tail_may_skip, self.skipping, Appended(self.offered));
   }
 };
 

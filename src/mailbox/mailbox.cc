@@ -39,8 +39,9 @@ void Mailbox::SkipMissing() {
 }
 
 void Mailbox::Distrust(const Salvaged& salvaged) {
-  position_.maybe_seen = position_.offered = position_.last_genuine = position_.last;
   Holes& holes = position_.holes;
+  if (!holes.offered) holes.offered = position_.offered;
+  position_.maybe_seen = position_.offered = position_.last_genuine = position_.last;
   const bool shared = !salvaged.own || salvaged.shared || position_.settled.mirrored;
   holes.skipping = shared ? Skipping::kIfAlone : Skipping::kUnlessBettered;
 

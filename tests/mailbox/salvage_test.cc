@@ -173,6 +173,14 @@ TEST_F(Salvage, AssociationThatHasSkippedAMessageNeverGetsItLater) {
   EXPECT_THAT(Messages(), IsEmpty());
 }
 
+TEST_F(Salvage, MessageThatAnOldJournalTookUnderAForgottenNumberIsDelivered) {
+  machines[0].silent = false;
+  a().replica->Arrive(id, "#1");
+  ASSERT_THAT(Messages(), ElementsAre("#1"));
+  ComeBack(0, With(With(state.log, "#2"), "#3"), kLonePrimary, {2});
+  EXPECT_THAT(Messages(), ElementsAre("#2", "#3"));
+}
+
 TEST_F(Salvage, NodeThatRestartsWhileHandingOverRepeatsNothing) {
   state.ArriveBehindHole(id, "#2");
   ComeBack(0, state.log, kLonePrimary);

@@ -20,10 +20,21 @@ void Closer::OnShutdown() {
 
 Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
   const bool crossed = tcb_.state == State::kShutdownReceived && tcb_.outbound.all_acknowledged();
-  if (tcb_.state != State::kShutdownSent && tcb_.state != State::kShutdownAckSent && !crossed) return std::nullopt;
+  if (tcb_.state != State::kShutdownSent && tcb_.state != State::kShutdownAckSent && !crossed) {
+    return OnUnaskedShutdownAck();
+  }
   bundler.EndPacket();  // RFC 9260, 6.10: it travels alone.
   bundler.AddChunk(reply_route, wire::ChunkType::kShutdownComplete);
   return Ending{CloseReason::kShutdown};
+}
+
+// A stray one is discarded. A peer that insists has had a SHUTDOWN which a journal has forgotten, and would wait for
+// the end for as long as we answer its heartbeats.
+Outcome Closer::OnUnaskedShutdownAck() {
+  constexpr uint8_t kInsistence = 4;
+  if (++unasked_acks_ < kInsistence) return std::nullopt;
+  constexpr std::string_view kWhy = "the peer answers a SHUTDOWN that we do not remember";
+  return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)}};
 }
 
 Outcome Closer::OnShutdownComplete() const {

@@ -26,11 +26,13 @@ class Closer {
 
  private:
   void Enter(State state);
+  Outcome OnUnaskedShutdownAck();
 
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
   Instant retransmit_at_ = kNever;  // T2-shutdown; kNever also when a chunk is owed now
+  uint8_t unasked_acks_ = 0;
 };
 
 }  // namespace hitless::sctp

@@ -80,6 +80,17 @@ TEST_F(OnProbation, ForgottenShutdownCondemnsTheJournal) {
   EXPECT_TRUE(condemned());
 }
 
+TEST_F(OnProbation, ForgottenShutdownThatShowsOnlyAfterTheProbationEndsItsAssociation) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(1, "x"));
+  for (int repeats = 0; repeats < 3; ++repeats) peer.Send(ScriptedPeer::Plain(kShutdownAck));
+  EXPECT_TRUE(inbox().downs.empty());
+  peer.Send(ScriptedPeer::Plain(kShutdownAck));
+  EXPECT_EQ(peer.Take(kAbort).size(), 1u);
+  EXPECT_EQ(inbox().downs.at(0).reason, CloseReason::kGatewayFailed);
+  EXPECT_FALSE(condemned());
+}
+
 TEST_F(OnProbation, PeerThatDiscardsOurSacksCondemnsTheJournal) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(5, "x"));
@@ -130,6 +141,19 @@ TEST_F(OnProbation, IdsThatMayHaveBeenGivenOutAreNotGivenAgain) {
   Abort();
   peer.tag = {0x22222222};
   EXPECT_GT(peer.Connect().value, id.value + 1'000'000);
+}
+
+class DialOnProbation : public ::testing::Test, protected GatewayAndPeer {};
+
+TEST_F(DialOnProbation, ThatMayHaveSucceededInAForgottenMomentEndsWithADown) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  gateway.ResumeFromJournal();
+  gateway.Flush();
+  peer.Send(ScriptedPeer::Plain(kAbort));
+  ASSERT_EQ(inbox().ups.size(), 1u);
+  EXPECT_EQ(inbox().downs.at(0), (Inbox::Down{inbox().ups[0].id, CloseReason::kPeerAborted, true, true}));
 }
 
 }  // namespace

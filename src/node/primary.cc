@@ -21,6 +21,8 @@ using replication::LogIndex;
 
 // One that is only cut off goes on opening associations, which an application may hear of when it is salvaged.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
+// An idle peer with the default timers sends a heartbeat every half minute.
+constexpr Duration kForgottenPeersShowWithin = 70s;
 
 // Input waits in the kernel while this much is uncommitted.
 constexpr size_t kBacklogLimit = 8 * kMiB;
@@ -63,6 +65,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   if (term_.reason == pair::Reason::kTakeover && context_.config.pair.adoption) {
     engine_->DeferSteering(context_.watch.now() + kBeforeSteeringIfAdopted);
   }
+  if (journal_after) engine_->ExpectForgotten(context_.watch.now() + kForgottenPeersShowWithin);
   const bool inherits_nothing = term_.reason == pair::Reason::kFirstStart || term_.reason == pair::Reason::kAfresh;
   if (inherits_nothing && !context_.config.pair.single) engine_->DeferDials(context_.watch.now() + kBeforeFirstDial);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "sctp/cookie.h"
 #include "sctp/recent_tags.h"
 #include "sctp/roster.h"
@@ -16,6 +18,8 @@ class Acceptor {
   const Tcb* OnInit(const Incoming& incoming);
   // Returns the association that the rest of the packet is for, if there is one.
   const Tcb* OnCookieEcho(const Incoming& incoming);
+  // For a packet from an endpoint that has no association.
+  void ReportIfForgotten(const Incoming& incoming);
 
   // Whether the packet's sender may be waiting for our COOKIE ACK.
   bool MayBeOpening(const Incoming& incoming) const {
@@ -50,6 +54,7 @@ class Acceptor {
   Context& context_;
   Roster& roster_;
   RecentTags offered_;
+  absl::flat_hash_set<uint64_t> forgotten_;  // reported already, by Identity::key()
   Bytes scratch_;
 };
 

@@ -33,6 +33,7 @@ struct Context {
   Instant started;
   Instant now;
   Instant steer_from = kLongAgo;
+  Instant forgotten_until = kLongAgo;  // while peers may turn up that a journal has forgotten
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Bytes packet;                        // the one being built
   size_t narrow_windows = 0;           // receive windows last advertised as less than half open

@@ -75,6 +75,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
 
   const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
   const wire::Chunk chunk = incoming.chunks.front();
+  if (!tcb) acceptor_.ReportIfForgotten(incoming);
   if (!tcb || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) return AnswerOutOfTheBlue(context_, incoming);
 
   // RFC 9260, 8.5.1 B and C: a peer that has forgotten the association can only hand our packet's tag back.

@@ -104,6 +104,8 @@ void Engine::DeferDials(Instant until) { parts_->dialer.WaitUntil(until); }
 
 void Engine::DeferSteering(Instant until) { parts_->context.steer_from = until; }
 
+void Engine::ExpectForgotten(Instant until) { parts_->context.forgotten_until = until; }
+
 void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;
   if (serves == (context.mate_serves_since != kNever)) return;

@@ -49,6 +49,8 @@ class Engine {
   void DeferDials(Instant until);
   // No peer is asked to change its primary path before then.
   void DeferSteering(Instant until);
+  // The store came from a journal. Until then, a peer that we do not know is reported as an association that failed.
+  void ExpectForgotten(Instant until);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
 

@@ -143,6 +143,33 @@ TEST_F(OnProbation, IdsThatMayHaveBeenGivenOutAreNotGivenAgain) {
   EXPECT_GT(peer.Connect().value, id.value + 1'000'000);
 }
 
+TEST_F(OnProbation, PeerOfAForgottenAssociationIsReportedOnceAndCondemnsNothing) {
+  Resume();
+  gateway.engine().ExpectForgotten(gateway.now() + 1s);
+  peer.port += 1;
+  peer.gateway_tag.value += 1;
+  peer.Send(peer.Data(7, "x"));
+  peer.Send(peer.Data(8, "x"));
+  ASSERT_EQ(inbox().ups.size(), 2u);
+  EXPECT_EQ(inbox().ups[1].peer_port, peer.port);
+  EXPECT_EQ(inbox().downs, std::vector{(Inbox::Down{inbox().ups[1].id, CloseReason::kGatewayFailed, true, true})});
+  EXPECT_EQ(inbox().texts(), Lines{});
+  EXPECT_FALSE(condemned());
+
+  gateway.Advance(1s);
+  peer.gateway_tag.value += 1;
+  peer.Send(peer.Data(7, "x"));
+  EXPECT_EQ(inbox().downs.size(), 1u);
+}
+
+TEST_F(OnProbation, PeerOfAnAssociationThatIsKnownToHaveEndedIsNotReportedAgain) {
+  Resume();
+  gateway.engine().ExpectForgotten(gateway.now() + 1s);
+  Abort();
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(inbox().downs.size(), 1u);
+}
+
 class DialOnProbation : public ::testing::Test, protected GatewayAndPeer {};
 
 TEST_F(DialOnProbation, ThatMayHaveSucceededInAForgottenMomentEndsWithADown) {

@@ -59,7 +59,8 @@ void Membership::LearnFromMate() {
   if (!reading.record) return;
   const Lineage& lineage = reading.record->lineage;
   const bool revives_retired_lineage = !record() && lineage == retired_from_;
-  const bool revives_given_up_realm = lineage.realm == realm_given_up_ && !mate_is_primary();
+  const bool is_our_realm = record() && record()->lineage.realm == lineage.realm;
+  const bool revives_given_up_realm = lineage.realm == realm_given_up_ && !is_our_realm && !mate_is_primary();
   if (!revives_retired_lineage && !revives_given_up_realm) context_.arbiter.Learn(reading);
 }
 

@@ -410,6 +410,27 @@ TEST_F(Pair, RecordOfALaterLineageStillShowsThatAJournalWasTakenOverFrom) {
   EXPECT_TRUE(journal.provenance.superseded);
 }
 
+TEST_F(Pair, NodeThatIsBackInARealmWhichItGaveUpLearnsFromItsStandby) {
+  const Reading original = std::exchange(world_.store, {.arbiter = 2});
+  a_->running = false;
+  Run(3 * b_->config.afresh_after);
+  ASSERT_NE(world_.store.record->lineage.realm, original.record->lineage.realm);
+  world_.store = original;
+  a_->running = true;
+  Run(3s);
+  ASSERT_EQ(RoleOf(b_), Role::kStandby);
+  TimeTakeover();
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  Run(1s);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+
+  b_->reaches_arbiter = false;
+  ++world_.store.revision;
+  ++world_.store.record->sequence;  // by a swap whose answer was lost
+  Run(2s);
+  EXPECT_EQ(b_->arbiter.reading(), world_.store);
+}
+
 TEST_F(Pair, DismissedFollowerKeepsItsStateUntilItHasReadTheRecordAgain) {
   b_->membership.OnStateCorrupt();
   a_->reaches_arbiter = false;  // so that B stays a follower that the record does not name

@@ -2,6 +2,14 @@
 
 namespace hitless::node {
 
+// What a primary has inherited is no work of its own, and no successor can part from it there.
+Settlement::Settlement(Log& log) : log_(log) {
+  for (const auto& [application, mailbox] : log_.replica().mailboxes.mailboxes()) {
+    const mailbox::Position& position = mailbox.position();
+    if (position.settled.through < position.last) unsettled_[application].push_back({{}, position.last});
+  }
+}
+
 void Settlement::EndTurn(replication::LogIndex committed, bool mirrored) {
   if (std::exchange(mirrored_, mirrored) != mirrored || log_.turn_has_facts()) Note(committed);
 }

@@ -13,7 +13,7 @@ namespace hitless::node {
 // where it parted from its successor's.
 class Settlement {
  public:
-  explicit Settlement(Log& log) : log_(log) {}
+  explicit Settlement(Log& log);
 
   // Just before the log's turn ends. Progress is noted only in a turn that has facts already, so it costs no batch of
   // its own. `mirrored` says that there is a standby.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/settlement.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -85,6 +86,14 @@ TEST(Settlement, JournalShowsWhereAPrimaryThatWasCutOffPartedFromItsStandby) {
   const mailbox::Position position = Recover(pair.journal(Side::kA)).replica->mailboxes.PositionOf("echo");
   EXPECT_EQ(position.last.value, 4);  // with the Up
   EXPECT_EQ(position.settled, (mailbox::Settled{{2}, /*mirrored=*/true}));
+}
+
+TEST(Settlement, WhatAPrimaryInheritedIsSettledBeforeAnyFollowerHasAnswered) {
+  Replica replica;
+  replica.mailboxes.OnMessage("echo", {1}, {});
+  Log log(replica);
+  Settlement(log).EndTurn(/*committed=*/{}, /*mirrored=*/true);
+  EXPECT_EQ(replica.mailboxes.PositionOf("echo").settled.through.value, 1);
 }
 
 }  // namespace

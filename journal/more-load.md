@@ -45,7 +45,7 @@ Our first version served 40 packets of a peer in each round, and starved the bus
 No function had more than 3% of the loop. An association is 1.3 KB in 21 cache lines, behind three hash tables, and a message
 followed, by our count, 16 pointers, one after another. The engine now looks ahead over 32 packets, sends or associations, and takes each
 step for all of them before the next. Without that, one run at 300,000/s fell over (p50 700 ms against 8) and another had a p50
-of 6.2 ms against 4.3. The log's bytes were copied six times on their way to the kernel, and are now copied three times.
+of 6.2 ms against 4.3. The log's bytes were copied six times on their way to the kernel, and are now copied four times.
 `-O3` with link-time optimisation was worth about a tenth: a p50 of 3.1 ms against 3.7 at 300,000/s, and at 400,000/s of 19 and 458 ms
 against 986 and 1,128.
 
@@ -75,6 +75,13 @@ the peers' timeouts behind them.
 | Real-time scheduling after a delay of 3 ms | It was harmful: at 200,000/s a p99 of 45 ms, against 8.9 without. Our own helpers set it off, and then waited behind the loop. Now that [sentinels](detection.md) vouch for a late loop, it takes 10 ms. |
 | Three senders and a receiver on four cores | One thread too many. Four shards are now the loop, two senders, and a receiver that sends when it has time. |
 | One sender, with `shards = 3` | The smoothest of all at 300,000/s, but a p50 of 5.7 ms and a p99 of 19. |
+
+## The loser came back, for bulk
+
+`full-windows` then failed, on this code and on the old: on a slow host the loop could not deliver 4 GB in 20 s. There the bytes are the
+cost, and the helpers are idle. So a write of 192 KB or more, which only a backlog or a snapshot makes, goes to a sending thread after all.
+With 1.3 GB held, deliveries went from 17,000 messages of 8 KB a second to 44,000, and redundancy came back in 6.9 s against 11.7 (one run each).
+We had judged the idea by one workload, and its spikes were probably the collapse above.
 
 ## What is left
 

@@ -7,7 +7,7 @@ namespace hitless::mailbox {
 namespace {
 
 constexpr size_t kRollCallStep = 1024;
-constexpr size_t kOutputPerTurn = 512 * kKiB;
+constexpr size_t kOutputPerTurn = kMiB;
 // Confirmations only free memory, so they wait this long for something else to wake the application.
 constexpr Duration kConfirmationDelay = 2ms;
 

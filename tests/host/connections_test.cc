@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "host/packets/send_pool.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -58,13 +59,37 @@ TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
     a.connections.Send(id, piece);
     Append(sent, piece);
   }
-  EXPECT_NEAR(a.connections.Backlog(id), sent.size(), 1000);  // Some is encrypted already, and so a little larger.
+  EXPECT_EQ(a.connections.Backlog(id), sent.size());
   ASSERT_TRUE(RunUntil([&] {
     a.connections.Flush(Party::kMate);
     return b.received.size() >= sent.size();
   }));
   EXPECT_TRUE(b.received == sent);
   EXPECT_EQ(a.connections.Backlog(id), 0);
+}
+
+TEST_F(ConnectionsTest, BulkThatHelpersWriteWhileTheLoopReadsArrivesWholeAndInOrder) {
+  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
+  ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
+  SendPool pool(2, nullptr);
+  int chores = 0;
+  const Connections::Helper helper = [&](std::function<void()> chore) {
+    return ++chores, pool.Offer(std::move(chore));
+  };
+  Bytes sent;
+  ASSERT_TRUE(RunUntil([&] {
+    if (sent.size() < 16 * kMiB) {
+      const Bytes piece(sent.size() % 3 == 0 ? 300'001 : 50, static_cast<uint8_t>(sent.size()));
+      a.connections.Send(id, piece);
+      b.connections.Send(*b.opened, piece);
+      Append(sent, piece);
+    }
+    for (End* end : {&a, &b}) end->connections.Flush(Party::kMate, helper);
+    return sent.size() >= 16 * kMiB && a.received.size() == sent.size() && b.received.size() == sent.size();
+  }));
+  EXPECT_TRUE(a.received == sent && b.received == sent);
+  EXPECT_GT(chores, 1);
 }
 
 TEST_F(ConnectionsTest, CloseWritesTheLastBytesAndTellsOnlyTheOtherEnd) {

@@ -16,7 +16,7 @@ constexpr size_t kPauseEngineAt = 1024;
 constexpr size_t kPauseInputAt = 8192;
 constexpr Duration kLongestEnginePause = 20ms;
 constexpr Duration kBacklogPoll = 200us;
-constexpr Duration kHungHelperPoll = 1ms;
+constexpr Duration kHelperPoll = 1ms;
 
 }  // namespace
 
@@ -73,13 +73,15 @@ void Gateway::OnReconfigured() {
 
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
-  if (WaitsForHungHelper(now)) return std::min(peers_.sender().Flush(now), Now() + kHungHelperPoll);
+  if (WaitsForHungHelper(now)) return std::min(peers_.sender().Flush(now), Now() + kHelperPoll);
   const bool backlogged = PausesEngine(now);
   node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad, .backlogged = backlogged});
   Instant deadline = node_.Turn(now);
   // The link first: its round trip overlaps the rest.
-  connections_.Flush(Party::kMate);
-  connections_.Flush(Party::kApplication);
+  const auto helper = [this](std::function<void()> chore) { return peers_.sender().pool().Offer(std::move(chore)); };
+  connections_.Flush(Party::kMate, helper);
+  connections_.Flush(Party::kApplication, helper);
+  if (connections_.awaits_helper()) deadline = std::min(deadline, Now() + kHelperPoll);
   deadline = std::min(deadline, peers_.sender().Flush(now));
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }

@@ -100,7 +100,7 @@ bool PeerNetwork::Hangs(Instant now) {
   constexpr Duration kHang = 200ms;
   if (now < progress_at_ + kHang) return false;
   const SendPool::Progress progress = sender_.pool().progress();
-  for (unsigned lane = 0; lane < kLanes; ++lane) {
+  for (size_t lane = 0; lane < progress.size(); ++lane) {
     if (progress[lane] && progress[lane] == progress_[lane]) return true;
   }
   if (HasHelperNotReadSince(now - kHang)) return true;

@@ -46,7 +46,10 @@ unsigned SendPool::lanes_unserved() const { return static_cast<unsigned>(std::po
 void SendPool::WakeOneIfNeeded() {
   uint64_t awake = awake_;
   const auto sleeper = static_cast<unsigned>(std::countr_one(awake));
-  const bool needed = sleeper < helpers_.size() && lanes_unserved() > std::popcount(awake) * kLanesPerThread;
+  // A chore may take a millisecond, so a thread that has one counts for no lanes.
+  const unsigned work = lanes_unserved() + chores_unfinished() * kLanesPerThread;
+  const bool idle = lanes_unserved() == 0 && chores_begun_ == chores_offered_;
+  const bool needed = sleeper < helpers_.size() && !idle && work > std::popcount(awake) * kLanesPerThread;
   // If the set has just changed, whoever changed it will look for work after this.
   if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) helpers_[sleeper].wake.Release();
 }
@@ -55,7 +58,7 @@ void SendPool::Run(unsigned number, Semaphore& wake) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
       WakeOneIfNeeded();
-    } while (ServeOne());
+    } while (DoChore() || ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
@@ -66,7 +69,37 @@ SendPool::Progress SendPool::progress() const {
   for (unsigned lane = 0; lane < kLanes; ++lane) {
     if (waiting_ & Bit(lane)) progress[lane] = lanes_[lane].served;
   }
+  if (chores_unfinished() != 0) progress.back() = chores_done_;
   return progress;
+}
+
+bool SendPool::Offer(std::function<void()> chore) {
+  if (!has_threads()) return false;
+  {
+    const std::lock_guard lock(chores_mutex_);
+    chores_.push_back(std::move(chore));
+    ++chores_offered_;
+  }
+  WakeOneIfNeeded();
+  return true;
+}
+
+bool SendPool::DoChore() {
+  if (chores_begun_ == chores_offered_) return false;
+  std::unique_lock lock(chores_mutex_);
+  if (chores_.empty()) return false;
+  const std::function<void()> chore = std::move(chores_.front());
+  chores_.pop_front();
+  ++chores_begun_;
+  lock.unlock();
+  chore();
+  ++chores_done_;
+  return true;
+}
+
+unsigned SendPool::chores_unfinished() const {
+  const uint32_t done = chores_done_;  // first, so that it cannot be ahead
+  return chores_offered_ - done;
 }
 
 // Goes round the lanes, so that none waits for long.

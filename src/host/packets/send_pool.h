@@ -14,7 +14,7 @@ namespace hitless::host {
 inline constexpr unsigned kLanes = 64;
 using LaneSet = uint64_t;
 
-// Threads that send packets for the loop.
+// Threads that send packets for the loop, and do its other heavy writing.
 //
 // Packets wait in lanes, by peer. Any thread takes any lane that no other is serving, so each peer's packets stay in
 // order, and a few busy peers do not leave one thread with most of the work. Waking a thread costs as much as sending a
@@ -28,6 +28,8 @@ class SendPool {
   // Takes all the packets. They wait for one of the two calls below.
   void Submit(unsigned lane, PacketList& packets);
   void WakeOneIfNeeded();
+  // Has a thread run it before any more packets. Returns false if there is no thread.
+  bool Offer(std::function<void()> chore);
   // Sends some on the caller's thread. Returns false if there were none that nobody else is sending.
   bool ServeOne();
   // The same for any thread with a moment to spare, if the pool is behind.
@@ -35,8 +37,8 @@ class SendPool {
 
   void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
-  // For each lane with packets waiting, a number that changes whenever any are sent.
-  using Progress = std::array<std::optional<uint32_t>, kLanes>;
+  // For each lane with packets waiting, a number that changes whenever any are sent. Then the same for chores.
+  using Progress = std::array<std::optional<uint32_t>, kLanes + 1>;
   Progress progress() const;
 
   size_t backlog() const { return backlog_; }
@@ -57,10 +59,15 @@ class SendPool {
   };
 
   void Run(unsigned number, Semaphore& wake);
+  bool DoChore();
+  unsigned chores_unfinished() const;
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;
   std::array<Lane, kLanes> lanes_;
+  Mutex chores_mutex_;
+  std::deque<std::function<void()>> chores_;
+  std::atomic<uint32_t> chores_offered_ = 0, chores_begun_ = 0, chores_done_ = 0;
   std::atomic<LaneSet> waiting_ = 0;
   std::atomic<LaneSet> claimed_ = 0;
   std::atomic<unsigned> next_lane_ = 0;

@@ -12,6 +12,18 @@ constexpr size_t kMaxConnections = 512;
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
 constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
 
+const Connections::Helper kNoHelper;
+
+// Returns false if the helper has it.
+bool Write(const std::shared_ptr<Stream>& stream, const Connections::Helper& helper) {
+  // Only bulk: a backlog being delivered, or a snapshot. For a turn's ordinary bytes it gained nothing.
+  constexpr size_t kWorthHandingOver = 192 * kKiB;
+  if (!stream->BeginWrite()) return false;
+  if (helper && stream->backlog() >= kWorthHandingOver && helper([stream] { stream->Write(); })) return false;
+  stream->Write();
+  return true;
+}
+
 }  // namespace
 
 Connections::Connections(EventLoop& loop, EventLog& log, Observer& observer)
@@ -53,13 +65,17 @@ void Connections::Close(ConnectionId id) {
   ListForFlush(id, found->second);
 }
 
-void Connections::Flush(Party party) {
+void Connections::Flush(Party party, const Helper& helper) {
   std::erase_if(unflushed_, [&](ConnectionId id) {
     const auto found = connections_.find(id);
     if (found == connections_.end()) return true;
     Connection& connection = found->second;
     if (connection.party != party) return false;
-    if (connection.stream) connection.stream->Flush();
+    const std::shared_ptr<Stream>& stream = connection.stream;
+    if (stream && !Write(stream, connection.closed ? kNoHelper : helper)) {
+      connection.watch->WantWritable(false);
+      return false;
+    }
     if (connection.closed) {
       connections_.erase(found);
       return true;
@@ -68,6 +84,13 @@ void Connections::Flush(Party party) {
     connection.listed = connection.stream->backlog() > 0;
     connection.watch->WantWritable(connection.listed);
     return !connection.listed;
+  });
+}
+
+bool Connections::awaits_helper() const {
+  return std::any_of(unflushed_.begin(), unflushed_.end(), [&](ConnectionId id) {
+    const auto found = connections_.find(id);
+    return found != connections_.end() && found->second.stream && !found->second.watch->wants_writable();
   });
 }
 

@@ -28,8 +28,12 @@ class Connections {
   size_t Backlog(ConnectionId id);
   void Close(ConnectionId id);
 
-  // Writes what the turn has sent to `party`.
-  void Flush(Party party);
+  // Takes a chore for another thread, or returns false.
+  using Helper = std::function<bool(std::function<void()>)>;
+  // Writes what the turn has sent to `party`. What is large is offered to the helper.
+  void Flush(Party party, const Helper& helper = nullptr);
+  // The helper is not done with some connection, and only another Flush will see to what it leaves.
+  bool awaits_helper() const;
 
  private:
   struct Connection {

@@ -2,12 +2,12 @@
 
 #include <sys/socket.h>
 
+#include <mutex>
+
 namespace hitless::host {
 namespace {
 
-constexpr size_t kBlocksPerWrite = 8;
-constexpr size_t kBytesPerWrite = kBlocksPerWrite * ByteQueue::kBlockSize;
-constexpr size_t kWorthItsOwnRecord = 8 * kKiB;
+constexpr size_t kBlocksPerWrite = 32;
 
 bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
 
@@ -22,36 +22,43 @@ ByteView Stream::Read(Scratch& scratch) {
   }
   const ByteView received(scratch.received_.data(), static_cast<size_t>(size));
   if (!tls_) return received;
+  const std::lock_guard lock(tls_mutex_);
   const ByteView plain = tls_->Decrypt(received, scratch.plain_);
   ended_ = tls_->ended();
   return plain;
 }
 
-// What is large is encrypted from where it lies, if it would be by the next Flush anyway. That spares a copy.
-void Stream::Send(ByteView bytes) {
-  if (!tls_ || bytes.size() < kWorthItsOwnRecord || backlog() + bytes.size() > kBytesPerWrite) {
-    return outgoing_.Push(bytes);
-  }
-  EncryptSome();
-  outgoing_.empty() ? tls_->Encrypt(bytes) : outgoing_.Push(bytes);
+bool Stream::BeginWrite() {
+  if (writing_) return false;
+  if (taken_.empty()) std::swap(taken_, outgoing_);
+  unwritten_ = taken_.size() + encrypted_size_;
+  writing_ = true;
+  return true;
 }
 
-void Stream::EncryptSome() {
-  while (!outgoing_.empty() && tls_->encrypted().size() < kBytesPerWrite) {
-    tls_->Encrypt(outgoing_.front());
-    outgoing_.Pop(outgoing_.front().size());
-  }
-}
-
-void Stream::Flush() {
-  if (tls_) EncryptSome();
-  ByteQueue& ready = tls_ ? tls_->encrypted() : outgoing_;
+void Stream::Write() {
   std::array<iovec, kBlocksPerWrite + 2> parts;
+  ByteQueue& ready = tls_ ? tls_->encrypted() : taken_;
+  std::unique_lock lock(tls_mutex_);
+  // A record at a time, so that a reader never waits for long.
+  while (tls_ && !taken_.empty() && ready.size() < kBlocksPerWrite * ByteQueue::kBlockSize) {
+    const ByteView plain = taken_.front().first(std::min(taken_.front().size(), TlsSession::kMaxPlainInRecord));
+    tls_->Encrypt(plain);
+    lock.unlock();
+    taken_.Pop(plain.size());
+    lock.lock();
+  }
   const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = ready.Gather(parts)};
-  const ssize_t written = ready.empty() ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  lock.unlock();
+  const ssize_t written = message.msg_iovlen == 0 ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  const bool failed = written < 0 && !WouldBlock();
+  lock.lock();
   if (written > 0) ready.Pop(static_cast<size_t>(written));
   // A failure is left for Read to find, after whatever the other end said last.
-  if ((written < 0 && !WouldBlock()) || (tls_ && tls_->ended())) shutdown(socket_.get(), SHUT_RDWR);
+  if (failed || (tls_ && tls_->ended())) shutdown(socket_.get(), SHUT_RDWR);
+  encrypted_size_ = tls_ ? ready.size() : 0;
+  unwritten_ = taken_.size() + encrypted_size_;
+  writing_ = false;
 }
 
 }  // namespace hitless::host

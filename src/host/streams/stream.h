@@ -1,11 +1,15 @@
 #pragma once
 
+#include <atomic>
+
 #include "host/streams/tls_session.h"
 #include "host/system/file_descriptor.h"
+#include "host/system/mutex.h"
 
 namespace hitless::host {
 
-// An authenticated connection that never blocks: TLS over TCP, or a Unix socket. What is sent gathers until Flush.
+// An authenticated connection that never blocks: TLS over TCP, or a Unix socket. What is sent gathers until it is
+// written.
 class Stream {
  public:
   Stream(FileDescriptor socket, std::unique_ptr<TlsSession> tls) : socket_(std::move(socket)), tls_(std::move(tls)) {}
@@ -27,19 +31,24 @@ class Stream {
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
 
-  void Send(ByteView bytes);
-  // Writes once, a bounded amount.
-  void Flush();
-  size_t backlog() const { return outgoing_.size() + (tls_ ? tls_->encrypted().size() : 0); }
+  void Send(ByteView bytes) { outgoing_.Push(bytes); }
+  // Returns false if the last write is not over. Otherwise Write must follow, once.
+  bool BeginWrite();
+  // Encrypts and writes a bounded amount, with one system call. This alone may be left to another thread.
+  void Write();
+  size_t backlog() const { return outgoing_.size() + unwritten_; }
 
   int descriptor() const { return socket_.get(); }
 
  private:
-  void EncryptSome();
-
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
+  Mutex tls_mutex_;
   ByteQueue outgoing_;
+  ByteQueue taken_;            // from `outgoing_`, for the writer
+  size_t encrypted_size_ = 0;  // as the last write left it
+  std::atomic<size_t> unwritten_ = 0;
+  std::atomic<bool> writing_ = false;
   bool drained_ = true;
   bool ended_ = false;
 };

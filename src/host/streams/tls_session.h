@@ -31,7 +31,8 @@ class TlsSession {
   bool ended() const { return ended_; }
   ByteQueue& encrypted() { return encrypted_; }
 
-  static constexpr size_t kMaxRecordSize = 17 * kKiB;  // RFC 8446, 5.2
+  static constexpr size_t kMaxPlainInRecord = 16 * kKiB;  // RFC 8446, 5.1
+  static constexpr size_t kMaxRecordSize = 17 * kKiB;     // RFC 8446, 5.2
 
  private:
   friend class TlsContext;

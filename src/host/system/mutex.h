@@ -20,7 +20,14 @@ class Mutex {
   Mutex(const Mutex&) = delete;
   ~Mutex() { pthread_mutex_destroy(&mutex_); }
 
-  void lock() { HITLESS_ASSERT(pthread_mutex_lock(&mutex_) == 0); }
+  // Nobody holds one for as long as it takes to sleep and be woken, unless preempted. So it tries for a while first.
+  void lock() {
+    constexpr int kTries = 1000;
+    for (int tries = 0; tries < kTries; ++tries) {
+      if (pthread_mutex_trylock(&mutex_) == 0) return;
+    }
+    HITLESS_ASSERT(pthread_mutex_lock(&mutex_) == 0);
+  }
   void unlock() { pthread_mutex_unlock(&mutex_); }
 
  private:

@@ -10,9 +10,11 @@ constexpr size_t kMaxForgotten = 4096;
 
 bool ComesFromEstablishedPeer(const Incoming& incoming) {
   using enum wire::ChunkType;
+  if (incoming.header.tag == VerificationTag{}) return false;
+  // One that hands our packet's tag back comes from a peer that has no association (RFC 9260, 8.4).
+  if (const auto abort = incoming.chunks.Find(kAbort)) return (abort->flags() & wire::kTagReflected) == 0;
   const auto has = [&](wire::ChunkType type) { return incoming.chunks.Find(type).has_value(); };
-  return incoming.header.tag != VerificationTag{} &&
-         absl::c_any_of(std::array{kData, kSack, kHeartbeat, kShutdown, kShutdownAck, kAbort}, has);
+  return absl::c_any_of(std::array{kData, kSack, kHeartbeat, kShutdown, kShutdownAck}, has);
 }
 
 }  // namespace

@@ -167,6 +167,8 @@ TEST_F(OnProbation, PeerOfAnAssociationThatIsKnownToHaveEndedIsNotReportedAgain)
   gateway.engine().ExpectForgotten(gateway.now() + 1s);
   Abort();
   peer.Send(peer.Data(1, "x"));
+  peer.gateway_tag = peer.tag;
+  peer.Send(ScriptedPeer::Plain(kAbort, {}, wire::kTagReflected));
   EXPECT_EQ(inbox().downs.size(), 1u);
 }
 

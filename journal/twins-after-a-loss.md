@@ -16,16 +16,37 @@ with twins, and churn, stopped readers and arbiter faults among them.
 | (our first, wrong guess at those 20) | A real fault all the same. On giving up a lineage, the library let its mailbox drop what open commits had consumed. If the instance then died or was deposed, those commits took effect nowhere | The deliveries stay until the checkpoint is safe in the new lineage |
 | A stale copy came back later, and "forgot" commits | It is not the lineage's last word | If every good copy was destroyed, the judge lets confirmed commits stand |
 
+About 740 workloads were run for these, on the code as it changed. Of the last 80, 77 passed. The rest of this page is about the others.
+
+## Dialling a peer that remembers
+
+After a fresh start our INIT restarts any association that the peer has not yet given up, and nothing on the wire says so. We had
+guessed that usrsctp then stuck on messages that it had queued. The captures showed three other things.
+
+| seen | the truth | mend |
+| --- | --- | --- |
+| It never sent again, in spite of our three SACKs | Each travelled behind our Set-Primary and its AUTH chunk. It answered nothing that came behind an AUTH chunk, and everything that came alone | Nothing is bundled behind an ASCONF that is repeated. The first still leads its SACK, which a takeover needs. Both traced workloads passed |
+| It took none of our DATA, and told its program of no restart (20 KB messages, a 16 KB window) | We think that its socket was waiting for the rest of an old message | After a fresh start, each dial's first association is aborted once it is up, and dialled again. That costs `redial_after`, a second, and one more `Up` and `Down`. It also gives AUTH back, and so steering. Doing it only for peers with ASCONF left this workload failing |
+| One association of 60 never came up | It sent its INIT ACK to the old association's primary address, which was dead. Its old DATA did reach us, but we were in COOKIE-WAIT and discarded it for its tag | Such a packet is out of the blue, and draws an ABORT. The wait is still as long as the peer's backed-off timer |
+
+## A close that only the peer saw fail
+
+A peer gives up on its own graceful close during a long outage. We read its SHUTDOWN late, and it answers our SHUTDOWN ACK out of
+the blue, just as if its SHUTDOWN COMPLETE had been lost. The application heard of a shutdown, and the judge missed a notice of failure.
+
+We first tried calling it an abort if it answered our first SHUTDOWN ACK. That cured three of five, and on a network that loses and
+duplicates it called a graceful close an abort. No rule can do better: the two histories put the same packets before the gateway, RFC 9260
+(8.5.1 C) says to accept that one, and a takeover in the middle of any close produces it too. Every message was acknowledged both ways,
+and the end was reported. So the judge was asking for the impossible. It now accepts the graceful notice if the workload had ordered
+the close and the capture shows the peer's own completion. It still counts a restart. All six workloads passed.
+
 ## Not mended
 
-- In 2 workloads that we traced, a few usrsctp associations that our dial restarted still never sent again. Our guess is that they had messages queued and
-  not yet sent. Nothing on the wire tells such a peer from an idle one.
-- A stale copy hands over, flagged as maybe seen, a few messages that a dead instance had committed later (4 workloads). The judge calls those
-  duplicates, and we left it so. To withhold them would lose messages whenever that instance had *not* got that far.
-- A peer gives up on its own graceful close during a long outage (6 workloads). We read its SHUTDOWN late, and it answers our SHUTDOWN ACK out of
-  the blue, just as if its SHUTDOWN COMPLETE had been lost. Every message was acknowledged both ways, so the application hears of a shutdown, and the
-  judge misses a notice of failure. We tried calling it an abort if it answered our first SHUTDOWN ACK. That cured three of five, and on a
-  network that loses and duplicates it called a graceful close an abort, so it was taken out.
-- Four more workloads in which the gateway dials failed at the end, and were not traced. Three look like the first item; in the other a message waited 46 s.
-
-About 740 workloads were run in all, on the code as it changed. Of the last 80, 77 passed.
+- **A stale copy repeats messages.** A standby is paused or cut off, and dropped. The primary's twin goes on committing. Then the primary is
+  wiped, or stays away past `failover.afresh_after_ms`. The standby hands over, flagged as maybe seen, what was uncommitted when it
+  was dropped. Three workloads made for it repeated 2, 4 and 7 messages, and the judge fails them. Neither the library nor a twin can know
+  better: the checkpoint, like any list of ids that it might hold, is as stale as the copy. Withholding them would lose SACKed messages
+  that we hold, whenever the dead twin had *not* got that far. The primary could note at the arbiter when its mate's copy is spent, which
+  would narrow the window to one swap. We have not built that.
+- Only the primary that started afresh aborts its first dials. A successor that takes over before they are up does not, nor does a
+  pair whose arbiter was wiped too. A usrsctp peer that they restart cannot be steered.

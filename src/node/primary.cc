@@ -66,6 +66,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
     engine_->DeferSteering(context_.watch.now() + kBeforeSteeringIfAdopted);
   }
   if (journal_after) engine_->ExpectForgotten(context_.watch.now() + kForgottenPeersShowWithin);
+  if (term_.reason == pair::Reason::kAfresh) engine_->ExpectLeftovers();
   const bool inherits_nothing = term_.reason == pair::Reason::kFirstStart || term_.reason == pair::Reason::kAfresh;
   if (inherits_nothing && !context_.config.pair.single) engine_->DeferDials(context_.watch.now() + kBeforeFirstDial);
 }

@@ -76,11 +76,14 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
   const wire::Chunk chunk = incoming.chunks.front();
   if (!tcb) acceptor_.ReportIfForgotten(incoming);
-  if (!tcb || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) return AnswerOutOfTheBlue(context_, incoming);
+  // While our INIT is unanswered, the packet is of an earlier association. Until the peer drops that, usrsctp may send
+  // its INIT ACK to that one's primary address, which may be dead.
+  if (!tcb || tcb->state == State::kCookieWait || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) {
+    return AnswerOutOfTheBlue(context_, incoming);
+  }
 
   // RFC 9260, 8.5.1 B and C: a peer that has forgotten the association can only hand our packet's tag back.
-  const bool reflected = (chunk.flags() & wire::kTagReflected) != 0 && tcb->state != State::kCookieWait &&
-                         incoming.header.tag == tcb->identity.peer_tag;
+  const bool reflected = (chunk.flags() & wire::kTagReflected) != 0 && incoming.header.tag == tcb->identity.peer_tag;
   if (reflected && chunk.type() == ChunkType::kAbort) {
     roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer does not know it"});
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {

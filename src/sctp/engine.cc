@@ -102,6 +102,8 @@ bool Engine::condemned() const { return parts_->context.condemned; }
 
 void Engine::DeferDials(Instant until) { parts_->dialer.WaitUntil(until); }
 
+void Engine::ExpectLeftovers() { parts_->initiator.ExpectLeftovers(); }
+
 void Engine::DeferSteering(Instant until) { parts_->context.steer_from = until; }
 
 void Engine::ExpectForgotten(Instant until) { parts_->context.forgotten_until = until; }

@@ -47,6 +47,8 @@ class Engine {
   void ProbePeers(Instant now, Side from);
   // No configured dial is made before then.
   void DeferDials(Instant until);
+  // State was lost, so the peers that we dial may still have associations of which we know nothing.
+  void ExpectLeftovers();
   // No peer is asked to change its primary path before then.
   void DeferSteering(Instant until);
   // The store came from a journal. Until then, a peer that we do not know is reported as an association that failed.

@@ -15,6 +15,10 @@ bool ReportsStaleCookie(const wire::Chunk& error) {
   return causes && causes->Find(CauseCode::kStaleCookie);
 }
 
+PeerEndpoint EndpointOf(const Dial& dial) {
+  return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
+}
+
 // Each retransmission tries the next address that may be written to.
 const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t transmissions) {
   absl::InlinedVector<const PeerAddress*, kMaxPeerAddresses> candidates;
@@ -27,8 +31,7 @@ const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t tran
 }  // namespace
 
 AssociationId Initiator::Open(const Dial& dial) {
-  const PeerEndpoint endpoint{dial.addresses.front(), dial.port, dial.local_port, dial.transport};
-  Image image = Propose(Proposal::Draw(context_, endpoint, dial.group), dial.application, dial.group);
+  Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
   PeerAddresses& addresses = image.control.addresses;
   for (const IpAddress& ip : dial.addresses) {
@@ -40,6 +43,10 @@ AssociationId Initiator::Open(const Dial& dial) {
   context_.recorder.Record(Opened{std::move(image)});
   Begin(*context_.store.table().Find(id));
   return id;
+}
+
+void Initiator::ExpectLeftovers() {
+  for (const Dial& dial : context_.config.dials) leftovers_.insert(EndpointOf(dial));
 }
 
 void Initiator::Resume(const Tcb& tcb) {
@@ -78,10 +85,7 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   if (chunk.type() == ChunkType::kInitAck && !echoed) {
     OnInitAck(tcb, incoming);
   } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
-    // Our INIT may have restarted an association that the peer still had. usrsctp then goes on counting what it had in
-    // flight, and sends nothing until a SACK makes it count again.
-    roster_.Attend(roster_.Establish(tcb.ToImage(), context_.stamp())).Resume(/*repeats=*/2);
-    return true;
+    return OnCookieAck(tcb);
   } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {
     // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.
     Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
@@ -91,6 +95,25 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
     roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
   }
   return false;
+}
+
+// Our INIT may have restarted an association that the peer still had, and nothing on the wire says so.
+bool Initiator::OnCookieAck(const Tcb& echoed) {
+  const Tcb& tcb = roster_.Establish(echoed.ToImage(), context_.stamp());
+  size_t leftovers = 0;
+  for (const PeerAddress& address : tcb.addresses.list) {
+    leftovers += leftovers_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
+  }
+  // A restarted usrsctp rejects every AUTH chunk, and may wait for ever for the rest of an old message. Now we have a
+  // tag to abort it with.
+  if (leftovers > 0) {
+    roster_.Close(tcb, {CloseReason::kGatewayFailed, "it may be a restart of one that was lost, so we dial it anew",
+                        Objection{CauseCode::kUserInitiatedAbort, AsBytes("state was lost; dialling again")}});
+    return false;
+  }
+  // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
+  roster_.Attend(tcb).Resume(/*repeats=*/2);
+  return true;
 }
 
 void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {

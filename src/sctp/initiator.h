@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "sctp/negotiation.h"
 #include "sctp/roster.h"
 
@@ -11,6 +13,8 @@ class Initiator {
   Initiator(Context& context, Roster& roster) : context_(context), roster_(roster) {}
 
   AssociationId Open(const Dial& dial);
+  // The peers that we dial may still have associations of which we know nothing.
+  void ExpectLeftovers();
   // Takes up a predecessor's handshake, unless that has been done.
   void Resume(const Tcb& tcb);
 
@@ -27,6 +31,7 @@ class Initiator {
     uint32_t transmissions = 0;
   };
 
+  bool OnCookieAck(const Tcb& tcb);
   void OnInitAck(const Tcb& tcb, const Incoming& incoming);
   void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
@@ -36,6 +41,7 @@ class Initiator {
   // An entry outlives its handshake until it next falls due.
   absl::flat_hash_map<AssociationId, Attempt> attempts_;
   absl::btree_set<std::pair<Instant, AssociationId>> schedule_;
+  absl::flat_hash_set<PeerEndpoint> leftovers_;  // by each dial's first address, until it has come up
 };
 
 }  // namespace hitless::sctp

@@ -38,6 +38,32 @@ TEST_P(Dialing, PeerThatWeMayHaveRestartedGetsASackUnasked) {
   EXPECT_EQ(peer.Take(kSack), Lines(3, "SACK 0"));
 }
 
+TEST_P(Dialing, AfterALossOfStateThePeerIsAbortedOnceAndDialledAnew) {
+  MaybeHandOver();
+  StartDialing();
+  gateway.engine().ExpectLeftovers();
+  for (const size_t aborts : {1, 0}) {
+    EXPECT_EQ(peer.Take(kInit).size(), 1u);
+    peer.Send(peer.Init(kInitAck));
+    peer.Send(peer.Plain(kCookieAck));
+    EXPECT_EQ(peer.Take(kAbort).size(), aborts);
+    gateway.Advance(1100ms);
+  }
+  EXPECT_EQ(inbox().ups.size(), 2u);
+  EXPECT_EQ(inbox().downs.size(), 1u);
+}
+
+TEST_P(Dialing, EarlierAssociationIsAbortedThoughOurInitIsUnanswered) {
+  StartDialing();
+  MaybeHandOver(0s);
+  peer.Take();
+  peer.SendWithTag({peer.gateway_tag.value ^ 1}, peer.Data(1, "old"));
+  EXPECT_EQ(peer.Take(kAbort).size(), 1u);
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kCookieAck));
+  EXPECT_EQ(inbox().ups.size(), 1u);
+}
+
 TEST_P(Dialing, GivesUpAndDialsAgainWithANewTag) {
   StartDialing();
   peer.Take();

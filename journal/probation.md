@@ -57,10 +57,15 @@ for the previous version to refuse.
 [docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too, and no peer
 that testifies.
 
-The forgotten association is the one item that is not beyond all remedy. While its peer lives, it sends packets under a tag of ours, and
-a tag could carry a signature. We did not build that. Sixteen bits of signature let a blind attacker end every association with 65,536
-packets. A heartbeat that overtakes its COOKIE ECHO bears such a tag innocently, and so does the peer of an association whose tombstone we have
-dropped. And it would not help once that peer has given up, which it has after most restores.
+**The forgotten association.** While its peer lives, it sends packets under a tag of ours, and a tag could carry a signature. We did
+not build that. Sixteen bits of signature let a blind attacker end every association with 65,536 packets. A heartbeat that overtakes
+its COOKIE ECHO bears such a tag innocently, and so does the peer of an association whose tombstone we have dropped.
+
+So such a packet condemns nothing, and is only reported. For 70 s after a resumption, an allowed peer that has neither an association
+nor a tombstone is given to the application as an `Up` and at once a `Down` with messages missing, 4,096 times at most. The first
+version counted a reflected ABORT too, and broke no promise in the simulator; only counting its notices showed them in 43 of 3,000 runs
+without a rollback. Now it is 13: twelve after a lineage was lost, and one at a deposed primary. With a rollback it is 51. It does not help
+once the peer has given up, which it has after most restores, and a standby that takes over does not go on with it.
 
 ## Measured
 

@@ -149,10 +149,29 @@ a retired node's journal counts as gone only if it was gone when the node retire
 So salvage behind a hole is rare here, and rests mostly on its directed tests: none of 20,000 seeds needed the excuse for a message
 that was kept back.
 
+## The last failures after a rollback
+
+At f740438, `--class rollback` failed 13 of 760,000 seeds. We had guessed that the crossed ids came from dials, which have an id before
+their handshake. The one that we traced did not. No check was changed, and each mend has a directed test that fails without it.
+
+| seeds | what happened | mend |
+| --- | --- | --- |
+| 14546 | A paused primary woke, opened an association from a queued cookie that its successor had redeemed too, and died. By its return the lineage had ended, and the record no longer showed a successor. So its tail was delivered. | The record keeps the epoch of the last takeover. Distrusting every such tail would have lost acknowledged messages where there was no successor. |
+| 751989 | An old journal was resumed, and took new messages under numbers that the application had had. At salvage the library skipped the first, though it was acknowledged and there. Only a second copy gave that away. | A salvaged store says how far it remembers offering, and the library goes back there. |
+| 49415, 581249 | The journal had a dial at its COOKIE ECHO. In the lost moment it had carried messages. Resumed, it failed, and a failed dial is nobody's news. | Such a dial ends with an `Up` and a `Down`. |
+| 289901, 463905, 478330, 552871 | The answer to a forgotten SHUTDOWN came only after the probation had ended, and then for ever. | The fourth such answer ends that association. |
+| 229830 (`multiple`) | A message that a primary had inherited counted as its own unreplicated tail, and was kept back. | What is inherited is settled. |
+| 63691 (`multiple`) | A node was back in a realm that it had once given up, and would not learn the record from its standby. After a wipe of the arbiter the two never agreed. | It refuses only a realm that it is not in. |
+
+With those (609c66c), 7 of 780,000 `rollback` seeds failed, none of 360,000 `multiple`, and none of 180,000 of any class.
+
 ## Still open
 
 - About one `single` run in a million stalls for a little over 3 s with no failover at all: a backlog of 19 KB messages crosses
   a peer's 8 KB window at one chunk for each round trip. The check and the workload are unchanged.
-- `--class rollback` failed 4 of 160,000. In two, a salvaged tail had an association under the id that the successor had given
-  to another; probably a dial, which has its id before its handshake. In one, a new instance got from the second copy a
-  message that its predecessor had had to skip. In one, a forgotten message went unreported.
+- `--class rollback` still fails about one seed in 100,000, in two ways that [failures.md](../docs/failures.md#what-cannot-be-detected)
+  lists and the checks do not excuse. A send that an instance saw fail as never sent arrives after all, because the journal has forgotten
+  the end of its association and that instance has died (128668, 170823, 368948, 497281, 659317). And a single gateway serves a lineage
+  that it had given up, which deposes the only instance (63576, 125513).
+- Two more are in that document and were not mended, though no seed shows them now: a forgotten gap acknowledgement (609975 at f740438),
+  and a new instance that gets from a second copy what its predecessor had to skip.

@@ -67,6 +67,8 @@ and were answered, three of three in each round.
 
 The rule already said that silence counts only while we are listening. It also needs that we have spoken. Now an inquiry
 begins again whenever a packet has waited 10 ms inside the process, to be sent or to be read (`PeerNetwork::Lags`).
+That alone was wrong: with a helper frozen for good, the primary stayed mute and never gave way. So after 200 ms without
+progress the loop stands still with its helper, and the mate takes over.
 
 ## Where the bytes went
 
@@ -105,3 +107,28 @@ slab, and then fills up with another size, can still exceed the limit.
 
 That is 512 chunks for each of 2,000 associations, which is all that usrsctp keeps outstanding. It was never our limit. The
 benchmark now uses 8,000 associations for that kind.
+
+## Where it stands
+
+All 54 runs at `b7be8fc73a` passed, and are in [performance](../docs/performance.md#gigabytes-held). So did 48 at `85833c9ddb`.
+They ran on six virtual machines of eight cores. By then the detector also bore with a late loop ([detection](detection.md)), so
+the lack of needless takeovers is not the allocator's doing alone. The turns are shorter too: `out-of-order-1` had had turns of up to 61 ms, and
+in the first four runs after the change none was above 13 ms. With 4 GB there are still some of 10 to 27 ms.
+
+| offered, GB | takeover, ms: least | median | most | redundant after, s |
+| --- | --- | --- | --- | --- |
+| 0 | 22 | 26 | 28 | 0.054 to 0.12 |
+| 1 | 24 | 32 | 40 | 1.3 to 2.9 |
+| 2 | 27 | 32 | 44 | 3.5 to 8.6 |
+| 4 | 25 | 39 | 68 | 8.3 to 25 |
+
+**`full-windows` failed three times in those two passes' six runs**, by waits of 21, 22 and 42 s where 20 are allowed. It had passed
+with 12 to 15 s before, so we suspected the pieces, and ran one seed on both versions, one after the other, on all six machines:
+
+| worst wait, s | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| `42f56a4` | 22.4 | 26.4 | 30.8 | 39.1 | 32.1 | 20.2 |
+| `89386d1` | 25.8 | 24.5 | 28.2 | 36.3 | 20.4 | 17.7 |
+
+So the machines had become slower, and not the code. But the loop is saturated while it drains 4 GB beside live traffic, a
+journal and a catch-up, and its profile is flat: 28% our own code, 28% the kernel, 16% copying and 18% TLS. We found nothing cheap to take out.

@@ -9,7 +9,7 @@ GIGABYTES = (0, 1, 2, 4)
 
 _WINDOW = 8 * 2**20  # So that chance does not close a window before the total is reached.
 _DIRECT_PER_S = 80e6  # Bytes, and few enough for peers that have four cores.
-_THROUGH_WIRE_PER_S = 25e6  # The wire that withholds is one thread, and behind a hole every packet is SACKed.
+_THROUGH_WIRE_PER_S = 15e6  # The wire that withholds is one thread, and behind a hole every packet is SACKed.
 
 
 class _Kind(NamedTuple):

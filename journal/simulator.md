@@ -164,6 +164,9 @@ their handshake. The one that we traced did not. No check was changed, and each 
 | 63691 (`multiple`) | A node was back in a realm that it had once given up, and would not learn the record from its standby. After a wipe of the arbiter the two never agreed. | It refuses only a realm that it is not in. |
 
 With those (609c66c), 7 of 780,000 `rollback` seeds failed, none of 360,000 `multiple`, and none of 180,000 of any class.
+At 15dbdf8, 600,000 of any class passed, and 2 of 600,000 fresh `rollback` seeds failed. One is of the first kind below. In the other
+(1195046) a peer shut down during its probation, the node crashed again, and the second resumption cleared what the first had left
+unproven, so a loss went unreported. A resumption now only adds to the probation.
 
 ## Still open
 

@@ -11,7 +11,10 @@ bool Store::Apply(const Fact& fact) {
 void Store::PutOnProbation(Random& random) {
   for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
     const bool had_said_goodbye = tcb->state == State::kShutdownSent || tcb->state == State::kShutdownAckSent;
-    table_.Find(tcb->id)->probation = {.inbound = tcb->state < State::kShutdownReceived, .outbound = !had_said_goodbye};
+    // What an earlier resumption left unproven stays so, whatever has been said since.
+    Probation& probation = table_.Find(tcb->id)->probation;
+    probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
+    probation.outbound = probation.outbound || !had_said_goodbye;
   }
   // The next ids may have been given out and forgotten, even by an earlier resumption of this same journal.
   next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32);

@@ -130,6 +130,13 @@ TEST_F(OnProbation, AssociationThatEndsUnprovenVouchesForNothing) {
   EXPECT_EQ(inbox().failed_sends.at(0).second, SendOutcome::kUnknown);
 }
 
+TEST_F(OnProbation, SecondResumptionAcquitsNothing) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Shutdown(0));
+  Resume();
+  EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, true, false}));
+}
+
 TEST_F(OnProbation, SuccessorInheritsWhatIsStillUnproven) {
   ResumeWithSendsProven();
   gateway.HandOver();

@@ -42,6 +42,9 @@ the close and the capture shows the peer's own completion. It still counts a res
 
 ## Not mended
 
+Of 200 new workloads on the mended code, 197 passed. The other three had duplicates, of 1, 2 and 7 messages. We did not trace them, and
+take them for the first item.
+
 - **A stale copy repeats messages.** A standby is paused or cut off, and dropped. The primary's twin goes on committing. Then the primary is
   wiped, or stays away past `failover.afresh_after_ms`. The standby hands over, flagged as maybe seen, what was uncommitted when it
   was dropped. Three workloads made for it repeated 2, 4 and 7 messages, and the judge fails them. Neither the library nor a twin can know

@@ -19,7 +19,7 @@ constexpr uint64_t Bit(unsigned number) { return uint64_t{1} << number; }
 SendPool::SendPool(unsigned threads, std::function<void(const SendOutcome&)> on_sent)
     : on_sent_(std::move(on_sent)), helpers_(std::min(threads, kLanes - 1)) {
   for (unsigned number = 0; Helper & helper : helpers_) {
-    helper.thread = std::thread([this, number, &helper] { Run(number, helper.wake); });
+    helper.thread = std::thread([this, number] { Run(number); });
     pthread_setname_np(helper.thread.native_handle(), "send");
     ++number;
   }
@@ -54,11 +54,12 @@ void SendPool::WakeOneIfNeeded() {
   if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) helpers_[sleeper].wake.Release();
 }
 
-void SendPool::Run(unsigned number, Semaphore& wake) {
+void SendPool::Run(unsigned number) {
+  Semaphore& wake = helpers_[number].wake;
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
       WakeOneIfNeeded();
-    } while (DoChore() || ServeOne());
+    } while (DoChore(helpers_[number]) || ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
@@ -69,7 +70,10 @@ SendPool::Progress SendPool::progress() const {
   for (unsigned lane = 0; lane < kLanes; ++lane) {
     if (waiting_ & Bit(lane)) progress[lane] = lanes_[lane].served;
   }
-  if (chores_unfinished() != 0) progress.back() = chores_done_;
+  for (size_t number = 0; number < helpers_.size(); ++number) {
+    if (const uint32_t edges = helpers_[number].chore_edges; edges % 2 != 0) progress[kLanes + number] = edges;
+  }
+  if (const uint32_t begun = chores_begun_; begun != chores_offered_) progress.back() = begun;
   return progress;
 }
 
@@ -84,7 +88,7 @@ bool SendPool::Offer(std::function<void()> chore) {
   return true;
 }
 
-bool SendPool::DoChore() {
+bool SendPool::DoChore(Helper& helper) {
   if (chores_begun_ == chores_offered_) return false;
   std::unique_lock lock(chores_mutex_);
   if (chores_.empty()) return false;
@@ -92,8 +96,12 @@ bool SendPool::DoChore() {
   chores_.pop_front();
   ++chores_begun_;
   lock.unlock();
+  ++helper.chore_edges;
   chore();
+  ++helper.chore_edges;
   ++chores_done_;
+  // Or one chore after another could keep packets waiting for ever.
+  for (unsigned lanes = lanes_unserved(); lanes > 0 && ServeOne();) --lanes;
   return true;
 }
 

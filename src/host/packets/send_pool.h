@@ -37,8 +37,9 @@ class SendPool {
 
   void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
-  // For each lane with packets waiting, a number that changes whenever any are sent. Then the same for chores.
-  using Progress = std::array<std::optional<uint32_t>, kLanes + 1>;
+  // For each lane with packets waiting, a number that changes whenever any are sent. Then the same for each thread
+  // that is at a chore, and for the chores that wait.
+  using Progress = std::array<std::optional<uint32_t>, 2 * kLanes>;
   Progress progress() const;
 
   size_t backlog() const { return backlog_; }
@@ -54,12 +55,13 @@ class SendPool {
     std::atomic<uint32_t> served = 0;
   };
   struct Helper {
+    std::atomic<uint32_t> chore_edges = 0;  // odd during a chore
     Semaphore wake;
     std::thread thread;
   };
 
-  void Run(unsigned number, Semaphore& wake);
-  bool DoChore();
+  void Run(unsigned number);
+  bool DoChore(Helper& helper);
   unsigned chores_unfinished() const;
   std::optional<unsigned> Claim();
 

@@ -83,6 +83,9 @@ cost, and the helpers are idle. So a write of 192 KB or more, which only a backl
 With 1.3 GB held, deliveries went from 17,000 messages of 8 KB a second to 44,000, and redundancy came back in 6.9 s against 11.7 (one run each).
 We had judged the idea by one workload, and its spikes were probably the collapse above.
 
+That run showed a starvation too. With the standby back on a full link, the packets that it relayed took each bit of room in the log as it
+opened, so the application was not read for seconds. Now the two take turns.
+
 ## What is left
 
 At 300,000/s the p50 is 3 to 4 ms and the p99 13 to 40. The loop is about 90% busy, so every hiccup of the host takes several times

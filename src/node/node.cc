@@ -166,7 +166,7 @@ void Node::SpeakToMateAndArbiter() {
   context_.environment.SendHeartbeat(pair::Network::kManagement, *heartbeat);
 }
 
-bool Node::WantsInput() const { return !primary_ || primary_->wants_input(); }
+bool Node::WantsInput() const { return !primary_ || primary_->wants_input() || primary_->owes_host_a_turn(); }
 
 std::optional<std::string> Node::Switchover(Instant now) {
   context_.watch.Advance(now);

@@ -157,10 +157,12 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
 
 Instant Primary::ProcessQueued() {
   ReceiveRelayed();
+  took_queued_ = false;
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (count == kQueuedPacketsPerTurn) return context_.watch.now();
     if (count % sctp::kLookAhead == 0) engine_->Expect(queued_.Upcoming());
     const PacketQueue::Entry& entry = queued_.front();
+    took_queued_ = true;
     Process({entry.route, entry.packet}, entry.arrival);
   }
   return kNever;

@@ -41,6 +41,9 @@ class Primary final : private sctp::PacketSink {
 
   pair::Progress progress() const;
   bool wants_input() const { return !IsBackedUp() && !HasSpentTurn(); }
+  // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
+  // none is left, or a flood of relayed packets would keep the applications from ever being read.
+  bool owes_host_a_turn() const { return took_queued_; }
   bool keeps_up() const;
   bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
@@ -87,6 +90,7 @@ class Primary final : private sctp::PacketSink {
   PacketQueue queued_;
   Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them
   size_t relayed_count_ = 0;
+  bool took_queued_ = false;  // in the last turn
   bool leased_ = false;
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   Instant received_at_ = kLongAgo;

@@ -128,6 +128,47 @@ the order to strike, which takes up to 0.3 s to carry out.
 
 The one drop came 22 s after that pair had first started. The old detector dropped its standby twice in three minutes of the last kind of run.
 
+**The failed run's workload was wrong.** The 3 s promise is for the failure of one machine. With both off for 5 s no gateway
+can keep it, which is why `workloads/last-machine.toml` has always allowed 30 s. The run stays failed and was not judged again.
+It was also too easy: the application kept up, so the journal held next to nothing that it had not already been given.
+
+### Again, at 87ee4f6
+
+Five other machines of 8 cores, MTU 1500, rated load, default settings, fresh seeds. The first kind of run has the same limits as
+above: 1 s of stall, no restart, four takeovers, redundant in 3 s. The second is `workloads/last-machine.toml` itself, with its faults
+struck by hand, `stop-reading` included. The power now goes with no cut before it, so the journal has no quiet moment in which
+to sync. To keep the dead machine silent, a rule drops its unreachables, resets and FINs until its gateway listens again.
+
+| run | seed | verdict | needless changes | |
+| --- | --- | --- | --- | --- |
+| the primary loses power, is paused, is partitioned, loses power | 969876 | **failed** | one drop of the standby | The first two faults were hitless. The partition found no standby: 1,999 associations restarted, worst stall 5,057 ms. Nothing was lost |
+| the same | 427595 | passed | none | all 4.8 million messages delivered; worst stall 804 ms; redundant again within 0.9 s |
+| `last-machine` | 853018 | passed | none | worst stall 12.5 s |
+| the same | 888801 | passed | none | worst stall 11.6 s |
+| the same, to try the procedure, on an earlier build (fd91271) | 555001 | passed | none | worst stall 6.6 s |
+
+In each `last-machine` the primary resumed from its journal, all 2,000 restarts were reported, and nothing confirmed was lost.
+Takeovers came 282 to 788 ms after the noted times, which says little: a fault bit 0.2 s later at the soonest, a power loss 0.6 s.
+
+**Nothing was wrong with the test that failed here.** From the capture, the arbiter's record and the logs:
+
+| s | |
+| --- | --- |
+| 45.86 | the primary's output falls to a tenth, before any fault is ordered. Neither node logs a late loop |
+| 46.08 | it drops the standby as "too slow to acknowledge the log", and is soon back at full rate |
+| 46.09 | the standby begins to catch up. After such a drop it must keep up for 0.5 s before it counts again |
+| 46.25 | the partition bites. Nobody may take over |
+| 48.19 | the peers give up |
+
+With no takeover, the last fault hit the standby. It stalled a message for 1,238 ms, over the limit too.
+
+We do not know what slowed the log. The allowance did not cover it: that is earned by late heartbeats, and a log that is late
+earns none. So on such a network a hitch of 0.2 s costs the pair its protection, and one real failure in that time ends the
+associations. **This is not mended.** A higher `slow_standby_ms` should ride it out, at the price of a longer stall when the link
+is really cut; we have not measured that alone. It is the second needless drop to come just before a partition
+([the first](soak-and-fleet.md#separate-machines)). We cannot explain the coincidence, but this slowdown
+began 0.14 s before the order was given.
+
 ## What stays from the first detector
 
 **Silence counts only while the listener runs** (`pair/watch.h`). A host that stalls both machines at once then causes

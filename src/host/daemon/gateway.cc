@@ -122,6 +122,11 @@ Instant Gateway::HearMateUntilNow() {
   return now;
 }
 
+void Gateway::SetFence(Instant deadline) {
+  kernel_->SetFence(deadline);
+  peers_.sender().pool().set_fence(deadline);
+}
+
 void Gateway::Write(Severity severity, std::string_view event, std::string_view message) {
   log_.Write(severity, event, message);
 }

@@ -3,6 +3,8 @@
 #include <bit>
 #include <mutex>
 
+#include "host/system/clock.h"
+
 namespace hitless::host {
 namespace {
 
@@ -59,7 +61,7 @@ void SendPool::Run(unsigned number) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
       WakeOneIfNeeded();
-    } while (DoChore(helpers_[number]) || ServeOne());
+    } while (DoChore(helpers_[number]) || Serve(/*may_sleep=*/true));
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
@@ -101,7 +103,7 @@ bool SendPool::DoChore(Helper& helper) {
   ++helper.chore_edges;
   ++chores_done_;
   // Or one chore after another could keep packets waiting for ever.
-  for (unsigned lanes = lanes_unserved(); lanes > 0 && ServeOne();) --lanes;
+  for (unsigned lanes = lanes_unserved(); lanes > 0 && Serve(/*may_sleep=*/true);) --lanes;
   return true;
 }
 
@@ -123,12 +125,25 @@ std::optional<unsigned> SendPool::Claim() {
 }
 
 bool SendPool::HelpOut() {
-  if (lanes_unserved() < kLanesWorthHelp || !ServeOne()) return false;
+  if (lanes_unserved() < kLanesWorthHelp || !Serve(/*may_sleep=*/true)) return false;
   WakeOneIfNeeded();  // for what came to that lane meanwhile
   return true;
 }
 
-bool SendPool::ServeOne() {
+// A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what the helpers are sending.
+// That is no ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long
+// afterwards.
+void SendPool::AwaitLease() const {
+  constexpr Duration kMargin = 2ms;
+  constexpr Duration kPatience = 100ms;  // from the lapse. It is less than the loop takes for a hang.
+  const auto in_doubt = [&] {
+    const Instant now = Now(), fence = fence_;
+    return now + kMargin >= fence && now - kPatience < fence;
+  };
+  while (in_doubt() && !stopping_) std::this_thread::sleep_for(200us);
+}
+
+bool SendPool::Serve(bool may_sleep) {
   const std::optional<unsigned> number = Claim();
   if (!number) return false;
   Lane& lane = lanes_[*number];
@@ -137,6 +152,7 @@ bool SendPool::ServeOne() {
     lane.under_way.TakeAll(lane.submitted);
   }
   for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty();) {
+    if (may_sleep) AwaitLease();
     const SendOutcome outcome = SendSome(lane.under_way, in_trains_);
     on_sent_(outcome);
     sent += outcome.taken;

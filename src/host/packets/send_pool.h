@@ -5,6 +5,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/time.h"
 #include "host/packets/trains.h"
 #include "host/system/mutex.h"
 #include "host/system/semaphore.h"
@@ -31,10 +32,12 @@ class SendPool {
   // Has a thread run it before any more packets. Returns false if there is no thread.
   bool Offer(std::function<void()> chore);
   // Sends some on the caller's thread. Returns false if there were none that nobody else is sending.
-  bool ServeOne();
+  bool ServeOne() { return Serve(/*may_sleep=*/false); }
   // The same for any thread with a moment to spare, if the pool is behind.
   bool HelpOut();
 
+  // When the kernel will begin to drop our packets, unless the lease is renewed first.
+  void set_fence(Instant deadline) { fence_ = deadline; }
   void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
   // For each lane with packets waiting, a number that changes whenever any are sent. Then the same for each thread
@@ -63,6 +66,8 @@ class SendPool {
   void Run(unsigned number);
   bool DoChore(Helper& helper);
   unsigned chores_unfinished() const;
+  void AwaitLease() const;
+  bool Serve(bool may_sleep);
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;
@@ -75,6 +80,7 @@ class SendPool {
   std::atomic<unsigned> next_lane_ = 0;
   std::atomic<size_t> backlog_ = 0;
   std::atomic<uint64_t> awake_ = 0;  // a bit for each helper that is, or is about to be
+  std::atomic<Instant> fence_ = kNever;
   std::atomic<bool> in_trains_ = false;
   std::atomic<bool> stopping_ = false;
   std::deque<Helper> helpers_;

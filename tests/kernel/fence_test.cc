@@ -36,6 +36,21 @@ TEST_P(FenceTest, PacketFromBeforeItClosedStaysInWhenItReopens) {
   EXPECT_EQ(Count(at_peer_, 1), 1);
 }
 
+TEST_P(FenceTest, PacketFromBeforeABriefLapseLeavesOnceTheLeaseIsRenewedButNotFromBeforeALongOne) {
+  NEEDS_FENCE();
+  const auto a = StartServing(ConfigOf(Side::kA));
+  const uint32_t before = a->mark();
+  a->SetFence(Now() - 1ms);
+  a->SetFence(kNever);
+  Send(at_a_, kA, kPeer, before);
+  EXPECT_EQ(Count(at_peer_, 1), 1);
+
+  a->SetFence(Now() - 100ms);
+  a->SetFence(kNever);
+  Send(at_a_, kA, kPeer, before);
+  EXPECT_TRUE(StaysSilent(at_peer_));
+}
+
 TEST_P(FenceTest, DeadProcessesHostNeitherAnswersNorAsksAsItsAddress) {
   NEEDS_FENCE();
   StartServingAndDie(ConfigOf(Side::kA), 0ms);

@@ -26,8 +26,8 @@ class Kernel {
   virtual void HoldAddresses(Side side, bool hold) = 0;
   virtual void ProbeSegment() = 0;
 
-  // The SO_MARK for a packet that is handed over now; zero for none. It changes whenever the fence reopens, which is
-  // how a packet from before stays in. An SCTP packet without it does not leave a service address.
+  // The SO_MARK for a packet that is handed over now; zero for none. It changes when the fence reopens after more than
+  // a brief lapse, which keeps in a packet that has been waiting since before.
   virtual uint32_t mark() const = 0;
   virtual bool fenced() const = 0;  // false if the fence is switched off, or BPF is not permitted
 };

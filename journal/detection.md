@@ -80,7 +80,7 @@ load with shadowing, on three machines; least, median and most:
 
 We feared that a lease of 20 ms would lapse under load, and had a longer one designed, to be waited out behind a closed
 fence. It did not lapse once in nine runs at 2.5 and 3.7 times the rated load, some of them overloaded, so that was not
-built. With every core busy it lapsed 4 to 89 times in half an hour. Lower than 20 is within the rationing's reach. During an upgrade the longer of the two nodes' limits holds.
+built. With every core busy it lapsed 4 to 89 times in half an hour, and that [was not harmless](fence.md). Lower than 20 is within the rationing's reach. During an upgrade the longer of the two nodes' limits holds.
 
 **The rest of a takeover** is 8 to 12 ms. We had blamed the swap and the journal's first sync, but each takes only about 2 ms.
 A trace showed three turns of replay, of up to 4 ms each, with the first commit waiting for the end of the third. Shorter turns
@@ -107,6 +107,7 @@ carried 108 million messages, with none lost and no restart.
 | da5e44e, without near misses | 4 | 0 | 0 | 16, 15, 17, 17 | 34, 37, 585, 451 |
 | ba770c1 | 1 | 0 | 0 | **94**, twice | 620 |
 | a9d3ed7 | 5 | 0 | 0 | **105**, 29, **97**, 20, **98** | 740, 729, 647, 750, 711 |
+| 87ee4f6 | 3 | 0 | 0 | not read | 697, 647, 1,212 |
 
 The old code passed too this time, because no core was taken away for long in its three runs. The runs that count are
 the four in bold: a core was gone for 100 ms, the primary's loop stalled as long, and nothing followed. We did not

@@ -88,6 +88,8 @@ opened, so the application was not read for seconds. Now the two take turns.
 
 ## What is left
 
+A collapse remains on a slow host, when the backlog of a takeover outlasts the peers' timeouts: `surge` has since stalled for 17 s.
+
 At 300,000/s the p50 is 3 to 4 ms and the p99 13 to 40. The loop is about 90% busy, so every hiccup of the host takes several times
 its length to work off. The first tenth of a second of load is one such, with waits of 40 to 90 ms, whose cause we did not find:
 huge pages did not cure it. That is why the benchmark's steady runs went from 5 s to 15, for every subject.

@@ -100,6 +100,7 @@ was killed, which caused no takeover. Each run carried 119,876 messages, lost no
 | --- | --- | --- | --- | --- | --- |
 | before 3115707 | 529, 665 ms | 678 ms | 125 ms | 2.6 cores, 430 MB | 3.2 cores, 263 writes/s, 489 MB |
 | with it | 533, 632 ms | 644 ms | 193 ms | 2.8 cores, 420 MB | 3.9 cores, 231 writes/s, 480 MB |
+| later, at 87ee4f6 | 414, 463 ms | | | | 2.1 cores, 168 writes/s, 428 MB |
 
 The spared pairs' limit is 200 ms, so that margin is thin: the machine was some 80% busy. A nearly idle pair makes about
 1,400 wake-ups a second, many of them for the application's pings. On 8 idle cores of another machine 130 pairs passed

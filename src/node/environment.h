@@ -19,7 +19,8 @@ class Environment : public EventLog, public Random {
   virtual void SendPacket(const sctp::Datagram& datagram) = 0;
 
   // From `deadline` on, this host's kernel lets out no packet of ours, and no ARP or neighbour discovery for a
-  // service address. It starts in the past. A packet handed over before the fence closed stays in when it reopens.
+  // service address. It starts in the past. A packet handed over before the fence closed stays in when it reopens,
+  // unless the lease only lapsed for a moment.
   virtual void SetFence(Instant deadline) = 0;
   // Takes and announces, or gives up, the service addresses of `side`. At the start none is held.
   // Holding what is already held announces it again.

@@ -27,7 +27,8 @@ class Kernel {
   virtual void ProbeSegment() = 0;
 
   // The SO_MARK for a packet that is handed over now; zero for none. It changes when the fence reopens after more than
-  // a brief lapse, which keeps in a packet that has been waiting since before.
+  // a brief lapse, which keeps in a packet that has been waiting since before. An SCTP packet without it does not leave
+  // a service address.
   virtual uint32_t mark() const = 0;
   virtual bool fenced() const = 0;  // false if the fence is switched off, or BPF is not permitted
 };

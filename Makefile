@@ -52,7 +52,8 @@ format: setup
 lint: all
 	black --check --quiet --diff $(SCRIPTS)
 	clang-format --dry-run --Werror $(SOURCES)
-	run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) '$(CURDIR)/($(BUILD)/)?(src|client)/'
+	run-clang-tidy -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-ignored-optimization-argument \
+	  -quiet -p $(BUILD) -j $(JOBS) '$(CURDIR)/($(BUILD)/)?(src|client)/'
 
 clean:
 	rm -rf build

@@ -37,6 +37,13 @@ The failures were of these kinds:
 
 The 0.7 s are the `tuned` peers' own timers. The stalls near 1.6 s are outbound, and we have not explained them.
 
+Two later soaks passed too, with nothing lost and no restart:
+
+| commit | faults | takeover: median, worst | stall after a fault: median, p90, p99, worst (ms) | memory over the last 130 faults, MB |
+| --- | --- | --- | --- | --- |
+| 87ee4f6 | 508 | 34, 120 | 328, 761, 911, 1,625 | 58.2 to 61.5, and 61.1 to 59.6 |
+| d40fdb6 | 517 | 30, 101 | 315, 733, 941, 1,609 | 59.0 to 59.8, and 58.9 to 61.6 |
+
 ## The rolling upgrade
 
 `--upgrade-from` at rated load, on a machine that was busy with other work. Each run went to 775da7c and back, with 1.8

@@ -9,6 +9,7 @@
 
 #include "base/assert.h"
 #include "host/kernel/identity.h"
+#include "host/kernel/lapse.h"
 #include "host/system/errors.h"
 #include "host/system/secure_random.h"
 
@@ -101,9 +102,8 @@ bool Fence::SetDeadline(Instant deadline, Instant now) {
   const bool reopens = !IsOpen(now) && now < deadline;
   // A node that loses its place closes the fence outright. One whose lease only lapsed for a moment is what it was, and
   // so are the packets that it has queued.
-  constexpr Duration kMoment = 100ms;
   // The mark changes first, so that no packet of the last generation sees the new deadline.
-  if (reopens && !IsOpen(now - kMoment))
+  if (reopens && !IsOpen(now - kBriefLapse))
     std::atomic_ref(state_->mark) = (mark() & ~kFenceGeneration) | ((mark() + 1) & kFenceGeneration);
   std::atomic_ref(state_->deadline) = deadline.time_since_epoch().count();
   return reopens;

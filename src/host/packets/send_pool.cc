@@ -3,6 +3,7 @@
 #include <bit>
 #include <mutex>
 
+#include "host/kernel/lapse.h"
 #include "host/system/clock.h"
 
 namespace hitless::host {
@@ -135,10 +136,9 @@ bool SendPool::HelpOut() {
 // afterwards.
 void SendPool::AwaitLease() const {
   constexpr Duration kMargin = 2ms;
-  constexpr Duration kPatience = 100ms;  // from the lapse. It is less than the loop takes for a hang.
   const auto in_doubt = [&] {
     const Instant now = Now(), fence = fence_;
-    return now + kMargin >= fence && now - kPatience < fence;
+    return now + kMargin >= fence && now - kernel::kBriefLapse < fence;
   };
   while (in_doubt() && !stopping_) std::this_thread::sleep_for(200us);
 }

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace hitless::host::kernel {
+
+// A lease that is renewed within this of its lapse costs no packets: the sending threads keep them back so long, and
+// the fence still takes their mark. It is less than the loop takes to call a thread hung.
+inline constexpr Duration kBriefLapse = 100ms;
+
+}  // namespace hitless::host::kernel

@@ -44,6 +44,9 @@ closes the fence outright, which still changes it. `factory-timers` cut to 7 s, 
 
 The last three were all on one machine, whose busy loops had the gateway's own priority. Most of the other failures that we traced were a second timeout of the peer's, at about 3 s.
 
+The few packets that the loop sends itself were still dropped, as it must not sleep. Now nobody sleeps: while the lease is in doubt no lane is
+ready, for any thread, and the turn that renews the lease sends them. *NoPacketIsLostToABriefLapseWhicheverThreadSendsIt* tries that against the real fence.
+
 **Telling pairs apart.** The first idea was a hash of the pair's name in the mark. Sixteen spare bits collide more
 often than not among 300 pairs. The filter matches the source address instead, and the mark says only "a gateway's".
 

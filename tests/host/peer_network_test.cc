@@ -174,15 +174,16 @@ TEST_P(PeerNetworkTest, HangsWhileOneChoreStandsStillThoughOthersAreDone) {
   EXPECT_TRUE(RunUntil([&] { return begun == 3 && !a_.Hangs(start + 201ms); }));
 }
 
-TEST_P(PeerNetworkTest, HelpersKeepPacketsBackWhileALapsedLeaseMayYetBeRenewed) {
-  if (GetParam() == 1) GTEST_SKIP() << "There are no helpers.";
-  const Instant lapsed = Now();
-  a_.sender().pool().set_fence(lapsed);
-  for (size_t number = 0; number < 50; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
-  a_.sender().Flush(lapsed);
-  ASSERT_TRUE(RunUntil([&] { return !received_.empty(); }));
-  EXPECT_GE(Now() - lapsed, 100ms);
-  EXPECT_TRUE(RunUntil([&] { return received_.size() == 50; }));
+TEST_P(PeerNetworkTest, PacketsAreKeptBackWhileALapsedLeaseMayYetBeRenewedAndNoLonger) {
+  for (const size_t count : {1, 50}) {  // The loop sends a few itself.
+    const Instant lapsed = Now();
+    a_.sender().pool().set_fence(lapsed);
+    received_.clear();
+    for (size_t number = 0; number < count; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
+    ASSERT_TRUE(RunUntil([&] { return Flushed(), !received_.empty(); }));
+    EXPECT_GE(Now() - lapsed, 100ms);
+    EXPECT_TRUE(RunUntil([&] { return Flushed() && received_.size() == count; }));
+  }
 }
 
 TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {

@@ -1,3 +1,4 @@
+#include "host/packets/packet_sender.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -49,6 +50,31 @@ TEST_P(FenceTest, PacketFromBeforeABriefLapseLeavesOnceTheLeaseIsRenewedButNotFr
   a->SetFence(kNever);
   Send(at_a_, kA, kPeer, before);
   EXPECT_TRUE(StaysSilent(at_peer_));
+}
+
+TEST_P(FenceTest, NoPacketIsLostToABriefLapseWhicheverThreadSendsIt) {
+  NEEDS_FENCE();
+  constexpr int kPackets = 50;
+  const auto a = StartServing(ConfigOf(Side::kA));
+  const FileDescriptor from = a_.Socket(domain(), SOCK_DGRAM, 0);
+  const SocketAddress source(*IpAddress::Parse(Address(kA)), 0), peer(*IpAddress::Parse(Address(kPeer)), kPort);
+  ASSERT_EQ(bind(from.get(), source.raw(), source.size()), 0);
+  Send(at_a_, kA, kPeer, a->mark());
+  ASSERT_EQ(Count(at_peer_, 1), 1) << "or the rest would wait out the lapse for the peer's MAC address";
+  for (const unsigned helpers : {0, 2}) {
+    PacketSender sender(helpers, log_);
+    const auto set_fence = [&](Instant deadline) {
+      a->SetFence(deadline);
+      sender.pool().set_fence(deadline);
+      sender.Flush(Now());
+    };
+    for (int i = 0; i < kPackets; ++i) sender.Queue({{from.get(), a->mark(), peer}, AsBytes("packet")}, false);
+    set_fence(Now());
+    std::this_thread::sleep_for(10ms);
+    set_fence(kNever);
+    EXPECT_TRUE(Eventually([&] { return sender.Flush(Now()), sender.backlog() == 0; }));
+    EXPECT_EQ(Count(at_peer_, kPackets), kPackets);
+  }
 }
 
 TEST_P(FenceTest, DeadProcessesHostNeitherAnswersNorAsksAsItsAddress) {

@@ -15,8 +15,6 @@
 namespace hitless::host::kernel {
 namespace {
 
-constexpr char kPort[] = "9899";
-
 // Anyone may be root in a user namespace, though without BPF. It must be entered before there are threads.
 const bool kIsRoot = [] {
   const uid_t user = geteuid();
@@ -29,7 +27,7 @@ const bool kIsRoot = [] {
 std::shared_ptr<addrinfo> Resolve(const std::string& address) {
   const addrinfo hints = {.ai_flags = AI_NUMERICHOST};
   addrinfo* found = nullptr;
-  HITLESS_ASSERT(getaddrinfo(address.c_str(), kPort, &hints, &found) == 0);
+  HITLESS_ASSERT(getaddrinfo(address.c_str(), std::to_string(Site::kPort).c_str(), &hints, &found) == 0);
   return {found, freeaddrinfo};
 }
 

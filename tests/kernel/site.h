@@ -38,6 +38,9 @@ class RecordedLog : public EventLog {
 
 // Two gateways and a peer on one switch, each by its `eth0`. Every test runs once in each family.
 class Site : public testing::TestWithParam<Family> {
+ public:
+  static constexpr uint16_t kPort = 9899;
+
  protected:
   static constexpr int kA = 1, kB = 2, kPeer = 100;
   static constexpr char kMacOfA[] = "02:00:00:00:00:0a", kMacOfB[] = "02:00:00:00:00:0b";

@@ -73,16 +73,20 @@ void Gateway::OnReconfigured() {
 
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
-  if (WaitsForHungHelper(now)) return std::min(peers_.sender().Flush(now), Now() + kHelperPoll);
-  const bool backlogged = PausesEngine(now);
-  node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad, .backlogged = backlogged});
-  Instant deadline = node_.Turn(now);
+  Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);
+  // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
   const auto helper = [this](std::function<void()> chore) { return peers_.sender().pool().Offer(std::move(chore)); };
   connections_.Flush(Party::kMate, helper);
   connections_.Flush(Party::kApplication, helper);
   if (connections_.awaits_helper()) deadline = std::min(deadline, Now() + kHelperPoll);
-  deadline = std::min(deadline, peers_.sender().Flush(now));
+  return std::min(deadline, peers_.sender().Flush(now));
+}
+
+Instant Gateway::RunNode(Instant now) {
+  const bool backlogged = PausesEngine(now);
+  node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad, .backlogged = backlogged});
+  const Instant deadline = node_.Turn(now);
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }
 

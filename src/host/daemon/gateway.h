@@ -42,6 +42,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   absl::Status MeetMateAndArbiter();
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
+  Instant RunNode(Instant now);
   bool PausesEngine(Instant now);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;

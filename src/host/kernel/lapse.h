@@ -4,7 +4,7 @@
 
 namespace hitless::host::kernel {
 
-// A lease that is renewed within this of its lapse costs no packets: the sending threads keep them back so long, and
+// A lease that is renewed within this of its lapse costs no packets: the daemon keeps them back so long, and
 // the fence still takes their mark. It is less than the loop takes to call a thread hung.
 inline constexpr Duration kBriefLapse = 100ms;
 

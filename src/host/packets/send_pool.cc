@@ -43,7 +43,20 @@ void SendPool::Submit(unsigned lane, PacketList& packets) {
   waiting_ |= Bit(lane);
 }
 
-unsigned SendPool::lanes_unserved() const { return static_cast<unsigned>(std::popcount(waiting_ & ~claimed_)); }
+// A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what is being sent. That is no
+// ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long afterwards.
+bool SendPool::IsLeaseInDoubt() const {
+  constexpr Duration kMargin = 2ms;
+  const Instant now = Now(), fence = fence_;
+  return now + kMargin >= fence && now - kernel::kBriefLapse < fence;
+}
+
+LaneSet SendPool::ready_lanes() const {
+  const LaneSet free = waiting_ & ~claimed_;
+  return free == 0 || IsLeaseInDoubt() ? 0 : free;
+}
+
+unsigned SendPool::lanes_unserved() const { return static_cast<unsigned>(std::popcount(ready_lanes())); }
 
 // Always the first that sleeps, whose caches are the warmest.
 void SendPool::WakeOneIfNeeded() {
@@ -62,7 +75,7 @@ void SendPool::Run(unsigned number) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
       WakeOneIfNeeded();
-    } while (DoChore(helpers_[number]) || Serve(/*may_sleep=*/true));
+    } while (DoChore(helpers_[number]) || ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
@@ -104,7 +117,7 @@ bool SendPool::DoChore(Helper& helper) {
   ++helper.chore_edges;
   ++chores_done_;
   // Or one chore after another could keep packets waiting for ever.
-  for (unsigned lanes = lanes_unserved(); lanes > 0 && Serve(/*may_sleep=*/true);) --lanes;
+  for (unsigned lanes = lanes_unserved(); lanes > 0 && ServeOne();) --lanes;
   return true;
 }
 
@@ -115,7 +128,7 @@ unsigned SendPool::chores_unfinished() const {
 
 // Goes round the lanes, so that none waits for long.
 std::optional<unsigned> SendPool::Claim() {
-  while (const LaneSet free = waiting_ & ~claimed_) {
+  while (const LaneSet free = ready_lanes()) {
     const unsigned first = next_lane_;
     const unsigned lane = (first + std::countr_zero(std::rotr(free, static_cast<int>(first)))) % kLanes;
     if (claimed_.fetch_or(Bit(lane)) & Bit(lane)) continue;
@@ -126,24 +139,12 @@ std::optional<unsigned> SendPool::Claim() {
 }
 
 bool SendPool::HelpOut() {
-  if (lanes_unserved() < kLanesWorthHelp || !Serve(/*may_sleep=*/true)) return false;
+  if (lanes_unserved() < kLanesWorthHelp || !ServeOne()) return false;
   WakeOneIfNeeded();  // for what came to that lane meanwhile
   return true;
 }
 
-// A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what the helpers are sending.
-// That is no ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long
-// afterwards.
-void SendPool::AwaitLease() const {
-  constexpr Duration kMargin = 2ms;
-  const auto in_doubt = [&] {
-    const Instant now = Now(), fence = fence_;
-    return now + kMargin >= fence && now - kernel::kBriefLapse < fence;
-  };
-  while (in_doubt() && !stopping_) std::this_thread::sleep_for(200us);
-}
-
-bool SendPool::Serve(bool may_sleep) {
+bool SendPool::ServeOne() {
   const std::optional<unsigned> number = Claim();
   if (!number) return false;
   Lane& lane = lanes_[*number];
@@ -151,8 +152,7 @@ bool SendPool::Serve(bool may_sleep) {
     const std::lock_guard lock(lane.mutex);
     lane.under_way.TakeAll(lane.submitted);
   }
-  for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty();) {
-    if (may_sleep) AwaitLease();
+  for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty() && !IsLeaseInDoubt();) {
     const SendOutcome outcome = SendSome(lane.under_way, in_trains_);
     on_sent_(outcome);
     sent += outcome.taken;

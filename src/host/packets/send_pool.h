@@ -31,12 +31,13 @@ class SendPool {
   void WakeOneIfNeeded();
   // Has a thread run it before any more packets. Returns false if there is no thread.
   bool Offer(std::function<void()> chore);
-  // Sends some on the caller's thread. Returns false if there were none that nobody else is sending.
-  bool ServeOne() { return Serve(/*may_sleep=*/false); }
+  // Sends some on the caller's thread. Returns false if there were none that may leave and nobody else is sending.
+  bool ServeOne();
   // The same for any thread with a moment to spare, if the pool is behind.
   bool HelpOut();
 
-  // When the kernel will begin to drop our packets, unless the lease is renewed first.
+  // When the kernel will begin to drop our packets, unless the lease is renewed first. Around that time they are kept
+  // back, and then wait for one of the calls above again.
   void set_fence(Instant deadline) { fence_ = deadline; }
   void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
@@ -66,8 +67,8 @@ class SendPool {
   void Run(unsigned number);
   bool DoChore(Helper& helper);
   unsigned chores_unfinished() const;
-  void AwaitLease() const;
-  bool Serve(bool may_sleep);
+  bool IsLeaseInDoubt() const;
+  LaneSet ready_lanes() const;
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;

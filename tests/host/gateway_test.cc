@@ -1,0 +1,53 @@
+#include "host/daemon/gateway.h"
+
+#include "loopback_pair.h"
+
+namespace hitless::host {
+namespace {
+
+// Dials the gateway as its mate, and says something.
+struct Caller : Connections::Observer {
+  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(loop, log, *this) {
+    EXPECT_EQ(connections.doorkeeper().Start(config), absl::OkStatus());
+    connections.OpenLink(pair::Network::kLink);
+  }
+  void OnOpened(Party party, ConnectionId id, std::string) override {
+    connections.Send(id, AsBytes("hello"));
+    connections.Flush(party);
+    spoke = true;
+  }
+  void OnBytes(Party, ConnectionId, ByteView) override {}
+  void OnClosed(Party, ConnectionId) override {}
+
+  Connections connections;
+  bool spoke = false;
+};
+
+using GatewayTest = LoopbackPair;
+
+TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
+  Config config = ConfigOf(Side::kA);
+  config.shards = 2;
+  config.state_dir = folders_[0].path();
+  config.arbiter.endpoints = {Address(7).ToString() + ":7413"};
+  Gateway gateway(config, loop_, log_);
+  ASSERT_EQ(gateway.Start(), absl::OkStatus());
+  const auto held = std::make_shared<std::atomic<bool>>(true);
+  gateway.peers().sender().pool().Offer([held] { held->wait(true); });
+  EXPECT_TRUE(RunUntil([&] { return gateway.Turn(), log_.Has("stands still"); }));
+
+  // A node without a role closes the link unread.
+  const Caller mate(ConfigOf(Side::kB), loop_, log_);
+  EXPECT_TRUE(RunUntil([&] { return gateway.Turn(), mate.spoke; }));
+  int turns = 0;
+  for (const Instant end = Now() + 100ms; Now() < end; ++turns) {
+    loop_.Wait(gateway.Turn(), gateway.heed());
+    loop_.Dispatch();
+  }
+  EXPECT_LT(turns, 200);
+  *held = false;
+  held->notify_all();
+}
+
+}  // namespace
+}  // namespace hitless::host

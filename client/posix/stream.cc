@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 
 #include <cstring>
+#include <string_view>
 
 namespace hitless::client {
 
@@ -16,6 +17,10 @@ Stream::Stream(const Endpoint& endpoint, const Credential* credential, int epoll
   if (socket_ && !endpoint.local()) {
     const int on = 1;
     setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    // Anything but BBR, which now and then sends next to nothing for 200 ms. Reno needs no privilege.
+    for (const std::string_view control : {"cubic", "reno"}) {
+      if (setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size()) == 0) break;
+    }
     tls_.emplace(*credential, endpoint.host);
   }
   const auto* address = reinterpret_cast<const sockaddr*>(&endpoint.address);

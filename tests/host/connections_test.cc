@@ -1,6 +1,7 @@
 #include "host/streams/connections.h"
 
 #include <fcntl.h>
+#include <netinet/tcp.h>
 
 #include "host/packets/send_pool.h"
 #include "loopback_pair.h"
@@ -103,6 +104,24 @@ TEST_F(ConnectionsTest, CloseWritesTheLastBytesAndTellsOnlyTheOtherEnd) {
   ASSERT_TRUE(RunUntil([&] { return b.closed == b.opened; }));
   EXPECT_EQ(b.received, Bytes({'b', 'y', 'e'}));
   EXPECT_FALSE(a.closed);
+}
+
+TEST_F(ConnectionsTest, NeitherEndOfTheLinkIsLeftToBbr) {
+  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  a.connections.OpenLink(pair::Network::kLink);
+  ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
+  int ends = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    SocketAddress other;
+    socklen_t size = other.size();
+    if (getpeername(descriptor, other.raw(), &size) != 0 || other.family() != AF_INET) continue;
+    std::array<char, 17> control{};
+    size = control.size() - 1;
+    getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, control.data(), &size);
+    ends += control.data() == std::string("cubic") || control.data() == std::string("reno");
+  }
+  EXPECT_EQ(ends, 2);
 }
 
 TEST_F(ConnectionsTest, DialToNobodyIsReportedClosed) {

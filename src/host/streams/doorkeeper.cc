@@ -36,6 +36,11 @@ auto LinkContexts(const Config& config) {
 
 void Tune(int socket, Party party) {
   SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // The host's default may be BBR, which every ten seconds or so sends next to nothing for 200 ms, to measure the round
+  // trip. Reno is always there, and needs no privilege.
+  for (const std::string_view control : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size()) == 0) break;
+  }
   // The protocols above notice silence first. This only frees the connections that they have no reason to watch.
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);

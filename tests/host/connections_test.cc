@@ -3,14 +3,14 @@
 #include <fcntl.h>
 #include <netinet/tcp.h>
 
-#include "host/packets/send_pool.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
 namespace {
 
 struct End : Connections::Observer {
-  End(const Config& config, EventLoop& loop, EventLog& log) : connections(loop, log, *this) {
+  End(const Config& config, EventLoop& loop, EventLog& log, unsigned shards = 2)
+      : connections(shards, loop, log, *this) {
     EXPECT_EQ(connections.doorkeeper().Start(config), absl::OkStatus());
   }
   void OnOpened(Party, ConnectionId id, std::string who) override {
@@ -51,7 +51,7 @@ class ConnectionsTest : public LoopbackPair {
 };
 
 TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
-  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  End a(ConfigOf(Side::kA), loop_, log_, /*shards=*/1), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kManagement);
   ASSERT_TRUE(RunUntil([&] { return a.opened == id && b.opened; }));
   Bytes sent;
@@ -69,15 +69,10 @@ TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
   EXPECT_EQ(a.connections.Backlog(id), 0);
 }
 
-TEST_F(ConnectionsTest, BulkThatHelpersWriteWhileTheLoopReadsArrivesWholeAndInOrder) {
+TEST_F(ConnectionsTest, BulkThatIsWrittenElsewhereWhileTheLoopReadsArrivesWholeAndInOrder) {
   End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
   ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
-  SendPool pool(2, nullptr);
-  int chores = 0;
-  const Connections::Helper helper = [&](std::function<void()> chore) {
-    return ++chores, pool.Offer(std::move(chore));
-  };
   Bytes sent;
   ASSERT_TRUE(RunUntil([&] {
     if (sent.size() < 16 * kMiB) {
@@ -86,11 +81,33 @@ TEST_F(ConnectionsTest, BulkThatHelpersWriteWhileTheLoopReadsArrivesWholeAndInOr
       b.connections.Send(*b.opened, piece);
       Append(sent, piece);
     }
-    for (End* end : {&a, &b}) end->connections.Flush(Party::kMate, helper);
+    for (End* end : {&a, &b}) end->connections.Flush(Party::kMate);
     return sent.size() >= 16 * kMiB && a.received.size() == sent.size() && b.received.size() == sent.size();
   }));
   EXPECT_TRUE(a.received == sent && b.received == sent);
-  EXPECT_GT(chores, 1);
+}
+
+TEST_F(ConnectionsTest, BulkFlowsWithoutFurtherTurns) {
+  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
+  ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
+  a.connections.Send(id, Bytes(32 * kMiB));
+  a.connections.Flush(Party::kMate);
+  EXPECT_TRUE(RunUntil([&] { return b.received.size() == 32 * kMiB; }));
+}
+
+TEST_F(ConnectionsTest, GoodbyeFollowsAWriteThatIsUnderWay) {
+  End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
+  const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
+  ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
+  constexpr size_t kBulk = 200 * kKiB;  // which the sockets of the loopback interface hold
+  a.connections.Send(id, Bytes(kBulk));
+  a.connections.Flush(Party::kMate);
+  a.connections.Send(id, AsBytes("bye"));
+  a.connections.Close(id);
+  a.connections.Flush(Party::kMate);
+  ASSERT_TRUE(RunUntil([&] { return b.closed == b.opened; }));
+  EXPECT_EQ(b.received.size(), kBulk + 3);
 }
 
 TEST_F(ConnectionsTest, CloseWritesTheLastBytesAndTellsOnlyTheOtherEnd) {

@@ -1,5 +1,6 @@
 #include "host/daemon/gateway.h"
 
+#include "frozen_thread.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -7,7 +8,7 @@ namespace {
 
 // Dials the gateway as its mate, and says something.
 struct Caller : Connections::Observer {
-  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(loop, log, *this) {
+  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(config.shards, loop, log, *this) {
     EXPECT_EQ(connections.doorkeeper().Start(config), absl::OkStatus());
     connections.OpenLink(pair::Network::kLink);
   }
@@ -32,8 +33,9 @@ TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
   config.arbiter.endpoints = {Address(7).ToString() + ":7413"};
   Gateway gateway(config, loop_, log_);
   ASSERT_EQ(gateway.Start(), absl::OkStatus());
-  const auto held = std::make_shared<std::atomic<bool>>(true);
-  gateway.peers().sender().pool().Offer([held] { held->wait(true); });
+  const FrozenThread frozen("send");
+  const sctp::Route route{Address(5), Address(6), Ports().sctp_udp};
+  for (int count = 0; count < 50; ++count) gateway.peers().Send({route, Bytes(100)}, 0);
   EXPECT_TRUE(RunUntil([&] { return gateway.Turn(), log_.Has("stands still"); }));
 
   // A node without a role closes the link unread.
@@ -45,8 +47,6 @@ TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
     loop_.Dispatch();
   }
   EXPECT_LT(turns, 200);
-  *held = false;
-  held->notify_all();
 }
 
 }  // namespace

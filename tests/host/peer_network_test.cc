@@ -155,25 +155,6 @@ TEST_P(PeerNetworkTest, HangsWhileAPeersLaneIsNotServedAndNoLonger) {
   EXPECT_FALSE(a_.Hangs(start + 202ms));
 }
 
-TEST_P(PeerNetworkTest, HangsWhileOneChoreStandsStillThoughOthersAreDone) {
-  if (GetParam() < 4) GTEST_SKIP() << "It takes two sending threads.";
-  SendPool& pool = a_.sender().pool();
-  std::atomic<int> begun = 0;
-  std::atomic<bool> held = true;
-  pool.Offer([&] {
-    for (++begun; held;) std::this_thread::sleep_for(1ms);
-    ++begun;
-  });
-  EXPECT_TRUE(RunUntil([&] { return begun == 1; }));
-  const Instant start = Now();
-  EXPECT_FALSE(a_.Hangs(start));
-  pool.Offer([&] { ++begun; });
-  EXPECT_TRUE(RunUntil([&] { return begun == 2; }));
-  EXPECT_TRUE(a_.Hangs(start + 200ms));
-  held = false;
-  EXPECT_TRUE(RunUntil([&] { return begun == 3 && !a_.Hangs(start + 201ms); }));
-}
-
 TEST_P(PeerNetworkTest, PacketsAreKeptBackWhileALapsedLeaseMayYetBeRenewedAndNoLonger) {
   for (const size_t count : {1, 50}) {  // The loop sends a few itself.
     const Instant lapsed = Now();

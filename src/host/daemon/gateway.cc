@@ -37,7 +37,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
                       loop_.Post([this, segment, why] { node_.OnJournalFailed(Now(), segment, why); });
                     }}),
       peers_(config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); }),
-      connections_(loop, log, *this),
+      connections_(config.shards, loop, log, *this),
       node_(config.node, *this, Now()) {}
 
 absl::Status Gateway::Start() {
@@ -76,10 +76,8 @@ Instant Gateway::Turn() {
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
-  const auto helper = [this](std::function<void()> chore) { return peers_.sender().pool().Offer(std::move(chore)); };
-  connections_.Flush(Party::kMate, helper);
-  connections_.Flush(Party::kApplication, helper);
-  if (connections_.awaits_helper()) deadline = std::min(deadline, Now() + kHelperPoll);
+  connections_.Flush(Party::kMate);
+  connections_.Flush(Party::kApplication);
   return std::min(deadline, peers_.sender().Flush(now));
 }
 
@@ -93,9 +91,9 @@ Instant Gateway::RunNode(Instant now) {
 // Heartbeats must prove that packets are getting out, so the node stands still with its helper. To the mate that is a
 // loop that hangs.
 bool Gateway::WaitsForHungHelper(Instant now) {
-  const bool hung_before = std::exchange(helper_hangs_, peers_.Hangs(now));
+  const bool hung_before = std::exchange(helper_hangs_, peers_.Hangs(now) || connections_.WriterHangs(now));
   if (helper_hangs_ && !hung_before) {
-    log_.Write(Severity::kWarning, "stalled", "A thread that carries packets stands still, so the loop waits for it.");
+    log_.Write(Severity::kWarning, "stalled", "A thread that carries traffic stands still, so the loop waits for it.");
   }
   return helper_hangs_;
 }

@@ -62,10 +62,7 @@ unsigned SendPool::lanes_unserved() const { return static_cast<unsigned>(std::po
 void SendPool::WakeOneIfNeeded() {
   uint64_t awake = awake_;
   const auto sleeper = static_cast<unsigned>(std::countr_one(awake));
-  // A chore may take a millisecond, so a thread that has one counts for no lanes.
-  const unsigned work = lanes_unserved() + chores_unfinished() * kLanesPerThread;
-  const bool idle = lanes_unserved() == 0 && chores_begun_ == chores_offered_;
-  const bool needed = sleeper < helpers_.size() && !idle && work > std::popcount(awake) * kLanesPerThread;
+  const bool needed = sleeper < helpers_.size() && lanes_unserved() > std::popcount(awake) * kLanesPerThread;
   // If the set has just changed, whoever changed it will look for work after this.
   if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) helpers_[sleeper].wake.Release();
 }
@@ -75,7 +72,7 @@ void SendPool::Run(unsigned number) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     do {
       WakeOneIfNeeded();
-    } while (DoChore(helpers_[number]) || ServeOne());
+    } while (ServeOne());
     awake_ &= ~Bit(number);
     WakeOneIfNeeded();  // for packets that came while this thread still counted as awake
   }
@@ -86,44 +83,7 @@ SendPool::Progress SendPool::progress() const {
   for (unsigned lane = 0; lane < kLanes; ++lane) {
     if (waiting_ & Bit(lane)) progress[lane] = lanes_[lane].served;
   }
-  for (size_t number = 0; number < helpers_.size(); ++number) {
-    if (const uint32_t edges = helpers_[number].chore_edges; edges % 2 != 0) progress[kLanes + number] = edges;
-  }
-  if (const uint32_t begun = chores_begun_; begun != chores_offered_) progress.back() = begun;
   return progress;
-}
-
-bool SendPool::Offer(std::function<void()> chore) {
-  if (!has_threads()) return false;
-  {
-    const std::lock_guard lock(chores_mutex_);
-    chores_.push_back(std::move(chore));
-    ++chores_offered_;
-  }
-  WakeOneIfNeeded();
-  return true;
-}
-
-bool SendPool::DoChore(Helper& helper) {
-  if (chores_begun_ == chores_offered_) return false;
-  std::unique_lock lock(chores_mutex_);
-  if (chores_.empty()) return false;
-  const std::function<void()> chore = std::move(chores_.front());
-  chores_.pop_front();
-  ++chores_begun_;
-  lock.unlock();
-  ++helper.chore_edges;
-  chore();
-  ++helper.chore_edges;
-  ++chores_done_;
-  // Or one chore after another could keep packets waiting for ever.
-  for (unsigned lanes = lanes_unserved(); lanes > 0 && ServeOne();) --lanes;
-  return true;
-}
-
-unsigned SendPool::chores_unfinished() const {
-  const uint32_t done = chores_done_;  // first, so that it cannot be ahead
-  return chores_offered_ - done;
 }
 
 // Goes round the lanes, so that none waits for long.

@@ -15,7 +15,7 @@ namespace hitless::host {
 inline constexpr unsigned kLanes = 64;
 using LaneSet = uint64_t;
 
-// Threads that send packets for the loop, and do its other heavy writing.
+// Threads that send packets for the loop.
 //
 // Packets wait in lanes, by peer. Any thread takes any lane that no other is serving, so each peer's packets stay in
 // order, and a few busy peers do not leave one thread with most of the work. Waking a thread costs as much as sending a
@@ -29,8 +29,6 @@ class SendPool {
   // Takes all the packets. They wait for one of the two calls below.
   void Submit(unsigned lane, PacketList& packets);
   void WakeOneIfNeeded();
-  // Has a thread run it before any more packets. Returns false if there is no thread.
-  bool Offer(std::function<void()> chore);
   // Sends some on the caller's thread. Returns false if there were none that may leave and nobody else is sending.
   bool ServeOne();
   // The same for any thread with a moment to spare, if the pool is behind.
@@ -41,9 +39,8 @@ class SendPool {
   void set_fence(Instant deadline) { fence_ = deadline; }
   void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
-  // For each lane with packets waiting, a number that changes whenever any are sent. Then the same for each thread
-  // that is at a chore, and for the chores that wait.
-  using Progress = std::array<std::optional<uint32_t>, 2 * kLanes>;
+  // For each lane with packets waiting, a number that changes whenever any are sent.
+  using Progress = std::array<std::optional<uint32_t>, kLanes>;
   Progress progress() const;
 
   size_t backlog() const { return backlog_; }
@@ -59,23 +56,17 @@ class SendPool {
     std::atomic<uint32_t> served = 0;
   };
   struct Helper {
-    std::atomic<uint32_t> chore_edges = 0;  // odd during a chore
     Semaphore wake;
     std::thread thread;
   };
 
   void Run(unsigned number);
-  bool DoChore(Helper& helper);
-  unsigned chores_unfinished() const;
   bool IsLeaseInDoubt() const;
   LaneSet ready_lanes() const;
   std::optional<unsigned> Claim();
 
   const std::function<void(const SendOutcome&)> on_sent_;
   std::array<Lane, kLanes> lanes_;
-  Mutex chores_mutex_;
-  std::deque<std::function<void()>> chores_;
-  std::atomic<uint32_t> chores_offered_ = 0, chores_begun_ = 0, chores_done_ = 0;
   std::atomic<LaneSet> waiting_ = 0;
   std::atomic<LaneSet> claimed_ = 0;
   std::atomic<unsigned> next_lane_ = 0;

@@ -12,25 +12,20 @@ constexpr size_t kMaxConnections = 512;
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
 constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
 
-const Connections::Helper kNoHelper;
-
-// Returns false if the helper has it.
-bool Write(const std::shared_ptr<Stream>& stream, const Connections::Helper& helper) {
-  // Only bulk: a backlog being delivered, or a snapshot. For a turn's ordinary bytes it gained nothing.
-  constexpr size_t kWorthHandingOver = 192 * kKiB;
-  if (!stream->BeginWrite()) return false;
-  if (helper && stream->backlog() >= kWorthHandingOver && helper([stream] { stream->Write(); })) return false;
-  stream->Write();
-  return true;
-}
+// A backlog being delivered, or a snapshot. For a turn's ordinary bytes another thread gained nothing.
+constexpr size_t kWorthHandingOver = 192 * kKiB;
 
 }  // namespace
 
-Connections::Connections(EventLoop& loop, EventLog& log, Observer& observer)
+Connections::Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer)
     : loop_(loop),
       log_(log),
       observer_(observer),
-      doorkeeper_(log, [this](Doorkeeper::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {}
+      doorkeeper_(log, [this](Doorkeeper::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {
+  if (shards == 1) return;
+  writers_.try_emplace(Party::kMate, "write-link");
+  writers_.try_emplace(Party::kApplication, "write-apps");
+}
 
 ConnectionId Connections::OpenLink(pair::Network network) {
   last_id_ = last_id_.next();
@@ -65,33 +60,39 @@ void Connections::Close(ConnectionId id) {
   ListForFlush(id, found->second);
 }
 
-void Connections::Flush(Party party, const Helper& helper) {
+void Connections::Flush(Party party) {
   std::erase_if(unflushed_, [&](ConnectionId id) {
     const auto found = connections_.find(id);
     if (found == connections_.end()) return true;
     Connection& connection = found->second;
     if (connection.party != party) return false;
-    const std::shared_ptr<Stream>& stream = connection.stream;
-    if (stream && !Write(stream, connection.closed ? kNoHelper : helper)) {
-      connection.watch->WantWritable(false);
-      return false;
-    }
+    if (connection.stream) Write(connection);
     if (connection.closed) {
       connections_.erase(found);
       return true;
     }
-    // It stays listed while it has a backlog, since the loop may not be heeding its watch.
-    connection.listed = connection.stream->backlog() > 0;
-    connection.watch->WantWritable(connection.listed);
     return !connection.listed;
   });
 }
 
-bool Connections::awaits_helper() const {
-  return std::any_of(unflushed_.begin(), unflushed_.end(), [&](ConnectionId id) {
-    const auto found = connections_.find(id);
-    return found != connections_.end() && found->second.stream && !found->second.watch->wants_writable();
-  });
+void Connections::Write(Connection& connection) {
+  Stream& stream = *connection.stream;
+  connection.listed = false;
+  if (!stream.lent()) {
+    const auto writer = writers_.find(connection.party);
+    if (writer != writers_.end() && stream.backlog() >= kWorthHandingOver) {
+      writer->second.Take(connection.stream);
+    } else {
+      stream.Write();
+      // It stays listed while it has a backlog, since the loop may not be heeding its watch.
+      connection.listed = stream.backlog() > 0;
+    }
+  }
+  connection.watch->WantWritable(connection.listed);
+}
+
+bool Connections::WriterHangs(Instant now) {
+  return std::any_of(writers_.begin(), writers_.end(), [&](auto& entry) { return entry.second.Hangs(now); });
 }
 
 void Connections::Adopt(Doorkeeper::Arrival arrival) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "host/streams/bulk_writer.h"
 #include "host/streams/doorkeeper.h"
 
 namespace hitless::host {
@@ -18,7 +19,8 @@ class Connections {
     virtual void OnClosed(Party party, ConnectionId id) = 0;
   };
 
-  Connections(EventLoop& loop, EventLog& log, Observer& observer);
+  // With one shard the loop does all the writing itself.
+  Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer);
 
   Doorkeeper& doorkeeper() { return doorkeeper_; }
 
@@ -28,15 +30,16 @@ class Connections {
   size_t Backlog(ConnectionId id);
   void Close(ConnectionId id);
 
-  // Takes a chore for another thread, or returns false.
-  using Helper = std::function<bool(std::function<void()>)>;
-  // Writes what the turn has sent to `party`. What is large is offered to the helper.
-  void Flush(Party party, const Helper& helper = nullptr);
-  // The helper is not done with some connection, and only another Flush will see to what it leaves.
-  bool awaits_helper() const;
+  // Writes what the turn has sent to `party`, or has that party's writer do so if it is much.
+  void Flush(Party party);
+  bool WriterHangs(Instant now);
 
  private:
   struct Connection {
+    ~Connection() {
+      if (stream) stream->Abandon();
+    }
+
     Party party;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
     std::optional<Watch> watch;
@@ -45,6 +48,7 @@ class Connections {
     bool listed = false;      // in `unflushed_`
   };
 
+  void Write(Connection& connection);
   void Adopt(Doorkeeper::Arrival arrival);
   void OnReady(ConnectionId id);
   void Drop(ConnectionId id);
@@ -58,6 +62,8 @@ class Connections {
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
+  // One each, so that the log never waits behind deliveries.
+  std::map<Party, BulkWriter> writers_;
   Doorkeeper doorkeeper_;
 };
 

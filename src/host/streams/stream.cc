@@ -28,15 +28,19 @@ ByteView Stream::Read(Scratch& scratch) {
   return plain;
 }
 
-bool Stream::BeginWrite() {
-  if (writing_) return false;
-  if (taken_.empty()) std::swap(taken_, outgoing_);
-  unwritten_ = taken_.size() + encrypted_size_;
-  writing_ = true;
-  return true;
+void Stream::Send(ByteView bytes) {
+  const std::lock_guard lock(outgoing_mutex_);
+  outgoing_.Push(bytes);
+  backlog_ += bytes.size();
 }
 
-void Stream::Write() {
+bool Stream::Write() {
+  const bool last_chance = abandoned_;
+  if (taken_.empty()) {
+    const std::lock_guard lock(outgoing_mutex_);
+    std::swap(taken_, outgoing_);
+  }
+  const size_t waiting_before = taken_.size() + encrypted_;
   std::array<iovec, kBlocksPerWrite + 2> parts;
   ByteQueue& ready = tls_ ? tls_->encrypted() : taken_;
   std::unique_lock lock(tls_mutex_);
@@ -50,15 +54,27 @@ void Stream::Write() {
   }
   const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = ready.Gather(parts)};
   lock.unlock();
-  const ssize_t written = message.msg_iovlen == 0 ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  const bool failed = written < 0 && !WouldBlock();
+  ssize_t offered = 0;
+  for (const iovec& part : std::span(parts).first(message.msg_iovlen)) offered += static_cast<ssize_t>(part.iov_len);
+  const ssize_t written = offered == 0 ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  bool failed = written < 0 && !WouldBlock();
   lock.lock();
   if (written > 0) ready.Pop(static_cast<size_t>(written));
+  failed = failed || (tls_ && tls_->ended());
   // A failure is left for Read to find, after whatever the other end said last.
-  if (failed || (tls_ && tls_->ended())) shutdown(socket_.get(), SHUT_RDWR);
-  encrypted_size_ = tls_ ? ready.size() : 0;
-  unwritten_ = taken_.size() + encrypted_size_;
-  writing_ = false;
+  if (failed) shutdown(socket_.get(), SHUT_RDWR);
+  encrypted_ = tls_ ? ready.size() : 0;
+  backlog_ += taken_.size() + encrypted_ - waiting_before;
+  given_up_ = failed || (last_chance && written < offered);
+  return written == offered;
+}
+
+// Under the lock, so that the owner cannot send and then leave the writing to a borrower who has just gone.
+bool Stream::TryGiveBack() {
+  const std::lock_guard lock(outgoing_mutex_);
+  if (backlog_ > 0 && !given_up_) return false;
+  lent_ = false;
+  return true;
 }
 
 }  // namespace hitless::host

@@ -31,12 +31,18 @@ class Stream {
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
 
-  void Send(ByteView bytes) { outgoing_.Push(bytes); }
-  // Returns false if the last write is not over. Otherwise Write must follow, once.
-  bool BeginWrite();
-  // Encrypts and writes a bounded amount, with one system call. This alone may be left to another thread.
-  void Write();
-  size_t backlog() const { return outgoing_.size() + unwritten_; }
+  void Send(ByteView bytes);
+  // Encrypts and writes a bounded amount, with one system call. Returns false if the socket did not take it all.
+  bool Write();
+  size_t backlog() const { return backlog_; }
+
+  // While the stream is lent, only the thread that borrowed it calls Write. The owner goes on with everything else.
+  void Lend() { lent_ = true; }
+  bool lent() const { return lent_; }
+  // The borrower's call. It fails while anything that is still wanted has not been written.
+  bool TryGiveBack();
+  // The owner is done with it. What has been sent is written only until the socket is full.
+  void Abandon() { abandoned_ = true; }
 
   int descriptor() const { return socket_.get(); }
 
@@ -44,11 +50,17 @@ class Stream {
   FileDescriptor socket_;
   std::unique_ptr<TlsSession> tls_;
   Mutex tls_mutex_;
+  Mutex outgoing_mutex_;
   ByteQueue outgoing_;
-  ByteQueue taken_;            // from `outgoing_`, for the writer
-  size_t encrypted_size_ = 0;  // as the last write left it
-  std::atomic<size_t> unwritten_ = 0;
-  std::atomic<bool> writing_ = false;
+  std::atomic<size_t> backlog_ = 0;
+  std::atomic<bool> lent_ = false;
+  std::atomic<bool> abandoned_ = false;
+
+  // For whoever writes.
+  ByteQueue taken_;       // from `outgoing_`
+  size_t encrypted_ = 0;  // bytes that wait in the session, as the last write left it
+  bool given_up_ = false;
+
   bool drained_ = true;
   bool ended_ = false;
 };

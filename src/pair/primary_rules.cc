@@ -76,6 +76,8 @@ bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
 
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
 void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follower) {
+  const bool late = follower && follower->delay > context_.config.slow_standby;
+  mate_drags_ = mate_drag_.Note(context_.watch.awake(), late, 2 * longest_delay());
   const Trouble trouble = FindTrouble(follower);
   if (record().standby && !admitted_) {
     admitted_ = true;
@@ -104,10 +106,14 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
 PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProgress>& follower) const {
   if (!context_.mate.alive()) return Trouble::kSilent;
   if (context_.mate.HasOutlived(gating_ ? *gating_ : follower->incarnation)) return Trouble::kRestarted;
-  // The mate is alive, so the link gets the patience that a slow one does: a drop costs a whole catch-up.
-  const Duration limit = context_.config.slow_standby + context_.mate.allowance();
-  if (!follower || context_.watch.AwakeSince(link_worked_at_) > limit) return Trouble::kNoLink;
-  if (follower->delay > limit) return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
+  // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The allowance
+  // counts towards that: peers that give up our address meanwhile would find the mate's dead too.
+  const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.allowance(), 0s);
+  if (!follower || context_.watch.AwakeSince(link_worked_at_) > grace) return Trouble::kNoLink;
+  // A link that carries heartbeats has time for a timeout of TCP's, and for the backlog after it.
+  if (follower->delay > longest_delay() || mate_drags_) {
+    return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
+  }
   return Trouble::kNone;
 }
 
@@ -130,7 +136,7 @@ const char* PrimaryRules::Describe(Trouble trouble) {
 void PrimaryRules::Dismiss(Incarnation follower) {
   dismissed_ = follower;
   gating_.reset();
-  admitted_ = false;
+  admitted_ = mate_drags_ = false;
   trouble_ = last_trouble_ = Trouble::kNone;
 }
 
@@ -155,7 +161,8 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
   }
   const bool current = journal && journal->durable.id == journal_id_;
   const bool bad = current && (journal->failed || journal->delay > context_.config.slow_journal);
-  const bool drags = Drags(current ? journal->delay : 0s);
+  const Duration limit = context_.config.slow_journal;
+  const bool drags = journal_drag_.Note(context_.watch.awake(), current && journal->delay > limit / 4, limit);
   journal_troubled_ = (bad && can_spare_journal()) || (drags && has_standby());
   const bool was_awaiting_disk = std::exchange(awaiting_disk_, bad && !journal_troubled_);
   if (awaiting_disk_ && !was_awaiting_disk) {
@@ -163,14 +170,6 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
         Severity::kAlarm, "journal_awaited",
         "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
   }
-}
-
-// A message may need a dozen round trips, so a disk that is steadily somewhat slow stalls it as much as a bad one.
-bool PrimaryRules::Drags(Duration journal_delay) {
-  const Duration limit = context_.config.slow_journal;
-  const Duration step = context_.watch.AwakeSince(std::exchange(journal_watched_at_, context_.watch.awake()));
-  journal_drag_ = std::clamp<Duration>(journal_drag_ + (journal_delay > limit / 4 ? step : -step / 8), 0s, 2 * limit);
-  return journal_drag_ > limit && journal_delay > limit / 4;
 }
 
 std::optional<uint64_t> PrimaryRules::journal() const {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "pair/context.h"
+#include "pair/drag.h"
 #include "pair/progress.h"
 
 namespace hitless::pair {
@@ -42,12 +43,12 @@ class PrimaryRules {
   bool IsHopeless(const FollowerProgress& candidate) const;
   void WatchGatingMate(const std::optional<FollowerProgress>& follower);
   Trouble FindTrouble(const std::optional<FollowerProgress>& follower) const;
+  Duration longest_delay() const { return context_.config.slow_standby + context_.config.patience; }
   void Dismiss(Incarnation follower);
   void LengthenProbation();
   void WatchJournal(const std::optional<JournalProgress>& journal);
   bool MateCannotPromote() const;
   bool MateStraysWithUs() const;
-  bool Drags(Duration journal_delay);
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;
@@ -69,6 +70,8 @@ class PrimaryRules {
   bool admitted_ = false;  // the record has been seen to name gating_
   bool linked_ = false;
   Instant link_worked_at_ = context_.watch.awake();
+  Drag mate_drag_{context_.watch.awake()};
+  bool mate_drags_ = false;
   Trouble trouble_ = Trouble::kNone;
   Trouble last_trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it
@@ -85,8 +88,7 @@ class PrimaryRules {
   uint64_t next_journal_id_;
   bool journal_troubled_ = false;  // bad, and to be struck from the record
   bool awaiting_disk_ = false;     // bad, and not to be spared
-  Duration journal_drag_{};        // how long it has been somewhat slow of late
-  Instant journal_watched_at_ = context_.watch.awake();
+  Drag journal_drag_{context_.watch.awake()};
   Duration journal_rest_{};
   Instant journal_rests_until_ = kLongAgo;
 

@@ -2,144 +2,10 @@
 
 #include "pair/membership.h"
 
-#include <gtest/gtest.h>
-
-#include <deque>
-#include <memory>
+#include "pair_fixture.h"
 
 namespace hitless::pair {
 namespace {
-
-class World : public Random, public EventLog {
- public:
-  uint64_t Next() override { return ++drawn_; }
-  void Write(Severity, std::string_view, std::string_view) override {}
-
-  void Apply(const ArbiterRequest& request) {
-    if (request.replacement && request.expected.arbiter == store.arbiter &&
-        request.expected.revision == store.revision) {
-      store = {store.arbiter, store.revision + 1, request.replacement};
-    }
-  }
-
-  Instant now{1000s};
-  Reading store{.arbiter = 1};
-
- private:
-  uint64_t drawn_ = 0;
-};
-
-struct Machine {
-  Machine(World& world, Side side)
-      : config{.side = side},
-        watch(world.now, config.heartbeat_interval),
-        mate(config, watch, world.Next()),
-        arbiter(config, watch, world),
-        membership({config, watch, mate, arbiter, world, world}) {}
-
-  Config config;
-  Watch watch;
-  Mate mate;
-  Arbiter arbiter;
-  Membership membership;
-
-  bool running = true;
-  bool vouched_for = false;  // while not running: its sentinels repeat its last heartbeat
-  bool held_up = false;      // the network keeps its heartbeats for later
-  bool heard = true;
-  bool heard_on_link = true;
-  bool reaches_arbiter = true;
-  bool disk_full = false;
-  Duration disk_delay{};
-  FollowerProgress lag;  // only its delay, backlog and snapshot size
-  bool proven_stale = false;
-  std::vector<ArbiterRequest> delayed;  // those that did not reach it
-  Bytes last_heartbeat;
-  std::deque<Bytes> on_their_way;
-};
-
-class Pair : public testing::Test {
- protected:
-  Pair() { Run(200ms); }
-
-  void Run(Duration duration) {
-    for (const Instant end = world_.now + duration; world_.now < end; world_.now += 1ms) {
-      Turn(*a_, *b_);
-      Turn(*b_, *a_);
-    }
-  }
-
-  void Turn(Machine& self, Machine& other) {
-    if (self.running) {
-      RunLoop(self, other);
-    } else if (self.vouched_for) {
-      self.on_their_way.push_back(self.last_heartbeat);
-    }
-    if (self.held_up) return;
-    for (const Bytes& heartbeat : std::exchange(self.on_their_way, {})) {
-      if (!self.heard || !other.running) return;
-      other.watch.Advance(world_.now);
-      if (self.heard_on_link) other.mate.OnHeartbeat(Network::kLink, heartbeat);
-      other.mate.OnHeartbeat(Network::kManagement, heartbeat);
-    }
-  }
-
-  void RunLoop(Machine& self, const Machine& other) {
-    self.watch.Advance(world_.now);
-    // A follower that can be heard has everything.
-    Progress progress{.whole = true};
-    if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
-      progress.follower = {other.membership.self().incarnation,
-                           other.heard_on_link,
-                           true,
-                           true,
-                           other.lag.delay,
-                           other.lag.backlog,
-                           other.lag.snapshot_size};
-    }
-    progress.proven_stale = self.proven_stale;
-    progress.linked = progress.follower.has_value();
-    if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
-      progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};
-    }
-    while (self.membership.Step(progress)) continue;
-    while (const auto request = self.arbiter.PollRequest()) {
-      if (!self.reaches_arbiter) {
-        self.delayed.push_back(*request);
-        continue;
-      }
-      world_.Apply(*request);
-      self.arbiter.OnReply({request->id, world_.store});
-    }
-    const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
-    if (!heartbeat) return;
-    self.last_heartbeat.assign(heartbeat->begin(), heartbeat->end());
-    self.on_their_way.push_back(self.last_heartbeat);
-  }
-
-  // Flips `condition` for `duration`, and lets the pair settle.
-  void Flip(bool& condition, Duration duration) {
-    condition = !condition;
-    Run(duration);
-    condition = !condition;
-    Run(100ms);
-  }
-
-  // Stops A's loop, and returns how long B takes to become primary.
-  Duration TimeTakeover() {
-    a_->running = false;
-    const Instant failed_at = world_.now;
-    while (RoleOf(b_) != Role::kPrimary && world_.now < failed_at + 1s) Run(1ms);
-    return world_.now - failed_at;
-  }
-
-  static Role RoleOf(const std::unique_ptr<Machine>& machine) { return machine->membership.role(); }
-  bool AWaitsForB() const { return a_->membership.primary()->gating_mate().has_value(); }
-
-  World world_;
-  std::unique_ptr<Machine> a_ = std::make_unique<Machine>(world_, Side::kA);
-  std::unique_ptr<Machine> b_ = std::make_unique<Machine>(world_, Side::kB);
-};
 
 TEST_F(Pair, FirstStartMakesAPrimaryAndBStandby) {
   EXPECT_EQ(RoleOf(a_), Role::kPrimary);
@@ -182,80 +48,6 @@ TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
   EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
 }
 
-TEST_F(Pair, LateLoopOfEitherNodeIsNoFailure) {
-  const Reading before = world_.store;
-  a_->vouched_for = b_->vouched_for = true;
-  Flip(a_->running, 120ms);
-  Flip(b_->running, 120ms);
-  EXPECT_EQ(world_.store, before);
-}
-
-TEST_F(Pair, HungLoopIsTakenOverWhenPatienceEnds) {
-  a_->vouched_for = true;
-  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 4);
-}
-
-TEST_F(Pair, LateLoopLosesItsLeaseAndThenItsMachineIsMissedAtOnce) {
-  a_->vouched_for = true;
-  a_->running = false;
-  Run(100ms);
-  EXPECT_LT(a_->membership.fence(), world_.now);
-  a_->vouched_for = false;
-  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
-}
-
-TEST_F(Pair, ShortStallsOfTheNetworkPrepareBothNodesForLongOnes) {
-  const Reading before = world_.store;
-  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
-  Flip(b_->held_up, 200ms);
-  EXPECT_EQ(world_.store, before);
-}
-
-TEST_F(Pair, NoStallOfTheNetworkMakesATakeoverSlowerThanPatience) {
-  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
-  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 5);
-}
-
-TEST_F(Pair, MateThatHasHungUpGetsNoAllowance) {
-  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
-  b_->mate.OnHungUp();
-  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
-}
-
-TEST_F(Pair, AllowanceOutlivesARestartAndFadesInTenMinutes) {
-  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
-  b_ = std::make_unique<Machine>(world_, Side::kB);
-  Run(1s);
-  EXPECT_GT(b_->mate.allowance(), 200ms);
-  for (int minute = 0; minute < 10; ++minute) {
-    world_.now += 1min;
-    Run(20ms);
-  }
-  EXPECT_EQ(b_->mate.allowance(), 0s);
-}
-
-TEST_F(Pair, NearMissesOfTheWholeMachineEarnAMarginThatKeepsATakeoverUnder100Ms) {
-  const Reading before = world_.store;
-  for (const Duration pause : {15ms, 24ms, 36ms, 60ms}) Flip(a_->running, pause);
-  EXPECT_EQ(world_.store, before);
-  EXPECT_LE(TimeTakeover(), 83ms);
-}
-
-TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoAllowance) {
-  Flip(b_->running, 100ms);
-  Flip(b_->heard, 100ms);
-  b_->vouched_for = true;
-  Flip(b_->running, 100ms);
-  EXPECT_EQ(a_->mate.allowance(), 0s);
-  EXPECT_EQ(b_->mate.allowance(), 0s);
-}
-
-TEST_F(Pair, MateWithALongerLimitIsGivenIt) {
-  a_->config.suspect_after = 60ms;
-  Run(20ms);
-  EXPECT_NEAR(Milliseconds(TimeTakeover()), 60, 4);
-}
-
 TEST_F(Pair, LongOutageOfTheArbiterSlowsReadsButNotATakeover) {
   a_->reaches_arbiter = false;
   Run(10s);
@@ -269,21 +61,6 @@ TEST_F(Pair, LongOutageOfTheArbiterSlowsReadsButNotATakeover) {
   b_->reaches_arbiter = true;
   Run(b_->config.arbiter_timeout + 1ms);
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
-}
-
-TEST_F(Pair, PauseOfBothMachinesIsNoFailure) {
-  const Reading before = world_.store;
-  world_.now += 5s;
-  Run(100ms);
-  EXPECT_EQ(world_.store, before);
-}
-
-TEST_F(Pair, StandbyThatIsHeardElsewhereOutlastsAHiccupOfTheLinkButNotACut) {
-  b_->heard_on_link = false;
-  Run(150ms);
-  EXPECT_TRUE(world_.store.record->standby);
-  Run(50ms);
-  EXPECT_FALSE(world_.store.record->standby);
 }
 
 TEST_F(Pair, DeposedPrimaryComesBackUnderAnotherIncarnation) {

@@ -90,6 +90,16 @@ void Faults::RollBack() {
   Mend([this, &mate] { site_.Start(mate); });
 }
 
+void Faults::HoldUpLog() {
+  Announce("log held up");
+  const Duration length = dice_.Between(150ms, 350ms);
+  const uint64_t drops = run_.times("event: unprotected");
+  site_.fabric.weather(Wire::kLink).streams_wait_until = run_.now() + length;
+  run_.Until(run_.now() + length + dice_.Between(-100ms, 100ms));
+  run_.Require(run_.times("event: unprotected") == drops, "a log that was {:.0f} ms late cost the pair its standby",
+               Milliseconds(length));
+}
+
 void Faults::Pause(Machine& machine) {
   Ambush(machine, [this, &machine] {
     Announce("pause", &machine);

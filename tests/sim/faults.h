@@ -13,6 +13,8 @@ class Faults {
   void Inject();
   // Leaves the primary alone, stops it, and restarts it on a journal that lacks its last moments. It lets time pass.
   void RollBack();
+  // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
+  void HoldUpLog();
   bool all_mended() const { return unmended_ == 0; }
 
  private:

@@ -75,7 +75,8 @@ int main(int argc, char** argv) {
   const std::map<std::string, Class> classes{{"single", Class::kSingle},
                                              {"noisy", Class::kNoisy},
                                              {"multiple", Class::kMultiple},
-                                             {"rollback", Class::kRollback}};
+                                             {"rollback", Class::kRollback},
+                                             {"hitch", Class::kHitch}};
   const std::map<std::string, Defect> defects{{"sack-before-commit", Defect::kSackBeforeCommit},
                                               {"data-before-commit", Defect::kDataBeforeCommit},
                                               {"promotion-without-swap", Defect::kPromotionWithoutSwap},

@@ -45,6 +45,7 @@ void InjectSingly(Site& site, Faults& faults) {
     AwaitProtection(site);
     run.Until(run.now() + run.dice.Between(0ms, 700ms));
     AwaitProtection(site);
+    if (site.plan.hitches) faults.HoldUpLog();
     faults.Inject();
     AwaitMending(run, faults);
     // Until the last one's effects have died down, another would be a second fault.

@@ -111,10 +111,18 @@ Plan DrawRollback(Dice& dice) {
   return plan;
 }
 
+Plan DrawHitches(Dice& dice) {
+  Plan plan = Plan::Draw(dice, Class::kSingle);
+  plan.hitches = true;
+  plan.weather[static_cast<size_t>(Wire::kLink)].per_byte = 1ns;  // On a thin link the load alone may cost the standby.
+  return plan;
+}
+
 }  // namespace
 
 Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kRollback) return DrawRollback(dice);
+  if (kind == Class::kHitch) return DrawHitches(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));

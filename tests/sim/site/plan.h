@@ -11,6 +11,7 @@ enum class Class : uint8_t {
   kNoisy,     // the same on a peers' network that loses and delays, so without the 3 s
   kMultiple,  // anything at once: associations may end, if the application is told
   kRollback,  // drawn as kMultiple, with a journal put back by a moment among the faults; only on request
+  kHitch,     // drawn as kSingle, with the log held up as by TCP's timeout just before each fault; only on request
 };
 
 enum class Style : uint8_t {
@@ -41,6 +42,7 @@ struct Plan {
   size_t faults = 0;
   bool loses_a_machine = false;  // until the other has been seen to serve alone
   bool rolls_back = false;
+  bool hitches = false;
 };
 
 }  // namespace hitless::sim

@@ -33,6 +33,7 @@ struct Weather {
   unsigned straggling = 0;  // held up for as long as `straggle`
   Duration straggle = 1ms;
   Duration per_byte = 1ns;  // of a stream
+  Instant streams_wait_until = kLongAgo;
 };
 
 // The networks: what is cut, and what becomes of a datagram.

@@ -60,6 +60,7 @@ void StreamEnd::Pump() {
   pumping_ = false;
   if (outgoing_.empty() && !closing_) return;
   const Weather& weather = fabric_.weather(path_.wire);
+  if (run_.now() < weather.streams_wait_until) return PumpAfter(weather.streams_wait_until - run_.now());
   if (!fabric_.Connects(path_) || run_.dice.Percent(weather.loss)) return PumpAfter(kRetransmissionTimeout);
 
   const auto other = other_.lock();

@@ -1,0 +1,128 @@
+// How long a mate, a link or a log that is late is waited for.
+
+#include "pair_fixture.h"
+
+namespace hitless::pair {
+namespace {
+
+TEST_F(Pair, LateLoopOfEitherNodeIsNoFailure) {
+  const Reading before = world_.store;
+  a_->vouched_for = b_->vouched_for = true;
+  Flip(a_->running, 120ms);
+  Flip(b_->running, 120ms);
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, HungLoopIsTakenOverWhenPatienceEnds) {
+  a_->vouched_for = true;
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 4);
+}
+
+TEST_F(Pair, LateLoopLosesItsLeaseAndThenItsMachineIsMissedAtOnce) {
+  a_->vouched_for = true;
+  a_->running = false;
+  Run(100ms);
+  EXPECT_LT(a_->membership.fence(), world_.now);
+  a_->vouched_for = false;
+  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
+}
+
+TEST_F(Pair, ShortStallsOfTheNetworkPrepareBothNodesForLongOnes) {
+  const Reading before = world_.store;
+  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
+  Flip(b_->held_up, 200ms);
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, NoStallOfTheNetworkMakesATakeoverSlowerThanPatience) {
+  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 5);
+}
+
+TEST_F(Pair, MateThatHasHungUpGetsNoAllowance) {
+  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
+  b_->mate.OnHungUp();
+  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
+}
+
+TEST_F(Pair, AllowanceOutlivesARestartAndFadesInTenMinutes) {
+  for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(1s);
+  EXPECT_GT(b_->mate.allowance(), 200ms);
+  for (int minute = 0; minute < 10; ++minute) {
+    world_.now += 1min;
+    Run(20ms);
+  }
+  EXPECT_EQ(b_->mate.allowance(), 0s);
+}
+
+TEST_F(Pair, NearMissesOfTheWholeMachineEarnAMarginThatKeepsATakeoverUnder100Ms) {
+  const Reading before = world_.store;
+  for (const Duration pause : {15ms, 24ms, 36ms, 60ms}) Flip(a_->running, pause);
+  EXPECT_EQ(world_.store, before);
+  EXPECT_LE(TimeTakeover(), 83ms);
+}
+
+TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoAllowance) {
+  Flip(b_->running, 100ms);
+  Flip(b_->heard, 100ms);
+  b_->vouched_for = true;
+  Flip(b_->running, 100ms);
+  EXPECT_EQ(a_->mate.allowance(), 0s);
+  EXPECT_EQ(b_->mate.allowance(), 0s);
+}
+
+TEST_F(Pair, MateWithALongerLimitIsGivenIt) {
+  a_->config.suspect_after = 60ms;
+  Run(20ms);
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), 60, 4);
+}
+
+TEST_F(Pair, PauseOfBothMachinesIsNoFailure) {
+  const Reading before = world_.store;
+  world_.now += 5s;
+  Run(100ms);
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, StandbyThatIsHeardElsewhereOutlastsAHiccupOfTheLinkButNotACut) {
+  b_->heard_on_link = false;
+  Run(150ms);
+  EXPECT_TRUE(world_.store.record->standby);
+  Run(50ms);
+  EXPECT_FALSE(world_.store.record->standby);
+}
+
+TEST_F(Pair, NoStallOfTheNetworkMakesACutLinkCostMoreThanPatience) {
+  for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
+  b_->heard_on_link = false;
+  Run(a_->config.patience - 10ms);
+  EXPECT_TRUE(AWaitsForB());
+  Run(15ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, StandbyOutlastsARetransmissionTimeoutEveryFewSecondsAndTheBacklogAfterEach) {
+  const Reading before = world_.store;
+  for (int timeout = 0; timeout < 10; ++timeout) {
+    for (; b_->lag.delay < 300ms; Run(1ms)) b_->lag.delay += 1ms;
+    for (; b_->lag.delay > 0ms; Run(1ms)) b_->lag.delay -= 1ms;
+    Run(3s);
+  }
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Pair, StandbyWhoseLogStandsStillIsDroppedWellBeforeACarriersPeerGivesUp) {
+  for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 1ms;
+  EXPECT_LT(b_->lag.delay, 410ms);
+}
+
+TEST_F(Pair, StandbyThatIsSteadilySomewhatSlowIsDroppedWithinASecond) {
+  b_->lag.delay = 160ms;
+  Run(1s);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+}  // namespace
+}  // namespace hitless::pair

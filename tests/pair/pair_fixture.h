@@ -1,0 +1,144 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <memory>
+
+#include "pair/membership.h"
+
+// Two nodes' rules and an arbiter, with no data behind them.
+namespace hitless::pair {
+
+class World : public Random, public EventLog {
+ public:
+  uint64_t Next() override { return ++drawn_; }
+  void Write(Severity, std::string_view, std::string_view) override {}
+
+  void Apply(const ArbiterRequest& request) {
+    if (request.replacement && request.expected.arbiter == store.arbiter &&
+        request.expected.revision == store.revision) {
+      store = {store.arbiter, store.revision + 1, request.replacement};
+    }
+  }
+
+  Instant now{1000s};
+  Reading store{.arbiter = 1};
+
+ private:
+  uint64_t drawn_ = 0;
+};
+
+struct Machine {
+  Machine(World& world, Side side)
+      : config{.side = side},
+        watch(world.now, config.heartbeat_interval),
+        mate(config, watch, world.Next()),
+        arbiter(config, watch, world),
+        membership({config, watch, mate, arbiter, world, world}) {}
+
+  Config config;
+  Watch watch;
+  Mate mate;
+  Arbiter arbiter;
+  Membership membership;
+
+  bool running = true;
+  bool vouched_for = false;  // while not running: its sentinels repeat its last heartbeat
+  bool held_up = false;      // the network keeps its heartbeats for later
+  bool heard = true;
+  bool heard_on_link = true;
+  bool reaches_arbiter = true;
+  bool disk_full = false;
+  Duration disk_delay{};
+  FollowerProgress lag;  // only its delay, backlog and snapshot size
+  bool proven_stale = false;
+  std::vector<ArbiterRequest> delayed;  // those that did not reach it
+  Bytes last_heartbeat;
+  std::deque<Bytes> on_their_way;
+};
+
+class Pair : public testing::Test {
+ protected:
+  Pair() { Run(200ms); }
+
+  void Run(Duration duration) {
+    for (const Instant end = world_.now + duration; world_.now < end; world_.now += 1ms) {
+      Turn(*a_, *b_);
+      Turn(*b_, *a_);
+    }
+  }
+
+  void Turn(Machine& self, Machine& other) {
+    if (self.running) {
+      RunLoop(self, other);
+    } else if (self.vouched_for) {
+      self.on_their_way.push_back(self.last_heartbeat);
+    }
+    if (self.held_up) return;
+    for (const Bytes& heartbeat : std::exchange(self.on_their_way, {})) {
+      if (!self.heard || !other.running) return;
+      other.watch.Advance(world_.now);
+      if (self.heard_on_link) other.mate.OnHeartbeat(Network::kLink, heartbeat);
+      other.mate.OnHeartbeat(Network::kManagement, heartbeat);
+    }
+  }
+
+  void RunLoop(Machine& self, const Machine& other) {
+    self.watch.Advance(world_.now);
+    // A follower that can be heard has everything.
+    Progress progress{.whole = true};
+    if (other.membership.role() == Role::kCatchingUp || other.membership.role() == Role::kStandby) {
+      progress.follower = {other.membership.self().incarnation,
+                           other.heard_on_link,
+                           true,
+                           true,
+                           other.lag.delay,
+                           other.lag.backlog,
+                           other.lag.snapshot_size};
+    }
+    progress.proven_stale = self.proven_stale;
+    progress.linked = progress.follower.has_value();
+    if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
+      progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};
+    }
+    while (self.membership.Step(progress)) continue;
+    while (const auto request = self.arbiter.PollRequest()) {
+      if (!self.reaches_arbiter) {
+        self.delayed.push_back(*request);
+        continue;
+      }
+      world_.Apply(*request);
+      self.arbiter.OnReply({request->id, world_.store});
+    }
+    const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
+    if (!heartbeat) return;
+    self.last_heartbeat.assign(heartbeat->begin(), heartbeat->end());
+    self.on_their_way.push_back(self.last_heartbeat);
+  }
+
+  // Flips `condition` for `duration`, and lets the pair settle.
+  void Flip(bool& condition, Duration duration) {
+    condition = !condition;
+    Run(duration);
+    condition = !condition;
+    Run(100ms);
+  }
+
+  // Stops A's loop, and returns how long B takes to become primary.
+  Duration TimeTakeover() {
+    a_->running = false;
+    const Instant failed_at = world_.now;
+    while (RoleOf(b_) != Role::kPrimary && world_.now < failed_at + 1s) Run(1ms);
+    return world_.now - failed_at;
+  }
+
+  static Role RoleOf(const std::unique_ptr<Machine>& machine) { return machine->membership.role(); }
+  bool AWaitsForB() const { return a_->membership.primary()->gating_mate().has_value(); }
+
+  World world_;
+  std::unique_ptr<Machine> a_ = std::make_unique<Machine>(world_, Side::kA);
+  std::unique_ptr<Machine> b_ = std::make_unique<Machine>(world_, Side::kB);
+};
+
+}  // namespace hitless::pair

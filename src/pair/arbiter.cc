@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kHurriedPause = 10ms;
 constexpr Duration kPauseWhileLost = 100ms;
 constexpr int kOutagePerBackoff = 4;
+constexpr int kPollsLeftToMate = 5;
 
 }  // namespace
 
@@ -46,13 +47,18 @@ std::optional<ArbiterRequest> Arbiter::PollRequest() {
   Expire(swap_);
   Expire(read_);
 
-  const Duration pause = hurry_ ? kHurriedPause : lost() || unsettled() ? kPauseWhileLost : config_.arbiter_poll;
   // The answer to a swap is a reading too, and when a site fails the arbiter has enough to do with the swaps.
-  if (read_ || swap_ || watch_.now() < read_at_ + std::max(pause, backoff_)) return std::nullopt;
+  if (read_ || swap_ || watch_.now() < NextReadAt()) return std::nullopt;
   hurry_ = false;
   read_at_ = watch_.now();
   read_ = Begin();
   return ArbiterRequest{.id = read_->id};
+}
+
+Instant Arbiter::NextReadAt() const {
+  if (hurry_) return read_at_ + std::max(kHurriedPause, backoff_);
+  if (lost() || unsettled()) return read_at_ + std::max(kPauseWhileLost, backoff_);
+  return std::max(read_at_, swap_answered_at_) + config_.arbiter_poll * (relies_on_mate_ ? kPollsLeftToMate : 1);
 }
 
 void Arbiter::Expire(std::optional<Pending>& pending) {
@@ -79,6 +85,7 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
   }
   unreachable_since_.reset();
   backoff_ = 0s;
+  if (was_swap) swap_answered_at_ = watch_.now();
 
   Reading reading = *reply.reading;
   // A restored copy may be of any age, which a node that has just started cannot tell. It counts as no record.

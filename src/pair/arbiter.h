@@ -24,6 +24,8 @@ class Arbiter {
   void Restore(Record replacement);
   // Asks for a read sooner than the routine one.
   void ReadSoon() { hurry_ = true; }
+  // While the mate reads, and would tell us of any news, our own reads need only show that we can reach the arbiter.
+  void RelyOnMate(bool relies) { relies_on_mate_ = relies; }
 
   std::optional<ArbiterRequest> PollRequest();
   void OnReply(const ArbiterReply& reply);
@@ -57,6 +59,7 @@ class Arbiter {
 
   void Propose(const Reading& expected, Record replacement);
   Pending Begin();
+  Instant NextReadAt() const;
   void Expire(std::optional<Pending>& pending);
   void NoteFailure();
   void OnLateReply(const ArbiterReply& reply);
@@ -81,7 +84,9 @@ class Arbiter {
   std::optional<Pending> read_;
   Instant swap_failed_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;
+  Instant swap_answered_at_ = kLongAgo;
   bool hurry_ = false;
+  bool relies_on_mate_ = false;
 };
 
 }  // namespace hitless::pair

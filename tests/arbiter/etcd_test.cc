@@ -58,6 +58,27 @@ TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {
   EXPECT_EQ(asked, 3);
 }
 
+TEST(Etcd, PatientPairAsksOneMemberAtFirst) {
+  std::atomic<int> asked = 0;
+  EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}, .patience = 1min});
+  cluster.Ask(
+      1ms, [&](EtcdMember&, EtcdMember::Done) { ++asked; }, [](auto) {});
+  std::this_thread::sleep_for(250ms);
+  EXPECT_EQ(asked, 1);
+}
+
+TEST(Etcd, FleetSpreadsEvenlyOverTheMembersThatAreLeft) {
+  for (const char* lost : {"one", "two", "three"}) {
+    std::map<std::string, int> share;
+    for (int pair = 0; pair < 300; ++pair) {
+      auto order = InOrderOfAsking({.pair = fmt::format("pair{}", pair), .endpoints = {"one", "two", "three"}});
+      std::erase(order, lost);
+      ++share[order.front()];
+    }
+    for (const auto& [member, pairs] : share) EXPECT_NEAR(pairs, 150, 25) << member << " without " << lost;
+  }
+}
+
 TEST(Etcd, MemberWithoutAMajorityAnswersNoRead) {
   Etcd etcd(3);
   etcd.Start();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "host/arbiter/etcd_cluster.h"
 #include "host/system/clock.h"
 #include "pair/config.h"
 #include "servers.h"
@@ -61,7 +62,7 @@ TEST(Measure, DISABLED_SwapsAsEachMemberFreezes) {
   etcd.Start();
   for (size_t member = 0; member < 3; ++member) {
     Config config = etcd.ConfigFor("pair");
-    std::swap(config.endpoints[member], config.endpoints[Crc32c(AsBytes(config.pair)) % 3]);  // it is asked first
+    while (InOrderOfAsking(config)[0] != config.endpoints[member]) config.pair += "x";
     const auto arbiter = Must(Connect(config));
     pair::Reading reading = Must(arbiter->Read());
     std::this_thread::sleep_for(1s);

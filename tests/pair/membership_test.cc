@@ -48,6 +48,28 @@ TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
   EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
 }
 
+TEST_F(Pair, StandbyLeavesMostReadingToItsPrimary) {
+  a_->requests = b_->requests = 0;
+  Run(20s);
+  EXPECT_EQ(a_->requests, 20);
+  EXPECT_EQ(b_->requests, 4);
+}
+
+TEST_F(Pair, StandbyLooksForItselfOnceItsPrimaryHasLostTheArbiter) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(a_->config.arbiter_poll + 2 * a_->config.arbiter_timeout);
+  EXPECT_EQ(b_->membership.stance().promise, world_.store.record->sequence);
+}
+
+TEST_F(Pair, LonePrimarysRenewalsStandInForItsReads) {
+  TimeTakeover();
+  b_->requests = 0;
+  const uint64_t revision = world_.store.revision;
+  Run(10s);
+  EXPECT_GE(b_->requests, 9);
+  EXPECT_EQ(b_->requests, world_.store.revision - revision);
+}
+
 TEST_F(Pair, LongOutageOfTheArbiterSlowsReadsButNotATakeover) {
   a_->reaches_arbiter = false;
   Run(10s);

@@ -53,6 +53,7 @@ struct Machine {
   Duration disk_delay{};
   FollowerProgress lag;  // only its delay, backlog and snapshot size
   bool proven_stale = false;
+  int requests = 0;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
   Bytes last_heartbeat;
   std::deque<Bytes> on_their_way;
@@ -104,6 +105,7 @@ class Pair : public testing::Test {
     }
     while (self.membership.Step(progress)) continue;
     while (const auto request = self.arbiter.PollRequest()) {
+      ++self.requests;
       if (!self.reaches_arbiter) {
         self.delayed.push_back(*request);
         continue;

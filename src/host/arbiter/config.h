@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace hitless::host::arbiter {
 
@@ -33,6 +34,9 @@ struct Config {
   std::string private_key_file;
   std::string user;
   std::string password;
+
+  // etcd only: how long one member may be silent before the next is asked as well, if longer than the least.
+  Duration patience = 0s;
 };
 
 }  // namespace hitless::host::arbiter

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "host/arbiter/arbiter.h"
 #include "host/system/errors.h"
@@ -39,6 +41,12 @@ struct EtcdCluster::Call {
   void Fail() { Finish(absl::UnavailableError(fmt::format("etcd: {}", fmt::join(failures, "; ")))); }
 };
 
+std::vector<std::string> InOrderOfAsking(const Config& config) {
+  std::vector<std::string> urls = config.endpoints;
+  std::shuffle(urls.begin(), urls.end(), std::mt19937(Crc32c(AsBytes(config.pair))));
+  return urls;
+}
+
 absl::Status EtcdCluster::Check(const Config& config) {
   if (config.endpoints.empty()) return absl::InvalidArgumentError("name at least one of etcd's endpoints");
   for (const std::string& url : config.endpoints) {
@@ -54,16 +62,15 @@ absl::Status EtcdCluster::Check(const Config& config) {
 }
 
 EtcdCluster::EtcdCluster(const Config& config)
-    : login_{config.user, config.password},
-      preferred_(Crc32c(AsBytes(config.pair)) % config.endpoints.size()),  // spreads a fleet over the members
-      loop_(config) {
-  for (const std::string& url : config.endpoints) {
+    : least_patience_(config.patience), login_{config.user, config.password}, loop_(config) {
+  for (const std::string& url : InOrderOfAsking(config)) {
     members_.emplace_back(url.substr(0, url.find_last_not_of('/') + 1), login_, loop_);
   }
 }
 
 void EtcdCluster::Ask(Duration patience, Attempt attempt, EtcdMember::Done done) {
-  const auto call = std::make_shared<Call>(Call{patience, std::move(attempt), std::move(done)});
+  const auto call =
+      std::make_shared<Call>(Call{std::max(patience, least_patience_), std::move(attempt), std::move(done)});
   loop_.After(0s, [this, call] {
     call->first = preferred_;
     TryNext(call);

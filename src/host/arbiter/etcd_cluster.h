@@ -6,6 +6,9 @@
 
 namespace hitless::host::arbiter {
 
+// Each pair has an order of its own. That spreads a fleet over the members, and a lost member's share over the others.
+std::vector<std::string> InOrderOfAsking(const Config& config);
+
 // Asks etcd's members in turn without waiting for any to fail, since a dead machine does not refuse: it says nothing.
 // The first answer wins, and its member is asked first next time.
 class EtcdCluster {
@@ -15,7 +18,8 @@ class EtcdCluster {
   static absl::Status Check(const Config& config);
   explicit EtcdCluster(const Config& config);
 
-  // From any thread. Another member joins in whenever one fails, and up to a majority after each `patience`.
+  // From any thread. Another member joins in whenever one fails, and up to a majority after each `patience`, or the
+  // configuration's if that is longer.
   void Ask(Duration patience, Attempt attempt, EtcdMember::Done done);
   // Soon after the first answer, sends every member `read` now and then, which keeps connections and the token alive.
   void KeepWarm(std::string read);
@@ -27,9 +31,10 @@ class EtcdCluster {
   void OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<nlohmann::json> result);
   void Warm(EtcdMember& member, const std::string& read);
 
+  const Duration least_patience_;
   EtcdLogin login_;
   std::deque<EtcdMember> members_;
-  size_t preferred_;
+  size_t preferred_ = 0;
   std::function<void()> on_first_answer_;
   HttpLoop loop_;  // last, so that its thread ends first
 };

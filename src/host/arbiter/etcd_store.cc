@@ -16,7 +16,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kSwapPatience = 10ms;
+constexpr Duration kSwapPatience = 10ms;  // both at least
 constexpr Duration kReadPatience = 60ms;
 constexpr char kPairs[] = "/hitless/pairs/";
 constexpr std::string_view kRecordSuffix = "/record";

@@ -5,6 +5,13 @@
 #include "host/system/socket.h"
 
 namespace hitless::host {
+namespace {
+
+// When a site fails, etcd is slow from everyone's swaps, and asking a second member makes it slower. A pair that is in
+// no hurry to suspect its mate can afford to wait for the first.
+constexpr int kSuspicionPerPatience = 4;
+
+}  // namespace
 
 arbiter::Config ArbiterPart(const Config& config) {
   const ArbiterConfig& arbiter = config.arbiter;
@@ -14,7 +21,8 @@ arbiter::Config ArbiterPart(const Config& config) {
                           .ca_file = arbiter.certificates.ca_file,
                           .certificate_file = arbiter.certificates.certificate_file,
                           .private_key_file = arbiter.certificates.private_key_file,
-                          .user = arbiter.user};
+                          .user = arbiter.user,
+                          .patience = config.node.pair.suspect_after / kSuspicionPerPatience};
   for (size_t side = 0; side < config.machines.size(); ++side) {
     const Machine& machine = config.machines[side];
     part.machines[side] = {machine.name, SocketAddress(machine.management, config.ports.admin).ToString()};

@@ -15,9 +15,13 @@ def alerts():
     return {rule["alert"]: rule["expr"] for group in groups for rule in group["rules"]}
 
 
-def dashboard_queries():
-    """As Grafana would send them, with every pair chosen."""
+def dashboard_panels():
+    """With their queries as Grafana would send them, with every pair chosen."""
     text = (FOLDER / "dashboard.json").read_text()
     for variable, value in {"$pair": ".+", "$__rate_interval": "1m", "$__range": "1h"}.items():
         text = text.replace(variable, value)
-    return [target["expr"] for panel in json.loads(text)["panels"] for target in panel.get("targets", ())]
+    return json.loads(text)["panels"]
+
+
+def dashboard_targets():
+    return [target for panel in dashboard_panels() for target in panel.get("targets", ())]

@@ -96,7 +96,7 @@ def main(programs):
         prometheus = running.enter_context(Prometheus(folder, network))
         running.callback(prometheus.terminate)
         fired, firing = _watch(drill, prometheus)
-        queries = shipped.dashboard_queries()
+        queries = [target["expr"] for target in shipped.dashboard_targets()]
         blank = [query for query in queries if not prometheus.draws_a_line(query)]
 
     failures = [f"{alert} did not fire." for alert in _MUST_FIRE - fired]

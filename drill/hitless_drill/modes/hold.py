@@ -74,16 +74,24 @@ def _instructions(setting, topology, pair):
     if not setting.sandbox.privileged:
         enter += " -U --preserve-credentials"
     a, b = setting.network.service.values()
+
+    def on(host):
+        return f"{enter} --net={outside}/fd/{host.namespace}"
+
+    ask = "\n".join(
+        f"  {on(host)} {setting.hitless()} status --config {pair.configurations[name]}"
+        for name, host in topology.machines.items()
+    )
     return f"""
 The pair is running, with an echo on SCTP port {addresses.SCTP_PORT} of {a} and {b},
 over UDP port {setting.network.udp_port} and directly over IP. Ctrl-C ends it. In another terminal:
 
 Run a client of your own, on a host with the address {setting.network.visitor}:
-  {enter} --net={outside}/fd/{topology.visitor.namespace} COMMAND
+  {on(topology.visitor)} COMMAND
 Read what comes back: the echo is one loop, so while it waits for room to send to one client, it serves no other.
 
-Ask machine a (or b) how it is, and read its log:
-  {enter} {setting.hitless()} status --config {pair.configurations["a"]}
+Ask a machine how it is, or give it any other command, and read a log:
+{ask}
   {enter} tail -f {setting.log("a")}
 
 Strike a fault. Without the number of seconds it lasts for ever:

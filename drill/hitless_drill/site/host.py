@@ -106,7 +106,9 @@ class Host:
 
     def _renew_namespace(self):
         """Addresses, sockets, rules and filters stay behind. The switch's ends of the cables never notice."""
-        old, self.namespace = self.namespace, _new_namespace()
+        old, new = os.dup(self.namespace), _new_namespace()
+        os.dup2(new, self.namespace, inheritable=False)  # Under the same number, which --hold has told its user.
+        os.close(new)
         with _entered(old):
             linux.ip(*(f"link set {port.interface} netns {self.namespace_path}" for port in self.ports))
         os.close(old)

@@ -11,6 +11,7 @@ come first.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
+- [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it.
 - [salvage](salvage.md): Two copies of a lost lineage, and the one rule that keeps their messages in order.
 - [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.

@@ -43,13 +43,7 @@ the close and the capture shows the peer's own completion. It still counts a res
 ## Not mended
 
 Of 200 new workloads on the mended code, 197 passed. The other three had duplicates, of 1, 2 and 7 messages. We did not trace them, and
-take them for the first item.
+take them for a stale copy that repeats messages, which [is mended since](spent-copies.md). So is the stale twin above, which the record now deposes.
 
-- **A stale copy repeats messages.** A standby is paused or cut off, and dropped. The primary's twin goes on committing. Then the primary is
-  wiped, or stays away past `failover.afresh_after_ms`. The standby hands over, flagged as maybe seen, what was uncommitted when it
-  was dropped. Three workloads made for it repeated 2, 4 and 7 messages, and the judge fails them. Neither the library nor a twin can know
-  better: the checkpoint, like any list of ids that it might hold, is as stale as the copy. Withholding them would lose SACKed messages
-  that we hold, whenever the dead twin had *not* got that far. The primary could note at the arbiter when its mate's copy is spent, which
-  would narrow the window to one swap. We have not built that.
 - Only the primary that started afresh aborts its first dials. A successor that takes over before they are up does not, nor does a
   pair whose arbiter was wiped too. A usrsctp peer that they restart cannot be steered.

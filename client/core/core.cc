@@ -81,6 +81,7 @@ void Core::OnFrame(Instant now, size_t endpoint, const RawRecord& record) {
 }
 
 Instant Core::Flush(Instant now) {
+  if (current_ && IsNamedAsDeposed()) StepDown(now);
   FollowLineages(now);
   if (current_) BreakDeadlock(now);
   if (current_) current_->Flush(now, links_, instance_);
@@ -88,6 +89,14 @@ Instant Core::Flush(Instant now) {
   Instant deadline = kNever;
   for (Link& link : links_) deadline = std::min(deadline, link.Flush(now, instance_));
   return deadline;
+}
+
+// The node that deposed us may be gone, and with it all trace of what our successor has committed.
+bool Core::IsNamedAsDeposed() const {
+  return std::any_of(links_.begin(), links_.end(), [&](const Link& link) {
+    const std::vector<mailbox::InstanceId>& deposed = link.role().deposed;
+    return std::find(deposed.begin(), deposed.end(), instance_) != deposed.end();
+  });
 }
 
 void Core::FollowLineages(Instant now) {

@@ -33,6 +33,7 @@ class Core {
  private:
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void Refuse(size_t endpoint, const std::string& reason);
+  bool IsNamedAsDeposed() const;
   void FollowLineages(Instant now);
   void BreakDeadlock(Instant now);
   const Link* FindAlive(Instant now, frame::Standing standing) const;

@@ -8,6 +8,10 @@ bool AllHaveShown(Instant now, std::span<const Link> links) {
   });
 }
 
+void History::Hear(const frame::Role& role) {
+  if (!last_commit_ && !role.holes.spent && role.holes.through != DeliveryNumber{}) last_commit_ = role.holes.after;
+}
+
 DeliveryNumber History::Open(const Link& link) {
   link_ = &link;
   role_ = link.role();
@@ -43,7 +47,12 @@ void History::Compare(Instant now, std::span<const Link> links, Epoch owned_in) 
       !bettered && !passed_over_.contains(copy()) && (skipping == kUnlessBettered || (skipping == kIfAlone && alone));
 }
 
+void History::OnOwned() {
+  if (!last_commit_ && !role_.holes.spent) last_commit_ = DeliveryNumber{};  // We read on from its last commit.
+}
+
 bool History::OnCommitted(DeliveryNumber committed) {
+  if (IsInDoubt(role_)) return false;  // It may count what another instance had to pass over.
   if (salvaged()) {
     if (committed <= last_doubtful_[copy()]) return false;  // by ourselves
     committed = std::min(committed <= role_.holes.through ? role_.holes.after : committed, *role_.last_genuine);
@@ -77,10 +86,15 @@ Worth History::Weigh(DeliveryNumber number) {
 
 bool History::Admits(DeliveryNumber number, Worth worth, AssociationId association) {
   if (worth == Worth::kRepeated || (worth == Worth::kDoubtful && !last_word_)) return false;
+  if (IsSpent(number)) return false;
   if (MaySkip(number)) skipped_by_.try_emplace(association, copy());
   if (skipped_by_.empty()) return true;
   const auto skipped = skipped_by_.find(association);
   return skipped == skipped_by_.end() || skipped->second == copy();
+}
+
+bool History::IsSpent(DeliveryNumber number) const {
+  return role_.holes.spent && number <= last_commit_.value_or(*role_.holes.spent);
 }
 
 bool History::MaySkip(DeliveryNumber number) const {

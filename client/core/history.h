@@ -25,13 +25,18 @@ enum class Worth {
 class History {
  public:
   // Whether the node's copy lacks deliveries that we have not had.
-  bool FacesHole(const frame::Role& role) const { return reached_ < role.holes.through; }
+  // What may have been committed elsewhere is as good as missing.
+  bool FacesHole(const frame::Role& role) const { return reached_ < role.holes.through || IsInDoubt(role); }
+  // A node offers a copy. It may tell where the mailbox stood in the end.
+  void Hear(const frame::Role& role);
 
   // Begins to read the copy at `link`, and returns the number to read on from.
   DeliveryNumber Open(const Link& link);
   // Decides from what every node says whether that copy has the last word. `owned_in` is the latest epoch that has
   // answered an Attach: one that was only announced may have left no state.
   void Compare(Instant now, std::span<const Link> links, Epoch owned_in);
+  // The copy's mailbox is ours.
+  void OnOwned();
   // The copy's mailbox is committed up to here. Returns whether that takes in deliveries that we were never given.
   bool OnCommitted(DeliveryNumber committed);
 
@@ -46,6 +51,9 @@ class History {
 
   Copy copy() const { return {link_, role_.epoch, role_.last_genuine}; }
   bool salvaged() const { return role_.last_genuine.has_value(); }
+  // Whether the copy has deliveries of which we cannot tell whether an earlier instance has committed them.
+  bool IsInDoubt(const frame::Role& role) const { return role.holes.spent && !last_commit_; }
+  bool IsSpent(DeliveryNumber number) const;
   bool MaySkip(DeliveryNumber number) const;
   void Reach(DeliveryNumber number);
 
@@ -55,6 +63,8 @@ class History {
   std::optional<Epoch> unsettled_epoch_;  // of the store that the later ones came from
   DeliveryNumber last_served_;            // the last that a serving node gave us
   Epoch served_in_;
+  // Once a copy that was not outrun has shown it: the last commit that is not our own.
+  std::optional<DeliveryNumber> last_commit_;
   bool rewound_ = false;  // so that anything may now come again
   absl::flat_hash_map<AssociationId, Copy> skipped_by_;
   // By copy, of which an epoch has two at most.

@@ -64,7 +64,9 @@ Link* Session::Choose(Instant now, std::span<Link> links) {
   const auto rank = [&](const Link& link) { return std::pair(Extent(link.role()), IsOn(link)); };
   Link* best = nullptr;
   for (Link& link : links) {
-    if (link.Offers(lineage_) && (!best || rank(link) > rank(*best))) best = &link;
+    if (!link.Offers(lineage_)) continue;
+    history_.Hear(link.role());
+    if (!best || rank(link) > rank(*best)) best = &link;
   }
   // What the best copy lacks may be in the other, which must then come first.
   for (Link& link : links) {
@@ -158,6 +160,7 @@ void Session::OnAttached(const frame::Attached& attached) {
   attached_ = true;
   maybe_seen_ = attached.maybe_seen;
   send_memory_ = attached.send_memory;
+  history_.OnOwned();
   const bool commits_are_news = is_candidate() && history_.OnCommitted(attached.committed);
   if (is_candidate() && attached.committed > cursor_.received()) cursor_.MoveTo(attached.committed, inbox_.pushed());
 

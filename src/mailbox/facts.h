@@ -83,6 +83,12 @@ struct Returned {
   }
 };
 
+struct SpentElsewhere {
+  std::string application;
+  DeliveryNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through); }
+};
+
 // The state is stale or incomplete: skips the deliveries that are missing and flags the rest as maybe seen. It must
 // come before the associations are closed.
 struct Salvaged {
@@ -90,8 +96,9 @@ struct Salvaged {
   bool own = false;         // this node made the state, as primary
   bool shared = false;      // the arbiter has shown that the mate may have more of it
   bool superseded = false;  // and that the lineage went on without it
+  std::vector<SpentElsewhere> spent;
   static void Fields(auto& self, auto&& visit) {
-    visit(Appended(self.own), Appended(self.shared), Appended(self.superseded));
+    visit(Appended(self.own), Appended(self.shared), Appended(self.superseded), Appended(self.spent));
   }
 };
 

@@ -26,10 +26,13 @@ struct Holes {
   // The last delivery that the store remembered offering. An application that has had more had it from a history that
   // the store has forgotten, and whose numbers it may have used again.
   std::optional<DeliveryNumber> offered;
+  // The mate went on without this store, and the deliveries up to here may have been committed there.
+  std::optional<DeliveryNumber> spent;
 
   friend bool operator==(const Holes&, const Holes&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.after, self.through, self.settled, self.tail_may_skip, self.skipping, Appended(self.offered));
+    visit(self.after, self.through, self.settled, self.tail_may_skip, self.skipping, Appended(self.offered),
+          Appended(self.spent));
   }
 };
 

@@ -53,6 +53,13 @@ void Mailbox::Distrust(const Salvaged& salvaged) {
   if (salvaged.superseded) holes.skipping = Skipping::kNever;
 }
 
+// What waited behind a hole here had other numbers there, all of them past our last.
+void Mailbox::NoteSpent(DeliveryNumber through) {
+  if (through <= position_.committed) return;
+  if (through > position_.last_genuine) through = {UINT64_MAX};
+  position_.holes.spent = std::max(position_.holes.spent.value_or(through), through);
+}
+
 bool Mailbox::HasNoticeAfter(DeliveryNumber number) const {
   const auto count = static_cast<ptrdiff_t>(position_.last - std::max(number, before_first()));
   return std::any_of(deliveries_.end() - count, deliveries_.end(), std::mem_fn(&Delivery::is_notice));

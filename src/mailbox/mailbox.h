@@ -26,6 +26,7 @@ class Mailbox {
   void Claim(InstanceId owner);
   void SkipMissing();
   void Distrust(const Salvaged& salvaged);  // it may be behind what its application has seen
+  void NoteSpent(DeliveryNumber through);
   [[nodiscard]] bool Offer(DeliveryNumber through, const std::optional<Settled>& settled);
   [[nodiscard]] bool CountRequests(RequestNumber through);
   [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);

@@ -114,9 +114,10 @@ struct Role {
   DeliveryNumber last_inherited;               // later deliveries were made in this epoch
   std::optional<DeliveryNumber> last_genuine;  // only from a salvaged store: see Position
   Holes holes;
+  std::vector<InstanceId> deposed;  // in earlier terms, by either node; they may not have heard so
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.standing, self.lineage, self.epoch, self.last_inherited, self.last_genuine,
-          Appended(self.holes));
+          Appended(self.holes), Appended(self.deposed));
   }
 };
 

@@ -30,6 +30,7 @@ struct Service {
   // Set if the state is from a journal, which may have forgotten offering what it holds, or sending to associations
   // before this.
   std::optional<AssociationId> first_since_journal;
+  std::vector<InstanceId> deposed;  // as the arbiter's record has them
 };
 
 }  // namespace hitless::mailbox

@@ -48,6 +48,9 @@ bool Store::Change(const Salvaged& fact) {
     if (!salvaged_) mailbox.Distrust(fact);
     mailbox.SkipMissing();
   }
+  for (const auto& [application, through] : fact.spent) {
+    if (Find(application)) Open(application).NoteSpent(through);
+  }
   salvaged_ = true;
   return true;
 }

@@ -3,6 +3,7 @@
 #include "node/primary.h"
 #include "node/recovery.h"
 #include "node/retiree.h"
+#include "node/spent.h"
 #include "node/standby.h"
 
 namespace hitless::node {
@@ -139,6 +140,8 @@ pair::Progress Node::Progress() const {
   progress.whole = replica_->whole;
   progress.drained = retiree_ && retiree_->drained();
   progress.proven_stale = server_.saw_later_state() || (primary_ && primary_->engine().condemned());
+  FillIn(progress, replica_->mailboxes);
+  progress.deposed = server_.deposed();
   return progress;
 }
 

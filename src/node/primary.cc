@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "node/spent.h"
 #include "sctp/addresses.h"
 #include "wire/packet.h"
 
@@ -73,7 +74,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
 
 mailbox::Service Primary::service() {
   return {term_.lineage, term_.epoch, log_.replica().mailboxes, log_.replica().associations,
-          log_,          &*engine_,   first_since_journal_};
+          log_,          &*engine_,   first_since_journal_,     DeposedIn(term_)};
 }
 
 void Primary::OnPacket(const sctp::Datagram& datagram) {
@@ -255,7 +256,7 @@ bool Primary::Release() {
   const Instant now = context_.watch.now();
   const bool leased = context_.membership.fence() >= now + context_.config.pair.suspect_after / 8;
   context_.counters.lease_lapses += std::exchange(leased_, leased) && !leased;
-  if (!leased) return false;
+  if (!leased || rules().awaits_record()) return false;
 
   const LogIndex committed = Committed();
   const auto waited = gate_.Release(committed, now,

@@ -1,6 +1,7 @@
 #include "node/retiree.h"
 
 #include "base/overloaded.h"
+#include "node/spent.h"
 
 namespace hitless::node {
 
@@ -10,7 +11,8 @@ Retiree::Retiree(Context& context, Replica& replica) : context_(context), log_(r
                              "This node's state may be old or incomplete, so it resumes no association. Applications "
                              "get what it has, and are told that messages may be missing.");
   const pair::Provenance& provenance = context_.membership.provenance();
-  log_.Record(mailbox::Salvaged{provenance.own, provenance.shared, provenance.superseded});
+  log_.Record(mailbox::Salvaged{provenance.own, provenance.shared, provenance.superseded,
+                                SpentIn(replica.mailboxes, provenance.outrun_by)});
 }
 
 std::optional<mailbox::Service> Retiree::Prepare() {
@@ -23,7 +25,8 @@ std::optional<mailbox::Service> Retiree::Prepare() {
   const pair::Record& term = context_.membership.term();
   journal_.emplace(context_, log_, replication::JournalName{pair::kUnnamedJournal, term.lineage, term.epoch},
                    replication::Position{});
-  return mailbox::Service{term.lineage, term.epoch, replica.mailboxes, replica.associations, log_, nullptr};
+  return mailbox::Service{term.lineage, term.epoch, replica.mailboxes, replica.associations,
+                          log_,         nullptr,    std::nullopt,      DeposedIn(context_.arbiter.record())};
 }
 
 Instant Retiree::EndTurn() {

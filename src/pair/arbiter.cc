@@ -93,7 +93,8 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
   if (Continues(reading, request)) {
     if (!record() || (reading.record && reading.record->sequence > sequence())) Accept(reading);
     if (reading == trusted_) {
-      trusted_ = reading;  // The mate's word for it lacks `last_takeover`.
+      trusted_ = reading;
+      hearsay_ = false;
       stray_.reset();
       confirmed_at_ = std::max(confirmed_at_, request.asked_at);
     }
@@ -113,7 +114,13 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
 void Arbiter::OnLateReply(const ArbiterReply& reply) {
   if (!reply.reading || !reply.reading->record || !record() || stray_) return;
   const Reading& reading = *reply.reading;
-  if (reading.arbiter == trusted_.arbiter && reading.record->arbiter == reading.arbiter) Learn(reading);
+  if (reading.arbiter == trusted_.arbiter && reading.record->arbiter == reading.arbiter && IsLater(reading)) {
+    Accept(reading);
+  }
+}
+
+bool Arbiter::IsLater(const Reading& reading) const {
+  return reading.record->lineage.realm == record()->lineage.realm && reading.record->sequence > sequence();
 }
 
 bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
@@ -128,21 +135,23 @@ bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
 }
 
 void Arbiter::Learn(const Reading& reading) {
-  if (!reading.record) return;
-  if (!record()) {
+  if (!reading.record || (record() && !IsLater(reading))) return;
+  Reading completed = reading;
+  if (record()) {
+    completed.record->last_takeover = std::max(record()->last_takeover, reading.record->last_takeover);
+    completed.record->spent = record()->spent;
+    if (reading.record->standby) completed.record->spent.leads.clear();
+  } else {
     confirmed_at_ = kLongAgo;  // All that the arbiter has confirmed is that it holds none.
-    return Accept(reading);
   }
-  const bool same_realm = reading.record->lineage.realm == record()->lineage.realm;
-  if (!same_realm || reading.record->sequence <= sequence()) return;
-  const Epoch last_takeover = std::max(record()->last_takeover, reading.record->last_takeover);
-  Accept(reading);
-  trusted_.record->last_takeover = last_takeover;
+  Accept(completed);
+  hearsay_ = true;
 }
 
 void Arbiter::Accept(const Reading& reading) {
   if (reading == trusted_) return;
   trusted_ = reading;
+  hearsay_ = false;
   changed_at_ = watch_.awake();
   unsettled_.clear();
   stray_.reset();

@@ -38,6 +38,8 @@ class Arbiter {
   const Reading& reading() const { return trusted_; }
   const std::optional<Record>& record() const { return trusted_.record; }
   Duration unchanged_for() const { return watch_.AwakeSince(changed_at_); }
+  // We have record() only on the mate's word, which lacks what the arbiter alone keeps.
+  bool hearsay() const { return hearsay_; }
   // When the latest request was made that found the arbiter holding record().
   Instant confirmed_at() const { return confirmed_at_; }
 
@@ -63,6 +65,7 @@ class Arbiter {
   void Expire(std::optional<Pending>& pending);
   void NoteFailure();
   void OnLateReply(const ArbiterReply& reply);
+  bool IsLater(const Reading& reading) const;
   bool Continues(const Reading& reading, const Pending& request) const;
   uint64_t sequence() const { return record() ? record()->sequence : 0; }
 
@@ -71,6 +74,7 @@ class Arbiter {
   Random& random_;
 
   Reading trusted_;
+  bool hearsay_ = false;
   std::optional<Reading> stray_;
   std::vector<Record> unsettled_;
   Instant changed_at_ = kLongAgo;

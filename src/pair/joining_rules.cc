@@ -8,7 +8,17 @@ constexpr Duration kCourtesy = 1500ms;
 
 bool NamesJournal(const Record& record, const Remains& remains) {
   return remains.sound && remains.mark.id != kUnnamedJournal && remains.lineage == record.lineage &&
-         remains.mark.id == record.journal.id && remains.mark.position >= record.journal.position;
+         remains.mark.Reaches(record.journal);
+}
+
+// A journal is left behind too if it is old, or is one whose removal a power loss undid.
+std::optional<Lead> FindLeadOver(const Remains& remains, Side side, const Record& record) {
+  const Lead* const lead = record.spent.Find(remains.lineage);
+  if (lead && lead->side == Other(side)) return *lead;
+  const bool lasts = record.lineage == remains.lineage;
+  if (remains.mark.id == kUnnamedJournal || (!lasts && !lead)) return std::nullopt;
+  if (remains.mark.Reaches(lasts ? record.journal : lead->journal)) return std::nullopt;
+  return Lead{remains.lineage};
 }
 
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
@@ -42,6 +52,7 @@ bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& 
 }
 
 void Appraise(Remains& remains, Side side, const Record& record) {
+  if (auto lead = FindLeadOver(remains, side, record)) remains.provenance.outrun_by = std::move(lead);
   if (record.lineage.realm != remains.lineage.realm || record.epoch < remains.epoch) return;
   const bool continues = record.lineage == remains.lineage;
   const bool mate_went_on = record.last_takeover > remains.epoch ||
@@ -60,7 +71,8 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
   if (const std::optional<Record>& record = arbiter.record()) {
     // The record must be the arbiter's own word of late before it costs us a journal, or ends a lineage. After a
     // pause, the mate's heartbeats are as old as the record.
-    const bool confirmed = config.single || (!arbiter.lost() && arbiter.confirmed_at() >= joined_at);
+    const bool confirmed =
+        config.single || (!arbiter.lost() && !arbiter.hearsay() && arbiter.confirmed_at() >= joined_at);
     if (remains && !confirmed) return Prospect::kWait;
     if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSalvage;
     if (mate.IsAliveAs(record->primary.incarnation)) {

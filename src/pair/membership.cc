@@ -34,13 +34,13 @@ bool Membership::Step(const Progress& progress) {
   WeighStrayArbiter();
   switch (role_) {
     case Role::kJoining:
-      StepJoining();
+      StepJoining(progress);
       break;
     case Role::kCatchingUp:
       StepCatchingUp(progress);
       break;
     case Role::kStandby:
-      StepStandby();
+      StepStandby(progress);
       break;
     case Role::kPrimary:
       StepPrimary(progress);
@@ -115,12 +115,12 @@ void Membership::ConsiderPromise() {
                      "Both nodes have lost the arbiter. This one will not promote meanwhile.");
 }
 
-void Membership::StepJoining() {
+void Membership::StepJoining(const Progress& progress) {
   if (is_named_primary()) return Become(Role::kPrimary);
   if (remains_ && record()) Appraise(*remains_, context_.config.side, *record());
   switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
     case Prospect::kWait:
-      if (context_.arbiter.confirmed_at() < joined_at_) context_.arbiter.ReadSoon();
+      if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();
       return;
     case Prospect::kFollow:
       return Become(Role::kCatchingUp);
@@ -130,10 +130,10 @@ void Membership::StepJoining() {
     case Prospect::kEnd:
       return context_.arbiter.Swap(Successor(Reason::kEnded));
     case Prospect::kResume:
-      context_.arbiter.Swap(Successor(Reason::kResumed));
+      Claim(Reason::kResumed, progress);
       break;
     case Prospect::kFound:
-      context_.arbiter.Swap(Successor(record() ? Reason::kAfresh : Reason::kFirstStart));
+      Claim(record() ? Reason::kAfresh : Reason::kFirstStart, progress);
       break;
   }
   if (is_named_primary()) Become(Role::kPrimary);
@@ -152,7 +152,7 @@ void Membership::StepCatchingUp(const Progress& progress) {
   if (context_.arbiter.confirmed_at() > last_swap_settled_at) leave();
 }
 
-void Membership::StepStandby() {
+void Membership::StepStandby(const Progress& progress) {
   if (corrupt_) return Rejoin();
   if (is_named_primary()) {
     // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
@@ -164,7 +164,7 @@ void Membership::StepStandby() {
   }
   if (!is_named_standby()) return StepAside();
   if (!SuspectsPrimary()) return;
-  if (!has_promised()) return context_.arbiter.Swap(Successor(Reason::kTakeover));
+  if (!has_promised()) return Claim(Reason::kTakeover, progress);
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
   if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for()))
@@ -240,6 +240,7 @@ Record Membership::Successor(Reason reason) {
   Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(context_.random.Next())}});
   const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
   const bool follows_end = next.reason == Reason::kEnded;  // which has named the next lineage already
+  if (founds && !follows_end && record()) next.spent.NoteEnd(next.lineage, next.journal);
   next.epoch = next.epoch.next();
   next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
@@ -248,6 +249,13 @@ Record Membership::Successor(Reason reason) {
   if (reason != Reason::kResumed) next.journal = {.id = context_.random.Next()};
   if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
   return next;
+}
+
+// The same swap says that we go on alone, so that our first output needs no other.
+void Membership::Claim(Reason reason, const Progress& progress) {
+  Record next = Successor(reason);
+  next.spent.RunAhead(next.lineage, context_.config.side, progress.mailboxes, context_.config.least_spent_step);
+  context_.arbiter.Swap(next);
 }
 
 bool Membership::SuspectsPrimary() const {

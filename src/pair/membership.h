@@ -56,9 +56,9 @@ class Membership {
   void WeighStrayArbiter();
   bool NobodyCanRestore() const;
   void ConsiderPromise();
-  void StepJoining();
+  void StepJoining(const Progress& progress);
   void StepCatchingUp(const Progress& progress);
-  void StepStandby();
+  void StepStandby(const Progress& progress);
   void StepPrimary(const Progress& progress);
   void StepRetired(const Progress& progress);
 
@@ -67,6 +67,7 @@ class Membership {
   void StepAside();
   void Retire(bool salvaging);
   Record Successor(Reason reason);
+  void Claim(Reason reason, const Progress& progress);
   bool SuspectsPrimary() const;
   bool GrantsLease() const;
 

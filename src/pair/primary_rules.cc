@@ -38,7 +38,9 @@ void PrimaryRules::Step(const Progress& progress) {
   WatchJournal(progress.journal);
   if (!mate_in_doubt() && !journal_troubled_) unhindered_at_ = context_.watch.awake();
   if (!has_standby() || context_.watch.AwakeSince(switchover_asked_at_) > kSwitchoverPatience) switchover_.reset();
-  if (!context_.config.single) WriteRecord(progress);
+  if (context_.config.single) return;
+  WatchSpent(progress);
+  WriteRecord(progress);
 }
 
 // Admission, step one: once a follower has the snapshot and keeps up, gate output on it.
@@ -172,6 +174,18 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
   }
 }
 
+// Without the arbiter, service goes on: only a third failure would make anything of it.
+void PrimaryRules::WatchSpent(const Progress& progress) {
+  const bool covered = has_standby() || record().spent.Covers(record().lineage, context_.config.side,
+                                                              progress.mailboxes, progress.deposed);
+  if (!covered && !ahead_of_record_ && context_.arbiter.lost()) {
+    context_.log.Write(Severity::kWarning, "ahead_of_record",
+                       "Going on without the mate or the arbiter. If this disk is lost too, messages may come twice.");
+  }
+  ahead_of_record_ = !covered && (ahead_of_record_ || context_.arbiter.lost());
+  awaits_record_ = !covered && !ahead_of_record_;
+}
+
 std::optional<uint64_t> PrimaryRules::journal() const {
   const bool needed = context_.config.journal_always || (!context_.config.single && !has_standby());
   const bool resting = can_spare_journal() && context_.watch.awake() < journal_rests_until_;
@@ -185,6 +199,11 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   // Admission, steps two and three: once it holds all that was released before the gating began, swap it in.
   if (gating_ && trouble_ == Trouble::kNone && (admitted_ || progress.follower->holds_released)) {
     desired.standby = Member{Other(context_.config.side), *gating_};
+    desired.spent.leads.clear();
+  } else {
+    desired.spent.RunAhead(record().lineage, context_.config.side, progress.mailboxes,
+                           context_.config.least_spent_step);
+    desired.spent.NoteDeposed(progress.deposed);
   }
   if (switchover_ && desired.standby && !journal_troubled_) {
     return {.epoch = record().epoch.next(),
@@ -193,7 +212,8 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .standby = record().primary,
             .journal = {next_journal_id_},
             .reason = *switchover_,
-            .last_takeover = record().last_takeover};
+            .last_takeover = record().last_takeover,
+            .spent = desired.spent};
   }
   // A journal is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !admitted_ && !context_.config.journal_always;
@@ -208,7 +228,8 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
     return;
   }
   // Even the same record again settles an admission that may be on its way.
-  if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
+  const bool has_news = desired != record() || (!desired.standby && desired.spent != record().spent);
+  if (!has_news && !mate_in_doubt() && !IsRenewalDue()) return;
   // With the arbiter away, a swap that names the standby would only spoil the promise.
   if (desired.standby && context_.arbiter.lost()) return;
   if (progress.journal && progress.journal->durable.id == desired.journal.id) {

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/names.h"
+#include "pair/spent.h"
 
 namespace hitless::pair {
 
@@ -16,18 +17,6 @@ struct Member {
 
   friend bool operator==(const Member&, const Member&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.side, self.incarnation); }
-};
-
-// The id of a journal that is only for handing over, and can never be resumed from.
-inline constexpr uint64_t kUnnamedJournal = 0;
-
-// The one journal that a restarted primary may resume from, and how far it is known to reach.
-struct JournalMark {
-  uint64_t id = 0;
-  uint64_t position = 0;
-
-  friend bool operator==(const JournalMark&, const JournalMark&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.id, self.position); }
 };
 
 // Why the epoch began. kEnded has no primary: it closes the former lineage, so that what is left can be handed over.
@@ -43,9 +32,11 @@ struct Record {
   std::optional<Member> standby;  // holds every fact that the primary has revealed
   JournalMark journal;
   Reason reason = Reason::kFirstStart;
-  // The latest epoch that began with a takeover, in any lineage of the realm, as far as the writer knew. Only the
-  // arbiter keeps it: an earlier version's heartbeats have no room for it, so it is no part of what two nodes compare.
+
+  // Only the arbiter keeps the rest. Heartbeats have no room for it, so it is no part of what two nodes compare.
+  // The latest epoch that began with a takeover, in any lineage of the realm, as far as the writer knew.
   Epoch last_takeover;
+  Spent spent;
 
   friend bool operator==(const Record& a, const Record& b) {
     const auto compared = [](const Record& r) {

@@ -45,6 +45,16 @@ TEST_P(ArbiterTest, SwapLandsOnlyOnTheRevisionThatItExpects) {
   EXPECT_FALSE(Must(Client("pair-2")->Read()).record);
 }
 
+TEST_P(ArbiterTest, KeepsTheFullestAccountOfWhatIsSpent) {
+  using pair::Spent;
+  constexpr uint64_t kLarge = 1'000'000'000'000;
+  pair::Record record = RecordOfEpoch(1);
+  const std::vector<pair::Horizon> horizons(Spent::kMaxHorizons, {{UINT32_MAX}, kLarge, kLarge + 1});
+  record.spent.leads.assign(Spent::kMaxLeads, {{UINT32_MAX, {9}}, Side::kB, horizons, {UINT64_MAX, kLarge}});
+  record.spent.deposed.assign(Spent::kMaxDeposed, UINT64_MAX);
+  EXPECT_EQ(Must(TrySwap(*arbiter_, empty_, record)).record->spent, record.spent);
+}
+
 TEST_P(ArbiterTest, RacingSwapsHaveOneWinnerEach) {
   constexpr int kRounds = 25;
   Swap(empty_, 0);

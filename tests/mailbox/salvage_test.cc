@@ -6,9 +6,9 @@
 namespace hitless::mailbox::testing {
 namespace {
 
-constexpr Salvaged kLonePrimary{.own = true};
-constexpr Salvaged kStandby{.own = false};
-constexpr Salvaged kDeposedPrimary{.own = true, .shared = true, .superseded = true};
+const Salvaged kLonePrimary{.own = true};
+const Salvaged kStandby{.own = false};
+const Salvaged kDeposedPrimary{.own = true, .shared = true, .superseded = true};
 
 // One association, whose Up the application has committed. Then both machines fall silent.
 class Salvage : public Site {
@@ -72,6 +72,80 @@ class Salvage : public Site {
   Application* application;
   Replica state;
 };
+
+// The standby was dropped with three messages, and the record says that the first two may be committed.
+class OutrunStandby : public Salvage {
+ protected:
+  OutrunStandby() {
+    for (const auto* message : {"#1", "#2", "#3"}) state.Arrive(id, message);
+    stale = state.log;
+    salvaged.spent = {{"app", {state.mailboxes.PositionOf("app").last.value - 1}}};
+  }
+
+  void ReplaceTheApplication() {
+    Kill(*application);
+    application = &Start();
+  }
+
+  void CommitTheFirst() {
+    const DeliveryNumber first = state.mailboxes.PositionOf("app").committed.next();
+    state.Record(Offered{"app", first});
+    state.Record(Committed{"app", first});
+  }
+
+  void PrimaryComesBackEmpty() {
+    Reboot(0);
+    a().Serve(now, kSecond, kSecond.first_epoch);
+  }
+
+  Bytes stale;
+  Salvaged salvaged;
+};
+
+TEST_F(OutrunStandby, NewInstanceGetsOnlyWhatNobodyCanHaveCommitted) {
+  ReplaceTheApplication();
+  PrimaryComesBackEmpty();
+  ComeBack(1, stale, salvaged);
+  EXPECT_THAT(Messages(), ElementsAre("#3"));
+}
+
+TEST_F(OutrunStandby, BacklogThatNobodyReadDoesNotWaitForThePrimary) {
+  ReplaceTheApplication();
+  salvaged.spent.front().through = state.mailboxes.PositionOf("app").committed;
+  ComeBack(1, stale, salvaged);
+  EXPECT_THAT(Messages(), ElementsAre("#1", "#2", "#3"));
+}
+
+TEST_F(OutrunStandby, OwnerThatSurvivedKnowsBetterAndGetsEverything) {
+  ComeBack(1, stale, salvaged);
+  EXPECT_THAT(Messages(), ElementsAre("#1", "#2", "#3"));
+}
+
+TEST_F(OutrunStandby, NothingIsLostIfThePrimaryWasOnlyAway) {
+  ReplaceTheApplication();
+  ComeBack(1, stale, salvaged);
+  EXPECT_THAT(Messages(), IsEmpty());
+  CommitTheFirst();
+  ComeBack(0, state.log, kLonePrimary);
+  EXPECT_THAT(Messages(), ElementsAre("#2", "#3"));
+}
+
+TEST_F(OutrunStandby, JournalThatWasStillFillingSaysWhereToReadItFrom) {
+  ReplaceTheApplication();
+  CommitTheFirst();
+  ComeBack(0, JournalStillFilling(), kLonePrimary);
+  ComeBack(1, stale, salvaged);
+  EXPECT_THAT(Messages(), ElementsAre("#2", "#3"));
+}
+
+TEST_F(OutrunStandby, WhatWaitedBehindAHoleIsSpentWithTheLastDelivery) {
+  ReplaceTheApplication();
+  state.ArriveBehindHole(id, "#5");
+  salvaged.spent.front().through.value += 2;
+  PrimaryComesBackEmpty();
+  ComeBack(1, state.log, salvaged);
+  EXPECT_THAT(Messages(), IsEmpty());
+}
 
 TEST_F(Salvage, DeposedPrimarysTailNeverOvertakesWhatItsSuccessorAcknowledged) {
   state.Arrive(id, "#1");

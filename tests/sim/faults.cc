@@ -60,6 +60,9 @@ void Faults::DamageDisk(Machine& machine) {
   if (!damaged) return;
   Announce(fault, &machine);
   site_.copies.BeforeDiskDamage(machine);
+  // Only a journal that falls short of the mark in its own lineage's record can be known to lack commits.
+  const bool known_to_be_old = fault == "journal old" && !site_.circumstances.lineage_ended;
+  site_.circumstances.commits_may_be_forgotten |= !damaged->empty() && !known_to_be_old;
   machine.disk.Replace(std::move(*damaged));
 }
 
@@ -83,6 +86,7 @@ void Faults::RollBack() {
   if (!primary->gateway()) {
     site_.circumstances.forgotten_from = copied_at;
     site_.circumstances.forgotten_until = run_.now();
+    site_.circumstances.commits_may_be_forgotten = true;
     site_.copies.BeforeDiskDamage(*primary);
     primary->disk.Replace(copy);
   }
@@ -204,6 +208,7 @@ void Faults::ResetArbiter(Machine&) {
   const bool wipe = dice_.Percent(50);
   Announce(wipe ? "arbiter wiped" : "arbiter restored");
   ++site_.circumstances.arbiter_resets;
+  site_.circumstances.commits_may_be_forgotten = true;
   wipe ? site_.arbiter.Wipe() : site_.arbiter.RestoreBackup();
 }
 

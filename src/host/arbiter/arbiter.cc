@@ -52,9 +52,11 @@ class JsonArbiter : public Arbiter {
 
  private:
   Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
-    Swap swap{expected.arbiter, expected.revision, ToJson({record, machines_, std::chrono::system_clock::now()})};
+    NamedRecord named{record, machines_, std::chrono::system_clock::now()};
+    Swap swap{expected.arbiter, expected.revision, ToJson(named)};
     if (!expected.record || expected.record->epoch != record.epoch) {
-      swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), swap.record};
+      named.record.spent = {};  // The history has no use for it, and a datagram no room for two.
+      swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), ToJson(named)};
     }
     return swap;
   }

@@ -20,6 +20,10 @@ struct Circumstances {
   // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
   bool lineage_ended = false;
 
+  // A disk was damaged, or the arbiter could not keep what a lone primary had committed. Nothing else excuses
+  // consuming a message again after a confirmed commit.
+  bool commits_may_be_forgotten = false;
+
   // For about as long as the library waits, a primary has served a lineage that was given up: it had not heard so, or
   // the arbiter had forgotten.
   bool lineage_outlived_its_end = false;

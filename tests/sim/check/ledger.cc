@@ -95,6 +95,11 @@ TransactionNumber Ledger::Propose(TransactionNumber parent, std::vector<client::
   return number;
 }
 
+void Ledger::OnConfirmed(TransactionNumber number) {
+  transactions_[number].confirmed = true;
+  OnAccepted(number);
+}
+
 void Ledger::OnAccepted(TransactionNumber number) {
   transactions_[number].accepted = true;
   OnReal(number);
@@ -138,6 +143,11 @@ void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occa
   entry.arrived = true;
   run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
                "promise 1: letter {} was consumed twice", number);
+  // A deposed primary's salvaged checkpoint may be from a commit that it never accepted, and that is all that is left.
+  const bool unearthed = !transactions_[occasion.transaction].accepted && !occasion.event.maybe_seen;
+  run_.Require(!entry.committed || unearthed || circumstances_.commits_may_be_forgotten,
+               "promise 1: letter {} was consumed again after a commit that was confirmed", number);
+  entry.committed = entry.committed || (transactions_[occasion.transaction].confirmed && !occasion.event.late);
   // An association that fails hands over what it has acknowledged, skipping only what it never got or what was
   // destroyed.
   run_.Require(entry.skipped_in == 0 || !occasion.remembers(entry.skipped_in),
@@ -198,6 +208,8 @@ bool Ledger::IsOutboundSettled(const Entry& entry) const {
   // successor's DATA for a confirmation of that commit's sends.
   const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;
   if (unearthed && book_.ToldSendsMayBeMissing(entry.association)) return true;
+  // An instance was shown that commit's checkpoint and told of the loss, and nothing was ever built on it.
+  if (unearthed && !transactions_[entry.transaction].continued && book_.ToldOfLossSince(entry.written)) return true;
   return circumstances_.state_destroyed &&
          (book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written));
 }

@@ -30,6 +30,7 @@ class Ledger : public Witness {
   TransactionNumber Propose(TransactionNumber parent, std::vector<client::Event> events, std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
   void OnAccepted(TransactionNumber number);
+  void OnConfirmed(TransactionNumber number);  // accepted, and by a gateway
   const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }
   const AssociationBook& book() const { return book_; }
@@ -51,6 +52,7 @@ class Ledger : public Witness {
     bool acknowledged = false;
     bool arrived = false;              // at the peer, or in a real transaction
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
+    bool committed = false;            // in a confirmed transaction, while its lineage was served
     bool failed_by_library = false;
     TransactionNumber consumed_in = 0;  // as a message, or as a failure notice
     std::optional<client::SendOutcome> failure;
@@ -60,6 +62,7 @@ class Ledger : public Witness {
     std::vector<client::Event> events;
     std::optional<Instant> real;  // since when that is known
     bool accepted = false;
+    bool confirmed = false;
     bool continued = false;
   };
 

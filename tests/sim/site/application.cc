@@ -171,7 +171,9 @@ void Application::Begin(const client::Resumed& resumed) {
 void Application::OnAccepted(client::Ticket ticket) {
   for (; !unaccepted_.empty() && unaccepted_.front().first <= ticket; unaccepted_.pop_front()) {
     run_.Trace(name_, "transaction {} is accepted", unaccepted_.front().second);
-    ledger_.OnAccepted(unaccepted_.front().second);
+    const auto [its_ticket, transaction] = unaccepted_.front();
+    core_.Acceptance(its_ticket) == client::Status::kOk ? ledger_.OnConfirmed(transaction)
+                                                        : ledger_.OnAccepted(transaction);
   }
 }
 

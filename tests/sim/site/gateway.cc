@@ -228,6 +228,10 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Count(fmt::format("event: {}", event));
   if (event == "role_changed") OnRoleChanged();
   if (event == "protected" || event == "unprotected") machine_.shares_state = event == "protected";
+  if (event == "ahead_of_record") {
+    run_.Require(!status().arbiter_reachable, "a lone primary ran ahead of an arbiter that it could reach");
+    machine_.around.circumstances.commits_may_be_forgotten = true;
+  }
   Do(Effect::kEvent, [] {});
 }
 
@@ -236,6 +240,8 @@ void Gateway::OnRoleChanged() {
   if (role() == node::Role::kRetired) {
     has_just_retired_ = circumstances.lineage_ended = true;
     machine_.around.copies.OnRetired(machine_);
+    // A primary whose standby has promised, and then ended the lineage, confirms commits that no record can mention.
+    if (lineage_ && machine_.shares_state) circumstances.commits_may_be_forgotten = true;
   }
   if (role() == node::Role::kStandby || role() == node::Role::kCatchingUp) machine_.shares_state = true;
   role_began_at_ = run_.now();

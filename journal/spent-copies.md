@@ -1,0 +1,44 @@
+# A copy that its primary has left behind
+
+**The problem.** A standby is paused or cut off, and dropped. The lone primary's application goes on committing. Then the primary is
+wiped or stays away, and the standby's copy is salvaged. It holds as uncommitted what the dead instance has long since committed, and
+gave it to the twin again, flagged. Three of 200 random double-fault workloads failed so, and a drill made for it repeated 699
+messages. A deposed primary whose successor is wiped is the same case. Nothing on the surviving machine can know better, so the
+arbiter has to. The code is `src/pair/spent.h`, and `IsInDoubt` in `client/core/history.h`.
+
+| option | |
+| --- | --- |
+| A stale copy gives a new instance nothing | Throws away a backlog of gigabytes that nobody has read. A copy often cannot tell that it is stale either |
+| Record each commit | Exact, and puts the arbiter on the data path |
+| Never *offer* beyond a horizon in the record | The horizon has to cover the library's 16 MB buffer even for a reader that has stopped. And a swap that lands late carries a horizon that offers have passed meanwhile |
+| **Release nothing while a *commit* is beyond the horizon** | One test at the gate, of the state against the record, so no race between swaps matters |
+
+Only the last was built. The swap that drops the standby, or takes over, carries the first horizon, so the usual failover waits for no
+other. With up to 1,024 deliveries uncommitted it says at once that all is spent, and the arbiter is needed no more. With a backlog it
+begins at the last commit, so a stopped reader loses nothing, and then runs ahead by a sixteenth of what is left: under 300 swaps for 16
+million messages.
+
+**Who skips is the library's matter,** since only it knows whether it has seen where the mailbox stood. An owner that survives reads
+on from its own cursor, as before. To a new instance, what may be spent is a hole like [any other](salvage.md): if the primary returns
+with its journal, that fills it exactly. If that journal was still filling, its last commit says where to read the stale copy from.
+
+**A survivor may be wrong about being one.** A twin that slept with its machine does not know that it was deposed, and the node that
+could tell it is gone. So the record also names the last instances that lost their mailbox, and every `Role` repeats them. That costs a
+lone primary one swap, beside its journal's sync, before a new owner hears anything.
+
+**Without the arbiter** the primary goes on and says so (`ahead_of_record`). A standby that has promised cannot tell "the primary
+died" from "I was cut off, the primary went on, and then died". To skip would lose messages after two failures, to save a repeat after
+three. To make the primary wait would undo the promise. So that repeat remains.
+
+## What the simulator found
+
+Its check now forbids consuming a message again after a confirmed commit, flagged or not. With the skipping taken out, 4 of 8,000 seeds
+fail it. With it in, the first 200,000 seeds showed:
+
+- **A node's own journal can be the stale copy,** with no damage to the disk: the journal was void once the standby was admitted, and a
+  power loss undid its removal. The record now keeps the last journal of a lineage that has ended, and any other or shorter one is spent.
+- **A standby skipped what nobody had committed.** Heartbeats do not carry this part of the record, and it had kept that of an earlier
+  one, from before its admission. It now salvages only on the arbiter's own word, and a record that names a standby has no horizons.
+
+The fullest record did not fit the embedded arbiter's datagram, because a swap carries a second copy for the history. Hence the small
+limits. A fourth application with a backlog has it given up at once.

@@ -78,8 +78,9 @@ bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
 
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
 void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follower) {
-  const bool late = follower && follower->delay > context_.config.slow_standby;
-  mate_drags_ = mate_drag_.Note(context_.watch.awake(), late, 2 * longest_delay());
+  mate_delay_ = follower ? follower->delay : 0s;
+  mate_drags_ =
+      mate_drag_.Note(context_.watch.awake(), mate_delay_ > context_.config.slow_standby, 2 * longest_delay());
   const Trouble trouble = FindTrouble(follower);
   if (record().standby && !admitted_) {
     admitted_ = true;

@@ -32,6 +32,7 @@ class PrimaryRules {
 
   // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
+  bool log_is_late() const { return gating_ && mate_delay_ > context_.config.slow_standby / 2; }
   // The arbiter has strayed, and this node can never show that it is still the primary.
   bool cannot_restore() const;
   // Why a failure of this machine would be noticed; nothing if it would not.
@@ -73,6 +74,7 @@ class PrimaryRules {
   bool admitted_ = false;  // the record has been seen to name gating_
   bool linked_ = false;
   Instant link_worked_at_ = context_.watch.awake();
+  Duration mate_delay_{};
   Drag mate_drag_{context_.watch.awake()};
   bool mate_drags_ = false;
   Trouble trouble_ = Trouble::kNone;

@@ -51,7 +51,9 @@ ready, for any thread, and the turn that renews the lease sends them. *NoPacketI
 often than not among 300 pairs. The filter matches the source address instead, and the mark says only "a gateway's".
 
 **Where BPF is not permitted** (a user namespace, for one) the daemon warns and runs unfenced. Safety never rested on
-the fence.
+the fence. But on separate machines, which run so, a primary that was paused in the middle of a turn finished it 3 s later and sent 11 and 38 old
+chunks, which failed two runs of three. So the daemon now looks at the clock itself just before each system call, and throws away what is more than a
+brief lapse late. A process that is frozen between those two instructions still gets one call through; only the kernel can stop that.
 
 **Limits.** It guards one interface: a route that takes the gateway's packets out of another avoids it. It sits before
 the interface's queue, so a packet that is already queued there still leaves. The rule against a loaded `sctp`

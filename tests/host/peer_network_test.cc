@@ -155,16 +155,18 @@ TEST_P(PeerNetworkTest, HangsWhileAPeersLaneIsNotServedAndNoLonger) {
   EXPECT_FALSE(a_.Hangs(start + 202ms));
 }
 
-TEST_P(PeerNetworkTest, PacketsAreKeptBackWhileALapsedLeaseMayYetBeRenewedAndNoLonger) {
+TEST_P(PeerNetworkTest, PacketsWaitWhileALapsedLeaseMayYetBeRenewedAndAreThrownAwayIfItIsNot) {
   for (const size_t count : {1, 50}) {  // The loop sends a few itself.
     const Instant lapsed = Now();
     a_.sender().pool().set_fence(lapsed);
-    received_.clear();
     for (size_t number = 0; number < count; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
-    ASSERT_TRUE(RunUntil([&] { return Flushed(), !received_.empty(); }));
+    ASSERT_TRUE(RunUntil([&] { return Flushed(); }));
     EXPECT_GE(Now() - lapsed, 100ms);
-    EXPECT_TRUE(RunUntil([&] { return Flushed() && received_.size() == count; }));
   }
+  a_.sender().pool().set_fence(kNever);
+  a_.Send({a_to_b_, PacketOf(2, 0)}, 0);
+  ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
+  EXPECT_TRUE(received_.front() == PacketOf(2, 0));
 }
 
 TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {

@@ -56,7 +56,7 @@ TEST_P(NarrowPath, TrainThatDoesNotFitTheInterfaceGoesPacketByPacket) {
     PacketList train;
     for (int i = 0; i < 3; ++i)
       train.Add({{sender.descriptor(), 0, {*IpAddress::Parse(Beyond(2)), kUdpPort}}, Bytes(1452)});
-    EXPECT_EQ(SendSome(train, /*in_trains=*/true).lost, 0);
+    EXPECT_EQ(SendSome(train, /*in_trains=*/true, /*too_late=*/[] { return false; }).lost, 0);
     ReceiveSpace space;
     return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) >= 3;
   }));

@@ -51,6 +51,9 @@ bool SendPool::IsLeaseInDoubt() const {
   return now + kMargin >= fence && now - kernel::kBriefLapse < fence;
 }
 
+// The kernel's fence would drop them, but a host need not have one.
+bool SendPool::IsLeaseLost() const { return Now() - kernel::kBriefLapse >= fence_.load(); }
+
 LaneSet SendPool::ready_lanes() const {
   const LaneSet free = waiting_ & ~claimed_;
   return free == 0 || IsLeaseInDoubt() ? 0 : free;
@@ -113,7 +116,7 @@ bool SendPool::ServeOne() {
     lane.under_way.TakeAll(lane.submitted);
   }
   for (size_t sent = 0; sent < kPacketsPerClaim && !lane.under_way.empty() && !IsLeaseInDoubt();) {
-    const SendOutcome outcome = SendSome(lane.under_way, in_trains_);
+    const SendOutcome outcome = SendSome(lane.under_way, in_trains_, [this] { return IsLeaseLost(); });
     on_sent_(outcome);
     sent += outcome.taken;
     ++lane.served;

@@ -35,7 +35,7 @@ class SendPool {
   bool HelpOut();
 
   // When the kernel will begin to drop our packets, unless the lease is renewed first. Around that time they are kept
-  // back, and then wait for one of the calls above again.
+  // back, and then wait for one of the calls above again. After more than a brief lapse they are thrown away.
   void set_fence(Instant deadline) { fence_ = deadline; }
   void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
 
@@ -62,6 +62,7 @@ class SendPool {
 
   void Run(unsigned number);
   bool IsLeaseInDoubt() const;
+  bool IsLeaseLost() const;
   LaneSet ready_lanes() const;
   std::optional<unsigned> Claim();
 

@@ -89,7 +89,7 @@ class Waybill {
 };
 
 // One system call. Returns how many packets the kernel took; if none, errno says why.
-size_t HandToKernel(Packets packets, bool in_trains) {
+size_t HandToKernel(Packets packets, bool in_trains, const std::function<bool()>& too_late) {
   std::array<iovec, kMaxPacketsAtOnce> contents;
   std::array<Waybill, kMaxPacketsAtOnce> waybills;
   std::array<mmsghdr, kMaxPacketsAtOnce> headers;
@@ -102,6 +102,7 @@ size_t HandToKernel(Packets packets, bool in_trains) {
     headers[trains].msg_hdr = waybills[trains].Describe(packets[at].envelope, std::span(contents).subspan(at, length));
     at += length;
   }
+  if (too_late()) return packets.size();
   const int sent = sendmmsg(packets.front().envelope.socket, headers.data(), trains, 0);
   size_t taken = 0;
   for (int i = 0; i < sent; ++i) taken += headers[i].msg_hdr.msg_iovlen;
@@ -110,13 +111,13 @@ size_t HandToKernel(Packets packets, bool in_trains) {
 
 }  // namespace
 
-SendOutcome SendSome(PacketList& packets, bool in_trains) {
+SendOutcome SendSome(PacketList& packets, bool in_trains, const std::function<bool()>& too_late) {
   std::array<OutgoingPacket, kMaxPacketsAtOnce> space;
   Packets left = Marshal(packets, in_trains, space);
   SendOutcome outcome{.taken = left.size()};
   // A train is refused on a narrow path, where its packets need fragmenting, and by some cards.
   while (!left.empty()) {
-    size_t taken = HandToKernel(left, in_trains);
+    size_t taken = HandToKernel(left, in_trains, too_late);
     if (taken == 0 && !std::exchange(in_trains, false)) {
       outcome.error = errno;
       outcome.lost += taken = 1;

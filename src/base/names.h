@@ -30,5 +30,6 @@ using RequestNumber = Strong<struct RequestNumberTag, uint64_t>;
 
 // A connection of the link, or of an application. The host chooses it and never reuses it.
 using ConnectionId = Strong<struct ConnectionIdTag, uint64_t>;
+using GateMark = Strong<struct GateMarkTag, uint64_t>;  // counts the turns that go through an output gate
 
 }  // namespace hitless

@@ -8,29 +8,39 @@ namespace {
 
 constexpr size_t kRollCallStep = 1024;
 constexpr size_t kOutputPerTurn = kMiB;
+constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it is in the cache
 // Confirmations only free memory, so they wait this long for something else to wake the application.
 constexpr Duration kConfirmationDelay = 2ms;
 
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-                       const frame::Attach& attach, bool new_owner, size_t send_memory, Counters& counters)
+                       const frame::Attach& attach, bool new_owner, size_t send_memory, Line line, Counters& counters)
     : service_(service),
       application_(application),
       mailbox_(*service.store.Find(application)),
+      line_(line),
       counters_(counters),
       requests_(service, config, mailbox_, application, counters),
       term_(attach.term),
       resuming_(attach.resuming),
       new_owner_(new_owner),
       send_memory_(send_memory),
-      delivered_(std::min(attach.received, mailbox_.position().last)) {
+      delivered_(std::min(attach.received, mailbox_.position().last)),
+      deliverable_(delivered_) {
   OnCredit(attach.credit);
 }
 
 void Attachment::OnCredit(uint32_t bytes) { credit_ = std::min<int64_t>(credit_ + bytes, frame::kMaxCredit); }
 
-Instant Attachment::Flush(Instant now, Bytes& out) {
+Instant Attachment::Flush(Instant now) {
+  output_.clear();
+  const Instant deadline = Report(now, output_);
+  if (!output_.empty()) line_.outbox.Send(line_.id, output_);
+  return deadline;
+}
+
+Instant Attachment::Report(Instant now, Bytes& out) {
   if (roll_call_after_ && !StepRollCall(out)) roll_call_after_.reset();
   if (!welcomed_ && (resuming_ || !roll_call_after_)) Welcome(out);
   if (!welcomed_) return now;
@@ -39,14 +49,14 @@ Instant Attachment::Flush(Instant now, Bytes& out) {
     accepted_ = mailbox_.position().last_request;
     AppendRecord(out, frame::Accepted{accepted_});
   }
-  Deliver(out);
-  if (!out.empty() || now >= last_output_ + kConfirmationDelay) {
+  const bool offered = OfferMore();
+  if (offered || !out.empty() || now >= last_output_ + kConfirmationDelay) {
     for (const frame::Confirmed& confirmed : confirmed_) AppendRecord(out, confirmed);
     confirmed_.clear();
   }
-  if (!out.empty()) last_output_ = now;
+  if (offered || !out.empty()) last_output_ = now;
 
-  if (roll_call_after_ || CanDeliver()) return now;
+  if (roll_call_after_) return now;
   return confirmed_.empty() ? kNever : last_output_ + kConfirmationDelay;
 }
 
@@ -99,23 +109,33 @@ void Attachment::Welcome(Bytes& out) {
                                     .claimed_after = position.claimed_after});
 }
 
-bool Attachment::CanDeliver() const {
+// Nothing is offered to an owner that has stopped reading, or its successor would be told that it may have seen it all.
+bool Attachment::OfferMore() {
   const Position& position = mailbox_.position();
-  return credit_ > 0 && delivered_ < position.last && delivered_ - position.committed < frame::kMaxUncommitted;
+  const DeliveryNumber through = std::min(position.last, {position.committed.value + frame::kMaxUncommitted});
+  if (credit_ <= 0 || through <= (offers_.empty() ? deliverable_ : offers_.back().through)) return false;
+  if (through > position.offered) service_.recorder.Record(Offered{application_, through});
+  offers_.push_back({line_.outbox.Mark(), through});
+  return true;
 }
 
-void Attachment::Deliver(Bytes& out) {
-  delivered_ = std::max(delivered_, mailbox_.position().committed);
-  while (CanDeliver() && out.size() < kOutputPerTurn) {
-    const size_t start = out.size();
-    delivered_ = delivered_.next();
-    mailbox_.at(delivered_).Visit([&]<typename Content>(const Content& content) {
-      AppendRecord(out, frame::Delivered<Content>{delivered_, content});
-    });
-    credit_ -= static_cast<int64_t>(out.size() - start);
-    ++counters_.deliveries;
+bool Attachment::Deliver() {
+  for (; !offers_.empty() && offers_.front().mark <= line_.outbox.passed(); offers_.pop_front()) {
+    deliverable_ = offers_.front().through;
   }
-  if (delivered_ > mailbox_.position().offered) service_.recorder.Record(Offered{application_, delivered_});
+  delivered_ = std::max(delivered_, mailbox_.position().committed);
+  for (size_t sent = 0; CanDeliver() && sent < kOutputPerTurn; sent += output_.size()) {
+    for (output_.clear(); CanDeliver() && output_.size() < kOutputAtOnce; ++counters_.deliveries) {
+      const size_t start = output_.size();
+      delivered_ = delivered_.next();
+      mailbox_.at(delivered_).Visit([&]<typename Content>(const Content& content) {
+        AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
+      });
+      credit_ -= static_cast<int64_t>(output_.size() - start);
+    }
+    line_.outbox.SendNow(line_.id, output_);
+  }
+  return CanDeliver();
 }
 
 }  // namespace hitless::mailbox

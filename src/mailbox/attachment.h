@@ -1,33 +1,53 @@
 #pragma once
 
+#include <deque>
+
 #include "mailbox/requests.h"
 
 namespace hitless::mailbox {
 
+// The way to one connection.
+struct Line {
+  Outbox& outbox;
+  ConnectionId id;
+};
+
 // A mailbox's owner, while this node serves it on one connection. Nothing here needs to survive a takeover.
+//
+// Deliveries do not wait in the gate, where each would use up credit for as long as a commit takes. They are *offered*
+// by a fact, well ahead, and stay in the mailbox until that fact is committed.
 class Attachment {
  public:
   // The instance must own the mailbox by now. `send_memory` is its application's share.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, bool new_owner, size_t send_memory, Counters& counters);
+             const frame::Attach& attach, bool new_owner, size_t send_memory, Line line, Counters& counters);
 
   Requests& requests() { return requests_; }
   void OnCredit(uint32_t bytes);
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }
 
-  // Appends what the owner is due, and returns the next deadline.
-  Instant Flush(Instant now, Bytes& out);
+  // Sends what the owner is due through the gate, and offers it deliveries. Returns the next deadline.
+  Instant Flush(Instant now);
+  // Sends deliveries whose offer has passed the gate. Returns whether it stopped only for lack of time.
+  bool Deliver();
 
  private:
+  struct Offer {
+    GateMark mark;
+    DeliveryNumber through;
+  };
+
   bool StepRollCall(Bytes& out);
   void Mention(AssociationId id, Bytes& out);
   void Welcome(Bytes& out);
-  bool CanDeliver() const;
-  void Deliver(Bytes& out);
+  Instant Report(Instant now, Bytes& out);
+  bool OfferMore();
+  bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
   Service service_;
   std::string application_;
   const Mailbox& mailbox_;
+  Line line_;
   Counters& counters_;
   Requests requests_;
   uint32_t term_;
@@ -41,10 +61,13 @@ class Attachment {
   bool welcomed_ = false;
 
   DeliveryNumber delivered_;
+  DeliveryNumber deliverable_;
+  std::deque<Offer> offers_;  // at the gate; each is of at least one uncommitted delivery
   int64_t credit_ = 0;
   RequestNumber accepted_;
   std::vector<frame::Confirmed> confirmed_;
   Instant last_output_ = kLongAgo;
+  Bytes output_;
 };
 
 }  // namespace hitless::mailbox

@@ -193,7 +193,8 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   ++counters_.attachments;
   const size_t share = config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1);
   connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, application, attach, new_owner, share, counters_);
+  connection.attachment.emplace(*service_, config_, application, attach, new_owner, share, Line{outbox_, connection.id},
+                                counters_);
 }
 
 void Server::Depose(Connection& connection) {
@@ -263,12 +264,15 @@ Instant Server::Flush(Instant now) {
   Instant deadline = next_announcement_;
   for (const auto& [id, connection] : connections_) {
     if (connection->candidacy) deadline = std::min(deadline, ConsiderCandidate(now, *connection));
-    if (!connection->attachment) continue;
-    output_.clear();
-    deadline = std::min(deadline, connection->attachment->Flush(now, output_));
-    if (!output_.empty()) outbox_.Send(id, output_);
+    if (connection->attachment) deadline = std::min(deadline, connection->attachment->Flush(now));
   }
   return deadline;
+}
+
+bool Server::Deliver() {
+  bool more = false;
+  for (const auto& [id, connection] : connections_) more |= connection->attachment && connection->attachment->Deliver();
+  return more;
 }
 
 Connection* Server::FindAttached(std::string_view application) const {

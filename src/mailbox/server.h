@@ -36,6 +36,8 @@ class Server {
 
   // At the end of every turn, in any role, and before Engine::Flush. Returns the next deadline.
   Instant Flush(Instant now);
+  // After the gate has released what it can. Returns whether another turn would deliver more.
+  bool Deliver();
 
   // An application has seen more of this lineage than the store holds. It is left waiting: the node must salvage.
   bool saw_later_state() const { return saw_later_state_; }
@@ -67,7 +69,6 @@ class Server {
   Instant next_announcement_ = kLongAgo;
   Succession succession_;
   std::vector<uint64_t> deposed_;
-  Bytes output_;
   bool saw_later_state_ = false;
 };
 

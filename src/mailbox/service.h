@@ -14,7 +14,10 @@ class Outbox {
   virtual ~Outbox() = default;
   // Through the gate, and so dropped if the node is deposed first.
   virtual void Send(ConnectionId connection, ByteView whole_frames) = 0;
-  // Past the gate: roles and refusals, which promise nothing.
+  // As in replication::OutputGate.
+  virtual GateMark Mark() = 0;
+  virtual GateMark passed() = 0;
+  // Past the gate: roles and refusals, which promise nothing, and deliveries whose mark has passed.
   virtual void SendNow(ConnectionId connection, ByteView whole_frames) = 0;
   virtual void Close(ConnectionId connection) = 0;
 };

@@ -101,8 +101,12 @@ void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
 void Node::OnApplicationClosed(Instant now, ConnectionId id) { server_.OnClosed(now, id); }
 
 void Node::Send(ConnectionId connection, ByteView frames) {
-  if (primary_) primary_->Hold(replication::ToApplication{connection, frames});
-  if (retiree_) retiree_->Hold(replication::ToApplication{connection, frames});
+  gate().Hold(replication::ToApplication{connection, frames});
+}
+
+replication::OutputGate& Node::gate() {
+  HITLESS_ASSERT(primary_ || retiree_);
+  return primary_ ? primary_->gate() : retiree_->gate();
 }
 
 Instant Node::Turn(Instant now) {
@@ -118,6 +122,7 @@ Instant Node::Turn(Instant now) {
   if (standby_) standby_->EndTurn();
   if (primary_) deadline = std::min(deadline, primary_->EndTurn());
   if (retiree_) deadline = std::min(deadline, retiree_->EndTurn());
+  if (server_.Deliver()) deadline = std::min(deadline, now);
   SpeakToMateAndArbiter();
   return std::min({deadline, context_.mate.deadline(), context_.membership.deadline()});
 }

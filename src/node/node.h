@@ -3,6 +3,7 @@
 #include "mailbox/server.h"
 #include "node/context.h"
 #include "node/status.h"
+#include "replication/output_gate.h"
 #include "sctp/engine.h"
 
 namespace hitless::node {
@@ -65,6 +66,8 @@ class Node final : private mailbox::Outbox {
 
  private:
   void Send(ConnectionId connection, ByteView frames) override;
+  GateMark Mark() override { return gate().Mark(); }
+  GateMark passed() override { return gate().passed(); }
   void SendNow(ConnectionId connection, ByteView frames) override { context_.environment.Send(connection, frames); }
   void Close(ConnectionId connection) override { context_.environment.Close(connection); }
 
@@ -80,6 +83,7 @@ class Node final : private mailbox::Outbox {
   void SpeakToMateAndArbiter();
   std::optional<std::string> WhyUnprotected() const;
   Journal* journal() const;
+  replication::OutputGate& gate();  // of a node that serves applications
 
   Context context_;
   std::unique_ptr<Recovery> recovery_;

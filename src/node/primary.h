@@ -23,7 +23,7 @@ class Primary final : private sctp::PacketSink {
   Primary(const Primary&) = delete;
 
   mailbox::Service service();
-  void Hold(const replication::Output& output) { gate_.Hold(output); }
+  replication::OutputGate& gate() { return gate_; }
 
   void OnPacket(const sctp::Datagram& datagram);
   // Returns false for a message that breaks the protocol.

@@ -15,7 +15,7 @@ class Retiree {
 
   // Closes some associations. Returns the service to offer, once, when none is left.
   std::optional<mailbox::Service> Prepare();
-  void Hold(const replication::Output& output) { gate_.Hold(output); }
+  replication::OutputGate& gate() { return gate_; }
   Instant EndTurn();
 
   bool drained() const { return serving_ && log_.replica().mailboxes.drained() && gate_.bytes() == 0; }

@@ -6,8 +6,13 @@ namespace hitless::replication {
 
 void OutputGate::Hold(const Output& output) { AppendRecord(open_, output); }
 
+GateMark OutputGate::Mark() {
+  marked_ = true;
+  return {passed_.value + turns_.size() + 1};
+}
+
 void OutputGate::EndTurn(LogIndex needs, Instant now) {
-  if (open_.empty()) return;
+  if (!std::exchange(marked_, false) && open_.empty()) return;
   HITLESS_ASSERT(turns_.empty() || turns_.back().needs <= needs);
   turns_.push_back({needs, now, TakeContent(open_, spares_, turns_.size())});
   bytes_ += turns_.back().outputs.capacity();
@@ -18,6 +23,7 @@ void OutputGate::DropOldest() {
   bytes_ -= outputs.capacity();
   spares_.Give(std::move(outputs));
   turns_.pop_front();
+  passed_ = passed_.next();
 }
 
 }  // namespace hitless::replication

@@ -33,6 +33,9 @@ class OutputGate {
  public:
   // Copies the output's bytes.
   void Hold(const Output& output);
+  // Stands in the queue for output that is too large to keep here. Its maker sends it once the mark has passed.
+  GateMark Mark();
+  GateMark passed() const { return passed_; }
   // What was held since the last call leaves once `needs` is committed.
   void EndTurn(LogIndex needs, Instant now);
 
@@ -67,6 +70,8 @@ class OutputGate {
   SpareBuffers spares_;
   std::deque<Turn> turns_;
   size_t bytes_ = 0;
+  bool marked_ = false;  // the open turn
+  GateMark passed_;
 };
 
 }  // namespace hitless::replication

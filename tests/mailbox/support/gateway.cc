@@ -49,9 +49,12 @@ ConnectionId Gateway::Accept(Instant now, std::string authenticated) {
 
 void Gateway::Turn(Instant now) {
   server.Flush(now);
-  if (gate_shut || !replica) return;
-  replicated_ = replica->log.size();
-  for (auto& [id, pipe] : pipes) Append(pipe.to_client, std::exchange(pipe.gated, {}));
+  if (!gate_shut && replica) {
+    replicated_ = replica->log.size();
+    for (auto& [id, pipe] : pipes) Append(pipe.to_client, std::exchange(pipe.gated, {}));
+    passed_ = passed_.next();
+  }
+  server.Deliver();
 }
 
 }  // namespace hitless::mailbox::testing

@@ -54,6 +54,8 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   void Load(Instant now, Lineage lineage, ByteView log);
 
   void Send(ConnectionId id, ByteView frames) override { Append(pipes[id].gated, frames); }
+  GateMark Mark() override { return passed_.next(); }
+  GateMark passed() override { return passed_; }
   void SendNow(ConnectionId id, ByteView frames) override { Append(pipes[id].to_client, frames); }
   void Close(ConnectionId id) override { pipes[id].closed = true; }
   void Write(Severity, std::string_view, std::string_view) override {}
@@ -64,6 +66,7 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   sctp::Counters sctp_counters_;
   std::optional<sctp::Engine> engine_;
   size_t replicated_ = 0;
+  GateMark passed_;
   ConnectionId last_connection_;
 };
 

@@ -48,6 +48,7 @@ void Journal::EndTurn() {
     batch = follower_->Seal(context_.watch.awake());
   }
   if (batch) Write(replication::JournalBatch{batch->position, durable_, batch->facts}, batch->position);
+  WatchSize();
   if (stands_alone_ && WorthCompacting()) BeginSegment();
 }
 
@@ -60,8 +61,16 @@ void Journal::Write(const replication::JournalEntry& entry, Position position) {
   if (encoded_.capacity() > 4 * kMiB) encoded_ = Bytes();
 }
 
+void Journal::WatchSize() {
+  if (context_.watch.AwakeSince(sized_at_) < 1s) return;
+  sized_at_ = context_.watch.awake();
+  const size_t size = follower_->snapshot_size();
+  draining_ = std::exchange(size_then_, size) > size + context_.config.journal_slack;
+}
+
+// While a backlog drains, a snapshot would slow it down only to copy what is about to go.
 bool Journal::WorthCompacting() const {
-  return segment_size_ > 2 * follower_->snapshot_size() + context_.config.journal_slack;
+  return !draining_ && segment_size_ > 2 * follower_->snapshot_size() + context_.config.journal_slack;
 }
 
 void Journal::OnSynced(uint64_t ticket) {

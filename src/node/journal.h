@@ -30,6 +30,7 @@ class Journal {
   void StartOver(replication::Position after);
   void BeginSegment();
   void Write(const replication::JournalEntry& entry, replication::Position position);
+  void WatchSize();
   bool WorthCompacting() const;
 
   Context& context_;
@@ -44,6 +45,9 @@ class Journal {
   bool whole_ = false;         // some segment's is
   bool mending_ = false;       // from the retry after a failure until it is whole again
   std::optional<Instant> failed_at_;
+  Instant sized_at_ = kLongAgo;
+  size_t size_then_ = 0;
+  bool draining_ = false;
   Bytes encoded_;
 };
 

@@ -1,6 +1,13 @@
 #include "node/mate_feed.h"
 
 namespace hitless::node {
+namespace {
+
+// More than a standby may ever lack. A mate that is catching up can be much further behind, and the rest then waits in
+// the feed alone, and not in the connection as well.
+constexpr size_t kConnectionBacklog = 16 * kMiB;
+
+}  // namespace
 
 MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync)
     : context_(context),
@@ -16,7 +23,8 @@ MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Se
 bool MateFeed::Resume(Session session, replication::Position position) {
   if (position < follower_.feed().acknowledged() || !OnAcknowledged(position)) return false;
   session_ = session;
-  for (const replication::Batch& batch : follower_.feed().unacknowledged()) Send(batch);
+  sent_ = position;
+  SendUpTo(kConnectionBacklog);
   ++context_.counters.link_resumptions;
   return true;
 }
@@ -26,18 +34,25 @@ bool MateFeed::OnAcknowledged(replication::Position position) {
 }
 
 void MateFeed::EndTurn() {
-  if (const replication::Batch* batch = follower_.Seal(context_.watch.awake())) Send(*batch);
+  follower_.Seal(context_.watch.awake());
+  SendUpTo(kConnectionBacklog);
 }
 
-void MateFeed::Send(const replication::Batch& batch) {
-  if (!session()) return;
-  context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts});
-  ++context_.counters.link_batches;
-  context_.counters.link_bytes += batch.facts.size();
+void MateFeed::SendUpTo(size_t backlog) {
+  const replication::Feed& feed = follower_.feed();
+  sent_ = std::max(sent_, feed.acknowledged());
+  while (sent_ < feed.sealed() && session() && context_.environment.Backlog(session_.connection) < backlog) {
+    const replication::Batch& batch = feed.unacknowledged()[sent_.value - feed.acknowledged().value];
+    context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts});
+    sent_ = batch.position;
+    ++context_.counters.link_batches;
+    context_.counters.link_bytes += batch.facts.size();
+  }
 }
 
 void MateFeed::HandOver() {
   EndTurn();
+  SendUpTo(SIZE_MAX);
   if (!session()) return;
   context_.link.Send(session_.connection, link::HandOver{follower_.feed().sealed(), context_.arbiter.reading()});
 }

@@ -25,13 +25,14 @@ class MateFeed {
   pair::FollowerProgress progress(replication::LogIndex released) const;
 
  private:
-  void Send(const replication::Batch& batch);
+  void SendUpTo(size_t backlog);
 
   Context& context_;
   Follower follower_;
   const pair::Incarnation incarnation_;
   const Epoch epoch_;
   Session session_;
+  replication::Position sent_;  // on this session
 };
 
 }  // namespace hitless::node

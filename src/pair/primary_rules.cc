@@ -6,6 +6,8 @@ namespace hitless::pair {
 namespace {
 
 constexpr size_t kCandidateBacklogLimit = 64 * kMiB;
+// Of the state, on top of that. The more there is, the more a new start throws away.
+constexpr size_t kCandidateBacklogFraction = 16;
 constexpr Duration kCandidatePatience = 10s;  // without one acknowledgement; the transfer as a whole has no limit
 constexpr Duration kLatenessBorneAtFirst = 1s;
 constexpr Duration kRestAfterAbandoning = 500ms;
@@ -73,7 +75,8 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
 bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
   const bool outrun =
       context_.watch.AwakeSince(prompt_at_) > lateness_borne_ && candidate.backlog > 2 * candidate.snapshot_size;
-  return outrun || candidate.backlog > kCandidateBacklogLimit || candidate.delay > kCandidatePatience;
+  const size_t limit = kCandidateBacklogLimit + candidate.snapshot_size / kCandidateBacklogFraction;
+  return outrun || candidate.backlog > limit || candidate.delay > kCandidatePatience;
 }
 
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.

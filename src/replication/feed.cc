@@ -19,7 +19,7 @@ bool Feed::OnAcknowledged(Position position, Instant now) {
     Batch& batch = unacknowledged_.front();
     acknowledged_ = batch.position;
     backlog_ -= batch.facts.size();
-    pacer_.OnAcknowledged(batch.snapshot_bytes, now - batch.sealed_at);
+    pacer_.OnAcknowledged(batch.snapshot_bytes, now - batch.sealed_at, now);
     spares_.Give(std::move(batch.facts));
   }
   return true;

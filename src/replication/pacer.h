@@ -8,7 +8,8 @@ namespace hitless::replication {
 // Keeps a snapshot behind live traffic, on a link or a disk whose speed nobody has told us.
 //
 // It allows a window of unacknowledged snapshot bytes, and steers that by delay: the window grows while batches come
-// back about as fast as they ever have, and shrinks once they queue. It never closes, so a snapshot always ends.
+// back about as fast as they ever have, and shrinks once they all queue. Delay that comes and goes is a busy host's,
+// and a smaller window would not cure it. The window never closes, so a snapshot always ends.
 class Pacer {
  public:
   // How many bytes of snapshot this turn may add.
@@ -16,12 +17,13 @@ class Pacer {
 
   void OnSent(size_t bytes) { in_flight_ += bytes; }
   // For every batch: `bytes` of it were snapshot, and it took `delay`.
-  void OnAcknowledged(size_t bytes, Duration delay);
+  void OnAcknowledged(size_t bytes, Duration delay, Instant now);
 
  private:
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
   Duration least_delay_ = Duration::max();
+  Instant prompt_at_ = kLongAgo;  // when a batch last met no queue
 };
 
 }  // namespace hitless::replication

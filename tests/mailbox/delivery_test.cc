@@ -42,6 +42,21 @@ TEST_F(Deliveries, SlowReaderIsSentNoMoreThanItsBufferAndThenTheRest) {
   EXPECT_EQ(received, 101);
 }
 
+TEST_F(Deliveries, BacklogFlowsWhileCommitsAreSlowButNothingLeavesBeforeItsOffer) {
+  Application& application = StartOwner({.receive_buffer = 10'000});
+  const AssociationId id = a().replica->Open();
+  for (int i = 0; i < 100; ++i) a().replica->Arrive(id, std::string(1000, 'x'));
+  Run();
+  a().gate_shut = true;
+  a().replica->Arrive(id, "uncommitted");
+  size_t received = 0;
+  for (int round = 0; round < 20; ++round, Run()) received += application.Receive().size();
+  EXPECT_EQ(received, 101);
+  a().gate_shut = false;
+  Run();
+  EXPECT_THAT(application.Receive(), ElementsAre("uncommitted"));
+}
+
 TEST_F(Deliveries, StopAtTheLimitOfUncommittedEventsUntilACommit) {
   Application& application = StartOwner({.auto_commit = false});
   const AssociationId id = a().replica->Open();

@@ -129,6 +129,19 @@ TEST_F(Pair, CatchUpStartsAgainOnlyOnceANewSnapshotIsShorterThanTheBacklog) {
   EXPECT_TRUE(a_->membership.primary()->Dismisses(candidate));
 }
 
+TEST_F(Pair, CatchUpOfGigabytesOutlastsABacklogThatWouldEndASmallOne) {
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->lag = {.delay = 2s, .backlog = 200 * kMiB, .snapshot_size = 4000 * kMiB};
+  Run(3s);
+  const Incarnation candidate = b_->membership.self().incarnation;
+  ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
+  EXPECT_FALSE(a_->membership.primary()->Dismisses(candidate));
+
+  b_->lag.snapshot_size = 1000 * kMiB;
+  Run(1ms);
+  EXPECT_TRUE(a_->membership.primary()->Dismisses(candidate));
+}
+
 TEST_F(Pair, CatchUpEndsOnALinkWhoseEveryConnectionIsSlowAtFirst) {
   int attempts = 0;
   do {

@@ -35,6 +35,18 @@ TEST(OutputGate, ReleasesEachTurnInOrderOnlyOnceItIsCommitted) {
   EXPECT_EQ(gate.bytes(), 0);
 }
 
+TEST(OutputGate, MarkPassesWithItsTurnThoughThatHasNoOutput) {
+  OutputGate gate;
+  gate.Hold(ToPeer{Packet("a")});
+  gate.EndTurn(LogIndex{2}, kStart);
+  const GateMark mark = gate.Mark();
+  gate.EndTurn(LogIndex{3}, kStart);
+  EXPECT_EQ(Released(gate, 2), "a");
+  EXPECT_LT(gate.passed(), mark);
+  EXPECT_EQ(Released(gate, 3), "");
+  EXPECT_EQ(gate.passed(), mark);
+}
+
 TEST(OutputGate, ALongBacklogLeavesInPortions) {
   OutputGate gate;
   for (int turn = 0; turn < 32; ++turn) {
@@ -115,6 +127,28 @@ TEST_P(PacerOnALink, FillsWhatLiveTrafficLeavesWithoutBuildingAQueue) {
 INSTANTIATE_TEST_SUITE_P(ThinAndFatShortAndLong, PacerOnALink,
                          testing::Values(Bottleneck{12.5e6, 200us}, Bottleneck{125e6, 200us}, Bottleneck{125e6, 20ms},
                                          Bottleneck{12.5e6, 200us, 0.9}, Bottleneck{125e6, 20ms, 0.9}));
+
+// The link runs at 1 Gbit/s, and live traffic takes 60% of it. The mate reads only in the last 4 ms of every 24.
+TEST(Pacer, UsesTheSpareRoomThoughTheMateIsOftenHeldUp) {
+  constexpr double kRate = 125e6, kLive = 0.6;
+  Feed feed;
+  std::deque<Instant> arrivals;
+  Instant link_free = kStart;
+  size_t sent = 0;
+  for (Instant now = kStart; now < kStart + 10s; now += 500us) {
+    for (; (now - kStart) % 24ms >= 20ms && !arrivals.empty() && arrivals.front() <= now; arrivals.pop_front()) {
+      ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
+    }
+    const size_t size = feed.snapshot_allowance();
+    feed.open().resize(1);
+    feed.Seal(LogIndex{1}, size, now);
+    sent += size;
+    link_free = std::max(link_free, now) + Duration(static_cast<int64_t>(1e9 * size / kRate + kLive * 500e3));
+    arrivals.push_back(link_free);
+    ASSERT_LT(link_free - now, 30ms);
+  }
+  EXPECT_GT(sent, 0.8 * 10 * kRate * (1 - kLive));
+}
 
 }  // namespace
 }  // namespace hitless::replication

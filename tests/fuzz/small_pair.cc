@@ -31,7 +31,7 @@ class SmallPair::Host final : public node::Environment {
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}
   void ProbeSegment() override {}
-  size_t Backlog(ConnectionId) override { return 0; }
+  size_t Backlog(ConnectionId) override { return pair_.connection_backlog; }
   void Dispose(std::shared_ptr<void>) override {}
   void RemoveJournalBefore(uint64_t segment) override { journal.erase(journal.begin(), journal.lower_bound(segment)); }
 
@@ -145,9 +145,9 @@ std::optional<uint32_t> SmallPair::Open(Side side) {
   return tag;
 }
 
-void SmallPair::Converse(Side side) {
+std::optional<uint32_t> SmallPair::Converse(Side side) {
   const std::optional<uint32_t> opened = Open(side);
-  if (!opened) return;
+  if (!opened) return std::nullopt;
   const uint32_t tag = *opened;
   SendData(side, tag, 1, 0, sim::kFirstFragment | sim::kLastFragment);
   SendData(side, tag, 2, 1, sim::kFirstFragment);
@@ -155,6 +155,7 @@ void SmallPair::Converse(Side side) {
   Attach(side);
   SendData(side, tag, 3, 1, sim::kLastFragment);
   RunFor(2 * kTick);
+  return tag;
 }
 
 void SmallPair::FromPeer(Side side, uint32_t tag, sim::Chunk chunk) {
@@ -169,23 +170,24 @@ void SmallPair::SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequenc
   RunFor(kTick);
 }
 
+void SmallPair::FromApplication(Side side, const frame::FromLibrary& frame) {
+  Bytes bytes;
+  AppendRecord(bytes, frame);
+  hosts_[Index(side)]->node->OnApplicationBytes(now_, kApplication, bytes);
+  RunFor(kTick);
+}
+
 void SmallPair::Attach(Side side) {
   node::Node& node = *hosts_[Index(side)]->node;
-  const auto say = [&](const frame::FromLibrary& frame) {
-    Bytes bytes;
-    AppendRecord(bytes, frame);
-    node.OnApplicationBytes(now_, kApplication, bytes);
-    RunFor(kTick);
-  };
   node.OnApplicationOpened(now_, kApplication, "echo");
-  say(frame::Hello{.application = "echo"});
-  say(frame::Attach{.term = last_term_, .instance = {1}, .resuming = true, .credit = 65536});
+  FromApplication(side, frame::Hello{.application = "echo"});
+  FromApplication(side, frame::Attach{.term = last_term_, .instance = {1}, .resuming = true, .credit = 65536});
   frame::Commit commit{.first = {1}, .through = {1}, .checkpoint = Bytes(4)};
   for (const sctp::AssociationStatus& association : node.Describe({}, 1)) {
     commit.sends.push_back({association.id, 0, {Payload(AsBytes("answer"))}});
   }
   commit.sends.push_back({AssociationId{1}, 0, {Payload(AsBytes("to nobody"))}});
-  say(commit);
+  FromApplication(side, commit);
 }
 
 }  // namespace hitless::fuzz

@@ -24,14 +24,16 @@ class SmallPair {
   // Returns the node's verification tag, if it answered.
   std::optional<uint32_t> Open(Side side);
   void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);
+  void FromApplication(Side side, const mailbox::frame::FromLibrary& frame);
   // Opens an association and leaves data in every queue that it has.
-  void Converse(Side side);
+  std::optional<uint32_t> Converse(Side side);
 
   const node::Node& node(Side side) const;
   Journal& journal(Side side);
 
   bool journal_always = false;
   bool disk_full = false;
+  size_t connection_backlog = 0;
   size_t sacks = 0;  // that the peer has had
   Hook on_link = [](Bytes&) {};
   Hook on_heartbeat = [](Bytes&) {};

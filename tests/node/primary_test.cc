@@ -50,5 +50,47 @@ TEST(Primary, SuccessorDoesNotReuseAnIdThatItsPredecessorGaveOutAlone) {
   EXPECT_NE(pair.node(Side::kB).Describe({}, 1).at(0).id, unreplicated);
 }
 
+TEST(Primary, LogWaitsInTheFeedWhileTheConnectionIsFullAndThenFollowsInOrder) {
+  fuzz::SmallPair pair;
+  pair.Start(Side::kA);
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  const Counters& counters = pair.node(Side::kA).counters();
+  const uint64_t batches = counters.link_batches;
+  pair.connection_backlog = 16 * kMiB;
+  pair.Open(Side::kA);
+  pair.RunFor(10ms);
+  EXPECT_EQ(counters.link_batches, batches);
+  pair.connection_backlog = 0;
+  pair.RunFor(10ms);
+  EXPECT_EQ(pair.node(Side::kB).status().associations, 1);
+}
+
+TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
+  constexpr uint32_t kMessages = 500;
+  fuzz::SmallPair pair;
+  pair.journal_always = true;
+  pair.Start(Side::kA);
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  const uint32_t tag = pair.Converse(Side::kA).value();
+  pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
+  for (uint32_t message = 0; message < kMessages; ++message, pair.RunFor(5ms)) {
+    Bytes value = sim::Writer{}.U32(6 + message).U16(0).U16(0).U32(3).bytes;
+    value.resize(value.size() + 1000);
+    pair.FromPeer(Side::kA, tag,
+                  {sim::ChunkType::kData, sim::kUnordered | sim::kFirstFragment | sim::kLastFragment, value});
+  }
+  pair.RunFor(1s);
+  const uint64_t& segments = pair.node(Side::kA).counters().journal_segments;
+  const uint64_t before = segments;
+  for (uint64_t consumed = 2; consumed <= kMessages; ++consumed, pair.RunFor(10ms)) {
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{{consumed}});
+  }
+  EXPECT_EQ(segments, before);
+  pair.RunFor(2s);
+  EXPECT_GT(segments, before);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -46,7 +46,8 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
       hearing_(context.watch) {
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::Found(context_.environment));
   if (journal_after) {
-    replica.associations.PutOnProbation(context_.environment);
+    replica.associations.PutOnProbation();
+    replica.associations.SkipForgottenIds(context_.environment);
     first_since_journal_ = replica.associations.next_id();
   }
   if (legacy.session && term_.standby) {

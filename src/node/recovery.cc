@@ -16,6 +16,8 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   const pair::JournalMark begins_after{header.name.id, header.after.value};
   const bool whole = latest_ && latest_->replica->whole;
   const bool continues = whole && !damaged_ && latest_->remains.mark == begins_after;
+  // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
+  if (continues && header.name.epoch != latest_->remains.epoch) latest_->replica->associations.PutOnProbation();
   if (!continues) {
     if (whole) {
       latest_->remains.sound = !damaged_;

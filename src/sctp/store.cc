@@ -8,7 +8,7 @@ bool Store::Apply(const Fact& fact) {
   return std::visit([this](const auto& alternative) { return On(alternative); }, fact);
 }
 
-void Store::PutOnProbation(Random& random) {
+void Store::PutOnProbation() {
   for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
     const bool had_said_goodbye = tcb->state == State::kShutdownSent || tcb->state == State::kShutdownAckSent;
     // What an earlier resumption left unproven stays so, whatever has been said since.
@@ -16,9 +16,10 @@ void Store::PutOnProbation(Random& random) {
     probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
     probation.outbound = probation.outbound || !had_said_goodbye;
   }
-  // The next ids may have been given out and forgotten, even by an earlier resumption of this same journal.
-  next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32);
 }
+
+// Even an earlier resumption of this same journal may have given some out, so the step is random.
+void Store::SkipForgottenIds(Random& random) { next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32); }
 
 bool Store::On(const Founded& fact) {
   if (fact.next_id == AssociationId{} || (founded() && fact.secret != secret_)) return false;

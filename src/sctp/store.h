@@ -16,7 +16,8 @@ class Store {
   [[nodiscard]] bool Apply(const Fact& fact);
 
   // For a store that was recovered from a journal, before it has a follower.
-  void PutOnProbation(Random& random);
+  void PutOnProbation();
+  void SkipForgottenIds(Random& random);
 
   // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);

@@ -69,6 +69,29 @@ TEST_F(FailedWrite, CrashDuringTheRetryResumesFromBeforeTheFailure) {
   }
 }
 
+// Power fails again before the first resumption's segment has replaced the earlier one.
+TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhile) {
+  fuzz::SmallPair pair;
+  pair.Start(Side::kA);
+  pair.RunFor(2s);
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  pair.Kill(Side::kA);
+  fuzz::SmallPair::Journal journal = pair.journal(Side::kA);
+  const sctp::Tsn horizon = Recover(journal).replica->associations.table().After({})->outbound.position().horizon;
+  pair.Start(Side::kA);
+  pair.RunFor(100ms);
+  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdown, 0, sim::Writer{}.U32(sctp::Wrap(horizon).value - 1).bytes});
+  pair.RunFor(10ms);
+  journal.merge(pair.journal(Side::kA));
+
+  const auto replica = Recover(journal).replica;
+  replica->associations.PutOnProbation();
+  const sctp::Tcb& tcb = *replica->associations.table().After({});
+  ASSERT_GE(tcb.state, sctp::State::kShutdownReceived);
+  EXPECT_TRUE(tcb.probation.inbound);
+}
+
 TEST(Settlement, JournalShowsWhereAPrimaryThatWasCutOffPartedFromItsStandby) {
   fuzz::SmallPair pair;
   pair.journal_always = true;

@@ -125,7 +125,8 @@ void Gateway::Promote() {
 }
 
 void Gateway::ResumeFromJournal() {
-  standby_->store.PutOnProbation(*this);
+  standby_->store.PutOnProbation();
+  standby_->store.SkipForgottenIds(*this);
   Promote();
 }
 

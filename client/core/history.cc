@@ -86,11 +86,20 @@ Worth History::Weigh(DeliveryNumber number) {
 
 bool History::Admits(DeliveryNumber number, Worth worth, AssociationId association) {
   if (worth == Worth::kRepeated || (worth == Worth::kDoubtful && !last_word_)) return false;
-  if (IsSpent(number)) return false;
+  if (IsSpent(number) || (salvaged() && ended_with_hole_.contains(association))) return false;
   if (MaySkip(number)) skipped_by_.try_emplace(association, copy());
   if (skipped_by_.empty()) return true;
   const auto skipped = skipped_by_.find(association);
   return skipped == skipped_by_.end() || skipped->second == copy();
+}
+
+// A journal that is put back may forget that end, and have the hole filled before it is found out. It forgets only a
+// moment, so not many are kept.
+void History::OnEndedWithHole(AssociationId association) {
+  constexpr size_t kRemembered = 4096;
+  if (salvaged()) return;
+  ended_with_hole_.insert(association);
+  if (ended_with_hole_.size() > kRemembered) ended_with_hole_.erase(ended_with_hole_.begin());
 }
 
 bool History::IsSpent(DeliveryNumber number) const {

@@ -44,6 +44,9 @@ class History {
   Worth Weigh(DeliveryNumber number);
   bool Admits(DeliveryNumber number, Worth worth, AssociationId association);
 
+  // The association has ended, and its last messages may have skipped one.
+  void OnEndedWithHole(AssociationId association);
+
   bool rewound() const { return rewound_; }
 
  private:
@@ -67,6 +70,7 @@ class History {
   std::optional<DeliveryNumber> last_commit_;
   bool rewound_ = false;  // so that anything may now come again
   absl::flat_hash_map<AssociationId, Copy> skipped_by_;
+  std::set<AssociationId> ended_with_hole_;  // the latest
   // By copy, of which an epoch has two at most.
   std::map<Copy, DeliveryNumber> last_doubtful_;
   std::set<Copy> passed_over_;  // read without the last word, which it is then too late to give

@@ -253,6 +253,7 @@ std::optional<Event> Session::ToEvent(const mailbox::SendFailed& failed, bool ge
 }
 
 std::optional<Event> Session::ToEvent(const mailbox::Down& down, bool genuine) {
+  if (down.inbound_may_be_missing) history_.OnEndedWithHole(down.info.id);
   if (!ledger_.OnDown(down, genuine)) return std::nullopt;
   const bool salvaged = link_->role().last_genuine.has_value();
   // A deposed primary sees the peer acknowledge what its successor has sent, and blames the peer.

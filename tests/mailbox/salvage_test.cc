@@ -147,6 +147,17 @@ TEST_F(OutrunStandby, WhatWaitedBehindAHoleIsSpentWithTheLastDelivery) {
   EXPECT_THAT(Messages(), IsEmpty());
 }
 
+TEST_F(Salvage, JournalThatForgotAnEndDoesNotFillAHoleThatWasGivenUp) {
+  state.ArriveBehindHole(id, "#2");
+  const Bytes put_back_and_resumed = WithHoleFilled("#1");
+  Reboot(0);
+  a().Serve(now, kFirst, {2}, state.log);
+  a().End(id);
+  EXPECT_THAT(Messages(), ElementsAre("#2"));
+  ComeBack(0, put_back_and_resumed, kLonePrimary, {3});
+  EXPECT_THAT(Messages(), IsEmpty());
+}
+
 TEST_F(Salvage, DeposedPrimarysTailNeverOvertakesWhatItsSuccessorAcknowledged) {
   state.Arrive(id, "#1");
   state.ArriveBehindHole(id, "#3");

@@ -52,6 +52,15 @@ for the previous version to refuse.
   ended meanwhile. What is returned from an association of the journal's time is now of unknown outcome.
 - **Associations that were opened in the lost moment** are in no journal, and so on no probation. See below.
 
+- **A second resumption forgot an open probation** (found by reading, then shown by a test). The bits were set outside the log, and the images
+  that carry them are ignored while the earlier segment still stands. An association that had begun to close was then exempt. Recovery now
+  sets them wherever a segment of a later epoch continues the journal.
+- **A forgotten end.** The association had ended and given up a hole. The old journal revived it and had the hole filled before it was found
+  out, and salvage passed that message on, out of order. One seed in 300,000. The library now remembers such ends.
+
+A mate of a version without probation took such associations over and lost messages silently. Holding back its admission would leave a
+pair unprotected for as long as one peer is idle, and nothing that old was ever released. So its heartbeats, which are shorter, are refused.
+
 ## What is left
 
 [docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too, and no peer

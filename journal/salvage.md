@@ -47,7 +47,18 @@ with 2, it should not have been. The two cases look alike until the mate returns
 - A lone primary's state gives 3. That is wrong only if the journal is an old one and the arbiter has forgotten so. Message 2
   is then dropped when it comes, and the order still holds.
 
-To keep such messages until the mate has been heard, the node would have to carry them through the next lineage.
+Stream order alone does not force that loss: once the mate has come back empty, 2 is gone, and 3 could follow with a notice. It is forced
+by having to decide first. A mate that shows itself before the copy is read costs nothing. For one that is later, each choice is wrong in one history:
+
+| | the mate returns with 2 | it returns empty, or never |
+| --- | --- | --- |
+| give 3 | 2 is lost, although no copy of it was destroyed | right |
+| **keep 3 back** | right | 3 is lost, with 2, and with a notice |
+| wait for the mate | right | no service until it returns |
+| carry 3 through the next lineage | right | 3 comes hours after its association's `Down`, or never |
+
+Only the first breaks a promise that could have been kept. The last needs a second, replicated store with its own limits, to deliver a
+message that lies behind a lost one in an association that has been reported as incomplete. We have not built it.
 
 ## Wrong guesses
 

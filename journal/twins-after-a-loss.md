@@ -45,5 +45,8 @@ the close and the capture shows the peer's own completion. It still counts a res
 Of 200 new workloads on the mended code, 197 passed. The other three had duplicates, of 1, 2 and 7 messages. We did not trace them, and
 take them for a stale copy that repeats messages, which [is mended since](spent-copies.md). So is the stale twin above, which the record now deposes.
 
+- On a network that duplicates, a second copy of our COOKIE ECHO can reach the peer after we have aborted that first dial. The peer
+  opens the association again, and is aborted out of the blue. Nothing was accepted on it, but the judge counts a failure that the
+  application never heard of. One of 200 later workloads failed so.
 - Only the primary that started afresh aborts its first dials. A successor that takes over before they are up does not, nor does a
   pair whose arbiter was wiped too. A usrsctp peer that they restart cannot be steered.

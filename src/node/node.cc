@@ -42,7 +42,13 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
 
 void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
-  if (!context_.mate.OnHeartbeat(network, heartbeat)) ++context_.counters.malformed_from_mate;
+  const bool understood = context_.mate.OnHeartbeat(network, heartbeat);
+  context_.counters.malformed_from_mate += !understood;
+  if (std::exchange(mate_understood_, understood) && !understood) {
+    context_.environment.Write(
+        Severity::kAlarm, "mate_misunderstood",
+        "The mate's heartbeats make no sense: its version is too far from this one's, or it has this node's name.");
+  }
 }
 
 void Node::OnSegmentAnswered(Instant now) {

@@ -97,6 +97,7 @@ class Node final : private mailbox::Outbox {
   std::unique_ptr<Retiree> retiree_;
 
   mailbox::Server server_;
+  bool mate_understood_ = true;
   Instant fence_ = kLongAgo;
 };
 

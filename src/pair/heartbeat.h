@@ -48,10 +48,10 @@ struct Stance {
 
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
+    // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
           self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.probe_answers, Appended(self.keeps_up), Appended(self.allowance),
-          Appended(self.log_is_late));
+          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance, Appended(self.log_is_late));
   }
 };
 

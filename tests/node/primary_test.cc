@@ -92,5 +92,21 @@ TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
   EXPECT_GT(segments, before);
 }
 
+TEST(Primary, NeverAdmitsAMateOfAVersionWithoutProbation) {
+  fuzz::SmallPair pair;
+  pair.on_heartbeat = [](Bytes& bytes) {  // Such a version's heartbeats end before the allowance.
+    bytes.resize(bytes.size() - sizeof(pair::Stance::allowance) - sizeof(pair::Stance::log_is_late));
+    const uint32_t length = bytes.size() - sizeof length;
+    std::memcpy(bytes.data(), &length, sizeof length);
+  };
+  pair.Start(Side::kA);
+  pair.RunFor(2s);
+  pair.Start(Side::kB);
+  for (int turn = 0; turn < 2000; ++turn, pair.RunFor(1ms)) {
+    ASSERT_FALSE(pair.node(Side::kA).status().reading.record->standby);
+  }
+  EXPECT_GT(pair.node(Side::kA).counters().malformed_from_mate, 0);
+}
+
 }  // namespace
 }  // namespace hitless::node

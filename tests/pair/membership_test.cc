@@ -33,6 +33,27 @@ TEST_F(Pair, StandbyTakesOverOnAnAnswerThatComesAfterItHasAskedAgain) {
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
+TEST_F(Pair, TakeoversOwnSwapSaysWhatIsSpent) {
+  const uint64_t revision = world_.store.revision;
+  TimeTakeover();
+  b_->mailbox = {.committed = 1'000'000, .last = 1'000'000};
+  Run(1ms);
+  EXPECT_FALSE(b_->membership.primary()->awaits_record());
+  EXPECT_EQ(world_.store.revision, revision + 1);
+}
+
+TEST_F(Pair, CommitBeyondTheHorizonWaitsForTheRecordUntilTheArbiterIsLost) {
+  a_->mailbox.last = 1'000'000;
+  b_->running = false;
+  Run(100ms);
+  a_->reaches_arbiter = false;
+  a_->mailbox.committed = 1;
+  Run(a_->config.arbiter_timeout / 2);
+  EXPECT_TRUE(a_->membership.primary()->awaits_record());
+  Run(a_->config.arbiter_timeout);
+  EXPECT_FALSE(a_->membership.primary()->awaits_record());
+}
+
 TEST_F(Pair, LateAnswerFromAnotherStoreIsIgnored) {
   const Reading before = b_->arbiter.reading();
   Reading other = before;

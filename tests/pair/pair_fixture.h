@@ -53,6 +53,7 @@ struct Machine {
   Duration disk_delay{};
   FollowerProgress lag;  // only its delay, backlog and snapshot size
   bool proven_stale = false;
+  MailboxProgress mailbox;
   int requests = 0;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
   Bytes last_heartbeat;
@@ -99,6 +100,7 @@ class Pair : public testing::Test {
                            other.lag.snapshot_size};
     }
     progress.proven_stale = self.proven_stale;
+    progress.mailboxes = {self.mailbox};
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
       progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};

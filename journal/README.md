@@ -6,6 +6,7 @@ come first.
 - [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [more-load](more-load.md): Doubling the highest load: what a peer costs, waiting for memory, and a collapse that was not what it seemed.
+- [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.

@@ -7,6 +7,8 @@
 namespace hitless::mailbox {
 namespace {
 
+constexpr size_t kLookAhead = 6;
+
 // What a delivery takes of receive memory, and of which association's window. A notice takes of none.
 struct Cost {
   AssociationId window;
@@ -81,7 +83,10 @@ bool Mailbox::CountRequests(RequestNumber through) {
 
 bool Mailbox::Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint) {
   if (through > position_.offered || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
-  for (; before_first() < through; deliveries_.pop_front()) Leave(deliveries_.front());
+  for (; before_first() < through; deliveries_.pop_front()) {
+    if (kLookAhead < through - before_first()) Expect(deliveries_[kLookAhead]);
+    Leave(deliveries_.front());
+  }
   position_.committed = std::max(position_.committed, through);
   if (checkpoint) position_.checkpoint = *checkpoint;
   return true;
@@ -112,6 +117,15 @@ void Mailbox::Enter(const Delivery& delivery) {
                [&](const SendFailed&) { failed_send_bytes_ += cost.bytes; },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
+}
+
+void Mailbox::Expect(const Delivery& delivery) const {
+  const auto expect = [&](const Received& received) {
+    received.message.payload.Prefetch();
+    if (const sctp::Tcb* const tcb = associations_->table().Find(received.association))
+      __builtin_prefetch(&tcb->unread);
+  };
+  delivery.Visit(Overloaded{expect, [](const auto&) {}});
 }
 
 void Mailbox::Leave(const Delivery& delivery) {

@@ -52,6 +52,7 @@ class Mailbox {
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
   bool HasNoticeAfter(DeliveryNumber number) const;
   void Enter(const Delivery& delivery);
+  void Expect(const Delivery& delivery) const;
   void Leave(const Delivery& delivery);
 
   sctp::Store* associations_;

@@ -142,11 +142,7 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
   ++counters_.commits;
   reopened_.clear();
   for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
-    const auto note = [&](const Received& received) {
-      reopened_.push_back(received.association);
-      received.message.payload.Prefetch();
-      service_.associations.table().ExpectId(received.association);
-    };
+    const auto note = [&](const Received& received) { reopened_.push_back(received.association); };
     mailbox_.at(number).Visit(Overloaded{note, [](const auto&) {}});
   }
   service_.recorder.Record(Committed{application_, through, checkpoint});

@@ -175,7 +175,7 @@ Instant Primary::FlushEngine() {
   engine_->SetMateServes(context_.watch.now(), MateServes());
   if (context_.overload.backlogged) return kNever;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
-  return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now()) : kNever;
+  return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now(), context_.overload.behind) : kNever;
 }
 
 // A primary that has lost the peers' network gives way.

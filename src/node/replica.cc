@@ -1,6 +1,7 @@
 #include "node/replica.h"
 
 #include "base/codec.h"
+#include "sctp/prefetch.h"
 
 namespace hitless::node {
 namespace {
@@ -13,10 +14,22 @@ bool DecodeAndApply(const RawRecord& raw, auto& store) {
   return fact && store.Apply(*fact);
 }
 
+// The facts of messages begin with their association's id. Whatever another begins with is merely a useless hint.
+void ExpectNext(ByteView facts, const sctp::Store& store) {
+  absl::InlinedVector<AssociationId, sctp::kLookAhead> ids;
+  for (std::optional<RawRecord> raw; ids.size() < sctp::kLookAhead && (raw = TakeRecord(facts));) {
+    Decoder{raw->fields}(ids.emplace_back());
+  }
+  store.table().Expect(ids);
+}
+
 }  // namespace
 
 bool Replica::Apply(ByteView facts) {
-  while (const auto raw = TakeRecord(facts)) {
+  for (size_t count = 0; !facts.empty(); ++count) {
+    if (count % sctp::kLookAhead == 0) ExpectNext(facts, associations);
+    const auto raw = TakeRecord(facts);
+    if (!raw) return false;
     if (raw->type == SnapshotEnded::kType) {
       whole = true;
     } else if (!(raw->type < kFirstMailboxType ? DecodeAndApply<sctp::Fact>(*raw, associations)
@@ -25,7 +38,7 @@ bool Replica::Apply(ByteView facts) {
     }
   }
   const bool complete = associations.founded() && !associations.lacks_sends() && !mailboxes.lacks_deliveries();
-  return facts.empty() && (complete || !whole);
+  return complete || !whole;
 }
 
 }  // namespace hitless::node

@@ -52,7 +52,7 @@ bool Association::MayLackCookieAck(Side from) const {
 void Association::FlushReceiver(Bundler& bundler) {
   const bool asks = probation_ && probation_->PollQuestion(context_.now);
   if (asks) receiver_.RequestSack();
-  receiver_.Flush(bundler);
+  receiver_.Flush(bundler, sender_.has_unsent());
   if (asks) heartbeats_.Accompany(bundler, receiver_.reply_path());
 }
 

@@ -83,11 +83,11 @@ void Engine::OnWindowOpened(AssociationId id) {
   if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());
 }
 
-Instant Engine::Flush(Instant now) {
+Instant Engine::Flush(Instant now, Duration behind) {
   parts_->context.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
   const Instant sweeps = std::min(parts_->sweep.Step(), parts_->invitation_sweep.Step());
-  const Instant associations = parts_->roster.Flush();
+  const Instant associations = parts_->roster.Flush(behind);
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));

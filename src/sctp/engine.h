@@ -38,7 +38,8 @@ class Engine {
   void OnWindowOpened(AssociationId id);
 
   // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
-  Instant Flush(Instant now);
+  // `behind` is how long input has been coming faster than it is taken. Output then lingers, to share packets.
+  Instant Flush(Instant now, Duration behind = {});
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.
   void Reconfigure(Instant now);

@@ -67,6 +67,7 @@ Outcome Receiver::TakeKeptProbe() {
 }
 
 void Receiver::OnPacketEnd(Bundler& bundler) {
+  delay_.OnDataPacket(context_.now);
   if (!tcb_.inbound.received.ranges().empty() && gap_sacks_this_turn_ < kGapSacksPerTurn) {
     ++gap_sacks_this_turn_;
     WriteSack(bundler);
@@ -75,12 +76,13 @@ void Receiver::OnPacketEnd(Bundler& bundler) {
   }
 }
 
-void Receiver::Flush(Bundler& bundler) {
+void Receiver::Flush(Bundler& bundler, bool data_follows) {
   gap_sacks_this_turn_ = 0;
   if (hole_watch_.Check(tcb_, context_.now)) {
     ++context_.counters.neglected_holes;
     sack_due_ = true;
   }
+  if (sack_due_ && !data_follows && IsSackRoutine() && delay_.Holds(context_.now, bytes_since_sack_)) return;
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
 }
 
@@ -96,16 +98,17 @@ void Receiver::WriteSack(Bundler& bundler) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
   const Route route = paths_.RouteTo(reply_path());
-  sack.Write(bundler.Add(route, wire::ChunkType::kSack, sack.size(), IsRoutine(sack)));
+  sack.Write(bundler.Add(route, wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
+  delay_.OnSackSent();
   duplicates_.clear();
   bytes_since_sack_ = 0;
   sack_due_ = peer_waits_ = false;
 }
 
 // It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.
-bool Receiver::IsRoutine(const wire::Sack& sack) const {
+bool Receiver::IsSackRoutine() const {
   return !peer_waits_ && bytes_since_sack_ > 0 && bytes_since_sack_ < tcb_.max_fragment_size() &&
-         tcb_.inbound.received.ranges().empty() && sack.duplicates.empty() && !window_.narrow() &&
+         tcb_.inbound.received.ranges().empty() && !window_.narrow() &&
          tcb_.state == State::kEstablished;
 }
 

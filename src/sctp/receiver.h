@@ -5,12 +5,13 @@
 #include "sctp/hole_watch.h"
 #include "sctp/paths.h"
 #include "sctp/receive_window.h"
+#include "sctp/sack_delay.h"
 #include "wire/sack.h"
 
 namespace hitless::sctp {
 
-// Takes DATA and answers with SACKs (RFC 9260, 6.2). A SACK is made by the end of the turn, because delay inflates the
-// peer's RTO, and that is what a failure of our machine costs it. The host may keep a routine one for a moment more.
+// Takes DATA and answers with SACKs (RFC 9260, 6.2). A SACK is made by the end of the turn, unless it is routine and
+// SackDelay holds it. The host may keep a routine one for a moment more.
 class Receiver {
  public:
   Receiver(Context& context, const Tcb& tcb, const Paths& paths)
@@ -24,10 +25,11 @@ class Receiver {
   bool window_update_due() const { return window_.DeservesUpdate(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
-  void Flush(Bundler& bundler);
+  // `data_follows` in the same packet, probably.
+  void Flush(Bundler& bundler, bool data_follows);
   // RFC 9260, 6.4: back to where the DATA came from.
   size_t reply_path() const { return paths_.Towards(last_source_); }
-  Instant deadline() const { return hole_watch_.deadline(); }
+  Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.deadline()); }
 
  private:
   struct KeptProbe {
@@ -37,13 +39,14 @@ class Receiver {
 
   Outcome Take(Tsn tsn, const wire::Data& data);
   void WriteSack(Bundler& bundler);
-  bool IsRoutine(const wire::Sack& sack) const;
+  bool IsSackRoutine() const;
 
   Context& context_;
   const Tcb& tcb_;
   const Paths& paths_;
   ReceiveWindow window_;
   HoleWatch hole_watch_;
+  SackDelay delay_;
   IpAddress last_source_;
   std::vector<wire::Tsn> duplicates_;
   std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us

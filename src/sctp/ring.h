@@ -22,8 +22,10 @@ class Ring {
 
   void PrefetchEnds() const {
     if (slots_.empty()) return;
-    __builtin_prefetch(&slots_[head_]);
-    __builtin_prefetch(&slots_[(head_ + size_) % slots_.size()]);
+    for (const size_t index : {size_t{0}, size_t{1}, size_}) {
+      const size_t slot = head_ + index;
+      __builtin_prefetch(&slots_[slot < slots_.size() ? slot : slot - slots_.size()]);
+    }
   }
 
   void PushBack(T value) {

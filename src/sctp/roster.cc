@@ -12,14 +12,14 @@ constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;
 
+// An overloaded engine makes fewer, fuller packets, which costs it and the peers less for each message. So the further
+// behind it falls, the faster it gets. The limit stays well under any peer's timeout.
+constexpr Duration kLingerIfBehind = 2ms;
+constexpr Duration kLongestLinger = 25ms;
+
 }  // namespace
 
-Roster::Entry* Roster::FindEntry(AssociationId id) const {
-  const auto* const found = entries_.Find(id);
-  return found ? found->get() : nullptr;
-}
-
-Roster::Entry& Roster::Add(const Tcb& tcb) { return *(entries_[tcb.id] = std::make_unique<Entry>(context_, tcb)); }
+Roster::Entry& Roster::Add(const Tcb& tcb) { return entries_.Add(tcb.id, std::make_unique<Entry>(context_, tcb)); }
 
 const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   const AssociationId id = image.control.id;
@@ -28,63 +28,45 @@ const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   image.control.peer_cookie = {};
   context_.recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *context_.store.table().Find(id);
-  Enqueue(Add(tcb));
+  Enqueue(Add(tcb), context_.now);
   ++context_.counters.associations_opened;
   context_.log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
   return tcb;
 }
 
 Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
-  Entry* entry = FindEntry(tcb.id);
+  Entry* entry = entries_.Find(tcb.id);
   if (!entry) {
     entry = &Add(tcb);
     ++context_.counters.associations_resumed;
     entry->association.Resume(repeats_if_resumed);
   }
-  Enqueue(*entry);
+  Enqueue(*entry, context_.now);
   return entry->association;
 }
 
 const Association* Roster::Find(AssociationId id) const {
-  const Entry* const entry = FindEntry(id);
+  const Entry* const entry = entries_.Find(id);
   return entry ? &entry->association : nullptr;
 }
 
 void Roster::Expect(std::span<const AssociationId> ids) const {
-  const TcbTable& table = context_.store.table();
+  absl::InlinedVector<const Entry*, kLookAhead> found;
   for (const AssociationId id : ids) {
-    entries_.Prefetch(id);
-    table.ExpectId(id);
+    if (const Entry* const entry = entries_.Find(id)) Prefetch(*found.emplace_back(entry));
   }
-  absl::InlinedVector<const Association*, kLookAhead> found;
-  for (const AssociationId id : ids) {
-    const Entry* const entry = FindEntry(id);
-    if (!entry) continue;
-    Prefetch(*entry);
-    Prefetch(*table.Find(id));
-    found.push_back(&entry->association);
-  }
-  for (const Association* association : found) {
-    const Tcb& tcb = association->tcb();
-    __builtin_prefetch(tcb.inbound.next_ssn.data());
-    __builtin_prefetch(tcb.outbound.position().next_ssn.data());
-    tcb.outbound.sends().PrefetchEnds();
-    association->sender().outstanding().Prefetch();
-  }
-  for (const Association* association : found) {
-    const Ring<QueuedSend>& sends = association->tcb().outbound.sends();
-    if (!sends.empty()) sends.front().send.message.payload.Prefetch();
-  }
+  context_.store.table().Expect(ids);
+  for (const Entry* entry : found) entry->association.sender().outstanding().Prefetch();
 }
 
 void Roster::ExpectQueued() const {
   absl::InlinedVector<AssociationId, kLookAhead> ids;
-  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) ids.push_back(queue_[i]);
+  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) ids.push_back(queue_[i].id);
   Expect(ids);
 }
 
-void Roster::Enqueue(Entry& entry) {
-  if (!std::exchange(entry.queued, true)) queue_.PushBack(entry.association.tcb().id);
+void Roster::Enqueue(Entry& entry, Instant since) {
+  if (!std::exchange(entry.queued, true)) queue_.PushBack({entry.association.tcb().id, since});
 }
 
 void Roster::Close(const Tcb& tcb, const Ending& ending) {
@@ -123,11 +105,11 @@ void Roster::Report(const Tcb& tcb, const Ending& ending) {
   }
 }
 
-Instant Roster::Flush() {
+Instant Roster::Flush(Duration behind) {
   for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
-    Enqueue(*FindEntry({*owner}));
+    Enqueue(*entries_.Find({*owner}), context_.now);
   }
 
   const Counters& counters = context_.counters;
@@ -135,11 +117,13 @@ Instant Roster::Flush() {
   const uint64_t messages_before = counters.messages_received;
   size_t sends_returned = 0;
   bool closed = false;
+  const Duration linger = behind < kLingerIfBehind ? Duration{} : std::min(behind, kLongestLinger);
   const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
   for (size_t done = 0; done < queued && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn;
        ++done) {
+    if (queue_.front().since + linger > context_.now) break;
     if (done % kLookAhead == 0) ExpectQueued();
-    Entry* const found = FindEntry(queue_.PopFront());
+    Entry* const found = entries_.Find(queue_.PopFront().id);
     if (!found) continue;
     Entry& entry = *found;
     entry.queued = false;
@@ -148,19 +132,25 @@ Instant Roster::Flush() {
       sends_returned += entry.association.tcb().outbound.sends().size();
       Close(entry.association.tcb(), *outcome);
     } else {
-      Schedule(entry);
+      Schedule(entry, linger > 0ms);
     }
   }
+  for (const AssociationId id : again_) queue_.PushFront({id, kLongAgo});
+  again_.clear();
   // The user was flushed before us, so whatever we have just told it needs another turn.
   const bool told_user = closed || counters.messages_received != messages_before;
-  return told_user || !queue_.empty() ? context_.now : wheel_.NextVisit();
+  if (told_user) return context_.now;
+  return std::min(wheel_.NextVisit(), queue_.empty() ? kNever : queue_.front().since + linger);
 }
 
 // Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.
-void Roster::Schedule(Entry& entry) {
+void Roster::Schedule(Entry& entry, bool lingering) {
   const Instant deadline = entry.association.deadline();
-  if (deadline <= context_.now) {
-    Enqueue(entry);
+  if (deadline <= context_.now && lingering) {
+    entry.queued = true;
+    again_.push_back(entry.association.tcb().id);
+  } else if (deadline <= context_.now) {
+    Enqueue(entry, context_.now);
   } else if (deadline < entry.timer.deadline()) {
     wheel_.Set(entry.timer, deadline);
   }

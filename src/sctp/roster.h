@@ -27,7 +27,7 @@ class Roster {
   void Expect(std::span<const AssociationId> ids) const;
 
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
-  Instant Flush();
+  Instant Flush(Duration behind);
 
  private:
   struct Entry {
@@ -37,19 +37,23 @@ class Roster {
     TimerWheel::Timer timer;
     bool queued = false;
   };
+  struct Waiting {
+    AssociationId id;
+    Instant since;
+  };
 
-  Entry* FindEntry(AssociationId id) const;
   Entry& Add(const Tcb& tcb);
-  void Enqueue(Entry& entry);
+  void Enqueue(Entry& entry, Instant since);
   void ExpectQueued() const;
-  void Schedule(Entry& entry);
+  void Schedule(Entry& entry, bool lingering);
   void Report(const Tcb& tcb, const Ending& ending);
 
   Context& context_;
   std::function<void(AssociationId)> on_closed_;
   TimerWheel wheel_;
-  SplitMap<AssociationId, std::unique_ptr<Entry>> entries_;
-  Ring<AssociationId> queue_;
+  IdMap<Entry> entries_;
+  Ring<Waiting> queue_;
+  std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
 };
 
 }  // namespace hitless::sctp

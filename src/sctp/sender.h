@@ -24,6 +24,7 @@ class Sender {
   // Returns whether it stopped only to give other associations their turn.
   bool Flush(Bundler& bundler);
   Instant deadline() const;
+  bool has_unsent() const { return outstanding_.horizon() != tcb_.outbound.position().next; }
   const Outstanding& outstanding() const { return outstanding_; }
 
   // Sends the successor's probe again, if no SACK has come.

@@ -1,10 +1,12 @@
 #include "sctp/tcb_table.h"
 
+#include "sctp/prefetch.h"
+
 namespace hitless::sctp {
 
 const Tcb* TcbTable::Find(AssociationId id) const {
-  const auto* const found = by_id_.Find(id);
-  return found ? &**found : nullptr;
+  const Slot* const slot = by_id_.Find(id);
+  return slot ? &slot->tcb : nullptr;
 }
 
 Tcb* TcbTable::Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
@@ -24,6 +26,23 @@ const Tcb* TcbTable::After(AssociationId id) const {
   return next == ids_.end() ? nullptr : Find(*next);
 }
 
+void TcbTable::Expect(std::span<const AssociationId> ids) const {
+  absl::InlinedVector<const Slot*, kLookAhead> found;
+  for (const AssociationId id : ids) {
+    if (const Slot* const slot = by_id_.Find(id)) Prefetch(*found.emplace_back(slot));
+  }
+  for (const Slot* slot : found) {
+    __builtin_prefetch(slot->tcb.inbound.next_ssn.data());
+    __builtin_prefetch(slot->tcb.outbound.position().next_ssn.data());
+    slot->tcb.outbound.sends().PrefetchEnds();
+  }
+  for (const Slot* slot : found) {
+    const Ring<QueuedSend>& sends = slot->tcb.outbound.sends();
+    // A peer acknowledges every second chunk.
+    for (size_t i = 0; i < std::min<size_t>(sends.size(), 2); ++i) sends[i].send.message.payload.Prefetch();
+  }
+}
+
 bool TcbTable::IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const {
   const auto is_another = [&](const Tcb* owner) { return owner != nullptr && owner->id != id; };
   for (const PeerAddress& address : addresses.list) {
@@ -38,8 +57,8 @@ Tcb& TcbTable::Put(const Image& image) {
     Unindex(*tcb);
     *tcb = Tcb(image);
   } else {
-    tcb = &by_recency_.emplace_back(image);
-    by_id_[tcb->id] = std::prev(by_recency_.end());
+    tcb = &by_id_.Add(image.control.id, std::make_unique<Slot>(Slot{Tcb(image), touches_.size()})).tcb;
+    touches_.push_back({0, tcb->id});
     ids_.insert(tcb->id);
   }
   Index(*tcb);
@@ -53,23 +72,28 @@ void TcbTable::SetAddresses(Tcb& tcb, const PeerAddresses& addresses) {
 }
 
 void TcbTable::Erase(AssociationId id) {
-  const auto tcb = by_id_[id];
-  by_id_.Erase(id);
-  Unindex(*tcb);
+  const Slot& slot = *by_id_.Find(id);
+  touches_[slot.place] = touches_.back();
+  by_id_.Find(touches_.back().id)->place = slot.place;
+  touches_.pop_back();
+  Unindex(slot.tcb);
   ids_.erase(id);
-  by_recency_.erase(tcb);
+  by_id_.Erase(id);
 }
 
 Tcb* TcbTable::Touch(AssociationId id) {
-  const auto* const found = by_id_.Find(id);
-  if (!found) return nullptr;
-  by_recency_.splice(by_recency_.begin(), by_recency_, *found);
-  return &**found;
+  Slot* const slot = by_id_.Find(id);
+  if (!slot) return nullptr;
+  touches_[slot->place].count = ++touch_count_;
+  return &slot->tcb;
 }
 
 std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
+  std::vector<LastTouch> latest(std::min(limit, touches_.size()));
+  std::partial_sort_copy(touches_.begin(), touches_.end(), latest.begin(), latest.end(),
+                         [](auto a, auto b) { return std::tie(b.count, a.id) < std::tie(a.count, b.id); });
   std::vector<AssociationId> ids;
-  for (auto tcb = by_recency_.begin(); tcb != by_recency_.end() && ids.size() < limit; ++tcb) ids.push_back(tcb->id);
+  for (const LastTouch& touch : latest) ids.push_back(touch.id);
   return ids;
 }
 

@@ -2,9 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include <list>
-
-#include "sctp/split_map.h"
+#include "sctp/id_map.h"
 #include "sctp/tcb.h"
 
 namespace hitless::sctp {
@@ -36,9 +34,9 @@ class TcbTable {
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
-  // These ask the cache for what Find and FindByKey will read.
-  void ExpectId(AssociationId id) const { by_id_.Prefetch(id); }
+  // These ask the cache for what FindByKey will read, and for all that a message of those associations will need.
   void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
+  void Expect(std::span<const AssociationId> ids) const;
 
   // Whether association `id` could have this identity and these addresses without taking any from another.
   bool IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const;
@@ -52,11 +50,21 @@ class TcbTable {
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
 
  private:
+  struct Slot {
+    Tcb tcb;
+    size_t place;  // in `touches_`
+  };
+  struct LastTouch {
+    uint64_t count;
+    AssociationId id;
+  };
+
   void Index(const Tcb& tcb);
   void Unindex(const Tcb& tcb);
 
-  std::list<Tcb> by_recency_;
-  SplitMap<AssociationId, std::list<Tcb>::iterator> by_id_;
+  IdMap<Slot> by_id_;
+  std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
+  uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;
   SplitMap<uint64_t, const Tcb*> by_key_;
   SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;

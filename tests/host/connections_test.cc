@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <sys/un.h>
 
 #include "loopback_pair.h"
 
@@ -49,6 +50,29 @@ class ConnectionsTest : public LoopbackPair {
     EXPECT_FALSE(a.opened || b.opened);
   }
 };
+
+TEST_F(ConnectionsTest, ApplicationThatYieldsIsReadOnceInATurnAndCountsAsBehind) {
+  Config config = ConfigOf(Side::kA);
+  End gateway(config, loop_, log_);
+  const FileDescriptor application(socket(AF_UNIX, SOCK_STREAM, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  config.application_socket().string().copy(address.sun_path, sizeof address.sun_path - 1);
+  ASSERT_EQ(connect(application.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  const Bytes sends(3 * Stream::Scratch::kMaxRead + 1);
+  ASSERT_EQ(write(application.get(), sends.data(), sends.size()), std::ssize(sends));
+
+  const auto turn = [&](bool yield) {
+    gateway.connections.set_applications_yield(yield);
+    loop_.Wait(Now() + 1s, Urgency::kLoad);
+    loop_.Dispatch(10s);
+    return gateway.connections.Behind(Party::kApplication, Now() + 1ms);
+  };
+  EXPECT_GE(turn(true), 1ms);
+  EXPECT_EQ(gateway.received.size(), Stream::Scratch::kMaxRead);
+  EXPECT_EQ(turn(false), 0ms);
+  EXPECT_EQ(gateway.received.size(), sends.size());
+}
 
 TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
   End a(ConfigOf(Side::kA), loop_, log_, /*shards=*/1), b(ConfigOf(Side::kB), loop_, log_);

@@ -34,6 +34,34 @@ TEST_P(Receive, OnlyASackThatHoldsUpNobodyMayWait) {
   EXPECT_TRUE(may_wait(peer.Data(7, "routine again")));
 }
 
+TEST_P(Receive, OnlyABusyPeersSackWaitsForCompany) {
+  Connect();
+  MaybeHandOver();
+  uint32_t number = 0;
+  const auto is_sacked_at_once = [&](Duration after) {
+    gateway.Advance(after);
+    peer.Take();
+    peer.Send(peer.Data(++number, "routine"));
+    return !peer.Take().empty();
+  };
+  for (int count = 0; count < 50; ++count) EXPECT_TRUE(is_sacked_at_once(40ms));
+  for (int count = 0; count < 50; ++count) is_sacked_at_once(12ms);
+
+  EXPECT_FALSE(is_sacked_at_once(12ms));
+  EXPECT_FALSE(is_sacked_at_once(8ms));
+  gateway.Advance(3ms);
+  EXPECT_EQ(peer.Take(), Lines{"SACK 102"}) << "the second message must not put it off";
+
+  EXPECT_FALSE(is_sacked_at_once(1ms));
+  Send(1);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 103", "DATA 1"}));
+  EXPECT_EQ(peer.taken.size(), 1u);
+
+  EXPECT_FALSE(is_sacked_at_once(1ms));
+  peer.Send(peer.Data(105, "asked for", {.ssn = {104}, .immediate = true}));
+  EXPECT_EQ(peer.Take(), Lines{"SACK 105"});
+}
+
 TEST_P(Receive, BulkDataIsSackedEverySecondPacket) {
   Connect();
   MaybeHandOver();

@@ -21,6 +21,26 @@ TEST_P(Sending, MessagesAreBundledBehindTheSackAndConfirmed) {
   EXPECT_EQ(gateway.store().outbound_bytes(), 0u);
 }
 
+TEST_P(Sending, OutputLingersToSharePacketsWhileInputIsBehindButNotForLong) {
+  Connect();
+  MaybeHandOver();
+  gateway.behind = 10s;
+  peer.Send(peer.Data(1, "ping"));
+  gateway.Advance(10ms);
+  Send(1);
+  gateway.Advance(10ms);
+  Send(1);
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(5ms);
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 1", "DATA 1", "DATA 2"}));
+  EXPECT_EQ(peer.taken.size(), 1u);
+
+  Send(1);
+  gateway.behind = 0s;
+  gateway.Flush();
+  EXPECT_EQ(peer.Take(), Lines{"DATA 3"});
+}
+
 TEST_P(Sending, EachStreamCountsItsOwnOrderedMessages) {
   Connect();
   gateway.Send(id, Text("a", 1));

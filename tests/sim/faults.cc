@@ -238,9 +238,13 @@ void Faults::KillApplication(Machine& machine) {
 void Faults::Overload(Machine& machine) {
   Gateway* gateway = machine.gateway();
   if (!gateway) return;
-  Announce("host behind with its sending", &machine);
-  gateway->SetBacklogged(true);
-  MendAfter(dice_.Spread(1ms, 300ms), [gateway] { gateway->SetBacklogged(false); });
+  Announce("host behind with its sending, and then with its input", &machine);
+  gateway->SetOverload({.backlogged = true});
+  const Duration length = dice_.Spread(1ms, 300ms);
+  MendAfter(length, [this, gateway, length] {
+    gateway->SetOverload({.behind = length});
+    MendAfter(4 * length, [gateway] { gateway->SetOverload({}); });
+  });
 }
 
 void Faults::Announce(std::string_view fault, const Machine* machine) {

@@ -64,8 +64,8 @@ void Daemon::Adopt(const Config& reloaded) {
 }
 
 void Daemon::Wait(Instant due, Instant load_due) {
-  const Instant gather_until = std::min(due, load_due);
-  if (Now() < gather_until && loop_.Wait(gather_until, Urgency::kControl)) return;
+  // A timer that falls due meanwhile waits too, since a turn of its own would cost as much as one with load.
+  if (Now() < std::min(due, load_due) && loop_.Wait(load_due, Urgency::kControl)) return;
   loop_.Wait(due, gateway_.heed());
 }
 

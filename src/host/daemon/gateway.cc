@@ -15,6 +15,9 @@ constexpr size_t kPauseEngineAt = 1024;
 // Only a flood of packets that are answered at once gets this far.
 constexpr size_t kPauseInputAt = 8192;
 constexpr Duration kLongestEnginePause = 20ms;
+// Whatever packets wait is added to the peers' round trip. Past their timeout, the busiest lose their congestion
+// windows and then bear the whole overload, for seconds. An application's sends share a wait evenly.
+constexpr Duration kApplicationsYieldAfter = 20ms;
 constexpr Duration kBacklogPoll = 200us;
 constexpr Duration kHelperPoll = 1ms;
 
@@ -83,7 +86,12 @@ Instant Gateway::Turn() {
 
 Instant Gateway::RunNode(Instant now) {
   const bool backlogged = PausesEngine(now);
-  node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad, .backlogged = backlogged});
+  // The link carries the packets that the standby relays.
+  const Duration packets_behind = std::max(peers_.Behind(now), connections_.Behind(Party::kMate, now));
+  connections_.set_applications_yield(packets_behind >= kApplicationsYieldAfter);
+  node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad,
+                     .backlogged = backlogged,
+                     .behind = std::max(packets_behind, connections_.Behind(Party::kApplication, now))});
   const Instant deadline = node_.Turn(now);
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }

@@ -16,6 +16,11 @@ constexpr Duration kHelperNap = 200us;
 constexpr size_t kMaxUnreadBytes = 8 * kMiB;
 constexpr size_t kUsualBundleSize = 12 * kKiB;
 
+// Another core wrote it.
+void Prefetch(const Bytes& bundle) {
+  for (size_t at = 0; at < bundle.size(); at += kCacheLine) __builtin_prefetch(&bundle[at], 0, 2);
+}
+
 }  // namespace
 
 Intake::Intake(const PeerSocket& socket, bool may_lend, EventLoop& loop, ReceiveSpace& space,
@@ -35,12 +40,11 @@ void Intake::WatchSocket() {
 }
 
 void Intake::ReadSocket() {
-  size_t total = 0;
-  for (bool more = true; more;) {
-    const size_t count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
-    total += count;
-    more = count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent);
-  }
+  size_t total = 0, count = 0;
+  do {
+    total += count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
+  } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
+  arrears_.Note(count < ReceiveSpace::kSlots);
   if (!helper_ || total < kLendAtPacketsPerTurn) return;
   helper_read_at_ = Now();
   helper_->Push({});
@@ -51,19 +55,21 @@ void Intake::ReadBundles() {
   std::vector<Bytes> arrived;
   bundles_.Take(arrived);
   std::move(arrived.begin(), arrived.end(), std::back_inserter(taken_));
-  while (!taken_.empty()) {
+  for (bool next_prefetched = false; !taken_.empty();) {
     const Bytes bundle = std::move(taken_.front());
     taken_.pop_front();
     if (bundle.empty()) WatchSocket();
-    // Another core wrote it.
-    for (size_t at = 0; at < bundle.size(); at += kCacheLine) __builtin_prefetch(&bundle[at]);
+    if (!std::exchange(next_prefetched, !taken_.empty())) Prefetch(bundle);
+    if (next_prefetched) Prefetch(taken_.front());
     std::array<sctp::Datagram, ReceiveSpace::kSlots> datagrams;
     size_t count = 0;
     for (Decoder decoder(bundle); !decoder.rest().empty(); ++count) decoder(datagrams[count]);
     if (count > 0) handler_(std::span(datagrams).first(count));
     unread_bytes_ -= bundle.capacity();
-    if (!taken_.empty() && !loop_.has_time(kPacketsPercent)) return bundles_.Ring();
+    if (!loop_.has_time(kPacketsPercent)) break;
   }
+  arrears_.Note(taken_.empty());
+  if (!taken_.empty()) bundles_.Ring();
 }
 
 void Intake::Borrow() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "host/loop/arrears.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/peer_socket.h"
 #include "host/packets/send_pool.h"
@@ -23,6 +24,7 @@ class Intake {
 
   // kNever unless the socket is lent.
   Instant helper_read_at() const { return helper_read_at_; }
+  const Arrears& arrears() const { return arrears_; }
 
  private:
   struct Loan {};
@@ -40,6 +42,7 @@ class Intake {
   const PacketHandler& handler_;
   SendPool& senders_;
   std::optional<Watch> socket_watch_;  // none while the socket is lent
+  Arrears arrears_;
 
   Channel<Bytes> bundles_;  // of encoded datagrams; an empty one gives the socket back
   Watch bundles_watch_;

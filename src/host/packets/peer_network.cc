@@ -96,6 +96,12 @@ bool PeerNetwork::Lags(Instant now) {
   return marked_at_ < now - kLag || HasHelperNotReadSince(now - kLag);
 }
 
+Duration PeerNetwork::Behind(Instant now) const {
+  Duration longest{};
+  for (const Intake& intake : intakes_) longest = std::max(longest, intake.arrears().age(now));
+  return longest;
+}
+
 bool PeerNetwork::Hangs(Instant now) {
   constexpr Duration kHang = 200ms;
   if (now < progress_at_ + kHang) return false;

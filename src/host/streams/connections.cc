@@ -95,6 +95,14 @@ bool Connections::WriterHangs(Instant now) {
   return std::any_of(writers_.begin(), writers_.end(), [&](auto& entry) { return entry.second.Hangs(now); });
 }
 
+Duration Connections::Behind(Party party, Instant now) const {
+  Duration longest{};
+  for (const auto& [id, connection] : connections_) {
+    if (connection.party == party) longest = std::max(longest, connection.arrears.age(now));
+  }
+  return longest;
+}
+
 void Connections::Adopt(Doorkeeper::Arrival arrival) {
   if (arrival.dialled) {
     const auto found = connections_.find(*arrival.dialled);
@@ -119,6 +127,8 @@ void Connections::OnReady(ConnectionId id) {
     const ByteView bytes = connection->stream->Read(*scratch_);
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (connection->stream->ended()) return Drop(id);
+    connection->arrears.Note(connection->stream->drained());
+    if (connection->party == Party::kApplication && applications_yield_) return;
     const int share = connection->party == Party::kMate ? kLinkPercent : kApplicationPercent;
     if (connection->stream->drained() || !loop_.has_time(share)) return;
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "host/loop/arrears.h"
 #include "host/streams/bulk_writer.h"
 #include "host/streams/doorkeeper.h"
 
@@ -34,6 +35,11 @@ class Connections {
   void Flush(Party party);
   bool WriterHangs(Instant now);
 
+  // For how long that party's bytes have come faster than the loop takes them.
+  Duration Behind(Party party, Instant now) const;
+  // Whether applications are read only a little in each turn.
+  void set_applications_yield(bool yield) { applications_yield_ = yield; }
+
  private:
   struct Connection {
     ~Connection() {
@@ -43,6 +49,7 @@ class Connections {
     Party party;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
     std::optional<Watch> watch;
+    Arrears arrears;
     bool closed = false;      // by the observer, who hears no more of it
     bool overflowed = false;  // so it takes nothing more, and the observer is about to hear
     bool listed = false;      // in `unflushed_`
@@ -59,6 +66,7 @@ class Connections {
   EventLog& log_;
   Observer& observer_;
   ConnectionId last_id_;
+  bool applications_yield_ = false;
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();

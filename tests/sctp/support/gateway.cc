@@ -92,7 +92,8 @@ void Gateway::Send(AssociationId id, Message message) {
 
 void Gateway::Flush() {
   constexpr int kTurnsOfALivelock = 10'000;
-  for (int turns = 0; (deadline_ = engine_->Flush(now_)) <= now_; ++turns) HITLESS_ASSERT(turns < kTurnsOfALivelock);
+  for (int turns = 0; (deadline_ = engine_->Flush(now_, behind)) <= now_; ++turns)
+    HITLESS_ASSERT(turns < kTurnsOfALivelock);
   std::move(gated_.begin(), gated_.end(), std::back_inserter(sent));
   gated_.clear();
 }

@@ -135,8 +135,8 @@ std::optional<uint64_t> Gateway::whole_journal() {
   return whole_journal_;
 }
 
-void Gateway::SetBacklogged(bool backlogged) {
-  Post(Source::kOperator, [this, backlogged] { node_->SetOverload({.backlogged = backlogged}); });
+void Gateway::SetOverload(node::Overload overload) {
+  Post(Source::kOperator, [this, overload] { node_->SetOverload(overload); });
 }
 
 void Gateway::AskForSwitchover() {

@@ -22,7 +22,7 @@ class Gateway final : public Program, private node::Environment {
   void OnJournalFailed(uint64_t segment);
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
   void AskForSwitchover();
-  void SetBacklogged(bool backlogged);
+  void SetOverload(node::Overload overload);
   void ResetConnections(Wire wire);
   // A pause of the loop alone: the host's sentinels go on repeating its last heartbeats.
   void HoldUpLoop();

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace hitless::sctp {
+
+// How long a routine SACK waits to share a packet with DATA, or to cover more (RFC 9260, 6.2).
+//
+// The peer takes the wait for part of the round trip, and at a timeout it resends only what is older than that. The
+// rest stays on a dead path until its next, doubled timeout. But a peer that sends often has filled its congestion
+// window long before, and has nothing so young. So only its SACKs wait, and only there would the wait save much.
+class SackDelay {
+ public:
+  void OnDataPacket(Instant now) {
+    usual_gap_ += (std::min(now, last_packet_at_ + kLongestGap) - last_packet_at_ - usual_gap_) / 8;
+    last_packet_at_ = now;
+  }
+
+  // Whether the SACK that is due for `bytes` of DATA should wait. The first call starts the clock.
+  bool Holds(Instant now, size_t bytes) {
+    if (deadline_ == kNever) deadline_ = usual_gap_ < kBusyGap ? now + kDelay : now;
+    return now < deadline_ && bytes < kMostBytes;
+  }
+  void OnSackSent() { deadline_ = kNever; }
+  Instant deadline() const { return deadline_; }
+
+ private:
+  static constexpr size_t kMostBytes = 1000;  // so that a peer whose window is down to one packet can go on
+  static constexpr Duration kDelay = 10ms;
+  static constexpr Duration kBusyGap = 25ms;
+  static constexpr Duration kLongestGap = 200ms;
+
+  Instant last_packet_at_ = kLongAgo;
+  Duration usual_gap_ = kLongestGap;
+  Instant deadline_ = kNever;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,44 @@
+#include "sctp/tcb_table.h"
+
+#include <gtest/gtest.h>
+
+namespace hitless::sctp {
+namespace {
+
+using Ids = std::vector<AssociationId>;
+
+void Put(TcbTable& table, uint64_t id) {
+  Image image;
+  image.control.id = {id};
+  image.control.identity.local_tag = {static_cast<uint32_t>(id)};
+  table.Put(image);
+}
+
+TEST(TcbTable, IdsThatShareAShortcutAreToldApart) {
+  constexpr uint64_t kApart = 1 << 20;
+  TcbTable table;
+  Put(table, 1);
+  Put(table, 1 + kApart);
+  EXPECT_EQ(table.Find({1})->id, AssociationId{1});
+  EXPECT_EQ(table.Find({1 + kApart})->id, AssociationId{1 + kApart});
+  EXPECT_EQ(table.Find({1 + 2 * kApart}), nullptr);
+  EXPECT_EQ(table.Find({}), nullptr);
+  table.Erase({1 + kApart});
+  EXPECT_EQ(table.Find({1 + kApart}), nullptr);
+  EXPECT_EQ(table.Find({1})->id, AssociationId{1});
+}
+
+TEST(TcbTable, RecencySurvivesTheErasingOfOthers) {
+  TcbTable table;
+  for (uint64_t id = 1; id <= 5; ++id) Put(table, id);
+  for (const uint64_t id : {4, 2, 5}) table.Touch({id});
+  table.Erase({2});
+  EXPECT_EQ(table.MostRecentlyTouched(9), (Ids{{5}, {4}, {1}, {3}}));
+  table.Touch({4});
+  table.Erase({5});
+  table.Touch({3});
+  EXPECT_EQ(table.MostRecentlyTouched(2), (Ids{{3}, {4}}));
+}
+
+}  // namespace
+}  // namespace hitless::sctp

@@ -10,6 +10,7 @@ come first.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
+- [draining](draining.md): Delivering 4 GB while a mate catches up: credit that waited for commits, and a pacer that blamed itself.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
 - [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it.

@@ -132,3 +132,4 @@ with 12 to 15 s before, so we suspected the pieces, and ran one seed on both ver
 
 So the machines had become slower, and not the code. But the loop is saturated while it drains 4 GB beside live traffic, a
 journal and a catch-up, and its profile is flat: 28% our own code, 28% the kernel, 16% copying and 18% TLS. We found nothing cheap to take out.
+That was the wrong place to look: see [draining](draining.md).

@@ -80,7 +80,7 @@ the peers' timeouts behind them.
 
 `full-windows` then failed, on this code and on the old: on a slow host the loop could not deliver 4 GB in 20 s. There the bytes are the
 cost, and the helpers are idle. So a write of 192 KB or more, which only a backlog or a snapshot makes, goes to a sending thread after all.
-With 1.3 GB held, deliveries went from 17,000 messages of 8 KB a second to 44,000, and redundancy came back in 6.9 s against 11.7 (one run each).
+(It has since got [threads of its own](draining.md).) With 1.3 GB held, deliveries went from 17,000 messages of 8 KB a second to 44,000, and redundancy came back in 6.9 s against 11.7 (one run each).
 We had judged the idea by one workload, and its spikes were probably the collapse above.
 
 That run showed a starvation too. With the standby back on a full link, the packets that it relayed took each bit of room in the log as it

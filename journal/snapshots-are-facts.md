@@ -54,7 +54,7 @@ back the journal's snapshot while the mate's could use the loop. Seconds to redu
 six machines: 1.76 as it is, 1.73 prefetching, 1.64 holding back, 1.57 with both. Runs differ by more than that, and neither was kept.
 
 When 4 GB of holes fill before the mate has them, each message is restated as it is assembled, faster than the mate takes it.
-At 64 MB of backlog the catch-up is abandoned, and it ends only once the queues have shrunk. Writing four times as much to the link in
+At 64 MB of backlog ([now more](draining.md)) the catch-up is abandoned, and it ends only once the queues have shrunk. Writing four times as much to the link in
 a turn cut the abandoned attempts from 22 in six runs to 6, but not the time: 16.1 s against 16.7. Making the peers wait for
 the mate might, but that is just what a catch-up must not do.
 

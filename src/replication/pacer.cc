@@ -1,6 +1,7 @@
 #include "replication/pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hitless::replication {
 namespace {
@@ -10,6 +11,7 @@ constexpr size_t kGreatestWindow = 16 * kMiB;
 constexpr size_t kPerTurn = 128 * kKiB;  // a millisecond of a 1 Gbit/s link, so that one batch is not itself a queue
 constexpr Duration kTolerableQueue = 4ms;
 constexpr Duration kStandingAfter = 50ms;
+constexpr Duration kPeriod = 500ms;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ size_t Pacer::allowance() const {
 
 void Pacer::OnAcknowledged(size_t bytes, Duration delay, Instant now) {
   in_flight_ -= bytes;
-  least_delay_ = std::min(least_delay_, delay);
+  NoteDelay(delay, now);
   // A whole window acknowledged changes it by a quarter.
   const size_t step = std::min(bytes, window_) / 4;
   if (delay <= least_delay_ + kTolerableQueue) {
@@ -30,6 +32,21 @@ void Pacer::OnAcknowledged(size_t bytes, Duration delay, Instant now) {
   } else if (prompt_at_ < now - kStandingAfter) {
     window_ = std::max(window_ - step, kLeastWindow);
   }
+}
+
+// A queue drains or grows. Delay that stays the same though the window is at its least is the path's, which has
+// changed.
+void Pacer::NoteDelay(Duration delay, Instant now) {
+  if (period_began_ < now - kPeriod) {
+    const bool steady = std::chrono::abs(least_in_period_ - least_in_last_period_) < kTolerableQueue / 4;
+    if (steady && window_ == kLeastWindow && prompt_at_ < period_began_) {
+      least_delay_ = least_in_period_ - kTolerableQueue / 2;  // Some of it may be ours after all.
+    }
+    least_in_last_period_ = std::exchange(least_in_period_, delay);
+    period_began_ = now;
+  }
+  least_in_period_ = std::min(least_in_period_, delay);
+  least_delay_ = std::min(least_delay_, delay);
 }
 
 }  // namespace hitless::replication

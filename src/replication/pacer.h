@@ -20,10 +20,15 @@ class Pacer {
   void OnAcknowledged(size_t bytes, Duration delay, Instant now);
 
  private:
+  void NoteDelay(Duration delay, Instant now);
+
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
   Duration least_delay_ = Duration::max();
   Instant prompt_at_ = kLongAgo;  // when a batch last met no queue
+  Instant period_began_ = kLongAgo;
+  Duration least_in_period_{};
+  Duration least_in_last_period_{};
 };
 
 }  // namespace hitless::replication

@@ -128,26 +128,49 @@ INSTANTIATE_TEST_SUITE_P(ThinAndFatShortAndLong, PacerOnALink,
                          testing::Values(Bottleneck{12.5e6, 200us}, Bottleneck{125e6, 200us}, Bottleneck{125e6, 20ms},
                                          Bottleneck{12.5e6, 200us, 0.9}, Bottleneck{125e6, 20ms, 0.9}));
 
-// The link runs at 1 Gbit/s, and live traffic takes 60% of it. The mate reads only in the last 4 ms of every 24.
-TEST(Pacer, UsesTheSpareRoomThoughTheMateIsOftenHeldUp) {
-  constexpr double kRate = 125e6, kLive = 0.6;
-  Feed feed;
-  std::deque<Instant> arrivals;
-  Instant link_free = kStart;
-  size_t sent = 0;
-  for (Instant now = kStart; now < kStart + 10s; now += 500us) {
-    for (; (now - kStart) % 24ms >= 20ms && !arrivals.empty() && arrivals.front() <= now; arrivals.pop_front()) {
-      ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
+// A link of 1 Gbit/s, of which live traffic takes 60%.
+class PacerBesideLiveTraffic : public testing::Test {
+ protected:
+  // Returns the share of the spare room that the snapshot used. `back` says when a batch that arrives is acknowledged.
+  double RunFor(Duration duration, auto&& back) {
+    constexpr double kRate = 125e6, kLive = 0.6;
+    double sent = 0;
+    for (const Instant end = now_ + duration; now_ < end; now_ += 500us) {
+      for (; !acknowledgements_.empty() && acknowledgements_.front() <= now_; acknowledgements_.pop_front()) {
+        EXPECT_TRUE(feed_.OnAcknowledged(feed_.acknowledged().next(), now_));
+      }
+      const size_t size = feed_.snapshot_allowance();
+      feed_.open().resize(1);
+      feed_.Seal(LogIndex{1}, size, now_);
+      sent += size;
+      link_free_ = std::max(link_free_, now_) + Duration(static_cast<int64_t>(1e9 * size / kRate + kLive * 500e3));
+      acknowledgements_.push_back(back(link_free_));
     }
-    const size_t size = feed.snapshot_allowance();
-    feed.open().resize(1);
-    feed.Seal(LogIndex{1}, size, now);
-    sent += size;
-    link_free = std::max(link_free, now) + Duration(static_cast<int64_t>(1e9 * size / kRate + kLive * 500e3));
-    arrivals.push_back(link_free);
-    ASSERT_LT(link_free - now, 30ms);
+    return sent / (kRate * (1 - kLive) * Milliseconds(duration) / 1000);
   }
-  EXPECT_GT(sent, 0.8 * 10 * kRate * (1 - kLive));
+  static Instant AtOnce(Instant arrival) { return arrival; }
+  Duration queue() const { return link_free_ - now_; }
+
+  Feed feed_;
+  std::deque<Instant> acknowledgements_;
+  Instant now_ = kStart;
+  Instant link_free_ = kStart;
+};
+
+TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomThoughTheMateReadsOnlyFor4MsIn24) {
+  const auto when_it_reads = [](Instant arrival) {
+    return arrival + std::max<Duration>(20ms - (arrival - kStart) % 24ms, 0s);
+  };
+  EXPECT_GT(RunFor(10s, when_it_reads), 0.8);
+  EXPECT_LT(queue(), 30ms);
+}
+
+TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomAgainAfterThePathHasBecomeLonger) {
+  const auto later = [](Instant arrival) { return arrival + 20ms; };
+  RunFor(1s, AtOnce);
+  RunFor(3s, later);
+  EXPECT_GT(RunFor(5s, later), 0.8);
+  EXPECT_LT(queue(), 12ms);
 }
 
 }  // namespace

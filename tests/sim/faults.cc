@@ -30,7 +30,7 @@ void Faults::Crash(Machine& machine) {
   Ambush(machine, [this, &machine] {
     Announce("crash", &machine);
     site_.KillGateway(machine);
-    Mend([this, &machine] { Restart(machine); });
+    MendLater([this, &machine] { Restart(machine); });
   });
 }
 
@@ -38,7 +38,7 @@ void Faults::PowerOff(Machine& machine) {
   Ambush(machine, [this, &machine] {
     Announce("power loss", &machine);
     site_.PowerOff(machine);
-    Mend([this, &machine] { Restart(machine); });
+    MendLater([this, &machine] { Restart(machine); });
   });
 }
 
@@ -91,7 +91,7 @@ void Faults::RollBack() {
     primary->disk.Replace(copy);
   }
   site_.Start(*primary);
-  Mend([this, &mate] { site_.Start(mate); });
+  MendLater([this, &mate] { site_.Start(mate); });
 }
 
 void Faults::HoldUpLog() {
@@ -111,8 +111,8 @@ void Faults::Pause(Machine& machine) {
     if (dice_.Percent(50)) programs.push_back(site_.application(PlaceOf(machine.side())));
     std::erase(programs, nullptr);
     for (Program* program : programs) program->Pause();
-    Mend([this, &machine, programs] {
-      run_.Trace("fault", "the pause of {} ends", "AB"[Index(machine.side())]);
+    MendLater([this, &machine, programs] {
+      run_.Trace("fault", "the pause of {} ends", Name(machine.side()));
       for (Program* program : programs) program->Resume();
     });
   });
@@ -124,8 +124,8 @@ void Faults::HoldUpLoop(Machine& machine) {
     if (!gateway) return;
     Announce("loop held up", &machine);
     gateway->HoldUpLoop();
-    Mend([this, &machine, gateway] {
-      run_.Trace("fault", "the loop of {} goes on", "AB"[Index(machine.side())]);
+    MendLater([this, &machine, gateway] {
+      run_.Trace("fault", "the loop of {} goes on", Name(machine.side()));
       gateway->ReleaseLoop();
     });
   });
@@ -147,16 +147,14 @@ void Faults::Isolate(Machine& machine) {
 }
 
 void Faults::CutWire(Wire wire, Side side, bool inbound, bool outbound, Duration length) {
-  Announce(fmt::format("{} cut {}", Name(wire),
-                       inbound && outbound ? "both ways"
-                       : inbound           ? "inbound"
-                                           : "outbound"),
+  const char* const one_way = inbound ? "inbound" : "outbound";
+  Announce(fmt::format("{} cut {}", Name(wire), inbound && outbound ? "both ways" : one_way),
            site_.machines[Index(side)]);
   site_.fabric.Cut(wire, side, inbound, outbound, +1);
   // A remote application has no other way to the primary.
   const bool cuts_application = wire == Wire::kManagement && site_.plan.style != Style::kTwins;
   MendAfter(length, [=, this, restart_clock = cuts_application ? site_.StopClock() : [] {}] {
-    run_.Trace("fault", "the {} cut of {} is mended", Name(wire), "AB"[Index(side)]);
+    run_.Trace("fault", "the {} cut of {} is mended", Name(wire), Name(side));
     site_.fabric.Cut(wire, side, inbound, outbound, -1);
     restart_clock();
   });
@@ -182,11 +180,11 @@ void Faults::Storm(Machine&) {
     weather.straggling = dice_.OneOf({10, 60, 100});
     weather.straggle = dice_.OneOf({100ms, 3000ms});
   }
-  Mend([this] {
+  MendLater([this] {
     run_.Trace("fault", "the storm ends");
     storming_ = false;
     for (const Wire wire : {Wire::kLink, Wire::kManagement, Wire::kArbiter}) {
-      site_.fabric.weather(wire) = site_.plan.weather[static_cast<size_t>(wire)];
+      site_.fabric.weather(wire) = site_.plan.weather[Index(wire)];
     }
   });
 }
@@ -216,7 +214,7 @@ void Faults::HamperDisk(Machine& machine) {
   const bool full = dice_.Percent(50);
   Announce(full ? "disk full" : "disk slow", &machine);
   full ? machine.disk.SetFull(true) : machine.disk.SetLatency(dice_.Spread(50ms, 2s));
-  Mend([this, &machine] {
+  MendLater([this, &machine] {
     machine.disk.SetFull(false);
     machine.disk.SetLatency(site_.plan.disk_latency);
   });
@@ -229,7 +227,7 @@ void Faults::KillApplication(Machine& machine) {
   if (!application) return;
   Announce("application killed");
   site_.KillApplication(*application, /*with_machine=*/place == Place::kElsewhere && dice_.Percent(50));
-  Mend([this, place, restart_clock = place == Place::kElsewhere ? site_.StopClock() : [] {}] {
+  MendLater([this, place, restart_clock = place == Place::kElsewhere ? site_.StopClock() : [] {}] {
     site_.StartApplication(place);
     restart_clock();
   });
@@ -249,11 +247,8 @@ void Faults::Overload(Machine& machine) {
 
 void Faults::Announce(std::string_view fault, const Machine* machine) {
   const Gateway* gateway = machine ? machine->gateway() : nullptr;
-  run_.Trace("fault", "{}{}{}", fault,
-             !machine                      ? ""
-             : machine->side() == Side::kA ? ": A "
-                                           : ": B ",
-             gateway ? ToString(gateway->role()) : "");
+  const std::string where = machine ? fmt::format(": {} ", Name(machine->side())) : "";
+  run_.Trace("fault", "{}{}{}", fault, where, gateway ? ToString(gateway->role()) : "");
   run_.Count(fmt::format("fault: {}", fault));
   if (!gateway) return;
   run_.Count(fmt::format("fault: struck a node that was {}", ToString(gateway->role())));

@@ -38,7 +38,7 @@ class Faults {
   void Announce(std::string_view fault, const Machine* machine = nullptr);
   // Calls `strike` soon, at best between two effects of one turn of the machine's gateway.
   void Ambush(Machine& machine, Action strike);
-  void Mend(Action mend) { MendAfter(DrawLength(), std::move(mend)); }
+  void MendLater(Action mend) { MendAfter(DrawLength(), std::move(mend)); }
   void MendAfter(Duration length, Action mend);
   void Restart(Machine& machine);
   void DamageDisk(Machine& machine);

@@ -22,15 +22,15 @@ int Replay(const Arguments& arguments) {
 
 int CatchDefect(const Arguments& arguments) {
   bool caught = false;
-  SimulateInWorkers(arguments.first, arguments.seeds, arguments.jobs, arguments.options,
-                    [&](uint64_t seed, const Outcome& outcome) {
-                      if (outcome.violation.empty() || outcome.only_stuck) return !caught;
-                      // It counts only if the seed passes without the defect.
-                      if (!Simulate(seed, {.kind = arguments.options.kind}).violation.empty()) return !caught;
-                      fmt::print("caught by seed {}: {}\n", seed, outcome.violation);
-                      caught = true;
-                      return false;
-                    });
+  const auto look = [&](uint64_t seed, const Outcome& outcome) {
+    if (outcome.violation.empty() || outcome.only_stuck) return !caught;
+    // It counts only if the seed passes without the defect.
+    if (!Simulate(seed, {.kind = arguments.options.kind}).violation.empty()) return !caught;
+    fmt::print("caught by seed {}: {}\n", seed, outcome.violation);
+    caught = true;
+    return false;
+  };
+  SimulateInWorkers(arguments.first, arguments.seeds, arguments.jobs, arguments.options, look);
   if (!caught) fmt::print("no seed caught the defect\n");
   return !caught;
 }
@@ -40,24 +40,24 @@ int Survey(const Arguments& arguments) {
   Duration simulated{};
   Duration worst_stall{};
   std::map<std::string, std::pair<uint64_t, uint64_t>> coverage;  // runs, and times in all
-  SimulateInWorkers(arguments.first, arguments.seeds, arguments.jobs, arguments.options,
-                    [&](uint64_t seed, Outcome outcome) {
-                      if (arguments.twice && Simulate(seed, arguments.options).fingerprint != outcome.fingerprint) {
-                        outcome.violation = "it ran differently the second time";
-                      }
-                      if (!outcome.violation.empty()) {
-                        ++failed;
-                        fmt::print("seed {}: {}\n", seed, outcome.violation);
-                        std::fflush(stdout);
-                      }
-                      simulated += outcome.simulated;
-                      worst_stall = std::max(worst_stall, outcome.worst_stall);
-                      for (const auto& [event, count] : outcome.coverage) {
-                        ++coverage[event].first;
-                        coverage[event].second += count;
-                      }
-                      return true;
-                    });
+  const auto tally = [&](uint64_t seed, Outcome outcome) {
+    if (arguments.twice && Simulate(seed, arguments.options).fingerprint != outcome.fingerprint) {
+      outcome.violation = "it ran differently the second time";
+    }
+    if (!outcome.violation.empty()) {
+      ++failed;
+      fmt::print("seed {}: {}\n", seed, outcome.violation);
+      std::fflush(stdout);
+    }
+    simulated += outcome.simulated;
+    worst_stall = std::max(worst_stall, outcome.worst_stall);
+    for (const auto& [event, count] : outcome.coverage) {
+      ++coverage[event].first;
+      coverage[event].second += count;
+    }
+    return true;
+  };
+  SimulateInWorkers(arguments.first, arguments.seeds, arguments.jobs, arguments.options, tally);
   if (arguments.coverage) {
     fmt::print("{:>9} {:>11}\n", "runs", "times");
     for (const auto& [event, counts] : coverage) fmt::print("{:9} {:11}  {}\n", counts.first, counts.second, event);

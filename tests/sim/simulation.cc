@@ -82,7 +82,7 @@ void AwaitServiceFromLastMachine(Site& site) {
     return "the last machine does not serve";
   });
   site.run.Count("runs that ended on one machine");
-  site.Replace();
+  site.ReplaceLostMachine();
 }
 
 void Play(Site& site, Traffic& traffic, Faults& faults) {

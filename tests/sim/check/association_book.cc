@@ -67,7 +67,7 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
 void AssociationBook::OnRecovered(const client::Up& up) {
   ApplicationAccount& account = associations_[up.association];
   // A salvaged mailbox records what is consumed, but no checkpoint.
-  if (!account.up && circumstances_.broken()) {
+  if (!account.up && circumstances_.lineage_broken()) {
     account.up = run_.now();
     account.port = up.peer_port;
   }
@@ -120,7 +120,7 @@ bool AssociationBook::IsExplained(Conversation conversation) const {
   const Ending ending = *conversations_[conversation].ending;
   if (ending == Ending::kByChoice || ending == Ending::kShutdown) return true;
   if (ending == Ending::kRefused && circumstances_.short_of_memory) return true;
-  if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.broken())) return true;
+  if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.lineage_broken())) return true;
   // The gateway gave up on a dial that the peer had taken, and the application never heard of it.
   const PeerAccount& peer = conversations_[conversation];
   if (!circumstances_.single_faults && ending == Ending::kRestarted && peer.association == 0 && peer.met_failed_dial)

@@ -18,7 +18,7 @@ struct Occasion {
   std::function<bool(TransactionNumber)> remembers;
 
   bool Repeats(TransactionNumber earlier, const Circumstances& circumstances) const {
-    return earlier != 0 && remembers(earlier) && !(circumstances.broken() && event.maybe_seen);
+    return earlier != 0 && remembers(earlier) && !(circumstances.lineage_broken() && event.maybe_seen);
   }
 };
 

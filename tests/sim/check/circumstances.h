@@ -43,8 +43,8 @@ struct Circumstances {
   Instant forgotten_from = kNever;
   Instant forgotten_until = kLongAgo;
 
-  // A reader that has stopped, or an application that is down, stops the clock.
-  int stopped_readers = 0;
+  // No stall counts while a reader has stopped or an application is down: see Site::StopClock.
+  int clock_stops = 0;
   Instant flowing_since;
 
   bool MayBeForgotten(Instant revealed) const { return forgotten_from <= revealed && revealed <= forgotten_until; }
@@ -55,7 +55,7 @@ struct Circumstances {
     }
     return instant;
   }
-  bool broken() const { return state_destroyed || lineage_ended; }
+  bool lineage_broken() const { return state_destroyed || lineage_ended; }
 };
 
 }  // namespace hitless::sim

@@ -62,7 +62,7 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
 
 void Ledger::OnSeen(const client::Event& event) {
   // A notice from the library's own records is in no mailbox, so it cannot come again for an instance's successor.
-  if (circumstances_.broken() && !event.late && !event.maybe_seen) {
+  if (circumstances_.lineage_broken() && !event.late && !event.maybe_seen) {
     const auto* down = event.As<client::Down>();
     if (down && down->reason == client::CloseReason::kGatewayFailed) book_.OnLibraryDown(down->association);
     if (const auto* failure = event.As<client::SendFailed>())
@@ -112,7 +112,7 @@ void Ledger::OnReal(TransactionNumber number) {
   for (auto next = chain.rbegin(); next != chain.rend(); ++next) {
     Transaction& transaction = transactions_[*next];
     const bool forks = std::exchange(transactions_[transaction.parent].continued, true);
-    run_.Require(!forks || circumstances_.broken(), "transaction {} and another both follow {}", *next,
+    run_.Require(!forks || circumstances_.lineage_broken(), "transaction {} and another both follow {}", *next,
                  transaction.parent);
     transaction.real = run_.now();
     const auto remembers = [&](TransactionNumber earlier) { return Remembers(*next, earlier); };
@@ -123,7 +123,7 @@ void Ledger::OnReal(TransactionNumber number) {
 // While a lineage lasts, real transactions form one line. Once it is lost, two instances may each go on from their own
 // checkpoint: one may have been deposed by a history that it never heard of. Each line must still be exact.
 bool Ledger::Remembers(TransactionNumber later, TransactionNumber earlier) const {
-  if (!circumstances_.broken()) return true;
+  if (!circumstances_.lineage_broken()) return true;
   while (later > earlier) later = transactions_[later].parent;
   return later == earlier;
 }
@@ -177,7 +177,7 @@ void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& o
 }
 
 void Ledger::CheckStall(const Entry& entry) {
-  if (!circumstances_.timed || circumstances_.stopped_readers > 0) return;
+  if (!circumstances_.timed || circumstances_.clock_stops > 0) return;
   const Duration stall = run_.now() - std::max(entry.written, circumstances_.flowing_since);
   worst_stall_ = std::max(worst_stall_, stall);
   run_.Require(stall <= kLongestStall, "promise 3: letter {} stalled for {:.0f} ms", entry.letter.number,

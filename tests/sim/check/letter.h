@@ -6,7 +6,8 @@
 
 namespace hitless::sim {
 
-// A message of the workload. Its payload begins with its number, which decides the other bytes.
+// A message of the workload, so called to tell it from the library's and the engine's Message. Its payload begins with
+// its number, which decides the other bytes.
 struct Letter {
   static constexpr size_t kMinSize = sizeof(uint32_t);
 

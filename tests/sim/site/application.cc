@@ -8,7 +8,7 @@ namespace {
 
 client::Options MakeOptions(size_t machines, Place place, bool commits, Dice& dice) {
   std::vector<std::string> endpoints(machines, "gateway");
-  if (place != Place::kElsewhere) endpoints[static_cast<size_t>(place)] = "/application.sock";
+  if (place != Place::kElsewhere) endpoints[Index(place)] = "/application.sock";
   return {.application = std::string(kApplicationName),
           .endpoints = std::move(endpoints),
           .auto_commit = !commits,
@@ -37,7 +37,7 @@ Application::Application(Ledger& ledger, const std::vector<Machine*>& machines, 
       place_(place),
       commits_(commits),
       correspondence_(correspondence),
-      name_(std::array{"app@A", "app@B", "app"}[static_cast<size_t>(place)]),
+      name_(std::array{"app@A", "app@B", "app"}[Index(place)]),
       endpoints_(*this, place, machines),
       core_(MakeOptions(machines.size(), place, commits, run_.dice), endpoints_, *this) {
   run_.Trace(name_, "starts");
@@ -77,7 +77,7 @@ void Application::SetReading(bool reading) {
 void Application::Kill(bool with_machine) {
   run_.Trace(name_, "dies");
   Die();
-  Forget();
+  DropOwnersState();
   endpoints_.OnDeath(with_machine);
 }
 
@@ -90,7 +90,7 @@ Instant Application::Turn() {
   std::vector<client::Event> events;
   if (reading_) core_.Receive(events, run_.dice.Spread(1, 256));
   for (client::Event& event : events) Handle(std::move(event));
-  Finish();
+  EndBatch();
   if (ledger_.circumstances().lineage_ended) endpoints_.NoteDoubt();
   const Instant deadline = core_.Flush(run_.now());
   return reading_ && core_.readable() ? run_.now() : deadline;
@@ -129,7 +129,7 @@ void Application::Handle(client::Event event) {
 }
 
 void Application::HandleNews(const client::Event& event) {
-  if (const auto* resumed = event.As<client::Resumed>()) Begin(*resumed);
+  if (const auto* resumed = event.As<client::Resumed>()) TakeOwnership(*resumed);
   if (const auto* accepted = event.As<client::Accepted>()) OnAccepted(accepted->ticket);
   if (const auto* recovered = event.As<client::Recovered>()) {
     run_.Trace(name_, "recovered transaction {}", ReadCheckpoint(recovered->checkpoint));
@@ -149,13 +149,13 @@ void Application::HandleNews(const client::Event& event) {
     const Circumstances& circumstances = ledger_.circumstances();
     const bool unordered = circumstances.arbiter_resets >= (circumstances.afterlives.empty() ? 2 : 1);
     run_.Require(commits_ || unordered || circumstances.lineage_outlived_its_end, "the only instance was deposed");
-    Forget();
+    DropOwnersState();
   }
   if (const auto* refused = event.As<client::Refused>()) throw Violation{"refused: " + refused->reason};
 }
 
-void Application::Begin(const client::Resumed& resumed) {
-  Forget();
+void Application::TakeOwnership(const client::Resumed& resumed) {
+  DropOwnersState();
   owner_ = true;
   head_ = ReadCheckpoint(resumed.checkpoint);
   run_.Trace(name_, "resumes from transaction {}{}", head_, resumed.fresh ? ", fresh" : "");
@@ -177,7 +177,7 @@ void Application::OnAccepted(client::Ticket ticket) {
   }
 }
 
-void Application::Forget() {
+void Application::DropOwnersState() {
   owner_ = false;
   streams_.clear();
   consumed_.clear();
@@ -185,8 +185,8 @@ void Application::Forget() {
   unaccepted_.clear();
 }
 
-// Ends a batch. Sends that the library has no room for are given up.
-void Application::Finish() {
+// Sends that the library has no room for are given up.
+void Application::EndBatch() {
   std::deque<Bytes> payloads;
   std::vector<client::Outgoing> sends;
   for (const client::Association association : std::exchange(to_write_, {})) {

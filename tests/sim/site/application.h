@@ -21,7 +21,7 @@ class Application final : public Program, private Random {
   Application(Ledger& ledger, const std::vector<Machine*>& machines, Place place, bool commits,
               const Correspondence& correspondence);
 
-  // These do nothing unless it owns the mailbox. The first and last choose an association at random.
+  // These do nothing unless it owns the mailbox. Write and CloseOne choose an association at random.
   void Write(size_t messages);
   void ReportAssociations() const;
   void WriteToAll();
@@ -41,11 +41,11 @@ class Application final : public Program, private Random {
 
   void Handle(client::Event event);
   void HandleNews(const client::Event& event);
-  void Begin(const client::Resumed& resumed);
+  void TakeOwnership(const client::Resumed& resumed);
   void OnAccepted(client::Ticket ticket);
-  void Forget();
+  void DropOwnersState();
   std::optional<client::Association> AnyAssociation();
-  void Finish();
+  void EndBatch();
   bool TryCommit(std::span<const client::Outgoing> sends);
   TransactionNumber Propose(std::span<const client::Outgoing> sends);
 

@@ -12,10 +12,7 @@ Bytes Copy(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 }  // namespace
 
 Gateway::Gateway(Machine& machine)
-    : Program(machine.around.run),
-      machine_(machine),
-      fabric_(machine.around.fabric),
-      name_(machine.side() == Side::kA ? "A" : "B") {
+    : Program(machine.around.run), machine_(machine), fabric_(machine.around.fabric), name_(Name(machine.side())) {
   run_.Trace(name_, "starts");
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
   Recover();
@@ -261,7 +258,7 @@ void Gateway::SetFence(Instant deadline) {
 
 void Gateway::HoldAddresses(Side side, bool hold) {
   Do(Effect::kAny, [this, side, hold] {
-    run_.Trace(name_, "{} the addresses of {}", hold ? "announces" : "gives up", "AB"[Index(side)]);
+    run_.Trace(name_, "{} the addresses of {}", hold ? "announces" : "gives up", Name(side));
     machine_.holds_addresses[Index(side)] = hold;
     if (hold) machine_.around.segment.Announce(machine_, side);
   });

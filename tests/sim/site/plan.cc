@@ -82,7 +82,7 @@ void DrawAssociations(Dice& dice, Plan& plan) {
 }
 
 void DrawWeather(Dice& dice, Plan& plan) {
-  const auto of = [&](Wire wire) -> Weather& { return plan.weather[static_cast<size_t>(wire)]; };
+  const auto of = [&](Wire wire) -> Weather& { return plan.weather[Index(wire)]; };
   of(Wire::kLoopback) = {.latency = 10us, .jitter = 20us};
   of(Wire::kLink) = {.latency = dice.Spread(30us, 2ms), .per_byte = dice.OneOf({1ns, 1ns, 200ns})};
   of(Wire::kManagement) = {.latency = dice.Spread(50us, 1ms)};
@@ -107,7 +107,7 @@ Plan DrawRollback(Dice& dice) {
   plan.rolls_back = true;
   plan.loses_a_machine = false;
   if (dice.Percent(50)) plan.faults = 1;
-  Duration& straggle = plan.weather[static_cast<size_t>(Wire::kPeers)].straggle;
+  Duration& straggle = plan.weather[Index(Wire::kPeers)].straggle;
   straggle = std::min<Duration>(straggle, 200ms);
   return plan;
 }
@@ -115,7 +115,7 @@ Plan DrawRollback(Dice& dice) {
 Plan DrawHitches(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kSingle);
   plan.hitches = true;
-  plan.weather[static_cast<size_t>(Wire::kLink)].per_byte = 1ns;  // On a thin link the load alone may cost the standby.
+  plan.weather[Index(Wire::kLink)].per_byte = 1ns;  // On a thin link the load alone may cost the standby.
   return plan;
 }
 

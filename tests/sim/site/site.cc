@@ -56,11 +56,11 @@ void Site::KillApplication(Application& application, bool with_machine) {
 
 void Site::LoseMachine() {
   lost_ = machines[run.dice.Below(machines.size())];
-  run.Trace("fault", "{} is lost", "AB"[Index(lost_->side())]);
+  run.Trace("fault", "{} is lost", Name(lost_->side()));
   PowerOff(*lost_);
 }
 
-void Site::Replace() { Start(*std::exchange(lost_, nullptr)); }
+void Site::ReplaceLostMachine() { Start(*std::exchange(lost_, nullptr)); }
 
 void Site::Start(Machine& machine) {
   if (&machine == lost_) return;
@@ -70,7 +70,7 @@ void Site::Start(Machine& machine) {
 }
 
 void Site::StartApplication(Place place) {
-  if (application(place) || (place != Place::kElsewhere && !machines[static_cast<size_t>(place)]->powered())) return;
+  if (application(place) || (place != Place::kElsewhere && !machines[Index(place)]->powered())) return;
   const bool commits = plan.style != Style::kSurvivor;
   applications_.push_back(std::make_unique<Application>(ledger, machines, place, commits, plan.correspondence));
 }
@@ -136,9 +136,9 @@ std::optional<std::string> Site::Unsettled() const {
 }
 
 Action Site::StopClock() {
-  ++circumstances.stopped_readers;
+  ++circumstances.clock_stops;
   return [this] {
-    --circumstances.stopped_readers;
+    --circumstances.clock_stops;
     circumstances.flowing_since = run.now();
   };
 }

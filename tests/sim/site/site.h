@@ -17,9 +17,9 @@ class Site {
   // Starts whatever is not running there.
   void Start(Machine& machine);
   void StartApplication(Place place);
-  // Powers one off, and nothing starts there until it is replaced.
+  // Powers one off at random, and nothing starts there until it is replaced.
   void LoseMachine();
-  void Replace();
+  void ReplaceLostMachine();
 
   Application* application(Place place) const;  // null unless one is running there
   std::vector<Application*> applications() const;

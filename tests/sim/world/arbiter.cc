@@ -4,7 +4,7 @@ namespace hitless::sim {
 namespace {
 
 std::string Describe(const pair::Member& member) {
-  return fmt::format("{}/{:04x}", "AB"[Index(member.side)], member.incarnation.value & 0xffff);
+  return fmt::format("{}/{:04x}", Name(member.side), member.incarnation.value & 0xffff);
 }
 
 std::string_view Describe(pair::Reason reason) {

@@ -4,19 +4,19 @@ namespace hitless::sim {
 
 std::string_view Name(Wire wire) {
   constexpr std::array<std::string_view, kWires> kNames = {"peers", "link", "management", "arbiter", "loopback"};
-  return kNames[static_cast<size_t>(wire)];
+  return kNames[Index(wire)];
 }
 
 void Fabric::Cut(Wire wire, Side side, bool inbound, bool outbound, int change) {
   Ports& ports = ports_[Index(side)];
-  if (inbound) ports.inbound_cuts[static_cast<size_t>(wire)] += change;
-  if (outbound) ports.outbound_cuts[static_cast<size_t>(wire)] += change;
+  if (inbound) ports.inbound_cuts[Index(wire)] += change;
+  if (outbound) ports.outbound_cuts[Index(wire)] += change;
 }
 
 bool Fabric::Connects(const Path& path) const {
-  const Ports& from = ports_[static_cast<size_t>(path.from)];
-  const Ports& to = ports_[static_cast<size_t>(path.to)];
-  const auto wire = static_cast<size_t>(path.wire);
+  const Ports& from = ports_[Index(path.from)];
+  const Ports& to = ports_[Index(path.to)];
+  const auto wire = Index(path.wire);
   return from.powered && to.powered && from.outbound_cuts[wire] == 0 && to.inbound_cuts[wire] == 0;
 }
 

@@ -10,10 +10,14 @@ namespace hitless::sim {
 // Where a program runs. Peers, the arbiter and remote applications are elsewhere.
 enum class Place : uint8_t { kMachineA, kMachineB, kElsewhere };
 constexpr Place PlaceOf(Side side) { return static_cast<Place>(side); }
+constexpr size_t Index(Place place) { return static_cast<size_t>(place); }
+constexpr std::string_view Name(Side side) { return side == Side::kA ? "A" : "B"; }
+using hitless::Index;
 
-// The arbiter has one of its own, so that it can be lost alone; kLoopback stands for a Unix socket.
+// A network. The arbiter has one of its own, so that it can be lost alone; kLoopback stands for a Unix socket.
 enum class Wire : uint8_t { kPeers, kLink, kManagement, kArbiter, kLoopback };
 inline constexpr size_t kWires = 5;
+constexpr size_t Index(Wire wire) { return static_cast<size_t>(wire); }
 std::string_view Name(Wire wire);
 
 struct Path {
@@ -41,7 +45,7 @@ class Fabric {
  public:
   explicit Fabric(Run& run) : run_(run) {}
 
-  Weather& weather(Wire wire) { return weather_[static_cast<size_t>(wire)]; }
+  Weather& weather(Wire wire) { return weather_[Index(wire)]; }
   // Cuts may overlap: `change` is +1 to begin one and -1 to end it.
   void Cut(Wire wire, Side side, bool inbound, bool outbound, int change);
   void SetPower(Side side, bool on) { ports_[Index(side)].powered = on; }

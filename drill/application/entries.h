@@ -17,6 +17,9 @@ inline constexpr peer::Kind kRecovered{67};
 // The gateway has lost its state, with any associations that the application had not heard of yet.
 inline constexpr peer::Kind kStateLost{68};
 
+// A message's payload protocol identifier is 1 + (association + 7 * id) modulo this.
+inline constexpr uint32_t kProtocolModulus = 65521;
+
 // With kReceived: the library says that an earlier tenure may have seen the message.
 inline constexpr uint8_t kMaybeSeen = 128;
 // With kLost: the library says that inbound messages may be missing.

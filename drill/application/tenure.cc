@@ -71,7 +71,7 @@ void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
 // Once state is lost, another instance may play or have played the same part of the schedule, in a history that we know
 // nothing of. Its messages are not ours, so ours get ids of their own, by the second in which we learnt of the loss.
 void Tenure::Renumber(int64_t now_ns) {
-  constexpr uint64_t kStride = 256 * 65521;  // which leaves the protocol identifier as the schedule derives it
+  constexpr uint64_t kStride = 256 * kProtocolModulus;  // which leaves each protocol identifier as it was
   if (!orders_.origin_ns || now_ns < *orders_.origin_ns) return;
   checkpoint_.first_id = kStride * (1 + (now_ns - *orders_.origin_ns) / std::nano::den % 255);
 }

@@ -34,9 +34,8 @@ class Drill:
         if setting.subject == "pair":
             self.subject = Pair(setting, self.topology, announce, arbiter)
         else:
-            self.subject = (SingleGateway if setting.subject == "single" else Baseline)(
-                setting, self.topology, announce
-            )
+            kind = SingleGateway if setting.subject == "single" else Baseline
+            self.subject = kind(setting, self.topology, announce)
         if setting.subject != "baseline":
             self.subject.install(configuration.associations_of(setting))
             self.subject.install_application()
@@ -185,14 +184,13 @@ class Drill:
         return longest_s if undisturbed else min(longest_s, allowed_s)
 
     async def _poll(self):
+        usual_s = _POLL_S if self.setting.member is None else _FLEET_POLL_S
         while True:
             for player in self._players:
                 player.ask_status()
             for server in self.subject.servers.values():
                 server.measure()
-            await asyncio.sleep(
-                _HASTY_POLL_S if self._hasty else _POLL_S if self.setting.member is None else _FLEET_POLL_S
-            )
+            await asyncio.sleep(_HASTY_POLL_S if self._hasty else usual_s)
 
     async def _tear_down(self):
         """The capture ends first, so that it does not record the farewells."""

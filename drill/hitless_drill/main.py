@@ -91,9 +91,9 @@ def _run(options, setting):
 
 async def _run_mode(options, setting):
     # Imported only now: numpy starts threads, and a process with threads cannot enter a user namespace.
+    from .faults import timeline
     from .modes import fleet, hold, judged, soak, upgrade
     from .spread import gather, roles
-    from .faults import timeline
 
     if options.plan:
         return await (gather.run if options.gather else roles.run)(setting, Progress(), options)

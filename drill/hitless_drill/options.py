@@ -19,69 +19,73 @@ def parse(arguments):
         description="Runs a workload on real processes, injects its faults and judges the record.",
         epilog=_EPILOG,
     )
-    add = parser.add_argument
+    _add_workload_and_reports(parser.add_argument)
+    _add_subject(parser.add_argument_group("what to test"))
+    _add_modes(parser.add_argument_group("other kinds of run, for which FILE is optional"))
+    _add_separate_machines(parser.add_argument_group("on separate machines"))
+    parser.set_defaults(subject="pair")
+    options = parser.parse_args(arguments)
+    _check_combinations(options, parser.error)
+    if options.cores is None:
+        roomy = len(os.sched_getaffinity(0)) >= 4 * _CORES_PER_MACHINE
+        options.cores = _CORES_PER_MACHINE if roomy and options.scale == 1 and not options.fleet else 0
+    return options
+
+
+def _add_workload_and_reports(add):
     add("file", nargs="?", metavar="FILE", help="the workload")
     add("--seed", type=_checked(int, schema.integer(0, 2**63 - 1)), metavar="N", help="in place of the file's")
     add("--scale", type=_scale, default=1.0, metavar="F", help="multiplies peers, associations and rates; or `auto`")
     add("--json", type=_output, metavar="OUT", help="writes the report for programs")
     add("--html", type=_output, metavar="OUT", help="writes the report for people")
     add("--pcap", type=_output, metavar="OUT", help="writes the peers' network for Wireshark")
-    add(
-        "--keep", type=_output, metavar="DIR", help="keeps the records, logs and configuration in a new or empty folder"
-    )
+    add("--keep", type=_output, metavar="DIR", help="keeps records, logs and configuration in a new or empty folder")
     add("--status", type=_output, metavar="OUT", help="writes the primary's own status, as a line of JSON a second")
     add("--ipv6", action="store_true", help="puts the peers' network on IPv6")
 
-    subject = parser.add_argument_group("what to test")
-    kind = subject.add_mutually_exclusive_group().add_argument
+
+def _add_subject(group):
+    kind = group.add_mutually_exclusive_group().add_argument
     kind("--single", dest="subject", action="store_const", const="single", help="one gateway with no standby")
     kind("--baseline", dest="subject", action="store_const", const="baseline", help="a plain usrsctp endpoint")
-    add = subject.add_argument
+    add = group.add_argument
     add("--arbiter", choices=("embedded", "etcd"), default="embedded", help="etcd has three members and TLS")
     add("--bin", type=Path, metavar="DIR", help="takes `hitless` and the application from another build")
     add("--cores", type=_checked(int, schema.integer(0, 1024)), metavar="N", help="reserves so many for each machine")
     add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")
     add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")
 
-    mode = (
-        parser.add_argument_group("other kinds of run, for which FILE is optional")
-        .add_mutually_exclusive_group()
-        .add_argument
-    )
+
+def _add_modes(group):
+    mode = group.add_mutually_exclusive_group().add_argument
     mode("--soak", type=_checked(float, schema.positive), metavar="MINUTES", help="draws faults at random")
     mode("--upgrade-from", type=Path, metavar="DIR", help="rolls from the build in DIR to this one, and back")
     mode("--fleet", type=_checked(int, schema.integer(2, 900)), metavar="PAIRS", help="many pairs on one etcd")
     mode("--hold", action="store_true", help="leaves a pair with an echo running, to try by hand")
 
-    spread = parser.add_argument_group("on separate machines")
-    spread.add_argument(
-        "--plan", type=_output, metavar="DIR", help="holds plan.toml, and the keys that all roles share"
-    )
-    step = spread.add_mutually_exclusive_group().add_argument
+
+def _add_separate_machines(group):
+    group.add_argument("--plan", type=_output, metavar="DIR", help="holds plan.toml, and the keys that all roles share")
+    step = group.add_mutually_exclusive_group().add_argument
     step("--as", dest="address", metavar="ADDRESS", help="runs the plan's roles for this address, into --keep")
     step("--gather", type=Path, metavar="FAULTS", help="judges --keep, into which every machine's has been copied")
-    spread.add_argument("--disk", type=_output, metavar="DIR", help="for the journals and the arbiter's data")
+    group.add_argument("--disk", type=_output, metavar="DIR", help="for the journals and the arbiter's data")
 
-    parser.set_defaults(subject="pair")
-    options = parser.parse_args(arguments)
+
+def _check_combinations(options, refuse):
     special = options.soak or options.upgrade_from or options.fleet or options.hold
     if not (options.file or special):
-        parser.error("name a workload, such as workloads/card-failure.toml")
+        refuse("name a workload, such as workloads/card-failure.toml")
     if special and options.subject != "pair":
-        parser.error(f"this kind of run needs the pair, not --{options.subject}")
+        refuse(f"this kind of run needs the pair, not --{options.subject}")
     if (options.address or options.gather) and not (options.plan and options.keep):
-        parser.error("--as and --gather need --plan and --keep")
-    if (
-        not options.plan
-        and options.keep
-        and options.keep.exists()
-        and (not options.keep.is_dir() or any(options.keep.iterdir()))
-    ):
-        parser.error(f"--keep: {options.keep} is not an empty folder")
-    if options.cores is None:
-        roomy = len(os.sched_getaffinity(0)) >= 4 * _CORES_PER_MACHINE
-        options.cores = _CORES_PER_MACHINE if roomy and options.scale == 1 and not options.fleet else 0
-    return options
+        refuse("--as and --gather need --plan and --keep")
+    if options.keep and not options.plan and not _is_new_or_empty(options.keep):
+        refuse(f"--keep: {options.keep} is not an empty folder")
+
+
+def _is_new_or_empty(folder):
+    return not folder.exists() or (folder.is_dir() and not any(folder.iterdir()))
 
 
 def _checked(convert, check):

@@ -30,12 +30,7 @@ class Progress:
         for second in itertools.count(0, 1 if workload.duration_s <= 300 else 30):
             await sleep_until(self.origin_ns + second * 1e9)
             total = Tally(*map(sum, zip(*(drill.tally() for drill in drills))))
-            if len(drills) == 1:
-                self._show(total, offered, drills[0].subject.roles())
-            else:
-                self._show(
-                    total, offered, f"{sum(drill.subject.is_in('redundant') for drill in drills)} pairs redundant"
-                )
+            self._show(total, offered, _roles(drills))
 
     def _show(self, tally, offered_per_s, roles):
         """The bar is what is being delivered, in both directions, against what the workload offers."""
@@ -51,8 +46,12 @@ class Progress:
         self._last = now, tally
 
     def _clock(self, at_ns, digits):
-        return (
-            time.strftime(" %H:%M:%S", time.localtime(at_ns / 1e9))
-            if self.origin_ns is None
-            else f"{(at_ns - self.origin_ns) / 1e9:7.{digits}f} s"
-        )
+        if self.origin_ns is None:
+            return time.strftime(" %H:%M:%S", time.localtime(at_ns / 1e9))
+        return f"{(at_ns - self.origin_ns) / 1e9:7.{digits}f} s"
+
+
+def _roles(drills):
+    if len(drills) == 1:
+        return drills[0].subject.roles()
+    return f"{sum(drill.subject.is_in('redundant') for drill in drills)} pairs redundant"

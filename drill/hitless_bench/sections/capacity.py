@@ -54,8 +54,8 @@ def _unscaled_rate_of(result):
 def _steady_step(session, subject, run):
     """A later run starts where the one before it ended."""
     before = best(session.earlier(section="capacity"), "steady", subject=subject, run=run - 1)
-    start, stride = (_unscaled_rate_of(before), 1) if before else (_GUESS[subject], 1)
-    return search.highest(lambda at: _holds(session, subject, run, RATES[at]), len(RATES), RATES.index(start), stride)
+    start = RATES.index(_unscaled_rate_of(before) if before else _GUESS[subject])
+    return search.highest(lambda at: _holds(session, subject, run, RATES[at]), len(RATES), start, stride=1)
 
 
 def _holds(session, subject, run, rate):

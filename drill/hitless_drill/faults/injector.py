@@ -88,7 +88,10 @@ class Injector:
         was_redundant = subject.is_in("redundant")
         if complaint := await subject.switch_over(blow.host):
             hindered = any(other.hinders_switchover_at(blow.begin_ns) for other in self.blows)
-            (subject.failures.append if was_redundant and not hindered else subject.setting.note)(complaint)
+            if was_redundant and not hindered:
+                subject.failures.append(complaint)
+            else:
+                subject.setting.note(complaint)
 
     async def _undo(self, blow):
         self._in_force.remove(blow)

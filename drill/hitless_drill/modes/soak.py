@@ -47,7 +47,10 @@ async def play(drill):
     drill.setting.note(f"The soak struck {len(drill.injector.blows)} faults.")
     for name, samples in resident_mb.items():
         sentence, grew = judge_growth(name, samples)
-        (subject.failures.append if grew else drill.setting.note)(sentence)
+        if grew:
+            subject.failures.append(sentence)
+        else:
+            drill.setting.note(sentence)
 
 
 def judge_growth(machine, samples_mb):

@@ -37,8 +37,8 @@ def write(setting, machine, tables):
         document |= {"kernel": {"fence": False}, "realtime_priority": 0}
         setting.note("Without root there is no eBPF and no real-time priority, so the gateway ran without both.")
     for dotted, value in setting.overrides:
-        *tables, name = dotted.split(".")
-        _table(document, tables)[name] = value
+        *parents, name = dotted.split(".")
+        _table(document, parents)[name] = value
     path = setting.path(f"{machine}.toml")
     path.write_text(toml_text(document))
     return path

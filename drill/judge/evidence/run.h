@@ -13,6 +13,7 @@
 namespace hitless::judge {
 
 enum Direction : uint8_t { kInbound, kOutbound };
+constexpr Direction Opposite(Direction direction) { return direction == kInbound ? kOutbound : kInbound; }
 inline constexpr std::array kDirections{kInbound, kOutbound};
 inline constexpr std::array kDirectionNames{"inbound", "outbound"};
 template <typename Value>

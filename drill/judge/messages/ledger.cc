@@ -10,7 +10,9 @@ namespace {
 using peer::Kind;
 
 // The payload does not carry its protocol identifier; the schedules derive it from the identity.
-uint32_t ProtocolOf(const peer::Entry& message) { return 1 + (message.association + 7 * message.id) % 65521; }
+uint32_t ProtocolOf(const peer::Entry& message) {
+  return 1 + (message.association + 7 * message.id) % drill::kProtocolModulus;
+}
 
 bool WasHeldUp(const Run& run, const std::string& host, Time due, Time sent) {
   return std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {

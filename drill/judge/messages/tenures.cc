@@ -4,7 +4,7 @@
 
 #include "application/entries.h"
 #include "judge/evidence/binary_file.h"
-#include "judge/verdict/audit.h"
+#include "judge/evidence/destruction.h"
 
 namespace hitless::judge {
 namespace {

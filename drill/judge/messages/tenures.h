@@ -10,8 +10,8 @@ struct Tenure {
   std::filesystem::path path;
   peer::Record resumed;
   Time until = kNever;  // What the file holds from then on is another tenure's.
-  bool forked =
-      false;  // It is that other: its instance had been succeeded without knowing, and then outlived the heir.
+  // It is such a second tenure in one file: its instance had been succeeded without knowing, and outlived the heir.
+  bool forked = false;
   bool starts_afresh = false;  // Its predecessors' checkpoint was lost.
   Time succeeded = kNever;     // When the next one that counts began.
   // The last of its commits that took effect. Nothing if no one can say: it is the last, or its state was destroyed.

@@ -76,8 +76,7 @@ Json FaultJson(const Verdict& verdict, size_t index) {
             {"host", fault.host},
             {"at_s", AtSeconds(verdict.run, fault.begin)},
             {"until_s", AtSeconds(verdict.run, fault.end)},
-            {"max_stall_ms", Ms(std::max(verdict.peers.waits().after_fault()[index],
-                                         verdict.application.waits().after_fault()[index]))}};
+            {"max_stall_ms", Ms(verdict.StallAfter(index))}};
   for (const Takeover& takeover : verdict.takeovers) {
     if (takeover.cause == &fault && takeover.Took()) json["takeover_ms"] = Ms(*takeover.Took());
   }

@@ -47,8 +47,7 @@ std::string Summary(const Verdict& verdict) {
   if (!redundant_s.empty()) text += fmt::format("  redundant again in {} s\n", ListOrSpread(redundant_s, 2));
   std::vector<double> stall_ms;
   for (size_t fault = 0; fault < run.faults.size(); ++fault) {
-    stall_ms.push_back(Milliseconds(
-        std::max(verdict.peers.waits().after_fault()[fault], verdict.application.waits().after_fault()[fault])));
+    stall_ms.push_back(Milliseconds(verdict.StallAfter(fault)));
   }
   if (stall_ms.size() > 1) text += fmt::format("  worst stall after each fault {} ms\n", ListOrSpread(stall_ms, 1));
   for (const std::string& failure : verdict.failures) text += fmt::format("  failure: {}\n", failure);

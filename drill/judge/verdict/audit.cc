@@ -2,11 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "judge/evidence/destruction.h"
+
 namespace hitless::judge {
 namespace {
-
-// Faults with the same time in the workload are injected one after the other, within this.
-constexpr Duration kTogether = 100ms;
 
 // Unlike the application, a reference peer records a send after making it. Killed, it takes the last records with it.
 bool KilledBaseline(const Run& run) {
@@ -123,36 +122,7 @@ void AuditTotals(const Run& run, Direction direction, const Ledger& sender, cons
   if (!sender_killed) findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
 }
 
-// A machine that has come back since the record named it is another incarnation, and holds nothing.
-bool LosesMemory(const Run& run, const std::string& machine, Time named, Time time) {
-  return std::any_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
-    return fault.IsLethal() && fault.host == machine && fault.begin <= time + kTogether &&
-           (time < fault.end || named < fault.begin);
-  });
-}
-
-// Whether a fault leaves nothing of the primary's state, in a memory or on a disk that will be seen again.
-bool DestroysEveryCopy(const Run& run, const Fault& fault) {
-  if (!fault.IsLethal() || !fault.IsOnMachine()) return false;
-  const auto next = std::partition_point(run.arbiter.begin(), run.arbiter.end(),
-                                         [&](const ArbiterRecord& record) { return record.seen <= fault.begin; });
-  if (next == run.arbiter.begin()) return true;  // Not a pair.
-  const ArbiterRecord& record = *(next - 1);
-  if (!record.standby) return fault.host == record.primary.node && (fault.action == "wipe" || fault.end == kNever);
-  // While the record names a standby, the two memories are all there is.
-  return LosesMemory(run, record.primary.node, record.seen, fault.begin) &&
-         LosesMemory(run, record.standby->node, record.seen, fault.begin);
-}
-
 }  // namespace
-
-Time LastDestruction(const Run& run) {
-  Time last = Time::min();
-  for (const Fault& fault : run.faults) {
-    if (DestroysEveryCopy(run, fault)) last = fault.begin + kTogether;
-  }
-  return last;
-}
 
 Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application, const Wire& wire) {
   Audit audit{.counts = std::vector<ByDirection<Audit::Counts>>(run.profiles.size()),

@@ -21,7 +21,4 @@ struct Audit {
 
 Audit AuditBooks(const Run& run, const Ledger& peers, const Ledger& application, const Wire& wire);
 
-// The last moment at which the workload destroyed every copy of the gateway's state; Time::min() if it never did.
-Time LastDestruction(const Run& run);
-
 }  // namespace hitless::judge

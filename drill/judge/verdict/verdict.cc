@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "judge/evidence/destruction.h"
 #include "judge/messages/records.h"
 
 namespace hitless::judge {
@@ -96,6 +97,10 @@ void Verdict::CheckRejoins() {
       notes.push_back(sentence + ", when the run went on to another fault or ended.");
     }
   }
+}
+
+Duration Verdict::StallAfter(size_t fault) const {
+  return std::max(peers.waits().after_fault()[fault], application.waits().after_fault()[fault]);
 }
 
 void Verdict::Fail(std::string sentence, Outcome as) {

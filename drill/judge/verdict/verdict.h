@@ -15,6 +15,8 @@ class Verdict {
 
   const Ledger& sender(Direction direction) const { return direction == kInbound ? peers : application; }
   const Ledger& receiver(Direction direction) const { return direction == kInbound ? application : peers; }
+  // The longest wait, in either direction, between that one of run.faults and the next.
+  Duration StallAfter(size_t fault) const;
 
   const Run& run;
   Ledger peers{run, nullptr};

@@ -10,8 +10,6 @@ using State = Flow::Association::State;
 
 constexpr size_t kMostRemembered = 128;
 
-Direction Opposite(Direction direction) { return direction == kInbound ? kOutbound : kInbound; }
-
 template <typename Item>
 void PushBounded(std::vector<Item>& items, const Item& item) {
   if (items.size() == kMostRemembered) items.erase(items.begin());

@@ -118,7 +118,7 @@ class WireReader {
       case Flow::Event::kOnAssociation:
         if (chunk.type == ChunkType::kData) ReadData(chunk, direction, flow.latest(), peer);
         if (chunk.type == ChunkType::kSack || chunk.type == ChunkType::kShutdown) {
-          ReadAcknowledgement(chunk, direction == kInbound ? kOutbound : kInbound, flow.latest());
+          ReadAcknowledgement(chunk, Opposite(direction), flow.latest());
         }
         if (direction == kOutbound && (chunk.type == ChunkType::kData || chunk.type == ChunkType::kSack)) {
           CheckTerm(chunk, flow.latest(), peer);

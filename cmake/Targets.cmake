@@ -33,3 +33,10 @@ function(hitless_unit_tests name)
   target_link_libraries(${name}_tests PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   add_test(NAME ${name} COMMAND ${name}_tests --gtest_brief=1)
 endfunction()
+
+# hitless_python_tests(NAME [LAUNCHER...]) makes one test that runs pytest on the current folder, under LAUNCHER if there
+# is one. HITLESS_BIN tells the tests where the programs are.
+function(hitless_python_tests name)
+  add_test(NAME ${name} COMMAND ${ARGN} ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endfunction()

@@ -1,9 +1,7 @@
 # The library as applications get it, against the real daemon, in a network of its own.
-add_test(NAME client
-  COMMAND unshare --map-root-user --net --pid --kill-child
-          ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(client PROPERTIES TIMEOUT 300
-  ENVIRONMENT "HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY}")
+hitless_python_tests(client unshare --map-root-user --net --pid --kill-child)
+set_tests_properties(client PROPERTIES TIMEOUT 300)
+set_property(TEST client APPEND PROPERTY ENVIRONMENT PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 if(HITLESS_SANITIZE)
   # Python can load the instrumented library only if the runtime came first. It never frees its own memory.
   execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so OUTPUT_VARIABLE runtime

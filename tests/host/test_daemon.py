@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-HITLESS = os.environ["HITLESS"]
+HITLESS = Path(os.environ["HITLESS_BIN"]) / "hitless"
 NETWORK = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 _PACKAGING = Path(__file__).resolve().parents[2] / "packaging"
+_HITLESS = Path(os.environ["HITLESS_BIN"]) / "hitless"
 
 
 def _complete(*words):
@@ -16,7 +17,7 @@ def _complete(*words):
         source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1))
         _hitless "$1" "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"; echo "${COMPREPLY[@]}"
     """
-    command = ["bash", "-c", script, _PACKAGING / "completion.bash", os.environ["HITLESS"], *words]
+    command = ["bash", "-c", script, _PACKAGING / "completion.bash", _HITLESS, *words]
     return subprocess.run(command, capture_output=True, text=True, check=True).stdout.split()
 
 

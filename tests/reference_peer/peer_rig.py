@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy
 
 ROOT = Path(__file__).resolve().parents[2]
-PEER = os.environ.get("HITLESS_PEER", str(ROOT / "build/bin/hitless-peer"))
+PEER = str(Path(os.environ["HITLESS_BIN"]) / "hitless-peer")
 PATIENCE_S = 30
 
 ENTRY = [

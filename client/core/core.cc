@@ -40,32 +40,31 @@ void Core::OnClosed(Instant now, size_t endpoint) { links_[endpoint].OnClosed(no
 
 void Core::OnRefused(Instant now, size_t endpoint, const std::string& reason) {
   links_[endpoint].OnClosed(now, kRedialAfterRefusal);
-  Refuse(endpoint, reason);
+  ReportRefusal(endpoint, reason);
 }
 
-void Core::Refuse(size_t endpoint, const std::string& reason) {
+void Core::ReportRefusal(size_t endpoint, const std::string& reason) {
   if (links_[endpoint].IsNewRefusal(reason)) inbox_.NoteRefused({options_.endpoints[endpoint], reason});
+}
+
+void Core::HangUp(Instant now, size_t endpoint, const std::string& reason) {
+  links_[endpoint].HangUp(now, kRedialAfterRefusal);
+  ReportRefusal(endpoint, reason);
 }
 
 void Core::OnBytes(Instant now, size_t endpoint, ByteView bytes) {
   Link& link = links_[endpoint];
   link.Feed(now, bytes);
   while (const std::optional<RawRecord> record = link.NextFrame()) OnFrame(now, endpoint, *record);
-  if (!link.broken()) return;
-  link.HangUp(now, kRedialAfterRefusal);
-  Refuse(endpoint, "it does not speak the application protocol");
+  if (link.broken()) HangUp(now, endpoint, "it does not speak the application protocol");
 }
 
 void Core::OnFrame(Instant now, size_t endpoint, const RawRecord& record) {
   Link& link = links_[endpoint];
-  const auto hang_up = [&](const std::string& reason) {
-    link.HangUp(now, kRedialAfterRefusal);
-    Refuse(endpoint, reason);
-  };
   const auto decoded = DecodeRecord<frame::FromGateway>(record);
-  if (!decoded) return hang_up("it sent a frame that is unknown or short");
+  if (!decoded) return HangUp(now, endpoint, "it sent a frame that is unknown or short");
   if (const auto* role = std::get_if<frame::Role>(&*decoded)) return link.OnRole(*role);
-  if (const auto* refusal = std::get_if<frame::Refusal>(&*decoded)) return hang_up(refusal->reason);
+  if (const auto* refusal = std::get_if<frame::Refusal>(&*decoded)) return HangUp(now, endpoint, refusal->reason);
 
   Session* session = current_ && current_->IsOn(link) ? current_.get() : nullptr;
   for (const auto& old : abandoned_) session = old->IsOn(link) ? old.get() : session;
@@ -74,7 +73,7 @@ void Core::OnFrame(Instant now, size_t endpoint, const RawRecord& record) {
     case Session::Verdict::kFine:
       return;
     case Session::Verdict::kNonsense:
-      return hang_up("it sent a delivery out of turn");
+      return HangUp(now, endpoint, "it sent a delivery out of turn");
     case Session::Verdict::kDeposed:
       return session == current_.get() ? StepDown(now) : session->Leave(now);
   }
@@ -196,13 +195,18 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   if (current_->introduced() && IsOffered(now, lineage, Standing::kServing)) past_.push_back(current_->lineage());
   if (past_.size() > kLineagesRemembered) past_.pop_front();
 
-  if (!current_->introduced()) {
-    // Our candidacy may yet succeed, and must not be taken for an ownership that we can resume.
-    current_->Leave(now);
-    former_instance_ = std::exchange(instance_, DrawInstance(random_));
-    current_ = std::make_unique<Session>(lineage, Session::Origin::kSuccessor, options_, inbox_);
-    return;
-  }
+  current_->introduced() ? CarryOver(lineage) : StandAgain(now, lineage);
+}
+
+// Under a new name: the old candidacy may yet succeed, and must not be taken for an ownership that we can resume.
+void Core::StandAgain(Instant now, const Lineage& lineage) {
+  current_->Leave(now);
+  former_instance_ = std::exchange(instance_, DrawInstance(random_));
+  current_ = std::make_unique<Session>(lineage, Session::Origin::kSuccessor, options_, inbox_);
+}
+
+// The owner of the old lineage goes on as that of the new one, with its checkpoint.
+void Core::CarryOver(const Lineage& lineage) {
   const Session& old = *abandoned_.emplace_back(std::move(current_));
   current_ = std::make_unique<Session>(lineage, Session::Origin::kIncumbent, options_, inbox_);
   current_->SetFormerName(former_instance_);

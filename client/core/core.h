@@ -32,7 +32,8 @@ class Core {
 
  private:
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
-  void Refuse(size_t endpoint, const std::string& reason);
+  void ReportRefusal(size_t endpoint, const std::string& reason);
+  void HangUp(Instant now, size_t endpoint, const std::string& reason);
   bool IsNamedAsDeposed() const;
   void FollowLineages(Instant now);
   void BreakDeadlock(Instant now);
@@ -42,6 +43,8 @@ class Core {
   bool IsPast(const Lineage& lineage) const;
   bool IsOffered(Instant now, const Lineage& lineage, frame::Standing standing) const;
   void MoveOn(Instant now, const Lineage& lineage);
+  void StandAgain(Instant now, const Lineage& lineage);
+  void CarryOver(const Lineage& lineage);
   void StepDown(Instant now);
   Result Issue() { return {Status::kOk, ++last_ticket_}; }
 

@@ -53,7 +53,7 @@ class History {
   using Copy = std::tuple<const Link*, Epoch, std::optional<DeliveryNumber>>;
 
   Copy copy() const { return {link_, role_.epoch, role_.last_genuine}; }
-  bool salvaged() const { return role_.last_genuine.has_value(); }
+  bool salvaged() const { return role_.salvaged(); }
   // Whether the copy has deliveries of which we cannot tell whether an earlier instance has committed them.
   bool IsInDoubt(const frame::Role& role) const { return role.holes.spent && !last_commit_; }
   bool IsSpent(DeliveryNumber number) const;

@@ -25,7 +25,7 @@ class Session {
 
   // Attaches to the node with the latest epoch of this lineage, and writes what is due.
   void Flush(Instant now, std::span<Link> links, mailbox::InstanceId instance);
-  bool IsOn(const Link& link) const { return &link == link_ && link.generation() == generation_; }
+  bool IsOn(const Link& link) const { return &link == attachment_.link && link.generation() == attachment_.generation; }
   Verdict OnFrame(const frame::FromGateway& frame, size_t frame_size);
   void SetFormerName(mailbox::InstanceId former) { former_ = former; }
   void Abandon();
@@ -47,19 +47,46 @@ class Session {
   Place written_off_commits() const { return written_off_commits_; }
 
  private:
+  // What holds for one term of one connection.
+  struct Attachment {
+    Link* link = nullptr;
+    uint64_t generation = 0;
+    bool answered = false;
+    bool adopted = false;  // the application has been given this copy's checkpoint
+    std::vector<frame::Inherited> inherited;
+    DeliveryNumber maybe_seen;
+    DeliveryNumber committed;  // as far as the node has been told
+    int64_t credit = 0;
+  };
+
   // It bids for the mailbox, instead of resuming as its owner.
   bool is_candidate() const { return !introduced_ || abandoned_; }
+  // Of the node that it is attached to.
+  const frame::Role& role() const { return attachment_.link->role(); }
+
+  // session.cc
   Link* Choose(Instant now, std::span<Link> links);
-  bool AwaitsOtherCopy(Instant now, std::span<const Link> links);
   void Attach(Link& link, mailbox::InstanceId instance);
+  void WriteRequests(Bytes& output);
+  void WriteCredit(Bytes& output);
+  int64_t SpareCredit() const;
   void OnAttached(const frame::Attached& attached);
   void Introduce(const frame::Attached& attached);
   std::vector<Up> Inherit();  // returns those that the application must be told of
   void Accept(RequestNumber through);
-  bool IsFull(bool for_sends) const;
-  int64_t SpareCredit() const;
   template <typename Content>
   Verdict OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size);
+  bool IsFull(bool for_sends) const;
+
+  // session_salvage.cc
+  Link* BestCopy(std::span<Link> links);
+  void AbandonForSalvage();
+  bool AwaitsOtherCopy(Instant now, std::span<const Link> links);
+  RequestNumber last_known_request() const;
+  bool WasOvertaken(const frame::Attached& attached, bool commits_are_news) const;
+  void Recover(const frame::Attached& attached);
+  // Each returns nothing for a delivery that is no news to the application.
+  std::optional<Event> ToEvent(DeliveryNumber number, const mailbox::Received& received, Worth worth);
   std::optional<Event> ToEvent(const mailbox::Up& up, bool genuine);
   std::optional<Event> ToEvent(const mailbox::SendFailed& failed, bool genuine);
   std::optional<Event> ToEvent(const mailbox::Down& down, bool genuine);
@@ -77,6 +104,7 @@ class Session {
   bool abandoned_;
   bool joined_late_ = false;  // the lineage was over when the mailbox became ours
 
+  Attachment attachment_;
   Cursor cursor_;
   History history_;
   Ledger ledger_;
@@ -89,16 +117,6 @@ class Session {
   Place written_off_commits_;  // what the commits that were open at Abandon would have consumed
   size_t send_memory_ = SIZE_MAX;
   bool refused_[2] = {};  // by for_sends
-
-  // The present attachment.
-  Link* link_ = nullptr;
-  uint64_t generation_ = 0;
-  bool attached_ = false;
-  bool adopted_ = false;  // the application has been given this copy's checkpoint
-  std::vector<frame::Inherited> inherited_;
-  DeliveryNumber maybe_seen_;
-  DeliveryNumber committed_there_;
-  int64_t credit_ = 0;
 };
 
 }  // namespace hitless::client

@@ -115,6 +115,8 @@ struct Role {
   std::optional<DeliveryNumber> last_genuine;  // only from a salvaged store: see Position
   Holes holes;
   std::vector<InstanceId> deposed;  // in earlier terms, by either node; they may not have heard so
+
+  bool salvaged() const { return last_genuine.has_value(); }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.standing, self.lineage, self.epoch, self.last_inherited, self.last_genuine,
           Appended(self.holes), Appended(self.deposed));

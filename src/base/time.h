@@ -20,5 +20,6 @@ inline constexpr Instant kNever = Instant::max();
 inline constexpr Instant kLongAgo{Duration::min() / 4};
 
 inline double Milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>(duration).count(); }
+inline Duration FromSeconds(double seconds) { return Duration(static_cast<Duration::rep>(seconds * 1e9)); }
 
 }  // namespace hitless

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <netinet/in.h>
 #include <pcap/pcap.h>
 #include <poll.h>
 
@@ -8,6 +7,8 @@
 #include "cli/selection.h"
 #include "host/system/clock.h"
 #include "host/system/process.h"
+#include "wire/ip.h"
+#include "wire/packet.h"
 #include "wire/train.h"
 
 // The packets are copied by the kernel to this process, so the gateway's loop has no part in it and cannot be slowed.
@@ -16,7 +17,6 @@ namespace {
 
 constexpr int kBufferSize = 32 * kMiB;
 constexpr int kBatchDelayMs = 50;
-constexpr size_t kUdpHeaderSize = 8;
 
 using Handle = std::unique_ptr<pcap_t, void (*)(pcap_t*)>;
 using Flow = std::tuple<IpAddress, uint16_t, uint16_t>;  // the peer's address and SCTP port, and ours
@@ -33,17 +33,24 @@ std::set<Flow> FlowsOf(const Json& associations) {
 }
 
 bool BelongsTo(const std::set<Flow>& flows, ByteView packet) {
-  if (packet.size() < 32) return false;
-  const bool ipv4 = packet[0] >> 4 == 4;
-  const size_t address_size = ipv4 ? 4 : 16;
-  const size_t source_at = ipv4 ? 12 : 8;
-  const size_t sctp_at =
-      (ipv4 ? (packet[0] & 0xf) * 4 : 40) + (packet[ipv4 ? 9 : 6] == IPPROTO_UDP ? kUdpHeaderSize : 0);
-  if (packet.size() < sctp_at + 4) return false;
-  const auto address = [&](size_t at) { return *IpAddress::FromBytes(packet.subspan(at, address_size)); };
-  const auto port = [&](size_t at) { return static_cast<uint16_t>(packet[at] << 8 | packet[at + 1]); };
-  return flows.contains({address(source_at), port(sctp_at), port(sctp_at + 2)}) ||
-         flows.contains({address(source_at + address_size), port(sctp_at + 2), port(sctp_at)});
+  const auto ip = wire::IpHeaders::Parse(packet);
+  if (!ip || packet.size() < ip->size() + wire::CommonHeader::kSize) return false;
+  const auto sctp = wire::CommonHeader::Read(packet.subspan(ip->size()));
+  return flows.contains({ip->source, sctp.source_port, sctp.destination_port}) ||
+         flows.contains({ip->destination, sctp.destination_port, sctp.source_port});
+}
+
+// The frame as it will cross the wire, which may be as several.
+std::vector<Bytes> AsSent(ByteView frame, size_t link_header) {
+  std::vector<Bytes> frames = wire::UncoupleTrain(frame, link_header);
+  if (frames.empty()) frames.emplace_back(frame.begin(), frame.end());
+  return frames;
+}
+
+void Dump(pcap_dumper_t* file, timeval time, ByteView frame) {
+  const auto size = static_cast<uint32_t>(frame.size());
+  const pcap_pkthdr header = {time, size, size};
+  pcap_dump(reinterpret_cast<uint8_t*>(file), &header, frame.data());
 }
 
 std::string FilterFor(const host::Config& config) {
@@ -77,7 +84,7 @@ absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::op
   const host::FileDescriptor stop_signals = host::CatchStopSignals();
   const int link = pcap_datalink(handle);
   const size_t link_header = link == DLT_EN10MB ? 14 : link == DLT_LINUX_SLL ? 16 : 0;
-  const Instant end = options.seconds > 0 ? host::Now() + Duration(int64_t(options.seconds * 1e9)) : kNever;
+  const Instant end = options.seconds > 0 ? host::Now() + FromSeconds(options.seconds) : kNever;
   const size_t limit = options.packets > 0 ? options.packets : SIZE_MAX;
   size_t kept = 0;
   for (int result = 0; kept < limit && host::Now() < end;) {
@@ -91,15 +98,11 @@ absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::op
     if (result == 0) pcap_dump_flush(file);  // for a reader at the other end of a pipe
     if (ferror(pcap_dump_file(file))) break;
     if (result == 0 || header->caplen < link_header) continue;
-    const auto keep = [&](ByteView bytes) {
-      if (kept == limit || (flows && !BelongsTo(*flows, bytes.subspan(link_header)))) return;
-      const pcap_pkthdr own = {header->ts, static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(bytes.size())};
-      pcap_dump(reinterpret_cast<uint8_t*>(file), &own, bytes.data());
+    for (const ByteView sent : AsSent({frame, header->caplen}, link_header)) {
+      if (kept == limit || (flows && !BelongsTo(*flows, sent.subspan(link_header)))) continue;
+      Dump(file, header->ts, sent);
       ++kept;
-    };
-    const std::vector<Bytes> uncoupled = wire::UncoupleTrain({frame, header->caplen}, link_header);
-    if (uncoupled.empty()) keep({frame, header->caplen});
-    for (const Bytes& each : uncoupled) keep(each);
+    }
   }
   if (pcap_dump_flush(file) == 0 && !ferror(pcap_dump_file(file))) return kept;
   return absl::DataLossError("cannot write all of " + options.file);

@@ -14,8 +14,6 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
-Duration FromSeconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
-
 // Restarts one pair's machines, the standby first, and never one while the other could not carry on alone.
 class PairRoll {
  public:

@@ -4,13 +4,14 @@
 
 #include "wire/asconf.h"
 #include "wire/data.h"
+#include "wire/ip.h"
 #include "wire/packet.h"
 
 namespace hitless::sctp {
 namespace {
 
-// IPv6 and UDP. Allowing for both always lets a chunk be resent unchanged on any path.
-constexpr size_t kLargestEncapsulation = 40 + 8;
+// Allowing for both always lets a chunk be resent unchanged on any path.
+constexpr size_t kLargestEncapsulation = wire::kIpv6HeaderSize + wire::kUdpHeaderSize;
 constexpr size_t kLargestAuthChunk = wire::Auth::kHeaderSize + 32;
 
 }  // namespace

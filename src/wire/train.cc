@@ -1,14 +1,10 @@
 #include "wire/train.h"
 
+#include "wire/ip.h"
 #include "wire/packet.h"
 
 namespace hitless::wire {
 namespace {
-
-constexpr size_t kIpv4HeaderSize = 20;
-constexpr size_t kIpv6HeaderSize = 40;
-constexpr size_t kUdpHeaderSize = 8;
-constexpr uint8_t kUdp = 17;
 
 // Zero unless a packet ends, after some chunk, before the payload does.
 size_t SizeOfFirstPacket(ByteView payload) {
@@ -25,26 +21,21 @@ void Store16(std::span<uint8_t> bytes, size_t at, size_t value) {
 }
 
 // The UDP checksum is left to the card, as it is in every other frame that a capture sees leaving.
-void MendHeaders(std::span<uint8_t> packet, size_t udp_at) {
-  Store16(packet, udp_at + 4, packet.size() - udp_at);
-  if (udp_at == kIpv6HeaderSize) return Store16(packet, 4, packet.size() - udp_at);
+void MendHeaders(std::span<uint8_t> packet, const IpHeaders& headers) {
+  const size_t udp_size = packet.size() - headers.ip_size;
+  Store16(packet, headers.ip_size + 4, udp_size);
+  if (packet[0] >> 4 == 6) return Store16(packet, 4, udp_size);
   Store16(packet, 2, packet.size());
   Store16(packet, 10, 0);
-  uint32_t sum = 0;  // RFC 1071
-  for (size_t at = 0; at < udp_at; at += 2) sum += Load16(packet, at);
-  while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16);
-  Store16(packet, 10, ~sum);
+  Store16(packet, 10, InternetChecksum(packet.first(headers.ip_size)));
 }
 
 }  // namespace
 
 std::vector<Bytes> UncoupleTrain(ByteView frame, size_t ip_at) {
-  if (frame.size() < ip_at + kIpv6HeaderSize + kUdpHeaderSize) return {};
-  const ByteView ip = frame.subspan(ip_at);
-  const bool is_ipv4 = ip[0] == 0x45 && ip[9] == kUdp;
-  if (!is_ipv4 && (ip[0] >> 4 != 6 || ip[6] != kUdp)) return {};
-  const size_t udp_at = is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize;
-  const ByteView headers = frame.first(ip_at + udp_at + kUdpHeaderSize);
+  const auto ip = IpHeaders::Parse(frame.subspan(std::min(ip_at, frame.size())));
+  if (!ip || !ip->udp) return {};
+  const ByteView headers = frame.first(ip_at + ip->size());
   const ByteView payload = frame.subspan(headers.size());
   const size_t step = SizeOfFirstPacket(payload);
 
@@ -52,7 +43,7 @@ std::vector<Bytes> UncoupleTrain(ByteView frame, size_t ip_at) {
   for (size_t at = 0; step != 0 && at < payload.size(); at += step) {
     Bytes& cut = frames.emplace_back(headers.begin(), headers.end());
     Append(cut, payload.subspan(at, std::min(step, payload.size() - at)));
-    MendHeaders(std::span(cut).subspan(ip_at), udp_at);
+    MendHeaders(std::span(cut).subspan(ip_at), *ip);
   }
   return frames;
 }

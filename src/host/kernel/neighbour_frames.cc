@@ -5,10 +5,11 @@
 
 #include <algorithm>
 
+#include "wire/ip.h"
+
 namespace hitless::host::kernel {
 namespace {
 
-constexpr size_t kIpv6HeaderSize = 40;
 constexpr uint8_t kOverrideFlag = 0x20;
 
 Bytes Join(std::initializer_list<ByteView> parts) {
@@ -25,13 +26,6 @@ Frame ArpRequest(const Mac& sender_mac, ByteView sender, ByteView target) {
           Join({ethernet_ipv4_request, sender_mac, sender, Mac{}, target})};
 }
 
-uint16_t InternetChecksum(ByteView bytes) {
-  uint32_t sum = 0;
-  for (size_t at = 0; at < bytes.size(); at += 2) sum += bytes[at] << 8 | bytes[at + 1];
-  while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
-  return ~sum;
-}
-
 // RFC 4861, 4.3 and 4.4, to a multicast group (RFC 2464, 7).
 Frame Discovery(uint8_t type, const IpAddress& source, const IpAddress& group, const IpAddress& target,
                 const Mac& mac) {
@@ -42,7 +36,7 @@ Frame Discovery(uint8_t type, const IpAddress& source, const IpAddress& group, c
 
   const auto size = static_cast<uint8_t>(message.size());
   const uint16_t checksum =
-      InternetChecksum(Join({source.octets, group.octets, Bytes{0, size, 0, IPPROTO_ICMPV6}, message}));
+      wire::InternetChecksum(Join({source.octets, group.octets, Bytes{0, size, 0, IPPROTO_ICMPV6}, message}));
   message[2] = checksum >> 8;
   message[3] = checksum & 0xff;
   return {{0x33, 0x33, group.octets[12], group.octets[13], group.octets[14], group.octets[15]},
@@ -69,7 +63,7 @@ Frame Probe(const IpAddress& address, const Mac& own) {
 
 uint16_t EthertypeOfDiscovery(Family family) { return family == Family::kIpv4 ? ETHERTYPE_ARP : ETHERTYPE_IPV6; }
 
-size_t OffsetOfClaim(Family family) { return family == Family::kIpv4 ? 14 : kIpv6HeaderSize + 8; }
+size_t OffsetOfClaim(Family family) { return family == Family::kIpv4 ? 14 : wire::kIpv6HeaderSize + 8; }
 
 bool Claims(ByteView payload, const IpAddress& address) {
   const size_t offset = OffsetOfClaim(address.family());
@@ -77,7 +71,7 @@ bool Claims(ByteView payload, const IpAddress& address) {
   if (payload.size() < offset + wanted.size()) return false;
   if (!std::equal(wanted.begin(), wanted.end(), payload.begin() + offset)) return false;
   return address.family() == Family::kIpv4 ||
-         (payload[6] == IPPROTO_ICMPV6 && payload[kIpv6HeaderSize] == ND_NEIGHBOR_ADVERT);
+         (payload[6] == IPPROTO_ICMPV6 && payload[wire::kIpv6HeaderSize] == ND_NEIGHBOR_ADVERT);
 }
 
 }  // namespace hitless::host::kernel

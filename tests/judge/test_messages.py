@@ -143,6 +143,22 @@ def test_a_standby_that_has_restarted_is_no_copy_until_the_record_names_it_again
     assert run.judge()["defects"].get("sacked_but_lost", 0) == named_again
 
 
+@pytest.mark.parametrize("still_cut_off", [False, True])
+def test_a_primary_that_is_cut_off_holds_the_only_copy_even_after_a_fresh_start(run, still_cut_off):
+    run.expect["restarts"] = "reported"
+    fail_association(run, lose_inbound(run)["association"], flags=Flag.MAY_BE_MISSING)
+    end_ns = run.manifest["end_ns"]
+    for lineage, node, before_ms in [(1, "a", 900), (2, "b", 300)]:
+        record = {"epoch": lineage, "lineage": lineage, "primary": {"node": node, "incarnation": 1}, "standby": None}
+        run.manifest["arbiter"].append({"at_ns": end_ns - before_ms * MS, "record": record})
+    mended_ns = None if still_cut_off else end_ns - 100 * MS
+    run.manifest["faults"] += [
+        {"do": "isolate", "host": "a", "begin_ns": end_ns - 700 * MS, "end_ns": mended_ns},
+        {"do": "wipe", "host": "a", "begin_ns": end_ns},
+    ]
+    assert run.judge()["defects"].get("sacked_but_lost", 0) == (not still_cut_off)
+
+
 def test_an_accepted_send_is_neither_received_nor_listed(run):
     lose_outbound(run, run.steady_association())
     assert run.assert_finds(accepted_but_lost=1)["lost"] == 1

@@ -16,12 +16,24 @@ bool LosesMemory(const Run& run, const std::string& machine, Time named, Time ti
   });
 }
 
+// A machine that was already paused or cut off still holds the lineage of that time, though another may have begun.
+Time OutOfTouchSince(const Run& run, const Fault& blow) {
+  Time since = blow.begin;
+  for (const Fault& fault : run.faults) {
+    const bool silences = fault.action == "pause" || fault.action == "isolate";
+    if (silences && fault.host == blow.host && blow.begin < fault.end) since = std::min(since, fault.begin);
+  }
+  return since;
+}
+
 // Whether a fault leaves nothing of the primary's state, in a memory or on a disk that will be seen again.
 bool DestroysEveryCopy(const Run& run, const Fault& fault) {
   if (!fault.IsLethal() || !fault.IsOnMachine()) return false;
-  const auto next = std::partition_point(run.arbiter.begin(), run.arbiter.end(),
-                                         [&](const ArbiterRecord& record) { return record.seen <= fault.begin; });
+  const Time since = OutOfTouchSince(run, fault);
+  auto next = std::partition_point(run.arbiter.begin(), run.arbiter.end(),
+                                   [&](const ArbiterRecord& record) { return record.seen <= since; });
   if (next == run.arbiter.begin()) return true;  // Not a pair.
+  while (next != run.arbiter.end() && next->seen <= fault.begin && next->lineage == (next - 1)->lineage) ++next;
   const ArbiterRecord& record = *(next - 1);
   if (!record.standby) return fault.host == record.primary.node && (fault.action == "wipe" || fault.end == kNever);
   // While the record names a standby, the two memories are all there is.

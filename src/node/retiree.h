@@ -18,7 +18,7 @@ class Retiree {
   replication::OutputGate& gate() { return gate_; }
   Instant EndTurn();
 
-  bool drained() const { return serving_ && log_.replica().mailboxes.drained() && gate_.bytes() == 0; }
+  bool drained() const { return serving_ && log_.replica().mailboxes.drained() && gate_.empty(); }
   Journal* journal() { return journal_ ? &*journal_ : nullptr; }
 
  private:

@@ -52,6 +52,7 @@ class OutputGate {
     return waited;
   }
 
+  bool empty() const { return open_.empty() && turns_.empty(); }
   size_t bytes() const { return bytes_; }
 
  private:

@@ -173,5 +173,13 @@ TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomAgainAfterThePathHasBecomeLonger)
   EXPECT_LT(queue(), 12ms);
 }
 
+// A retired node leaves when its gate is empty, and its last confirmation must leave first.
+TEST(OutputGate, IsNotEmptyWhileTheTurnThatHoldsOutputIsStillOpen) {
+  OutputGate gate;
+  EXPECT_TRUE(gate.empty());
+  gate.Hold(ToApplication{{1}, AsBytes("accepted")});
+  EXPECT_FALSE(gate.empty());
+}
+
 }  // namespace
 }  // namespace hitless::replication

@@ -40,5 +40,12 @@ fail it. With it in, the first 200,000 seeds showed:
 - **A standby skipped what nobody had committed.** Heartbeats do not carry this part of the record, and it had kept that of an earlier
   one, from before its admission. It now salvages only on the arbiter's own word, and a record that names a standby has no horizons.
 
+Later ranges showed two more, each in some 100,000 seeds:
+
+- **The first mend lost a good journal's messages.** On the mate's word for the end of the lineage, the last journal looked like none, and so
+  like another. Unknown now means not spent.
+- **An owner that was deposed while the pair was protected** was in no record, and outlived both copies. The standby now keeps the
+  names too, from the log, and its takeover records them.
+
 The fullest record did not fit the embedded arbiter's datagram, because a swap carries a second copy for the history. Hence the small
 limits. A fourth application with a backlog has it given up at once.

@@ -181,7 +181,6 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   const bool new_owner = service_->store.PositionOf(application).owner != attach.instance;
   if (new_owner) {
     ++counters_.owner_changes;
-    NoteDeposed(service_->store.PositionOf(application).owner);
     const DeliveryNumber inherited = last_inherited_[application];
     if (service_->first_since_journal && inherited > service_->store.PositionOf(application).offered) {
       service_->recorder.Record(Offered{application, inherited});
@@ -200,13 +199,6 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
 void Server::Depose(Connection& connection) {
   Detach(connection);
   outbox_.Send(connection.id, Encode(frame::Deposed{term_}));
-}
-
-void Server::NoteDeposed(InstanceId owner) {
-  constexpr size_t kRemembered = 4;
-  if (owner == InstanceId{}) return;
-  if (deposed_.size() == kRemembered) deposed_.erase(deposed_.begin());
-  deposed_.push_back(owner.value);
 }
 
 void Server::Serve(Instant now, Service service) {
@@ -230,7 +222,6 @@ void Server::Withdraw(Instant now) {
 void Server::ChangeTerm(Instant now) {
   ++term_;
   saw_later_state_ = false;
-  deposed_.clear();
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();

@@ -41,8 +41,6 @@ class Server {
 
   // An application has seen more of this lineage than the store holds. It is left waiting: the node must salvage.
   bool saw_later_state() const { return saw_later_state_; }
-  // The last few instances whose mailbox went to another in this term.
-  std::span<const uint64_t> deposed() const { return deposed_; }
   std::vector<ApplicationStatus> Describe() const;
 
  private:
@@ -53,7 +51,6 @@ class Server {
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void Depose(Connection& connection);
-  void NoteDeposed(InstanceId owner);
   void Announce(const Connection& connection);
   void ChangeTerm(Instant now);
   Connection* FindAttached(std::string_view application) const;
@@ -68,7 +65,6 @@ class Server {
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant next_announcement_ = kLongAgo;
   Succession succession_;
-  std::vector<uint64_t> deposed_;
   bool saw_later_state_ = false;
 };
 

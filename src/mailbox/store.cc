@@ -5,6 +5,8 @@
 namespace hitless::mailbox {
 namespace {
 
+constexpr size_t kDeposedRemembered = 4;
+
 bool IsSane(const Position& position) {
   constexpr DeliveryNumber kUnreachable{uint64_t{1} << 62};
   return position.committed <= position.offered && position.maybe_seen <= position.offered &&
@@ -20,7 +22,11 @@ bool Store::Apply(const Fact& fact) {
 
 bool Store::Change(const Claimed& fact) {
   if (fact.owner == InstanceId{}) return false;
-  Open(fact.application).Claim(fact.owner);
+  Mailbox& mailbox = Open(fact.application);
+  if (const InstanceId former = mailbox.position().owner; former != InstanceId{}) deposed_.push_back(former.value);
+  std::erase(deposed_, fact.owner.value);
+  if (deposed_.size() > kDeposedRemembered) deposed_.erase(deposed_.begin());
+  mailbox.Claim(fact.owner);
   return true;
 }
 

@@ -24,6 +24,8 @@ class Store : public sctp::User {
   const Mailboxes& mailboxes() const { return mailboxes_; }
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
+  // The last few instances that were seen to lose their mailbox. Snapshots leave them out.
+  std::span<const uint64_t> deposed() const { return deposed_; }
   bool salvaged() const { return salvaged_; }
   bool lacks_deliveries() const;
   bool drained() const { return deliveries() == 0; }
@@ -57,6 +59,7 @@ class Store : public sctp::User {
   sctp::Store* associations_ = nullptr;
   Mailboxes mailboxes_;
   bool salvaged_ = false;
+  std::vector<uint64_t> deposed_;
   ConfirmationWatcher watcher_;
 };
 

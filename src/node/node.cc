@@ -152,7 +152,6 @@ pair::Progress Node::Progress() const {
   progress.drained = retiree_ && retiree_->drained();
   progress.proven_stale = server_.saw_later_state() || (primary_ && primary_->engine().condemned());
   FillIn(progress, replica_->mailboxes);
-  progress.deposed = server_.deposed();
   return progress;
 }
 

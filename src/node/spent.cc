@@ -8,6 +8,7 @@ pair::MailboxKey KeyOf(const std::string& application) { return {Crc32c(AsBytes(
 }  // namespace
 
 void FillIn(pair::Progress& progress, const mailbox::Store& store) {
+  progress.deposed = store.deposed();
   for (const auto& [application, mailbox] : store.mailboxes()) {
     const mailbox::Position& position = mailbox.position();
     progress.mailboxes.push_back({KeyOf(application), position.committed.value, position.last.value});

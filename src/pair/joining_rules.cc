@@ -15,9 +15,10 @@ bool NamesJournal(const Record& record, const Remains& remains) {
 std::optional<Lead> FindLeadOver(const Remains& remains, Side side, const Record& record) {
   const Lead* const lead = record.spent.Find(remains.lineage);
   if (lead && lead->side == Other(side)) return *lead;
-  const bool lasts = record.lineage == remains.lineage;
-  if (remains.mark.id == kUnnamedJournal || (!lasts && !lead)) return std::nullopt;
-  if (remains.mark.Reaches(lasts ? record.journal : lead->journal)) return std::nullopt;
+  // The mate's word for a record that ends the lineage does not say which journal was the last.
+  const JournalMark last = record.lineage == remains.lineage ? record.journal : lead ? lead->journal : JournalMark{};
+  if (remains.mark.id == kUnnamedJournal || last.id == kUnnamedJournal || remains.mark.Reaches(last))
+    return std::nullopt;
   return Lead{remains.lineage};
 }
 

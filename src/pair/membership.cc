@@ -255,6 +255,7 @@ Record Membership::Successor(Reason reason) {
 void Membership::Claim(Reason reason, const Progress& progress) {
   Record next = Successor(reason);
   next.spent.RunAhead(next.lineage, context_.config.side, progress.mailboxes, context_.config.least_spent_step);
+  next.spent.NoteDeposed(progress.deposed);
   context_.arbiter.Swap(next);
 }
 

@@ -33,7 +33,7 @@ struct Progress {
   bool drained = false;                      // of a retired node: applications have taken everything
   bool proven_stale = false;                 // an application or a peer has seen more than this state holds
   absl::InlinedVector<MailboxProgress, 4> mailboxes;
-  std::span<const uint64_t> deposed;  // of a primary: the latest instances that have lost their mailbox to another
+  std::span<const uint64_t> deposed;  // the latest instances that have lost their mailbox to another
 };
 
 // What is known of the other copies of a node's state. The arbiter may forget what its records have shown, so nothing

@@ -147,6 +147,17 @@ TEST_F(OutrunStandby, WhatWaitedBehindAHoleIsSpentWithTheLastDelivery) {
   EXPECT_THAT(Messages(), IsEmpty());
 }
 
+TEST_F(Salvage, OwnerStepsDownWhenAnyNodeNamesItAsDeposed) {
+  const InstanceId owner = state.mailboxes.PositionOf("app").owner;
+  state.Record(Claimed{"app", {2}});
+  ASSERT_THAT(state.mailboxes.deposed(), ElementsAre(owner.value));  // as a standby learns it, from the log
+  Reboot(1);
+  b().deposed = {owner};
+  b().Serve(now, kSecond, kSecond.first_epoch);
+  Run(1s);
+  EXPECT_THAT(application->Receive(), ::testing::Contains("deposed"));
+}
+
 TEST_F(Salvage, JournalThatForgotAnEndDoesNotFillAHoleThatWasGivenUp) {
   state.ArriveBehindHole(id, "#2");
   const Bytes put_back_and_resumed = WithHoleFilled("#1");

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "pair/joining_rules.h"
+
 namespace hitless::pair {
 namespace {
 
@@ -65,6 +67,20 @@ TEST_F(LonePrimary, RemembersTheLineageThatItsMateLeftThroughManyLaterOnes) {
   for (uint32_t epoch = 2; epoch < 10; ++epoch) spent_.RunAhead({7, {epoch}}, Side::kA, {}, kLeastStep);
   EXPECT_TRUE(IsCovered());
   EXPECT_EQ(spent_.leads.size(), Spent::kMaxLeads);
+}
+
+TEST(OwnJournal, IsSpentOnlyIfAnotherOrALongerOneIsKnownToHaveBeenTheLast) {
+  const auto is_spent = [](JournalMark found, JournalMark last) {
+    Record record{.epoch = {2}, .lineage = {kLineage.realm, {2}}};
+    record.spent.leads = {{.lineage = kLineage, .side = Side::kA, .journal = last}};
+    Remains remains{.lineage = kLineage, .epoch = {1}, .mark = found, .sound = true};
+    Appraise(remains, Side::kA, record);
+    return remains.provenance.outrun_by.has_value();
+  };
+  EXPECT_FALSE(is_spent({5, 10}, {5, 9}));
+  EXPECT_TRUE(is_spent({5, 10}, {5, 11}));
+  EXPECT_TRUE(is_spent({5, 10}, {6, 0}));
+  EXPECT_FALSE(is_spent({5, 10}, {})) << "the end of the lineage is known only from the mate";
 }
 
 }  // namespace

@@ -22,8 +22,8 @@ void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
   sctp::PacketSink& sink = *this;
   EventLog& events = *this;
   engine_.emplace(config, epoch, replica->associations, *replica, sink, random_, events, sctp_counters_, now);
-  server.Serve(now,
-               {lineage, epoch, replica->mailboxes, replica->associations, *replica, &*engine_, first_since_journal});
+  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, &*engine_,
+                     first_since_journal, deposed});
 }
 
 void Gateway::Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, std::optional<Salvaged> salvaged) {

@@ -48,6 +48,7 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   std::map<ConnectionId, Pipe> pipes;
   bool gate_shut = false;
   std::optional<AssociationId> first_since_journal;  // for the next Serve
+  std::vector<InstanceId> deposed;                   // likewise
   ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
 
  private:

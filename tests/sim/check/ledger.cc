@@ -47,7 +47,9 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   run_.Trace("ledger", "letter {} has reached the peer", number);
   run_.Require(entry.transaction != 0, "promise 2: letter {} was refused, yet reached the peer", number);
   run_.Require(!std::exchange(entry.arrived, true), "promise 2: letter {} reached the peer twice", number);
-  run_.Require(entry.failure != client::SendOutcome::kNeverSent, "promise 2: 'never sent' letter {} arrived", number);
+  // The association goes on if a journal forgets its end, and the ABORT never arrived.
+  run_.Require(entry.failure != client::SendOutcome::kNeverSent || circumstances_.MayBeForgotten(entry.failed_at),
+               "promise 2: 'never sent' letter {} arrived", number);
   OnReal(entry.transaction);
   book_.Bind(conversation, entry.association);
 
@@ -173,6 +175,7 @@ void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& o
                "letter {} failed twice", number);
   run_.Require(!never_sent || !entry.arrived, "promise 2: letter {} arrived, but is said to be never sent", number);
   entry.failure = failure.outcome;
+  entry.failed_at = run_.now();
   OnReal(entry.transaction);
 }
 

@@ -30,7 +30,7 @@ class Ledger : public Witness {
   TransactionNumber Propose(TransactionNumber parent, std::vector<client::Event> events, std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
   void OnAccepted(TransactionNumber number);
-  void OnConfirmed(TransactionNumber number);  // accepted, and by a gateway
+  void OnConfirmed(TransactionNumber number);  // accepted, by a gateway of the lineage that it consumed from
   const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }
   const AssociationBook& book() const { return book_; }
@@ -56,6 +56,7 @@ class Ledger : public Witness {
     bool failed_by_library = false;
     TransactionNumber consumed_in = 0;  // as a message, or as a failure notice
     std::optional<client::SendOutcome> failure;
+    Instant failed_at;
   };
   struct Transaction {
     TransactionNumber parent = 0;

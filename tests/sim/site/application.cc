@@ -140,6 +140,7 @@ void Application::HandleNews(const client::Event& event) {
   if (event.As<client::Lost>()) {
     run_.Trace(name_, "is told that the state is lost");
     run_.Count("application: lost");
+    carried_over_ = ledger_.next_transaction();
     ledger_.book().OnLossAnnounced();
   }
   if (event.As<client::Deposed>()) {
@@ -172,8 +173,8 @@ void Application::OnAccepted(client::Ticket ticket) {
   for (; !unaccepted_.empty() && unaccepted_.front().first <= ticket; unaccepted_.pop_front()) {
     run_.Trace(name_, "transaction {} is accepted", unaccepted_.front().second);
     const auto [its_ticket, transaction] = unaccepted_.front();
-    core_.Acceptance(its_ticket) == client::Status::kOk ? ledger_.OnConfirmed(transaction)
-                                                        : ledger_.OnAccepted(transaction);
+    transaction > carried_over_&& core_.Acceptance(its_ticket) == client::Status::kOk ? ledger_.OnConfirmed(transaction)
+                                                                                      : ledger_.OnAccepted(transaction);
   }
 }
 

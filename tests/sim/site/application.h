@@ -59,6 +59,7 @@ class Application final : public Program, private Random {
   bool reading_ = true;
 
   bool owner_ = false;
+  TransactionNumber carried_over_ = 0;  // the last that may consume in one lineage and be accepted in the next
   TransactionNumber head_ = 0;
   std::map<client::Association, uint16_t> streams_;  // of those that are up
   std::vector<client::Event> consumed_;              // since the last commit

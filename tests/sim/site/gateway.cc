@@ -313,6 +313,7 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   if (const auto forged = ForgeReply(machine_.around.defect, request)) {
     return Post(Source::kArbiter, [this, forged] { node_->OnArbiterReply(machine_.now(), *forged); });
   }
+  if (request.replacement && request.replacement->standby) machine_.shares_state = true;  // It may land unseen.
   Do(request.replacement ? Effect::kSwap : Effect::kAny, [this, request] {
     machine_.around.arbiter.Ask(machine_.side(), request, [this](const pair::ArbiterReply& reply) {
       Post(Source::kArbiter, [this, reply] { node_->OnArbiterReply(machine_.now(), reply); });

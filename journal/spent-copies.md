@@ -43,7 +43,7 @@ fail it. With it in, the first 200,000 seeds showed:
 Later ranges showed two more, each in some 100,000 seeds:
 
 - **The first mend lost a good journal's messages.** On the mate's word for the end of the lineage, the last journal looked like none, and so
-  like another. Unknown now means not spent.
+  like another. A paused mate's record, older than the journal, did the same. Only the arbiter's own word now counts, and unknown is not spent.
 - **An owner that was deposed while the pair was protected** was in no record, and outlived both copies. The standby now keeps the
   names too, from the log, and its takeover records them.
 

@@ -11,17 +11,6 @@ bool NamesJournal(const Record& record, const Remains& remains) {
          remains.mark.Reaches(record.journal);
 }
 
-// A journal is left behind too if it is old, or is one whose removal a power loss undid.
-std::optional<Lead> FindLeadOver(const Remains& remains, Side side, const Record& record) {
-  const Lead* const lead = record.spent.Find(remains.lineage);
-  if (lead && lead->side == Other(side)) return *lead;
-  // The mate's word for a record that ends the lineage does not say which journal was the last.
-  const JournalMark last = record.lineage == remains.lineage ? record.journal : lead ? lead->journal : JournalMark{};
-  if (remains.mark.id == kUnnamedJournal || last.id == kUnnamedJournal || remains.mark.Reaches(last))
-    return std::nullopt;
-  return Lead{remains.lineage};
-}
-
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
   return record.standby && !mate.HasOutlived(record.standby->incarnation) && mate.stance().promise != record.sequence;
 }
@@ -53,7 +42,6 @@ bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& 
 }
 
 void Appraise(Remains& remains, Side side, const Record& record) {
-  if (auto lead = FindLeadOver(remains, side, record)) remains.provenance.outrun_by = std::move(lead);
   if (record.lineage.realm != remains.lineage.realm || record.epoch < remains.epoch) return;
   const bool continues = record.lineage == remains.lineage;
   const bool mate_went_on = record.last_takeover > remains.epoch ||
@@ -64,6 +52,19 @@ void Appraise(Remains& remains, Side side, const Record& record) {
   Provenance& known = remains.provenance;
   known.superseded = known.superseded || mate_went_on || (somebody_went_on && !resumable);
   known.shared = known.shared || mate_went_on || somebody_went_on || (continues && record.standby);
+}
+
+void NoteIfOutrun(Remains& remains, Side side, const Arbiter& arbiter) {
+  // The mate's word lacks the leads, and may be older than the remains.
+  if (!arbiter.record() || arbiter.hearsay()) return;
+  const Record& record = *arbiter.record();
+  const Lead* const lead = record.spent.Find(remains.lineage);
+  const JournalMark last = record.lineage == remains.lineage ? record.journal : lead ? lead->journal : JournalMark{};
+  if (lead && lead->side == Other(side)) {
+    remains.provenance.outrun_by = *lead;
+  } else if (remains.mark.id != kUnnamedJournal && last.id != kUnnamedJournal && !remains.mark.Reaches(last)) {
+    remains.provenance.outrun_by = Lead{remains.lineage};  // It is old, or a power loss has undone its removal.
+  }
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

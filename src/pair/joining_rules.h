@@ -18,6 +18,8 @@ enum class Prospect {
 
 // Notes what `record` says about other copies of the lineage that `side` has the remains of.
 void Appraise(Remains& remains, Side side, const Record& record);
+// The same for commits that have taken effect without them: see Spent.
+void NoteIfOutrun(Remains& remains, Side side, const Arbiter& arbiter);
 
 // The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

@@ -118,6 +118,7 @@ void Membership::ConsiderPromise() {
 void Membership::StepJoining(const Progress& progress) {
   if (is_named_primary()) return Become(Role::kPrimary);
   if (remains_ && record()) Appraise(*remains_, context_.config.side, *record());
+  if (remains_) NoteIfOutrun(*remains_, context_.config.side, context_.arbiter);
   switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
     case Prospect::kWait:
       if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();

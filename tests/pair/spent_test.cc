@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "pair/joining_rules.h"
+#include "pair_fixture.h"
 
 namespace hitless::pair {
 namespace {
@@ -69,18 +70,33 @@ TEST_F(LonePrimary, RemembersTheLineageThatItsMateLeftThroughManyLaterOnes) {
   EXPECT_EQ(spent_.leads.size(), Spent::kMaxLeads);
 }
 
-TEST(OwnJournal, IsSpentOnlyIfAnotherOrALongerOneIsKnownToHaveBeenTheLast) {
-  const auto is_spent = [](JournalMark found, JournalMark last) {
+class OwnJournal : public testing::Test {
+ protected:
+  // The lineage has ended, and the record says that `last` was its journal.
+  bool IsSpent(JournalMark found, JournalMark last, bool hearsay = false) {
     Record record{.epoch = {2}, .lineage = {kLineage.realm, {2}}};
     record.spent.leads = {{.lineage = kLineage, .side = Side::kA, .journal = last}};
+    Arbiter arbiter(config_, watch_, world_);
+    hearsay ? arbiter.Learn({1, 1, record}) : arbiter.Accept({1, 1, record});
     Remains remains{.lineage = kLineage, .epoch = {1}, .mark = found, .sound = true};
-    Appraise(remains, Side::kA, record);
+    NoteIfOutrun(remains, Side::kA, arbiter);
     return remains.provenance.outrun_by.has_value();
-  };
-  EXPECT_FALSE(is_spent({5, 10}, {5, 9}));
-  EXPECT_TRUE(is_spent({5, 10}, {5, 11}));
-  EXPECT_TRUE(is_spent({5, 10}, {6, 0}));
-  EXPECT_FALSE(is_spent({5, 10}, {})) << "the end of the lineage is known only from the mate";
+  }
+
+  World world_;
+  Config config_;
+  Watch watch_{world_.now, config_.heartbeat_interval};
+};
+
+TEST_F(OwnJournal, IsSpentIfAnotherOrALongerOneWasTheLast) {
+  EXPECT_FALSE(IsSpent({5, 10}, {5, 9}));
+  EXPECT_TRUE(IsSpent({5, 10}, {5, 11}));
+  EXPECT_TRUE(IsSpent({5, 10}, {6, 0}));
+}
+
+TEST_F(OwnJournal, IsNotSpentOnTheMatesWordOrIfTheLastIsUnknown) {
+  EXPECT_FALSE(IsSpent({5, 10}, {6, 0}, /*hearsay=*/true));
+  EXPECT_FALSE(IsSpent({5, 10}, {}));
 }
 
 }  // namespace

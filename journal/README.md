@@ -1,16 +1,17 @@
 # Journal
 
 One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong. The most important
-come first.
+come first. Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
+The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
 - [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
-- [more-load](more-load.md): Doubling the highest load: what a peer costs, waiting for memory, and a collapse that was not what it seemed.
+- [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
 - [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
-- [draining](draining.md): Delivering 4 GB while a mate catches up: credit that waited for commits, and a pacer that blamed itself.
+- [draining](draining.md): Why delivering a 4 GB backlog was slow, and why a mate could not catch up meanwhile.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
 - [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it.
@@ -35,7 +36,7 @@ come first.
 - [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
 - [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.
 - [judge](judge.md): Judging 100 million messages in seconds.
-- [reference-peer](reference-peer.md): The frozen peer, and what was wrong with it before it was frozen.
+- [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
 - [client-library](client-library.md): The client library's threads.
 - [m3ua](m3ua.md): A real signalling program through a failover.

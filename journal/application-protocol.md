@@ -19,9 +19,9 @@ others. If it refused the send afterwards, later sends on the stream would alrea
 The library has to keep every unconfirmed send anyway, for the notices after a total loss, so it knows each queue's
 length and refuses at once. The gateway checks looser limits, against a client that does not.
 
-A successor has no copy of its predecessor's sends, so it inherits only each queue's size. After a total loss it cannot
-list them, and `Down` says so with `sends_may_be_missing`. Fetching them at each change of owner could mean gigabytes
-before the first message.
+A new instance of the application has no copy of its predecessor's sends, so it inherits only each queue's size. After a
+total loss it cannot list them, and `Down` says so with `sends_may_be_missing`. Fetching them at each change of owner could
+mean gigabytes before the first message.
 
 ## Following the primary costs one round trip
 
@@ -45,18 +45,19 @@ deposition until the application has *taken* the next `Resumed`.
 
 ## Lost state is the hard part
 
-Numbers mean something only within one history, and a store that comes back old has a history that forks.
+Deliveries and requests are numbered, and a number means something only within one history. A gateway that comes back with an old
+store has forgotten part of that history, and may use the same numbers again. That caused three problems.
 
 - **"Never sent" can be a lie.** An old store has forgotten requests that it carried out. If the library repeated them,
   a retired node would return them as never sent. So a salvaged store carries out no request, and the library reports
   its own as outcome unknown.
-- **The same number, another delivery.** The notices that a salvaged store makes up take numbers that the application
-  may have seen as messages. The store says where its genuine deliveries end, and the library rewinds to there.
-- **A deposed primary's tail.** I first took everything before that point to be true history. It is not: a primary that
+- **The same number, another delivery.** A salvaged store closes its associations, and the notices of that take numbers
+  that the application may have seen as messages. The store says where its genuine deliveries end, and the library rewinds to there.
+- **A deposed primary's tail.** We first took everything before that point to be true history. It is not: a primary that
   was paused holds deliveries that it never replicated, and its successor may have delivered the same messages under
   other numbers. `DeposedPrimarysUnreplicatedTailIsNotDeliveredAgain` has the case.
 
-My own tests passed, and the simulator then found more, all with several failures at once: for one, both nodes coming
+Our unit tests passed, and the simulator then found more, all with several failures at once: for one, both nodes coming
 back, each with a notice of its own for the same association. Where the library cannot know whether an earlier instance
 had an event, it flags the event rather than drop it.
 
@@ -65,5 +66,5 @@ had an event, it flags the event rather than drop it.
 The first fuzz target fed made-up frames to each end separately, and ran clean. Its coverage then showed that, in about
 ten minutes, it had never got the library through the handshake to a single delivery. It now starts from a real library
 attached to a real gateway, and forges frames in both directions; within a minute it had reached every function of the
-ledger and the session that handles a frame. Its one crash so far was the test rig's, which closed associations behind
+ledger and the session that handles a frame. Its one crash so far was a bug in the test rig, which closed associations behind
 the engine's back. With that mended it ran ten minutes clean under ASan and UBSan (116,000 scripts).

@@ -26,18 +26,19 @@ and client certificates.
 - **The JSON gateway, not gRPC**, to spare the build protobuf and gRPC. The price: once etcd's users are on, the gateway
   does not take a client certificate's name for a user, so a pair logs in with a password.
 - **What this does not cure** is the loss of the leader. In two of the three freezes a lone swap was never answered, and
-  landed only when it was asked again after the client's 2 s limit; we take those to be the leader. The node therefore asks again
-  every 250 ms without waiting, and a takeover that coincides with the leader's death takes an election longer.
-  A fleet that does so can swamp a small etcd: [soak-and-fleet](soak-and-fleet.md#over-three-sites) has what that changed, and
-  [losing-a-site](losing-a-site.md) how the election was made short.
+  landed only when it was asked again after the client's 2 s limit; we take it that the frozen member was the leader in those
+  two. The node therefore asks again every 250 ms without waiting, and a takeover that coincides with the leader's death
+  takes an election longer. A fleet that does so can swamp a small etcd: [soak-and-fleet](soak-and-fleet.md#over-three-sites)
+  has what that changed, and [losing-a-site](losing-a-site.md) how the election was made short.
 
-**Identity.** The plan was etcd's cluster id. But that id is a hash of the members' addresses and the cluster's token,
-so a cluster that is wiped and started as before keeps it, and its revisions begin again: an old swap could fit. A
-random value stored beside the record has the opposite fault, as a restored snapshot keeps it. The identity is the two,
-xor-ed. That also makes the check atomic: the swap compares the stored value with (expected identity xor the cluster id
-of this connection), in the same transaction. To be sure of that id, a swap never opens a connection. If there is none,
-a read goes first. Tests wipe and restore both kinds of arbiter, and in the restored case the revision is the same, so
-only the identity keeps the swap out.
+**Identity.** A node must be able to tell when the arbiter has been wiped or restored, so every store needs an identity that
+changes then. The plan was etcd's cluster id. But that id is a hash of the members' addresses and the cluster's token, so a
+cluster that is wiped and started as before keeps it, and its revisions begin again: an old swap could fit. A random value
+stored beside the record has the opposite fault, as a restored snapshot keeps it. So the identity is the two together,
+combined by exclusive or. That also makes the check atomic: the swap compares the stored value with (expected identity xor
+the cluster id of this connection), in the same transaction. To be sure of that id, a swap never opens a connection. If there
+is none, a read goes first. Tests wipe and restore both kinds of arbiter, and in the restored case the revision is the same,
+so only the identity keeps the swap out.
 
 ## The embedded arbiter
 

@@ -16,12 +16,15 @@ host, had 24,648 restarts, and its capture 103,000 ABORTs of ours. The usual sto
 So it was ours, and a consequence of [giving handshakes their own queues](worst-stall.md). Three faults lay behind it.
 
 1. **The ABORT.** It needs no avalanche: one lost COOKIE ECHO makes such a peer send the same two packets.
-2. **605 ABORTs left after the COOKIE ACK,** and ended live associations. The barrier drops a denial that a handshake has
-   overtaken, but knew it only by the peer's tag. An out-of-the-blue ABORT bears ours.
-3. **125,000 cookies were called stale.** A tombstone bore the time at which its association opened. Once 4,096 had closed, the
-   [floor](cookies.md) was later than every cookie in the queue, and their peers began again. It now bears its cookie's stamp.
+2. **605 ABORTs left after the COOKIE ACK,** and ended live associations. An ABORT waits at the barrier before it leaves, and
+   is dropped there if a handshake completes meanwhile. But the barrier matched the two only by the peer's tag, and an
+   out-of-the-blue ABORT bears ours.
+3. **125,000 cookies were called stale.** We keep a [tombstone](cookies.md) for each of the last 4,096 closed associations,
+   and refuse any cookie that is no newer than a tombstone that we have forgotten. A tombstone bore the time at which its
+   association opened. So once 4,096 had closed, every cookie still in the queue was too old, and their peers began again. A
+   tombstone now bears the time at which its cookie was made.
 
-| for the first | |
+| options against the first fault | |
 | --- | --- |
 | Hold ABORTs while the cookies' queue is not empty | Misses the standby's queue, and a cookie that was lost |
 | Never abort a lone heartbeat while INITs are being answered | With steady churn, an idle peer would never learn that its association is gone |
@@ -30,10 +33,11 @@ So it was ours, and a consequence of [giving handshakes their own queues](worst-
 
 Only the last was built.
 
-**Seen and left.** In that run a few associations ended half open, each side with another of our tags, and 48 messages
-waited on them. In the one that we traced, a late Stale Cookie error had made the peer drop a good cookie, which was still in our queue and
-was accepted. usrsctp keeps its own tag for the next attempt, so RFC 9260, 5.2.4 C has us discard the newer cookie. Such an association
-fails, and is reported, when our retransmissions run out. It takes a stale cookie, which the third fault had supplied.
+**Seen and left.** In that run a few associations ended half open, each side with another of our tags, and 48 messages waited
+on them. In the one that we traced, a late Stale Cookie error had made the peer drop a good cookie, which was still in our
+queue and was accepted. usrsctp keeps its own tag for the next attempt, so RFC 9260, 5.2.4 C has us discard the newer cookie.
+Such an association fails, and is reported, when our retransmissions run out. It cannot happen without a stale cookie, and
+here the third fault had supplied those.
 
 **Result.** Three runs of 128,000 afterwards, on 20 and 30 cores of a busy host: no association failed or restarted, and no message
 was lost. Their worst stalls were 9 to 31 s, with the peers short of processor time. So the aim is still missed, for the reason below.
@@ -46,24 +50,25 @@ We had expected a `quick` peer to need one RTO. The captures show three parts.
 | --- | --- |
 | 2 s | At a timeout usrsctp resends only what is older than its round-trip estimate. A younger message stays on the dead path until the doubled timeout, even though that path is no longer used. SACKs cannot reach it: misses count only within a path |
 | 0.15 to 0.45 s | Its clock counts sleeps, so on a busy host 2 s take 2.16 to 2.44 s |
-| 0.3 to 0.5 s, **ours** | That estimate. An idle association has only its handshake to go by, which makes it 1.1 times the COOKIE ECHO's wait |
+| 0.3 to 0.5 s, **ours** | The round-trip estimate itself. An idle association has only its handshake to go by, so the estimate is 1.1 times as long as we kept its COOKIE ECHO waiting |
 
 The peers offer a handshake every 10 µs. One costs the loop about 17 µs, and keeps two sending threads busy as well, so the last
 of 50,000 cookies waits 0.35 s. At 128,000 it waits 1.5 s or more, and the estimate then exceeds RTO.Min and stretches the timers too. The
 loop's profile is flat: reading 12%, writing to the link and the application 12%, page faults 6%, and no function above 4%.
 
-| attempt | cores: all, a machine's | associations over 1.9 s | worst stall, s | unchanged |
+| attempt | cores: all, a machine's | associations over 1.9 s | worst stall, s | the same two figures without the change |
 | --- | --- | --- | --- | --- |
 | the peers dial five times slower, to find the floor | 20, 4 | 64 | 2.46 | 527; 2.72 s |
-| UDP trains whenever sending is behind, sorted by peer | 30, 4 | 999 to 1,605 | 2.58 to 2.96 | 828 to 1,050; 2.55 to 2.65 s |
+| send batches as one UDP datagram (segmentation offload) whenever sending is behind, sorted by peer | 30, 4 | 999 to 1,605 | 2.58 to 2.96 | 828 to 1,050; 2.55 to 2.65 s |
 | send a late COOKIE ACK from the *standby's* address | 30, 4 | 163 | 2.63 | the same |
 | the same | 20, 3 | 907, 867 | 2.60, 2.61 | 2,897, 2,941; 3.19, 3.14 s |
 
 Other work shared the host, so a tenth of a second means little. Five more runs, in which that work had the machines' own cores, waited 2.7 to 31 s.
 
-The last attempt works, because usrsctp books the sample against the address that answered. **We did not keep it.** By its source, usrsctp then also
-takes the dialled address for one that has missed a heartbeat, and while that path carries traffic it sends none to clear the mark. A peer
-without quick failover would double that path's RTO every half minute for the rest of the association's life, and pay a second for it
-at a failure, in order that a `quick` peer save half of one in the first minutes after an avalanche. A stateful firewall would drop the packet, too.
+The last attempt works, because usrsctp books the sample against the address that answered. **We did not keep it.** By its
+source, usrsctp then also takes the dialled address for one that has missed a heartbeat, and while that path carries traffic
+it sends none to clear the mark. A peer without quick failover would double that path's RTO every half minute for the rest of
+the association's life, and so stall a second longer at a failure. The gain would be half a second, for `quick` peers only,
+in the first minutes after an avalanche. A stateful firewall would drop the packet, too.
 
 So this stall is explained and not cut. It shrinks by 55 ms for each microsecond saved on a handshake, and the peers' heartbeats wear the estimate down over some minutes.

@@ -1,6 +1,6 @@
 # A lone primary with a bad disk waits
 
-**The problem.** With the mate gone, output gates on the journal. If the disk is then full, failing or very slow, one
+**The problem.** With the mate gone, output waits for the journal. If the disk is then full, failing or very slow, one
 of two promises has to give: that associations stay up, or that what is confirmed is saved.
 
 **First choice, and why it was wrong.** The first version struck the journal from the record after 400 ms, erased it,
@@ -18,6 +18,6 @@ before it. Output used to go on as soon as the new segment's first batch was syn
 filling lost what had been confirmed since, and the associations too. Now output waits for the whole snapshot, and the
 segment before the gap can be resumed.
 
-**Slow, but not slow enough.** A disk that took 300 ms for each sync was never struck, and a message that needed a dozen
+**Slow, but not slow enough.** A disk that took 300 ms for each sync was never given up, and a message that needed a dozen
 round trips through a small window stalled for over 3 s (simulator, about 3 in a million single faults). With a standby, a
-disk is now also given up once it has spent 400 ms, more or less on end, above a quarter of the limit.
+disk is now also given up once its syncs have taken more than a quarter of the limit for 400 ms, with only short breaks.

@@ -1,10 +1,11 @@
 # How a successor finds its place and catches up
 
 **The problem.** A successor knows which TSNs may have been sent, but not which arrived, and has no congestion window. The
-busiest rated association gathers 600 messages in 150 ms. Peers abort on a guess, and sit on a lone packet's SACK for 200 ms.
+busiest rated association gathers 600 messages in 150 ms. A wrong guess can make a peer abort, and a peer delays the SACK of
+a lone packet for 200 ms.
 
 **Finding the place.** Replicating each SACK's gap blocks and the congestion window would cost facts on the hot path, and
-still be stale. Resending everything under the horizon would be 2,000 windows at once. Neither was built. We send the
+still be stale. Resending everything that may have been sent would be 2,000 windows at once. Neither was built. We send the
 earliest chunk alone with the I bit, and treat the rest as lost until the answer says otherwise. That needed no new
 state: the ordinary retransmission code does the rest, behind one flag.
 
@@ -12,8 +13,9 @@ A test caught the flag staying set when a *replayed* SACK had already acknowledg
 to one chunk.
 
 **Opening the window.** The engine works in turns, so all of a round trip's SACKs are read before anything is sent. RFC 9260
-grows the window only while it is "fully utilized", and after the first SACK of a turn it no longer is. Round trips to
-clear 610 messages, in `Takeover.HotAssociationCatchesUpInAFewRoundTripsWithoutATimer`:
+grows the window only while it is "fully utilized", and after the first SACK of a turn it no longer is. The table has the
+round trips needed to clear 610 messages (L is how many packets one SACK may add to the window), in
+`Takeover.HotAssociationCatchesUpInAFewRoundTripsWithoutATimer`:
 
 | | round trips |
 | --- | --- |
@@ -28,5 +30,5 @@ burst behind a lost packet one miss instead of three. So those two cases get mor
 stall 61 ms in and 42 ms out, and no chunk appeared twice on the wire in either direction.
 
 **Whom first.** The store keeps associations in order of their last fact, on the standby too. Keeping that order was
-about 7% of the engine's time in one profile. It lets the sweep reach the busy in 32 ms at most, where a walk by id
+about 7% of the engine's time in one profile. It lets the successor reach the busy ones in 32 ms at most, where a walk by id
 takes 2 s at 128,000 associations.

@@ -26,7 +26,7 @@ while the round trip stayed near 1.5 ms, so the messages were not queueing anywh
 lock. Each connection now has locks of its own, and the core only appends to its queue. ThreadSanitizer finds no race
 in the same measurement.
 
-The aim was 500,000/s each way, and it was not quite shown. The runs differ by more than is left to gain, and I did not
+The aim was 500,000/s each way, and it was not quite shown. The runs differ by more than is left to gain, and we did not
 separate the library's limit from that of the two gateways and the echo. The client's process spends about 3 µs on a
 message sent and received at these rates.
 

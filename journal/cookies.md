@@ -8,12 +8,13 @@ association had closed, would deliver that DATA twice. RFC 9260 allows that with
 | --- | --- |
 | Wall-clock time in the cookie | Safety would rest on two clocks agreeing |
 | A replicated clock that ticks by facts | Writes to the journal while nothing happens |
-| Tombstones for one cookie lifetime | Unbounded under churn; if bounded, unsafe exactly then |
+| Tombstones for one cookie lifetime | Their number has no bound under heavy churn, and bounding it would be unsafe |
 | **A stamp of (epoch, time since that primary began), 4,096 tombstones, and a floor** | |
 
-Only the last was built. Stamps are ordered without comparing clocks. When a tombstone is forgotten, the floor rises to
-its stamp, and every cookie at or under the floor is stale. So the bound costs at worst a repeated handshake, and only
-if 4,096 associations close, one of them opened by a later cookie, between a cookie's making and its echo.
+Only the last was built. A *tombstone* remembers a closed association and its cookie's stamp, so that the cookie is refused
+if it comes again. Stamps are ordered without comparing the two machines' clocks. When a tombstone is forgotten, the floor
+rises to its stamp, and every cookie at or under the floor is stale. So the bound costs at worst a repeated handshake, and
+only if 4,096 associations close, one of them opened by a later cookie, between a cookie's making and its echo.
 
 **The cost.** A predecessor's cookie has no known age, so it lives for one lifetime from the takeover, however old it
 is. If it was ever used, the tombstones or the floor still stop it.

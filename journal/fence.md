@@ -27,33 +27,38 @@ machine): 9.3 µs without the fence and 8.9 µs with it over IPv4; 10.5 and 10.4
   may still be waiting for the kernel's lock. So the map also says which side's addresses are claimed, and that store
   takes effect at once.
 
-**And then the count was too eager.** With the lease down to 20 ms, `factory-timers` once stalled for 44 s. Short runs with a capture
-showed 10 s stalls of associations whose first INIT had gone unanswered, and one whose probe of the standby had. The loop had been 11 to 35 ms late
-in the avalanche of handshakes, the lease had lapsed, and the fence had dropped what the helpers were sending. A lost packet is usually cheap, but after
-these usrsctp has a 3 s timeout, or no second path, when the failure comes much later. We infer that the 44 s were the same; that run had no capture.
+**The fence then dropped packets that it should have kept.** With the lease down to 20 ms, `factory-timers` once stalled for
+44 s. Short runs with a capture showed 10 s stalls. In most the association's first INIT had gone unanswered, and in one the
+peer's probe of the standby's address. The loop had been 11 to 35 ms late in the avalanche of handshakes, the lease had
+lapsed, and the fence had dropped what the sending threads had in hand. A lost packet is usually cheap, but these two leave
+usrsctp with a 3 s timeout, or with no second path, and it is still in that state when the failure comes much later. We infer
+that the 44 s were the same; that run had no capture.
 
-So the helpers now keep packets back for up to 100 ms after a lapse. We believed that was the cure, and it changed nothing: the renewal
-changed the mark, and the packets that had waited were dropped after all. The mark now survives a lapse of under 100 ms. A node that loses its place
-closes the fence outright, which still changes it. `factory-timers` cut to 7 s, on six 8-core machines, four of them for most of the time with a busy loop on each core:
+So the sending threads now keep packets back for up to 100 ms after a lapse. We believed that was the cure, and it changed
+nothing: the renewal changed the mark, and the packets that had waited were dropped after all. The mark now survives a lapse
+of under 100 ms. A node that loses its place closes the fence outright, which still changes it. `factory-timers` cut to 7 s,
+on six 8-core machines, four of them for most of the time with a busy loop on each core:
 
 | | runs | failed | of which an INIT went unanswered |
 | --- | --- | --- | --- |
 | before (87ee4f6) | 198 | 24 | 16 |
-| helpers wait (fcdb40b) | 72 | 10 | 8 |
+| the sending threads wait (fcdb40b) | 72 | 10 | 8 |
 | and the mark stays (d40fdb6) | 86 | 3 | 1 |
 
 The last three were all on one machine, whose busy loops had the gateway's own priority. Most of the other failures that we traced were a second timeout of the peer's, at about 3 s.
 
-The few packets that the loop sends itself were still dropped, as it must not sleep. Now nobody sleeps: while the lease is in doubt no lane is
-ready, for any thread, and the turn that renews the lease sends them. *NoPacketIsLostToABriefLapseWhicheverThreadSendsIt* tries that against the real fence.
+The few packets that the loop sends itself were still dropped, as it must not sleep. Now no thread sleeps. While the lease is
+in doubt, packets stay in their queues, whichever thread would send them, and the turn that renews the lease sends them.
+*NoPacketIsLostToABriefLapseWhicheverThreadSendsIt* tries that against the real fence.
 
 **Telling pairs apart.** The first idea was a hash of the pair's name in the mark. Sixteen spare bits collide more
 often than not among 300 pairs. The filter matches the source address instead, and the mark says only "a gateway's".
 
-**Where BPF is not permitted** (a user namespace, for one) the daemon warns and runs unfenced. Safety never rested on
-the fence. But on separate machines, which run so, a primary that was paused in the middle of a turn finished it 3 s later and sent 11 and 38 old
-chunks, which failed two runs of three. So the daemon now looks at the clock itself just before each system call, and throws away what is more than a
-brief lapse late. A process that is frozen between those two instructions still gets one call through; only the kernel can stop that.
+**Where BPF is not permitted** (a user namespace, for one) the daemon warns and runs unfenced. Safety never rested on the
+fence. But our drills on separate machines run unfenced, and there a primary that was paused in the middle of a turn finished
+it 3 s later and sent 11 and 38 old chunks, which failed two runs of three. So the daemon now looks at the clock itself just
+before each system call, and throws packets away if the lease ran out more than 100 ms ago. A process that is frozen between
+those two instructions still gets one call through; only the kernel can stop that.
 
 **Limits.** It guards one interface: a route that takes the gateway's packets out of another avoids it. It sits before
 the interface's queue, so a packet that is already queued there still leaves. The rule against a loaded `sctp`

@@ -16,7 +16,7 @@ runs. It takes a round-trip estimate above RTO.max, so overload; a failover alon
 | option | |
 | --- | --- |
 | Nothing: it is the peer's bug | The stream stalls for ever, and the operator will rightly blame the gateway |
-| More SACKs, for a fast retransmit | The capture already had three with new gap acks. Marked chunks are not struck |
+| More SACKs, for a fast retransmit | The capture already had three with new gap acks. usrsctp counts no misses against a chunk that is already marked |
 | Abort after some time | Ends the stall, and loses the association |
 | Withdraw one gap-acked TSN | Not built. With live traffic it would draw a fast retransmit, which does not recount |
 | **Withdraw all gap blocks until the peer retransmits** | Puts those chunks back in flight, so a timer runs, fires and recounts |
@@ -29,13 +29,13 @@ harmless to one that has merely backed off. After Set-Primary it is not, so a pe
 **Measured,** one run each, 2,000 associations on two cores: 2,595 inbound messages undelivered before, 1,902 of them SACKed;
 18 after, none SACKed. The runs are chaotic, so only the difference in kind means much.
 
-**What is left.** The one association of those 18 that I traced had forgotten its *last* chunks. We cannot see a hole
+**What is left.** The one association of those 18 that we traced had forgotten its *last* chunks. We cannot see a hole
 that nothing follows. The peer's next message reveals it; in the drill there was none.
 
 ## Messages behind a hole when the association fails
 
-An earlier such run also lost 489 SACKed messages, while 1,808 associations failed. I had treated an abort as other stacks do: drop what cannot be delivered
-in sequence, and say so. But the first promise covers gap blocks, and excuses only the loss of every copy. So complete
-messages are now delivered before the `Down`, each stream in order but with the hole skipped, and the `Down` says that
-something is missing. The simulator had shared my reading and excused them; it no longer does. The price is that an
-application sees the skip just before it is told of it.
+An earlier such run also lost 489 SACKed messages, while 1,808 associations failed. We had treated an abort as other stacks
+do: drop what cannot be delivered in sequence, and say so. But the first promise covers gap blocks, and excuses only the loss
+of every copy. So complete messages are now delivered before the `Down`, each stream in order but with the hole skipped, and
+the `Down` says that something is missing. The simulator had shared that reading and excused them; it no longer does. The
+price is that an application sees the skip just before it is told of it.

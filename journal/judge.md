@@ -5,7 +5,7 @@ A soak is 25 minutes at 60,000 messages/s, and each message leaves four traces: 
 in some sixty files, written by processes that may be killed. The judge has to lay them side by side, in seconds.
 
 ## No join
-The obvious judge keeps a row for each message. At 32 bytes a row that is 3 GB for a soak, so I considered two ways to
+The obvious judge keeps a row for each message. At 32 bytes a row that is 3 GB for a soak, so we considered two ways to
 bound it, and built neither: splitting the records by association on disk, which doubles 17 GB and still leaves the
 hottest association with 12% of the rows; and merging all files by time, which trusts clocks that a guest does not share.
 
@@ -44,14 +44,15 @@ that are not empty, which in ordinary running is none.
 ## Wrong at first
 - A killed `--baseline` was blamed for two messages that "nobody sent". The reference peer records a send after making it,
   and the kill took the records. That check is now skipped for a killed reference peer, and never for the application.
-- I read a switchover's missing end time as "never undone", which would have silently stopped the timing of every later
+- We read a switchover's missing end time as "never undone", which would have silently stopped the timing of every later
   rejoin. Found by reading, before any pair had run.
 - With churn and 2% loss, a plain endpoint was blamed for a restart. The peer had closed gracefully, and its ABORT in answer
   to a late packet reached the far end in place of the SHUTDOWN COMPLETE. A failure that only the application sees now counts only
   beyond the endings that the peer was told to make.
-- DATA planted from the standby was not caught. I blamed the allowance for the drill's lag, then a whole second, and cut it
-  to 0.4 s. That was not the cause: the test had tampered with a row that names an address, whose zeros read as DATA. The
-  shorter allowance stays. Within it, DATA from the heir is caught only if the old primary speaks on that association again.
+- DATA planted from the standby was not caught. We blamed the allowance for the drill's lag, which was a whole second at the
+  time, and cut it to 0.4 s. That was not the cause: the test had tampered with a row that names an address, whose zeros read
+  as DATA. The shorter allowance stays. Within it, early DATA from the next primary is caught only if the old primary speaks
+  on that association again.
 - With twins, wiping both machines, or letting one start afresh, broke the chain of checkpoints, and the judge struck out all that
   came before: 5,241 "forgotten" commits in a run that had kept its promises. Where restarts are allowed a chain may now begin anew, and
   the checkpoint of state that comes back later settles its last commits.

@@ -45,7 +45,8 @@ CPU a message at rated load without loss was 25.8 and 29.8 µs with TLS, and 27.
 
 **We expected datagrams to win under loss, and here they did not.** Two things were wrong with that guess.
 
-- A working link rarely has a tail. The next batch follows within a fraction of a millisecond, and shows TCP the gap.
+- On a busy link the lost frame is rarely the last in flight (the *tail*). The next batch follows within a fraction of a
+  millisecond, and shows TCP the gap.
 - At rated load our own congestion control was the bottleneck, as the last row shows. The likely reason is that a window in user space
   opens only once in each turn of a busy loop, while the kernel answers each acknowledgement as it comes. The floor that cures it is 180 KB,
   which is as good as no congestion control, and the link may fall back to the management network, where others live.
@@ -99,7 +100,8 @@ at one load, and TLS is the one that does not get worse as the load grows. It is
 bulk, on the one thread that limits the highest load. It also spares us a transport protocol and a use of cryptography of our own.
 
 **What this leaves.** A link that loses 1% stalls every association for up to a quarter of a second, and now and then costs
-the standby for about a second. A lost tail costs about 30 ms, and that only because the link asks for a 20 ms minimum timeout, which needs Linux
-6.15. On an older kernel TCP's minimum is 200 ms, longer than `slow_standby_ms`, so we expect a lost tail to drop the standby for a
-moment. `rto_min` on the link's route should do the same there. Neither was measured. If lossy links prove common, the
-datagram link is the remedy, once its window is mended.
+the standby for about a second. A lost tail costs about 30 ms, and that only because the link asks for a 20 ms minimum
+timeout, which needs Linux 6.15. On an older kernel TCP's minimum is 200 ms, longer than `slow_standby_ms`, so we expect a
+lost tail to drop the standby for a moment. `rto_min` on the link's route should do the same there. Neither was measured. (A
+late log has since been given [400 ms](../docs/architecture.md#detecting-a-failure), which outlasts one such timeout.) If
+lossy links prove common, the datagram link is the remedy, once its window is mended.

@@ -8,7 +8,7 @@ to. Each answer carries a serial number from the checkpoint, so a twin that repe
 It passed the first time that it was run. The slowest answer takes 1.0 to 1.3 s, which is the stock peer's first
 retransmission timeout, and osmo-stp sees one association and one ASP Active.
 
-**The second run failed,** with an answer after 3.8 s, while the machine's load was about 80. My first guess was that a
+**The second run failed,** with an answer after 3.8 s, while the machine's load was about 80. Our first guess was that a
 lagging guest had inflated the peer's timeout; but freezing the guest just before the fault added only the time frozen.
 Six runs at once on three cores did reproduce it, with up to 6.8 s. The capture of the worst showed the guest sending
 35 to 80 of its 200 messages a second *before* any fault, and each being answered in the same second. A wait counts

@@ -4,7 +4,7 @@
 
 - **Listing and counting associations** asks the loop for 128 at a time, and formats them on another thread. With 2,000
   associations, `status` took 42 ms and `associations` 130 ms from start to exit, and the loop counted no stall. The count of
-  exposed associations is a route of its own, so that whoever polls `/status` or `/health` never causes a walk.
+  exposed associations has a URL of its own, so that whoever polls `/status` or `/health` never causes a walk.
 - **`capture`** was to be a tap in the daemon. It uses libpcap in the command's own process instead: no branch on the data
   path, no queue to bound, and it shows what really passed the fence. The price is `CAP_NET_RAW`, and that a packet which the
   standby relays shows only on the standby.

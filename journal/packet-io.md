@@ -1,6 +1,6 @@
 # Sending and receiving the peers' packets
 
-This is the first round of work; [more-load](more-load.md) has the second, which changed some of what is here.
+This is our first work on speed. [more-load](more-load.md) and [overload](overload.md) came later, and changed some of what is here.
 
 Unless it says otherwise, a figure is one 5 s drill on an otherwise idle virtual machine with 32 AMD EPYC cores: 2,000
 associations, 60 usrsctp peers, 250-byte messages, every one judged. Rates are each way. The association's share of
@@ -49,8 +49,8 @@ neighbour discovery with it, and not the peer's wake-up.
 | | what happened |
 | --- | --- |
 | The loop itself | It is saturated below the rated load: p50 366 ms. This is still what `shards = 1` does. |
-| Helpers, each with a fixed share of the peers | At 100,000/s three helpers were 99, 78 and 56% busy, and p99 was 1,367 ms. The loop woke every one in every turn. |
-| Helpers that take any peer's lane (f5f86c4) | 91, 91 and 90% busy, p99 8.8 ms. The loop wakes at most one. |
+| Helper threads, each with a fixed share of the peers | At 100,000/s three helpers were 99, 78 and 56% busy, and p99 was 1,367 ms. The loop woke every one in every turn. |
+| Helpers that take any peer's queue, or *lane* (f5f86c4) | 91, 91 and 90% busy, p99 8.8 ms. The loop wakes at most one. |
 
 The second row was measured at Zipf 1.0 and before the next section's change, so the gain is not all the lanes'.
 

@@ -9,7 +9,7 @@ SACK back until the application has the message: until then, the second copy is 
 - The log says that a message came (TSN, stream, size) but not what it was, so deliveries keep their numbers.
 - A SACK leaves out every TSN that the application has not committed. It must be the commit and not the library's
   receipt, or an application that dies with its machine takes the only copy with it.
-- After a takeover the survivor's mailbox has hollow entries, which the peers' retransmissions fill.
+- After a takeover the survivor's mailbox has *hollow* entries, with no payload, which the peers' retransmissions fill.
 - When a peer retransmits what the application has yet to commit, the answer is a SACK with a closed window, so that the
   peer counts it as a probe and not as an error.
 
@@ -89,10 +89,10 @@ worst wait was an inbound message of the busiest association, which carries 10,0
 cause, not traced: its peer can send only one congestion window for each commit of the application, so it falls behind, or is slow to
 make up a takeover's backlog. At scale 0.3 no association was that busy. It may also explain the worse figures of the first attempt at full scale.
 
-**What I had expected wrongly.** That copying payloads would cost much CPU time: at scale 0.3 it does not show beside the system
+**What we had expected wrongly.** That copying payloads would cost much CPU time: at scale 0.3 it does not show beside the system
 calls, and at full load it is 8% at most. And that hollow entries would lengthen the stall at a takeover, since one holds up the whole
 mailbox until its peer retransmits. At scale 0.3 they did not: the worst stall is already some peer's retransmission timeout, and with
-shadowing the standby's kept packets can fill the entries at once. But I was wrong to conclude from that that the two designs stall
+shadowing the standby's kept packets can fill the entries at once. But we were wrong to conclude from that that the two designs stall
 alike. At full load the stall without payloads is two to fourteen times as long.
 
 **Chosen:** replicate payloads. At rated load the primary sends its standby about 65% more, some 155 Mbit/s instead of 95. The other

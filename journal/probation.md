@@ -12,27 +12,31 @@ showed it with stock usrsctp, for a copy 150 ms old and for a file shortened by 
 | Mark it more often | Narrows the window and closes nothing. After the loss of a site, every pair of a fleet is alone at once |
 | Never resume | Exact, and ends 2,000 associations for a crash that the journal exists to hide |
 | The file's inode and ctime, or an end mark beside it | Not built. A restored image has both right, and `chown` or a move to a new disk would condemn a good journal |
-| Serve nobody until every peer has testified | One idle peer stalls all the others |
-| **Resume, with each association on probation** | Only the peer cannot be rolled back |
+| Serve nobody until every peer has shown where it stands | One idle peer stalls all the others |
+| **Resume, with each association on probation** | Chosen. The peer is the one witness that cannot have been rolled back |
 
 ## What a peer can be made to say
 
-**Our sends.** Only DATA draws a SACK. The next real message will not do as the question: if the peer holds a forgotten one under
-that TSN, it discards ours and acknowledges it, and its duplicate report cannot be told from the network's. So the horizon stands
-still until the peer has acknowledged everything before it and nothing after. If nothing is outstanding we send one byte under a TSN
-16 million back, which any stack takes for a duplicate. The last acknowledged TSN would have been the obvious choice, but its
-payload is gone, and the judge rightly holds us to one content for each TSN. The cost is a round trip before the first new send.
+An association is on *probation* until its peer has shown, for both directions, that it stands where the journal says.
 
-**Its sends.** Nothing asks a peer which TSN it has reached, short of ending the association. But the next TSN that we expect acquits,
-since the peer would not send it if we had SACKed it. Conviction is harder, because a hole is normal after an outage, and a timeout on
-the hole would condemn a good journal under `withhold`. What differs is that the peer *discards* a SACK older than one it has had. So
-we gap-acknowledge the first chunk beyond the hole, with a HEARTBEAT in the same packet. If that is answered and the chunk still comes
-again, twice, the peer has had later SACKs. Stock usrsctp takes three timeouts to say so: 7.2 s, measured once. A forgotten send is
+**Our sends.** We need a SACK from the peer, and only DATA draws one. The next real message will not do. If the peer already
+holds a forgotten message under that TSN, it discards ours and acknowledges it, and its report of a duplicate looks like one
+that the network caused. So we send no new TSN until the peer has acknowledged all that the journal knows to have been sent,
+and nothing beyond. If nothing is outstanding we send one byte under a TSN 16 million back, which any stack takes for a
+duplicate. The last acknowledged TSN would have been the obvious choice, but its payload is gone, and the judge rightly holds
+us to one content for each TSN. The cost is a round trip before the first new send.
+
+**Its sends.** Nothing asks a peer which TSN it has reached, short of ending the association. But if the next TSN that we
+expect arrives, the journal is right, since the peer would not send it if we had SACKed it. Showing that the journal is wrong
+is harder. A hole is normal after an outage, so a timeout on the hole would condemn a good journal, as in a drill with
+`withhold`. What does tell the two apart is that the peer *discards* a SACK older than one it has had. So we gap-acknowledge
+the first chunk beyond the hole, with a HEARTBEAT in the same packet. If that is answered and the chunk still comes again,
+twice, the peer has had later SACKs. Stock usrsctp takes three timeouts to say so: 7.2 s, measured once. A forgotten send is
 found in the first round trip.
 
-**Neither.** An association that ends first ends with `inbound_may_be_missing` and `sends_may_be_missing`, and its sends are of unknown
-outcome. That is the likely end of a real restore, which takes longer than peers wait. It is also what a *good* journal now gives when
-the peers have given up, since we cannot tell the two apart.
+**If it says neither.** An association that ends during its probation ends with `inbound_may_be_missing` and
+`sends_may_be_missing`, and its sends are of unknown outcome. That is the likely end of a real restore, which takes longer
+than peers wait. It is also what a *good* journal now gives when the peers have given up, since we cannot tell the two apart.
 
 The probation is two bits of each association's image, so a standby inherits it. Existing facts clear them, so there is no new kind of fact
 for the previous version to refuse.
@@ -44,7 +48,8 @@ for the previous version to refuse.
 - **A pair that changed primary for ever.** A node that was shown to be stale stepped aside. If its mate had caught up first, the mate
   took over the same state, was shown the same, and stepped aside for the first, which had caught up again. This was there before,
   for an application that attached late. Now the primary ends the lineage in the record.
-- **A forgotten SHUTDOWN** left the peer answering it for as long as we answered its heartbeats. That answer is now testimony too.
+- **A forgotten SHUTDOWN** left the peer repeating its SHUTDOWN ACK for as long as we answered its heartbeats. Such a
+  SHUTDOWN ACK now shows that the journal is old.
 - **A dial that was still waiting for its INIT ACK** seemed to have nothing to forget, so it was exempt. In the lost moment it had
   become an association and carried a message, whose TSN we then used again. Nothing is exempt now.
 - **An honest application was refused** for overrunning a send queue: it had had confirmations that we had forgotten.
@@ -58,23 +63,26 @@ for the previous version to refuse.
 - **A forgotten end.** The association had ended and given up a hole. The old journal revived it and had the hole filled before it was found
   out, and salvage passed that message on, out of order. One seed in 300,000. The library now remembers such ends.
 
-A mate of a version without probation took such associations over and lost messages silently. Holding back its admission would leave a
-pair unprotected for as long as one peer is idle, and nothing that old was ever released. So its heartbeats, which are shorter, are refused.
+A mate of a version without probation took such associations over and lost messages silently. Not admitting it as standby
+until every probation has ended would leave a pair unprotected for as long as one peer is idle, and nothing that old was ever
+released. So its heartbeats, which are shorter, are refused.
 
 ## What is left
 
-[docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too, and no peer
-that testifies.
+[docs/failures.md](../docs/failures.md#what-cannot-be-detected) lists it. All of it needs an application that restarted too,
+and no peer that gives the journal away.
 
-**The forgotten association.** While its peer lives, it sends packets under a tag of ours, and a tag could carry a signature. We did
-not build that. Sixteen bits of signature let a blind attacker end every association with 65,536 packets. A heartbeat that overtakes
-its COOKIE ECHO bears such a tag innocently, and so does the peer of an association whose tombstone we have dropped.
+**The forgotten association.** An association that was opened in the lost moment goes on sending packets under a tag of ours.
+If tags carried a signature, such a packet would show that the journal is old. We did not build that. Sixteen bits of
+signature let a blind attacker end every association with 65,536 packets. A heartbeat that overtakes its COOKIE ECHO bears
+such a tag innocently, and so does the peer of an association whose tombstone we have dropped.
 
-So such a packet condemns nothing, and is only reported. For 70 s after a resumption, an allowed peer that has neither an association
-nor a tombstone is given to the application as an `Up` and at once a `Down` with messages missing, 4,096 times at most. The first
-version counted a reflected ABORT too, and broke no promise in the simulator; only counting its notices showed them in 43 of 3,000 runs
-without a rollback. Now it is 13: twelve after a lineage was lost, and one at a deposed primary. With a rollback it is 51. It does not help
-once the peer has given up, which it has after most restores, and a standby that takes over does not go on with it.
+So such a packet condemns nothing, and is only reported. For 70 s after a resumption, an allowed peer that has neither an
+association nor a tombstone is given to the application as an `Up` and at once a `Down` with messages missing, 4,096 times at
+most. The first version counted a reflected ABORT too, and broke no promise in the simulator. Only by counting its notices
+did we see false ones, in 43 of 3,000 runs without a rollback. Now it is 13 runs: twelve after a lineage was lost, and one at
+a deposed primary. With a rollback it is 51. It does not help once the peer has given up, which it has after most restores,
+and a standby that takes over does not go on with it.
 
 ## Measured
 

@@ -2,7 +2,7 @@
 
 **The problem.** Three things need a copy of a running store of up to 4 GB: a mate that rejoins, the journal when the
 mate is dropped, and the journal's compaction. The thread that makes the copy also makes the heartbeats, so it can never
-stop for more than a few milliseconds. And the journal must gate output from its first moment, long before it holds
+stop for more than a few milliseconds. And output must wait for the journal from its first moment, long before it holds
 everything, because that moment is the takeover.
 
 **Options considered.**
@@ -15,11 +15,11 @@ everything, because that moment is the takeover.
   whole 4 GB in one go.
 - *Control state on first touch, payloads behind.* Built.
 
-**How it works.** An association's image has no entry for any message, so it is a few hundred bytes whatever is held. It
-is restated by a paced walk, or just before the first live fact about it. Queues are restated from newest to oldest, so
-the follower always holds a suffix, live facts can pop the front without it, and what is consumed meanwhile is never
-sent. The two facts that need old payloads (a message assembled from held chunks, and a closure that returns the send
-queue) have just those restated first.
+**How it works.** An association's image has no entry for any message, so it is a few hundred bytes whatever is held. It is
+*restated*, which means sent again as a fact, by a paced walk over all associations, or just before the first live fact about
+it. Queues are restated from newest to oldest, so the follower always holds a suffix, live facts can pop the front without
+it, and what is consumed meanwhile is never sent. The two facts that need old payloads (a message assembled from held chunks,
+and a closure that returns the send queue) have just those restated first.
 
 Restating what a store already has changes nothing. So compaction is only starting a new segment with a snapshot in it,
 and recovery reads the old segment and then the new without knowing which it is in.
@@ -33,10 +33,10 @@ used 25% of the link (307 MB in 10 s): one such batch takes 4.2 ms to serialise,
 
 **A link that is nearly full.** With live traffic at 90% of a capped link, a mate took 10 s to catch up in one drill, and in
 another had not after 22 s. We suspected the pacer, but its unit test shows it taking what is left. The snapshot had long
-been sent. What remained was the backlog of the live log from a burst, which drains only at the spare rate, and which told of
+been sent. What remained was the backlog of the live log from a burst, which drains only at the spare rate, and which described
 messages that had all been consumed. So a mate that is too late to be a standby now starts again once its backlog is twice
 the size of a new snapshot. That is the journal's rule for compaction. An abandoned catch-up also no longer lengthens the
-mate's probation: it had held up nobody.
+wait before the mate is admitted as standby, since it had held up nobody.
 
 At first the rule acted at once, and that was a mistake. On a link with a round trip of 60 ms, TCP's slow start alone makes
 such a backlog, and each new connection began it again: the mate never caught up. Now the first attempt may be late for a

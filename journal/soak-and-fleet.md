@@ -35,7 +35,8 @@ The failures were of these kinds:
 | switchover | 31 | 17 | 76 |
 | arbiter lost | 54 | 13 to 24, by kind | 39 |
 
-The 0.7 s are the `tuned` peers' own timers. The stalls near 1.6 s are outbound, and we have not explained them.
+The 0.7 s are the `tuned` peers' own timers. The stalls near 1.6 s are outbound. We could not explain them at the time, and
+[later](peers-timers.md#cases-with-no-cure) traced them to the peers' heartbeat period.
 
 Two later soaks passed too, with nothing lost and no restart:
 
@@ -126,7 +127,7 @@ The drill excuses a refusal while another fault is on the pair or its arbiter. A
 also excused a crash of the command, a killed local application, and the 1.5 s after a fault, which overlapped the soak's
 1.4 s of calm. The first two no longer count, and the time is 1.3 s. The soak above ran under the wider rule.
 
-## Afterwards
+## A later soak, and a caveat about the fleet
 
 The soak again, on 3115707 with seed 2: 518 faults, 70.2 million messages, none lost, no restart. The worst stall after a
 fault had a median of 296 ms, a p90 of 710, a p99 of 948 and a maximum of 1,616. That one was outbound, so resending at the

@@ -8,10 +8,10 @@ the flaw before there was code: if that swap times out it may still land, so the
 nor give up until the arbiter is back. One failure at the wrong moment stalls everything, for as long as it lasts. It
 also puts the swap's latency inside the stall.
 
-**What was built.** The primary swaps the roles *while it goes on serving*, gated on the standby as ever. The record then
-says that B is primary, but B only acts on that when A's `HandOver` arrives behind A's last facts, or when A's lease has
-run out. A sends it on seeing the record. If the swap hangs, nothing has stopped. The stall is one link latency and one
-round trip, and the arbiter is not in it.
+**What was built.** The primary swaps the roles *while it goes on serving*, with output waiting for the standby as ever. Say
+that A is the primary. The record then says that B is primary, but B only acts on that when A's `HandOver` arrives behind A's
+last facts, or when A's lease has run out. A sends it on seeing the record. If the swap hangs, nothing has stopped. The stall
+is one link latency and one round trip, and the arbiter is not in it.
 
 It is safe for the record to name A as standby from the start, because A holds a superset of what B holds, and B releases
 nothing until A has acknowledged it or been swapped out.

@@ -1,20 +1,21 @@
 # Twins after the state is lost
 
-With an application on each machine and every copy of the state gone, the judge failed runs that we could not explain. We read the
-instances' records beside the arbiter's history, and then drew workloads to provoke more of it: two machine faults close together, most
-with twins, and churn, stopped readers and arbiter faults among them.
+*Twins* are two instances of one application, one on each machine. With twins, and every copy of the state gone, the judge
+failed runs that we could not explain. We read the instances' records beside the arbiter's history, and then drew workloads
+to provoke more of it: two machine faults close together, most with twins, and churn, stopped readers and arbiter faults
+among them.
 
 | seen | the truth | mend |
 | --- | --- | --- |
 | A commit was confirmed to a deposed twin, and nobody inherited it | The library's fault. When it gives up on a lineage it must release whoever waits for a request, and it did so by calling the request safe. The caller could hear that before it heard `Lost` | `AwaitAcceptance` says `kStateLost`, and `kOk` only once the checkpoint is in a new lineage |
 | Messages "never sent" arrived | Two sends under one id. A twin that is cut off with a lone primary goes on sending, while the other machine's twin starts afresh on the same schedule | After a loss the drill's application uses ids of its own. The judge could then stay as it was |
 | A stale twin became the owner | No fault. It slept while its twin took over and was wiped, so nothing remained that could depose it. It asked for the new lineage's empty mailbox within the 250 ms that a returning owner is given. It was told `Lost`, and its checkpoint was the best there was. Waking 0.1 s after the fresh start, it won 2 runs of 2; 0.5 s after, none of 5 | The judge reads the rest of its record as a tenure that starts afresh |
-| A twin resumed from an old checkpoint | A dropped standby's salvaged copy, followed at once by `Lost` | Judged as no checkpoint is: only with that notice, and a new lineage in the record |
-| Sends were neither received nor listed | The standby had restarted, and the isolated primary was wiped later, under a record that still named both. The judge counted the restarted standby as a copy | It does not |
+| A twin resumed from an old checkpoint | A dropped standby's salvaged copy, followed at once by `Lost` | The judge treats it like a start with no checkpoint: it is allowed only with that notice, and a new lineage in the record |
+| Sends were neither received nor listed | The standby had restarted, and the isolated primary was wiped later, under a record that still named both. The judge counted the restarted standby as a copy | The judge no longer counts it |
 | After a fresh start, associations that we had dialled carried nothing inbound | Our INIT restarted usrsctp with data in flight, and it goes on counting that data. Waiting 1.5 s before dialling had only hidden it from peers with short timers | A SACK after each dial, unasked. Two of the three workloads then passed |
 | Once ids were distinct: 20 sends neither received nor listed | They were listed, to a successor that had never known their association, and the drill's application could not say whose they were | The send's context names the association |
 | (our first, wrong guess at those 20) | A real fault all the same. On giving up a lineage, the library let its mailbox drop what open commits had consumed. If the instance then died or was deposed, those commits took effect nowhere | The deliveries stay until the checkpoint is safe in the new lineage |
-| A stale copy came back later, and "forgot" commits | It is not the lineage's last word | If every good copy was destroyed, the judge lets confirmed commits stand |
+| A stale copy came back later, and "forgot" commits | Those commits came after the copy was made, so it says nothing about them | If every good copy was destroyed, the judge lets confirmed commits stand |
 
 About 740 workloads were run for these, on the code as it changed. Of the last 80, 77 passed. The rest of this page is about the others.
 
@@ -25,7 +26,7 @@ guessed that usrsctp then stuck on messages that it had queued. The captures sho
 
 | seen | the truth | mend |
 | --- | --- | --- |
-| It never sent again, in spite of our three SACKs | Each travelled behind our Set-Primary and its AUTH chunk. It answered nothing that came behind an AUTH chunk, and everything that came alone | Nothing is bundled behind an ASCONF that is repeated. The first still leads its SACK, which a takeover needs. Both traced workloads passed |
+| It never sent again, in spite of our three SACKs | Each travelled behind our Set-Primary and its AUTH chunk. It answered nothing that came behind an AUTH chunk, and everything that came alone | Nothing is bundled behind an ASCONF that is repeated. The first ASCONF still has a SACK behind it, which a takeover needs. Both traced workloads passed |
 | It took none of our DATA, and told its program of no restart (20 KB messages, a 16 KB window) | We think that its socket was waiting for the rest of an old message | After a fresh start, each dial's first association is aborted once it is up, and dialled again. That costs `redial_after`, a second, and one more `Up` and `Down`. It also gives AUTH back, and so steering. Doing it only for peers with ASCONF left this workload failing |
 | One association of 60 never came up | It sent its INIT ACK to the old association's primary address, which was dead. Its old DATA did reach us, but we were in COOKIE-WAIT and discarded it for its tag | Such a packet is out of the blue, and draws an ABORT. The wait is still as long as the peer's backed-off timer |
 
@@ -42,8 +43,9 @@ the close and the capture shows the peer's own completion. It still counts a res
 
 ## Not mended
 
-Of 200 new workloads on the mended code, 197 passed. The other three had duplicates, of 1, 2 and 7 messages. We did not trace them, and
-take them for a stale copy that repeats messages, which [is mended since](spent-copies.md). So is the stale twin above, which the record now deposes.
+Of 200 new workloads on the mended code, 197 passed. The other three had duplicates, of 1, 2 and 7 messages. We did not trace
+them, and take them for a stale copy that repeats messages. That has [since been fixed](spent-copies.md), and so has the
+stale twin above, which the record now deposes. What remains:
 
 - On a network that duplicates, a second copy of our COOKIE ECHO can reach the peer after we have aborted that first dial. The peer
   opens the association again, and is aborted out of the blue. Nothing was accepted on it, but the judge counts a failure that the

@@ -1,11 +1,11 @@
-# The worst stall, and the 200 ms that became 400
+# The worst stall, and how we lengthened it ourselves
 
 **What sets it.** With plain multihoming the gateway takes over in about 40 ms, and outbound messages wait little more.
 Inbound ones wait for the peer. A `tuned` peer goes on sending new DATA to the dead address until its third timeout
 there: 100 + 200 + 400 ms. Between timeouts that path's window is one packet, so a busy association's backlog waits the
 whole 700 ms. Such a peer had been measured at 0.70 s against an ideal gateway. We looked for a conformant way to bring the third
 timeout forward or to hold new DATA off the path, and found none: fast retransmission stays on the same path, and a closed
-window only delays the timeouts. Below 700 ms lie adoption and shadowing ([docs/steering.md](../docs/steering.md)).
+window only delays the timeouts. Only adoption and shadowing get below 700 ms ([docs/steering.md](../docs/steering.md)).
 
 **The problem.** One run of `card-failure` showed 905 ms, against a limit of 1,000. Thirty short runs (rated load, churn,
 power-off 3 s after set-up, 8-core machines, new seeds) gave 676 to 1,101 ms, 21 of them above 800. The worst message was
@@ -39,7 +39,7 @@ one for the round trip. Its first timeout on the dead address was then 4.5 s.
 | in the one socket, 16 MB | some lost | | 12.5 to 13.9 s (8 cores in all) |
 | the same, 64 MB | | | 3.1 and 4.2 s (32 cores) |
 | one queue of their own, 32 a turn | 809, 978 ms | 829, 980 ms | 5.6 s (8 cores) |
-| a queue each, INITs first, by time | 4, 58 ms | 238, 330 ms | see the README |
+| a queue each, INITs first, by time | 4, 58 ms | 238, 330 ms | [about 2.6 s](avalanche.md#why-50000-associations-stall-for-26-s) |
 
 Losing none was not enough, since a queue of a second poisons the estimate nearly as well. The first sample weighs about
 twice the second in SRTT + 4 RTTVAR, and an INIT is much cheaper to answer, so INITs go first. The last row had 4 cores for
@@ -49,8 +49,8 @@ each machine; with 8 cores for everything, peers included, INITs still wait up t
 ## Two more, found by the soak
 
 - **Giving way under shadowing** stalled `bare` peers for 1.0 to 1.1 s, against 57 ms for a crash. The standby kept only
-  40 ms of packets, and it takes 100 ms to be sure that the primary is deaf. It now keeps all that arrives while the
-  primary does not say that it is keeping up: 110 and 152 ms in two runs.
+  40 ms of packets, and it takes 100 ms to be sure that the primary has lost the peers' network. It now keeps all that
+  arrives for as long as the primary does not report that it is keeping up. The stall fell to 110 and 152 ms in two runs.
 - **A second failure soon after a first** stalled *outbound* messages for up to 1.66 s. Our reading is that the peer
   still counted the survivor's address as dead and SACKed to the other, while our probe backed off. The probe is now
   repeated as soon as the peer's heartbeat arrives.
@@ -60,10 +60,10 @@ each machine; with 8 cores for everything, peers included, INITs still wait up t
 **Outbound, `tuned`, a second power-off just after redundancy: 3.009 s.** The capture confirmed the reading above, and showed
 that its cure was too narrow. The peer received everything and SACKed it to the dead address, until its heartbeat revived
 ours 1.5 s after the takeover. But a heartbeat repeated only a successor's *probe*, and this association had needed none. So
-our timer ran its course, 0.5 + 1 + 2 s, behind a full congestion window. Now the first heartbeat after any timeout resends.
-Only the first: resending restarts the timer, so a peer that sends heartbeats and never SACKs would otherwise live for ever.
-We did not let *any* packet shorten the timer. That peer's DATA arrived long before its SACKs did, and each extra timeout counts towards an
-abort. Six runs afterwards: 1.29 to 1.54 s, against 1.9 s or more.
+our timer ran its course, 0.5 + 1 + 2 s, behind a full congestion window. Now the peer's first heartbeat after any timeout of
+ours makes us resend. Only the first does: resending restarts the timer, so a peer that sends heartbeats and never SACKs
+would otherwise live for ever. We did not let *any* packet shorten the timer. That peer's DATA arrived long before its SACKs
+did, and each extra timeout counts towards an abort. Six runs afterwards: 1.29 to 1.54 s, against 1.9 s or more.
 
 **Inbound, stock usrsctp, one kill, adoption on: 3.1 to 3.9 s,** for one association of twenty, in 3 runs of 8 on a loaded
 machine. We guessed a timeout of 1 s and a doubled one. The captures said this instead:
@@ -81,8 +81,9 @@ An independent run on the final code, with the machine overloaded, did pass it: 
 other stream flowed on, against 1.1 to 1.4 s for the rest. It had no capture, so the cause is assumed to be the same.
 The likely reason, and a cure, came [later](peers-timers.md).
 
-**A hole's worth of work.** By mistake we ran an unoptimised build, and one run in eight took over every second until it ended. All the
-peers retransmit together, and delivering what had waited behind their holes took one turn of 34 ms. The standby took over
-before that turn's work reached it, so the holes remained, and the next attempt had more to deliver. The release build never
-took 11 ms over it. But nothing bounded the work that filling a hole releases, and with gigabytes held the release build
-did the same. A turn's reassembly is now bounded: see [held-state.md](held-state.md).
+**Filling holes took too long for one turn.** By mistake we ran an unoptimised build, and in one run of eight the pair
+changed primary every second until the end. All the peers retransmit together, and delivering what had waited behind their
+holes took one turn of 34 ms. The standby took over before that turn's work reached it, so the holes remained, and the next
+attempt had more to deliver. The release build never took 11 ms over it. But nothing bounded the work that filling a hole
+releases, and with gigabytes held the release build did the same. A turn's reassembly is now bounded: see
+[held-state.md](held-state.md).

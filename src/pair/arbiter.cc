@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kHurriedPause = 10ms;
 constexpr Duration kPauseWhileLost = 100ms;
 constexpr int kOutagePerBackoff = 4;
-constexpr int kPollsLeftToMate = 5;
 
 }  // namespace
 
@@ -58,7 +57,7 @@ std::optional<ArbiterRequest> Arbiter::PollRequest() {
 Instant Arbiter::NextReadAt() const {
   if (hurry_) return read_at_ + std::max(kHurriedPause, backoff_);
   if (lost() || unsettled()) return read_at_ + std::max(kPauseWhileLost, backoff_);
-  return std::max(read_at_, swap_answered_at_) + config_.arbiter_poll * (relies_on_mate_ ? kPollsLeftToMate : 1);
+  return std::max(read_at_, swap_answered_at_) + config_.arbiter_poll;
 }
 
 void Arbiter::Expire(std::optional<Pending>& pending) {

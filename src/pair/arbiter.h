@@ -24,8 +24,6 @@ class Arbiter {
   void Restore(Record replacement);
   // Asks for a read sooner than the routine one.
   void ReadSoon() { hurry_ = true; }
-  // While the mate reads, and would tell us of any news, our own reads need only show that we can reach the arbiter.
-  void RelyOnMate(bool relies) { relies_on_mate_ = relies; }
 
   std::optional<ArbiterRequest> PollRequest();
   void OnReply(const ArbiterReply& reply);
@@ -90,7 +88,6 @@ class Arbiter {
   Instant read_at_ = kLongAgo;
   Instant swap_answered_at_ = kLongAgo;
   bool hurry_ = false;
-  bool relies_on_mate_ = false;
 };
 
 }  // namespace hitless::pair

@@ -50,7 +50,6 @@ bool Membership::Step(const Progress& progress) {
       break;
   }
   ConsiderPromise();
-  context_.arbiter.RelyOnMate(role_ == Role::kStandby && mate_is_primary() && !context_.mate.stance().arbiter_lost);
   return before != std::pair(role_, incarnation_);
 }
 

@@ -69,17 +69,10 @@ TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
   EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
 }
 
-TEST_F(Pair, StandbyLeavesMostReadingToItsPrimary) {
-  a_->requests = b_->requests = 0;
-  Run(20s);
-  EXPECT_EQ(a_->requests, 20);
-  EXPECT_EQ(b_->requests, 4);
-}
-
-TEST_F(Pair, StandbyLooksForItselfOnceItsPrimaryHasLostTheArbiter) {
-  a_->reaches_arbiter = b_->reaches_arbiter = false;
-  Run(a_->config.arbiter_poll + 2 * a_->config.arbiter_timeout);
-  EXPECT_EQ(b_->membership.stance().promise, world_.store.record->sequence);
+TEST_F(Pair, SwitchoverIsRefusedOnePollAfterTheStandbyAloneHasLostTheArbiter) {
+  b_->reaches_arbiter = false;
+  Run(b_->config.arbiter_poll + b_->config.arbiter_timeout);
+  EXPECT_EQ(a_->membership.primary()->RequestSwitchover(Reason::kSwitchover), "the standby cannot reach the arbiter");
 }
 
 TEST_F(Pair, LonePrimarysRenewalsStandInForItsReads) {

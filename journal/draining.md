@@ -50,6 +50,9 @@ each have a writer, which keeps a stream until it is empty.
 | and the two cures above, and the pacer's below | 11.1 | 11.2 |
 | and reads of 256 KB in the library, not 64 (not kept) | 11.4 | 13.5 |
 
+Six new seeds then took 8.2, 8.4 and 11.3 s, and with cores set aside 11.7, 13.2 and 15.7. To imitate a slow host, a real-time program took each
+core for a quarter of the time. Three machines ran the same seed on both versions: 27.2, 35.1 and 18.6 s before, and 15.8, 18.3 and 17.3 after.
+
 **What sets the time now** is the application's host. The gateway is out of credit four fifths of the time, 1 to 11 MB lie unread in
 the application's socket, and the library's thread runs for 40% of the time and waits for a core for 55%, among 60 peers.
 There is a second floor not far below. The peers have kept about 0.8 GB, and send it to the wiped machine's address, so it crosses the link.
@@ -57,7 +60,7 @@ There is a second floor not far below. The peers have kept about 0.8 GB, and sen
 ## The catch-up
 
 Killing the standby at 14 s did not reproduce it: 16 to 17 s to catch up, with the link full, even on four cores or beside six
-busy loops. What did was a host that takes the cores away. A real-time program on each core took it for a few milliseconds at random.
+busy loops. What did was a host that takes the cores away. The same program took each for a few milliseconds at random.
 
 | seconds until redundant; the cores are gone for | 3 ms in 9 | 6 ms in 18 | 5 ms in 10 |
 | --- | --- | --- | --- |

@@ -20,6 +20,15 @@ bool IdSet::Insert(uint32_t id) {
   return true;
 }
 
+void IdSet::InsertRange(uint32_t first, uint32_t end) {
+  if (first >= end) return;
+  Range merged{first, end};
+  const auto from = std::partition_point(ranges_.begin(), ranges_.end(), [&](const Range& r) { return r.end < first; });
+  const auto to = std::partition_point(from, ranges_.end(), [&](const Range& r) { return r.first <= end; });
+  if (from != to) merged = {std::min(merged.first, from->first), std::max(merged.end, (to - 1)->end)};
+  ranges_.insert(ranges_.erase(from, to), merged);
+}
+
 bool IdSet::Contains(uint32_t id) const {
   const auto range = std::partition_point(ranges_.begin(), ranges_.end(), [&](const Range& r) { return r.end <= id; });
   return range != ranges_.end() && range->first <= id;

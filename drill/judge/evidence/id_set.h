@@ -11,6 +11,7 @@ class IdSet {
  public:
   // Returns false if the id was there already.
   bool Insert(uint32_t id);
+  void InsertRange(uint32_t first, uint32_t end);
   bool Contains(uint32_t id) const;
 
   bool empty() const { return ranges_.empty(); }

@@ -178,7 +178,7 @@ void Ledger::End(Account& account, bool abruptly, Time time) {
   if (abruptly) {
     ++account.abrupt_endings;
     const uint32_t first = account.openings.empty() ? 0 : account.openings.back();
-    for (uint32_t id = first; id < account.next_id; ++id) account.sent_before_failure.Insert(id);
+    account.sent_before_failure.InsertRange(first, account.next_id);  // After a loss, ids leap by millions.
     if (!account.aborting) {
       ++account.failures;
       account.failed_closes += account.closing;

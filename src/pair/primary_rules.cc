@@ -64,9 +64,9 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
   // Gating brings in the need for a lease, so the mate must be granting one.
   const Mate::Lease& lease = context_.mate.lease_held();
   const bool leased = lease.grantor == follower->incarnation && lease.until > context_.watch.now();
-  const bool has_served_probation = keeps_up && context_.watch.AwakeSince(behind_at_) >= probation_;
+  const bool has_kept_up = keeps_up && context_.watch.AwakeSince(behind_at_) >= readmission_wait_;
   const bool record_has_room = !context_.arbiter.lost() && !record().standby;
-  if (has_served_probation && leased && record_has_room) gating_ = follower->incarnation;
+  if (has_kept_up && leased && record_has_room) gating_ = follower->incarnation;
 }
 
 // A backlog drains only at the link's spare rate, and mostly tells of messages that have long since been consumed. Once
@@ -104,8 +104,8 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
   if (admitted_) {
     context_.log.Write(Severity::kAlarm, "unprotected", fmt::format("Dropped the standby: {}.", Describe(trouble_)));
   }
-  if (context_.watch.AwakeSince(admitted_at_) > kForgivenAfter) probation_ = 0s;
-  if (trouble_ == Trouble::kSlow) LengthenProbation();
+  if (context_.watch.AwakeSince(admitted_at_) > kForgivenAfter) readmission_wait_ = 0s;
+  if (trouble_ == Trouble::kSlow) LengthenReadmissionWait();
   Dismiss(*gating_);
 }
 
@@ -146,8 +146,8 @@ void PrimaryRules::Dismiss(Incarnation follower) {
   trouble_ = last_trouble_ = Trouble::kNone;
 }
 
-void PrimaryRules::LengthenProbation() {
-  probation_ = Doubled(probation_);
+void PrimaryRules::LengthenReadmissionWait() {
+  readmission_wait_ = Doubled(readmission_wait_);
   behind_at_ = context_.watch.awake();
 }
 

@@ -48,7 +48,7 @@ class PrimaryRules {
   Trouble FindTrouble(const std::optional<FollowerProgress>& follower) const;
   Duration longest_delay() const { return context_.config.slow_standby + context_.config.patience; }
   void Dismiss(Incarnation follower);
-  void LengthenProbation();
+  void LengthenReadmissionWait();
   void WatchJournal(const std::optional<JournalProgress>& journal);
   void WatchSpent(const Progress& progress);
   bool MateCannotPromote() const;
@@ -82,7 +82,7 @@ class PrimaryRules {
   uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it
 
   // A mate that was too slow must keep up for longer each time before it is let back.
-  Duration probation_{};
+  Duration readmission_wait_{};
   Instant behind_at_;
   Instant admitted_at_;
   Duration lateness_borne_;  // for so long a candidate may be too late to be a standby

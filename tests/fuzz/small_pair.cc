@@ -22,6 +22,12 @@ node::Config ConfigOf(Side side, bool journal_always) {
 
 }  // namespace
 
+sim::Chunk DataChunk(uint32_t tsn, uint8_t flags, size_t size) {
+  Bytes value = sim::Writer{}.U32(tsn).U16(0).U16(0).U32(3).bytes;
+  value.resize(value.size() + size);
+  return {sim::ChunkType::kData, flags, value};
+}
+
 class SmallPair::Host final : public node::Environment {
  public:
   Host(SmallPair& pair, Side side) : pair_(pair), side_(side) {}
@@ -113,6 +119,12 @@ void SmallPair::Start(Side side) {
   }
 }
 
+void SmallPair::Form() {
+  Start(Side::kA);
+  Start(Side::kB);
+  RunFor(1s);
+}
+
 void SmallPair::Kill(Side side) {
   hosts_[Index(side)]->node.reset();
   in_flight_.clear();
@@ -149,9 +161,9 @@ std::optional<uint32_t> SmallPair::Converse(Side side) {
   const std::optional<uint32_t> opened = Open(side);
   if (!opened) return std::nullopt;
   const uint32_t tag = *opened;
-  SendData(side, tag, 1, 0, sim::kFirstFragment | sim::kLastFragment);
+  SendData(side, tag, 1, 0, kWholeMessage);
   SendData(side, tag, 2, 1, sim::kFirstFragment);
-  SendData(side, tag, 5, 3, sim::kFirstFragment | sim::kLastFragment);
+  SendData(side, tag, 5, 3, kWholeMessage);
   Attach(side);
   SendData(side, tag, 3, 1, sim::kLastFragment);
   RunFor(2 * kTick);

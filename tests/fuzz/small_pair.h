@@ -8,6 +8,11 @@
 
 namespace hitless::fuzz {
 
+constexpr uint8_t kWholeMessage = sim::kFirstFragment | sim::kLastFragment;
+
+// A DATA chunk of `size` zeros on stream 0.
+sim::Chunk DataChunk(uint32_t tsn, uint8_t flags, size_t size);
+
 // Two real nodes in lockstep, with one peer and one application whose traffic makes most kinds of fact.
 // Whatever goes from node to node passes through a hook first.
 class SmallPair {
@@ -19,6 +24,8 @@ class SmallPair {
   ~SmallPair();
 
   void Start(Side side);
+  // Starts both nodes, and gives them time to become primary (A) and standby.
+  void Form();
   void Kill(Side side);
   void RunFor(Duration duration);
   // Returns the node's verification tag, if it answered.

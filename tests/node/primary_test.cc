@@ -9,17 +9,13 @@ TEST(Primary, HolesThatFillAtOnceAreAssembledOverSeveralTurns) {
   constexpr uint32_t kMessages = 16;
   constexpr uint32_t kFragments = 100;
   fuzz::SmallPair pair;
-  pair.Start(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
+  pair.Form();
   ASSERT_EQ(pair.node(Side::kA).role(), Role::kPrimary);
   const uint32_t tag = pair.Open(Side::kA).value();
   const auto send = [&](uint32_t message, uint32_t fragment) {
     const uint8_t flags = sim::kUnordered | (fragment == 0 ? sim::kFirstFragment : 0) |
                           (fragment == kFragments - 1 ? sim::kLastFragment : 0);
-    Bytes value = sim::Writer{}.U32(1 + message * kFragments + fragment).U16(0).U16(0).U32(3).bytes;
-    value.resize(value.size() + 1000);
-    pair.FromPeer(Side::kA, tag, {sim::ChunkType::kData, flags, value});
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1 + message * kFragments + fragment, flags, 1000));
   };
   const uint64_t& assembled = pair.node(Side::kA).counters().sctp.messages_received;
 
@@ -39,9 +35,7 @@ TEST(Primary, HolesThatFillAtOnceAreAssembledOverSeveralTurns) {
 
 TEST(Primary, SuccessorDoesNotReuseAnIdThatItsPredecessorGaveOutAlone) {
   fuzz::SmallPair pair;
-  pair.Start(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
+  pair.Form();
   pair.Open(Side::kA);  // Its last packet is read, but the turn never ends.
   const AssociationId unreplicated = pair.node(Side::kA).Describe({}, 1).at(0).id;
   pair.Kill(Side::kA);
@@ -52,9 +46,7 @@ TEST(Primary, SuccessorDoesNotReuseAnIdThatItsPredecessorGaveOutAlone) {
 
 TEST(Primary, LogWaitsInTheFeedWhileTheConnectionIsFullAndThenFollowsInOrder) {
   fuzz::SmallPair pair;
-  pair.Start(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
+  pair.Form();
   const Counters& counters = pair.node(Side::kA).counters();
   const uint64_t batches = counters.link_batches;
   pair.connection_backlog = 16 * kMiB;
@@ -70,16 +62,11 @@ TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
   constexpr uint32_t kMessages = 500;
   fuzz::SmallPair pair;
   pair.journal_always = true;
-  pair.Start(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
+  pair.Form();
   const uint32_t tag = pair.Converse(Side::kA).value();
   pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
   for (uint32_t message = 0; message < kMessages; ++message, pair.RunFor(5ms)) {
-    Bytes value = sim::Writer{}.U32(6 + message).U16(0).U16(0).U32(3).bytes;
-    value.resize(value.size() + 1000);
-    pair.FromPeer(Side::kA, tag,
-                  {sim::ChunkType::kData, sim::kUnordered | sim::kFirstFragment | sim::kLastFragment, value});
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(6 + message, sim::kUnordered | fuzz::kWholeMessage, 1000));
   }
   pair.RunFor(1s);
   const uint64_t& segments = pair.node(Side::kA).counters().journal_segments;

@@ -20,10 +20,7 @@ Recovery::Found Recover(const fuzz::SmallPair::Journal& journal) {
 }
 
 void SendWhole(fuzz::SmallPair& pair, uint32_t tag, uint32_t tsn, size_t size = 4) {
-  Bytes value = sim::Writer{}.U32(tsn).U16(0).U16(0).U32(3).bytes;
-  value.resize(value.size() + size);
-  constexpr uint8_t kFlags = sim::kUnordered | sim::kFirstFragment | sim::kLastFragment;
-  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kData, kFlags, value});
+  pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, size));
 }
 
 // A lone primary that holds more than one turn can restate, and whose disk fails one write.
@@ -95,9 +92,7 @@ TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhile
 TEST(Settlement, JournalShowsWhereAPrimaryThatWasCutOffPartedFromItsStandby) {
   fuzz::SmallPair pair;
   pair.journal_always = true;
-  pair.Start(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
+  pair.Form();
   const uint32_t tag = pair.Open(Side::kA).value();
   SendWhole(pair, tag, 1);
   pair.RunFor(100ms);

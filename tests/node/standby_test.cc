@@ -7,9 +7,7 @@ namespace {
 
 TEST(Standby, DoesNotVouchForItsAddressWhileTheLogIsStuck) {
   fuzz::SmallPair pair;
-  pair.Start(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(1s);
+  pair.Form();
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(100ms);
   const sim::Chunk heartbeat{sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes};
@@ -27,8 +25,7 @@ TEST(Standby, DoesNotVouchForItsAddressWhileTheLogIsStuck) {
   ASSERT_EQ(answered, 1);
 
   pair.on_link = [](Bytes& bytes) { bytes.clear(); };
-  const Bytes data = sim::Writer{}.U32(1).U16(0).U16(0).U32(3).U32(0).bytes;
-  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kData, sim::kFirstFragment | sim::kLastFragment, data});
+  pair.FromPeer(Side::kA, tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 4));
   pair.RunFor(120ms);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
   probe();

@@ -75,11 +75,9 @@ def test_status_endpoints_and_history_follow_a_switchover_and_a_takeover(site):
     assert site.a.ask("switchover", expect=1)["result"] == "refused"
 
     metrics = metrics_of(site.a)
-    assert (metrics['hitless_role{role="primary"}'], metrics["hitless_protected"], metrics["hitless_epoch"]) == (
-        1,
-        0,
-        3,
-    )
+    assert metrics['hitless_role{role="primary"}'] == 1
+    assert metrics["hitless_protected"] == 0
+    assert metrics["hitless_epoch"] == 3
     assert metrics["hitless_takeover_seconds_count"] == 1
     history = [(each["primary"], each["reason"], each["inherited"]) for each in site.b.ask("history")]
     assert history == [("a", "first-start", False), ("b", "switchover", True), ("a", "takeover", True)]

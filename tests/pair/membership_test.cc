@@ -118,7 +118,7 @@ TEST_F(Pair, PrimaryWaitsForItsStandbyUntilItSeesTheDropLand) {
   EXPECT_FALSE(AWaitsForB());
 }
 
-TEST_F(Pair, StandbyDroppedForAMomentsSlownessServesProbation) {
+TEST_F(Pair, StandbyDroppedForAMomentsSlownessWaitsToBeReadmitted) {
   b_->lag.delay = 1s;
   Run(1ms);
   b_->lag = {};

@@ -10,6 +10,8 @@
 namespace hitless::node {
 namespace {
 
+using replication::LogIndex;
+
 // A peer probes the standby's address once, straight after the handshake, and usrsctp not again for half a minute. So
 // the standby gets time to join.
 constexpr Duration kBeforeFirstDial = 1500ms;
@@ -18,12 +20,12 @@ constexpr Duration kBeforeFirstDial = 1500ms;
 // comes well before its first timeout, in case the network has not heeded the adoption.
 constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 
-using replication::LogIndex;
-
-// One that is only cut off goes on opening associations, which an application may hear of when it is salvaged.
-constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 // An idle peer with the default timers sends a heartbeat every half minute.
 constexpr Duration kForgottenPeersShowWithin = 70s;
+
+// A former primary that is only cut off goes on opening associations, which an application may hear of when it is
+// salvaged.
+constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
 // Input waits in the kernel while this much is uncommitted.
 constexpr size_t kBacklogLimit = 8 * kMiB;
@@ -34,6 +36,15 @@ constexpr int kQueuedPacketsPerTurn = 256;
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
+
+sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, bool from_journal) {
+  using enum pair::Reason;
+  const bool inherits_nothing = reason == kFirstStart || reason == kAfresh;
+  return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
+          .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
+          .report_forgotten_for = from_journal ? kForgottenPeersShowWithin : 0s,
+          .expects_leftovers = reason == kAfresh};
+}
 
 }  // namespace
 
@@ -53,29 +64,26 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
-  if (journal_after) {
-    journal_.emplace(context_, log_, replication::JournalName{term_.journal.id, term_.lineage, term_.epoch},
-                     *journal_after);
-  }
+  if (journal_after) StartJournal(term_.journal.id, *journal_after);
   if (term_.reason == pair::Reason::kTakeover) {
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
     log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
   }
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
-                  context_.environment, context_.environment, context_.counters.sctp, context_.watch.now());
-  if (term_.reason == pair::Reason::kTakeover && context_.config.pair.adoption) {
-    engine_->DeferSteering(context_.watch.now() + kBeforeSteeringIfAdopted);
-  }
-  if (journal_after) engine_->ExpectForgotten(context_.watch.now() + kForgottenPeersShowWithin);
-  if (term_.reason == pair::Reason::kAfresh) engine_->ExpectLeftovers();
-  const bool inherits_nothing = term_.reason == pair::Reason::kFirstStart || term_.reason == pair::Reason::kAfresh;
-  if (inherits_nothing && !context_.config.pair.single) engine_->DeferDials(context_.watch.now() + kBeforeFirstDial);
+                  context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
+                  StartupFor(term_.reason, context_.config.pair, journal_after.has_value()));
 }
 
 mailbox::Service Primary::service() {
-  return {term_.lineage, term_.epoch, log_.replica().mailboxes, log_.replica().associations,
-          log_,          &*engine_,   first_since_journal_,     DeposedIn(term_)};
+  return {.lineage = term_.lineage,
+          .epoch = term_.epoch,
+          .store = log_.replica().mailboxes,
+          .associations = log_.replica().associations,
+          .recorder = log_,
+          .engine = &*engine_,
+          .first_since_journal = first_since_journal_,
+          .deposed = DeposedIn(term_)};
 }
 
 void Primary::OnPacket(const sctp::Datagram& datagram) {
@@ -238,10 +246,11 @@ void Primary::MatchFollowersToRules() {
     journal_.reset();
     Journal::Erase(context_);
   }
-  if (wanted && !journal_) {
-    journal_.emplace(context_, log_, replication::JournalName{*wanted, term_.lineage, term_.epoch},
-                     replication::Position{});
-  }
+  if (wanted && !journal_) StartJournal(*wanted, {});
+}
+
+void Primary::StartJournal(uint64_t id, replication::Position after) {
+  journal_.emplace(context_, log_, replication::JournalName{id, term_.lineage, term_.epoch}, after);
 }
 
 LogIndex Primary::Committed() const {

@@ -67,6 +67,7 @@ class Primary final : private sctp::PacketSink {
   void Listen();
   void PassBarrier();
   void MatchFollowersToRules();
+  void StartJournal(uint64_t id, replication::Position after);
   replication::LogIndex Committed() const;
   // Returns whether any output left.
   bool Release();

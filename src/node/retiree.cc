@@ -25,8 +25,13 @@ std::optional<mailbox::Service> Retiree::Prepare() {
   const pair::Record& term = context_.membership.term();
   journal_.emplace(context_, log_, replication::JournalName{pair::kUnnamedJournal, term.lineage, term.epoch},
                    replication::Position{});
-  return mailbox::Service{term.lineage, term.epoch, replica.mailboxes, replica.associations,
-                          log_,         nullptr,    std::nullopt,      DeposedIn(context_.arbiter.record())};
+  return mailbox::Service{.lineage = term.lineage,
+                          .epoch = term.epoch,
+                          .store = replica.mailboxes,
+                          .associations = replica.associations,
+                          .recorder = log_,
+                          .engine = nullptr,
+                          .deposed = DeposedIn(context_.arbiter.record())};
 }
 
 Instant Retiree::EndTurn() {

@@ -3,6 +3,7 @@
 #include "base/event_log.h"
 #include "sctp/counters.h"
 #include "sctp/packet_sink.h"
+#include "sctp/startup.h"
 #include "sctp/store.h"
 #include "wire/packet.h"
 
@@ -30,10 +31,9 @@ struct Context {
   EventLog& log;
   Counters& counters;
   Epoch epoch;
+  Startup startup;
   Instant started;
   Instant now;
-  Instant steer_from = kLongAgo;
-  Instant forgotten_until = kLongAgo;  // while peers may turn up that a journal has forgotten
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Bytes packet;                        // the one being built
   size_t narrow_windows = 0;           // receive windows last advertised as less than half open

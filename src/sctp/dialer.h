@@ -8,9 +8,9 @@ namespace hitless::sctp {
 // so it needs no durable state.
 class Dialer {
  public:
-  Dialer(Context& context, Initiator& initiator) : context_(context), initiator_(initiator) {}
+  Dialer(Context& context, Initiator& initiator)
+      : context_(context), initiator_(initiator), next_round_(context.started + context.startup.dial_after) {}
 
-  void WaitUntil(Instant instant) { next_round_ = instant; }
   void OnReconfigured();
   void OnClosed(AssociationId id);
   Instant Flush();
@@ -24,7 +24,7 @@ class Dialer {
   size_t first_unvisited_ = 0;
   absl::btree_multimap<AssociationId, size_t> open_;
   absl::btree_set<std::pair<Instant, size_t>> redials_;
-  Instant next_round_ = kLongAgo;
+  Instant next_round_;
 };
 
 }  // namespace hitless::sctp

@@ -28,8 +28,8 @@ struct Engine::Parts {
 };
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
-               EventLog& log, Counters& counters, Instant now)
-    : parts_(new Parts{{config, store, recorder, sink, random, log, counters, epoch, now, now}}) {}
+               EventLog& log, Counters& counters, Instant now, const Startup& startup)
+    : parts_(new Parts{{config, store, recorder, sink, random, log, counters, epoch, startup, now, now}}) {}
 
 Engine::~Engine() = default;
 
@@ -99,14 +99,6 @@ void Engine::Reconfigure(Instant now) {
 }
 
 bool Engine::condemned() const { return parts_->context.condemned; }
-
-void Engine::DeferDials(Instant until) { parts_->dialer.WaitUntil(until); }
-
-void Engine::ExpectLeftovers() { parts_->initiator.ExpectLeftovers(); }
-
-void Engine::DeferSteering(Instant until) { parts_->context.steer_from = until; }
-
-void Engine::ExpectForgotten(Instant until) { parts_->context.forgotten_until = until; }
 
 void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;

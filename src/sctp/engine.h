@@ -5,13 +5,14 @@
 #include "base/event_log.h"
 #include "sctp/counters.h"
 #include "sctp/packet_sink.h"
+#include "sctp/startup.h"
 #include "sctp/status.h"
 #include "sctp/store.h"
 
 namespace hitless::sctp {
 
 // SCTP, without a socket, a clock or a thread. It is made when a node becomes primary, and carries on with whatever
-// the store holds: a first start, a switchover and a takeover are all the same to it.
+// the store holds: but for its Startup, a first start, a switchover and a takeover are all the same to it.
 //
 // It works in turns: any number of calls, and then Flush. Every packet of a turn must be held until the followers have
 // every fact of that turn. None of these may be called from inside a call to the store's User.
@@ -19,7 +20,7 @@ class Engine {
  public:
   // `epoch` must be higher than that of any earlier engine on this store.
   Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
-         EventLog& log, Counters& counters, Instant now);
+         EventLog& log, Counters& counters, Instant now, const Startup& startup = {});
   ~Engine();
 
   // Hints of what is about to be asked of it, which make that faster.
@@ -46,14 +47,6 @@ class Engine {
 
   // Sends heartbeats to a few different peers from that side's address, to learn whether the answers get through.
   void ProbePeers(Instant now, Side from);
-  // No configured dial is made before then.
-  void DeferDials(Instant until);
-  // State was lost, so the peers that we dial may still have associations of which we know nothing.
-  void ExpectLeftovers();
-  // No peer is asked to change its primary path before then.
-  void DeferSteering(Instant until);
-  // The store came from a journal. Until then, a peer that we do not know is reported as an association that failed.
-  void ExpectForgotten(Instant until);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
 

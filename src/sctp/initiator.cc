@@ -30,6 +30,11 @@ const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t tran
 
 }  // namespace
 
+Initiator::Initiator(Context& context, Roster& roster) : context_(context), roster_(roster) {
+  if (!context.startup.expects_leftovers) return;
+  for (const Dial& dial : context.config.dials) leftovers_.insert(EndpointOf(dial));
+}
+
 AssociationId Initiator::Open(const Dial& dial) {
   Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
@@ -43,10 +48,6 @@ AssociationId Initiator::Open(const Dial& dial) {
   context_.recorder.Record(Opened{std::move(image)});
   Begin(*context_.store.table().Find(id));
   return id;
-}
-
-void Initiator::ExpectLeftovers() {
-  for (const Dial& dial : context_.config.dials) leftovers_.insert(EndpointOf(dial));
 }
 
 void Initiator::Resume(const Tcb& tcb) {

@@ -10,11 +10,9 @@ namespace hitless::sctp {
 // The active side of the handshake (RFC 9260, 5.1). Each step is a fact, so a successor goes on with the same tag.
 class Initiator {
  public:
-  Initiator(Context& context, Roster& roster) : context_(context), roster_(roster) {}
+  Initiator(Context& context, Roster& roster);
 
   AssociationId Open(const Dial& dial);
-  // The peers that we dial may still have associations of which we know nothing.
-  void ExpectLeftovers();
   // Takes up a predecessor's handshake, unless that has been done.
   void Resume(const Tcb& tcb);
 
@@ -41,7 +39,7 @@ class Initiator {
   // An entry outlives its handshake until it next falls due.
   absl::flat_hash_map<AssociationId, Attempt> attempts_;
   absl::btree_set<std::pair<Instant, AssociationId>> schedule_;
-  absl::flat_hash_set<PeerEndpoint> leftovers_;  // by each dial's first address, until it has come up
+  absl::flat_hash_set<PeerEndpoint> leftovers_;  // see Startup; by each dial's first address, until it has come up
 };
 
 }  // namespace hitless::sctp

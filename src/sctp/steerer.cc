@@ -46,7 +46,8 @@ Instant Steerer::NextInvitationAt() const {
 Instant Steerer::NextRequestAt() const {
   const Side our_side = context_.config.side;
   if (!tcb_.steering.offered) return kNever;
-  const Instant at = tcb_.steering.peer_primary == our_side ? NextInvitationAt() : context_.steer_from;
+  const Instant earliest = context_.started + context_.startup.steer_after;
+  const Instant at = tcb_.steering.peer_primary == our_side ? NextInvitationAt() : earliest;
   return at == kNever || AddressOf(our_side) ? at : kNever;
 }
 

@@ -153,8 +153,7 @@ TEST_P(Asconf, PeerThatRefusesIsNotAskedAgain) {
 TEST_P(Asconf, DeferredSteeringComesByItself) {
   Connect();
   MaybeHandOverAndObey();
-  gateway.HandOver();
-  gateway.engine().DeferSteering(gateway.now() + 500ms);
+  gateway.HandOver({.steer_after = 500ms});
   gateway.Advance(499ms);
   EXPECT_EQ(peer.Take(kAsconf), Lines{});
   gateway.Advance(5ms);

@@ -41,7 +41,9 @@ TEST_P(Dialing, PeerThatWeMayHaveRestartedGetsASackUnasked) {
 TEST_P(Dialing, AfterALossOfStateThePeerIsAbortedOnceAndDialledAnew) {
   MaybeHandOver();
   StartDialing();
-  gateway.engine().ExpectLeftovers();
+  peer.Take();
+  gateway.HandOver({.expects_leftovers = true});
+  gateway.Flush();
   for (const size_t aborts : {1, 0}) {
     EXPECT_EQ(peer.Take(kInit).size(), 1u);
     peer.Send(peer.Init(kInitAck));

@@ -8,8 +8,8 @@ class OnProbation : public ::testing::Test, protected GatewayAndPeer {
  protected:
   OnProbation() { Connect(); }
 
-  void Resume() {
-    gateway.ResumeFromJournal();
+  void Resume(const Startup& startup = {}) {
+    gateway.ResumeFromJournal(startup);
     gateway.Flush();
     peer.Take();
   }
@@ -151,8 +151,7 @@ TEST_F(OnProbation, IdsThatMayHaveBeenGivenOutAreNotGivenAgain) {
 }
 
 TEST_F(OnProbation, PeerOfAForgottenAssociationIsReportedOnceAndCondemnsNothing) {
-  Resume();
-  gateway.engine().ExpectForgotten(gateway.now() + 1s);
+  Resume({.report_forgotten_for = 1s});
   peer.port += 1;
   peer.gateway_tag.value += 1;
   peer.Send(peer.Data(7, "x"));
@@ -170,8 +169,7 @@ TEST_F(OnProbation, PeerOfAForgottenAssociationIsReportedOnceAndCondemnsNothing)
 }
 
 TEST_F(OnProbation, PeerOfAnAssociationThatIsKnownToHaveEndedIsNotReportedAgain) {
-  Resume();
-  gateway.engine().ExpectForgotten(gateway.now() + 1s);
+  Resume({.report_forgotten_for = 1s});
   Abort();
   peer.Send(peer.Data(1, "x"));
   peer.gateway_tag = peer.tag;

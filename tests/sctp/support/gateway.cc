@@ -51,16 +51,16 @@ void Replica::Record(const Fact& fact) {
 
 Gateway::Gateway(Config initial_config, uint64_t seed) : config(std::move(initial_config)), generator_(seed) {
   Record(Found(*this));
-  StartEngine();
+  StartEngine({});
 }
 
-void Gateway::StartEngine() {
+void Gateway::StartEngine(const Startup& startup) {
   epoch_ = epoch_.next();
   Recorder& recorder = *this;
   PacketSink& sink = *this;
   Random& random = *this;
   EventLog& log = *this;
-  engine_.emplace(config, epoch_, primary_->store, recorder, sink, random, log, counters, now_);
+  engine_.emplace(config, epoch_, primary_->store, recorder, sink, random, log, counters, now_, startup);
   deadline_ = now_;
 }
 
@@ -103,14 +103,14 @@ void Gateway::Advance(Duration duration) {
   for (Flush(); now_ < end; Flush()) now_ = std::min(deadline_, end);
 }
 
-void Gateway::HandOver() {
+void Gateway::HandOver(const Startup& startup) {
   HITLESS_ASSERT(primary_->store == standby_->store);
   config.side = Other(config.side);
   now_ += config.side == Side::kB ? -40min : 100min;
-  Promote();
+  Promote(startup);
 }
 
-void Gateway::Promote() {
+void Gateway::Promote(const Startup& startup) {
   engine_.reset();
   gated_.clear();
   primary_ = std::exchange(standby_, std::make_unique<Replica>());
@@ -122,13 +122,13 @@ void Gateway::Promote() {
   standby_->inbox.store = &standby_->store;
   for (const auto& [id, bytes] : primary_->inbox.unread) standby_->store.ChargeUnread(id, bytes);
   HITLESS_ASSERT(primary_->store == standby_->store);
-  StartEngine();
+  StartEngine(startup);
 }
 
-void Gateway::ResumeFromJournal() {
+void Gateway::ResumeFromJournal(const Startup& startup) {
   standby_->store.PutOnProbation();
   standby_->store.SkipForgottenIds(*this);
-  Promote();
+  Promote(startup);
 }
 
 void Gateway::StopReading() { primary_->inbox.reading = standby_->inbox.reading = false; }

@@ -69,10 +69,10 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
 
   // The standby becomes primary, on the other side and another clock, and a new standby catches up by snapshot.
   // Packets of an unfinished turn are lost with the old primary.
-  void HandOver();
+  void HandOver(const Startup& startup = {});
 
   // The primary restarts from a journal that holds its store as it is now.
-  void ResumeFromJournal();
+  void ResumeFromJournal(const Startup& startup = {});
 
   void StopReading();
   void ResumeReading();
@@ -97,8 +97,8 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   void SendAfterBarrier(const Datagram& datagram) override;
   uint64_t Next() override { return generator_(); }
   void Write(Severity, std::string_view event, std::string_view) override { events.emplace_back(event); }
-  void Promote();
-  void StartEngine();
+  void Promote(const Startup& startup);
+  void StartEngine(const Startup& startup);
 
   std::mt19937_64 generator_;
   Instant now_{1h};

@@ -55,7 +55,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
       log_(replica),
       queued_(std::move(legacy.packets)),
       hearing_(context.watch) {
-  if (!std::exchange(replica.whole, true)) log_.Record(sctp::Found(context_.environment));
+  if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (journal_after) {
     replica.associations.PutOnProbation();
     replica.associations.SkipForgottenIds(context_.environment);

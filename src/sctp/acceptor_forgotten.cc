@@ -12,7 +12,7 @@ bool ComesFromEstablishedPeer(const Incoming& incoming) {
   using enum wire::ChunkType;
   if (incoming.header.tag == VerificationTag{}) return false;
   // One that hands our packet's tag back comes from a peer that has no association (RFC 9260, 8.4).
-  if (const auto abort = incoming.chunks.Find(kAbort)) return (abort->flags() & wire::kTagReflected) == 0;
+  if (const auto abort = incoming.chunks.Find(kAbort)) return !abort->tag_reflected();
   const auto has = [&](wire::ChunkType type) { return incoming.chunks.Find(type).has_value(); };
   return absl::c_any_of(std::array{kData, kSack, kHeartbeat, kShutdown, kShutdownAck}, has);
 }

@@ -41,9 +41,8 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
   const auto init = wire::Init::Parse(incoming.chunks.front());
   // RFC 9260, 3.3.2, 6.10 and 8.5.1 A.
   if (!init || init->initiate_tag == VerificationTag{} || incoming.header.tag != VerificationTag{} ||
-      !incoming.chunks.without_front().empty()) {
-    ++context_.counters.malformed_packets;
-    context_.Complain("malformed_packet", "a malformed INIT", incoming.route);
+      !incoming.chunks.has_just_one()) {
+    context_.NoteMalformed("a malformed INIT", incoming.route);
     return nullptr;
   }
   const auto read = Offer::Read(*init, incoming.route.remote, context_.config);

@@ -19,6 +19,8 @@ class Association {
   // For one that the peer may know from before our time: say where we stand without being asked, now and `repeats`
   // times later.
   void Resume(uint8_t repeats);
+  static constexpr uint8_t kRepeatsIfBusy = 2;
+  static constexpr uint8_t kRepeatsIfQuiet = 1;
 
   // The packet's verification tag is right.
   Outcome OnPacket(const Incoming& incoming);
@@ -72,7 +74,7 @@ class Association {
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }
-  bool sends_heartbeats() const { return steers() && tcb_.state != State::kShutdownSent; }  // RFC 9260, 8.3
+  bool sends_heartbeats() const { return !tcb_.has_said_goodbye(); }  // RFC 9260, 8.3
 
   Context& context_;
   const Tcb& tcb_;

@@ -35,7 +35,7 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
   if (chunk.type() != ChunkType::kData && ++reading.control_chunks > kMaxControlChunksPerPacket) {
     return DropMalformed(reading);
   }
-  const bool reflected = (chunk.flags() & wire::kTagReflected) != 0;  // Then our own tag is wrong (RFC 9260, 8.5.1).
+  const bool reflected = chunk.tag_reflected();  // Then our own tag is wrong (RFC 9260, 8.5.1).
   switch (chunk.type()) {
     case ChunkType::kData:
       return OnData(chunk, reading);
@@ -183,8 +183,7 @@ void Association::OnUnrecognized(const wire::Chunk& chunk, Reading& reading) {
 }
 
 Outcome Association::DropMalformed(Reading& reading) {
-  ++context_.counters.malformed_packets;
-  context_.Complain("malformed_packet", "a malformed chunk", reading.incoming.route);
+  context_.NoteMalformed("a malformed chunk", reading.incoming.route);
   reading.stopped = true;
   return std::nullopt;
 }

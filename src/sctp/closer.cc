@@ -20,9 +20,7 @@ void Closer::OnShutdown() {
 
 Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
   const bool crossed = tcb_.state == State::kShutdownReceived && tcb_.outbound.all_acknowledged();
-  if (tcb_.state != State::kShutdownSent && tcb_.state != State::kShutdownAckSent && !crossed) {
-    return OnUnaskedShutdownAck();
-  }
+  if (!tcb_.has_said_goodbye() && !crossed) return OnUnaskedShutdownAck();
   bundler.EndPacket();  // RFC 9260, 6.10: it travels alone.
   bundler.AddChunk(reply_route, wire::ChunkType::kShutdownComplete);
   return Ending{CloseReason::kShutdown};

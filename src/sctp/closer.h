@@ -13,7 +13,6 @@ class Closer {
   Closer(Context& context, const Tcb& tcb, Paths& paths) : context_(context), tcb_(tcb), paths_(paths) {}
 
   void Begin();
-  // After the sender has seen the SHUTDOWN's acknowledgement.
   void OnShutdown();
   Outcome OnShutdownAck(const Route& reply_route, Bundler& bundler);
   Outcome OnShutdownComplete() const;

@@ -63,6 +63,10 @@ struct Context {
 
   // Logs bad input, but for each `event` only now and then, so that a flood does not even cost the formatting.
   void Complain(std::string_view event, std::string_view what, const Route& route);
+  void NoteMalformed(std::string_view what, const Route& route) {
+    ++counters.malformed_packets;
+    Complain("malformed_packet", what, route);
+  }
   // The peer of an association on probation has shown that the journal was not the latest.
   void Condemn(const Tcb& witness, std::string_view testimony);
 };

@@ -126,6 +126,8 @@ struct Control {
 
   // Whether the application has been told of it.
   bool is_up() const { return state >= State::kEstablished; }
+  // We have sent our SHUTDOWN or SHUTDOWN ACK.
+  bool has_said_goodbye() const { return state == State::kShutdownSent || state == State::kShutdownAckSent; }
   size_t max_packet_size() const;
   size_t max_fragment_size() const;
   bool IsValid() const;

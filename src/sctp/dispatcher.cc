@@ -10,7 +10,7 @@ using wire::ChunkType;
 namespace {
 
 bool IsLoneHeartbeat(const wire::Chunks& chunks) {
-  return !chunks.empty() && chunks.front().type() == ChunkType::kHeartbeat && chunks.without_front().empty();
+  return chunks.has_just_one() && chunks.front().type() == ChunkType::kHeartbeat;
 }
 
 // A peer answers to any of our addresses. It shows that it has confirmed one, or is about to, only by what it sends
@@ -31,8 +31,7 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet || packet->header.source_port == 0 || packet->header.destination_port == 0 ||
       datagram.route.transport > Transport::kIp || !IsUnicast(datagram.route.remote)) {
-    ++context_.counters.malformed_packets;
-    return context_.Complain("malformed_packet", "a malformed packet", datagram.route);
+    return context_.NoteMalformed("a malformed packet", datagram.route);
   }
   Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
   const ChunkType first = incoming.chunks.front().type();
@@ -83,7 +82,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   }
 
   // RFC 9260, 8.5.1 B and C: a peer that has forgotten the association can only hand our packet's tag back.
-  const bool reflected = (chunk.flags() & wire::kTagReflected) != 0 && incoming.header.tag == tcb->identity.peer_tag;
+  const bool reflected = chunk.tag_reflected() && incoming.header.tag == tcb->identity.peer_tag;
   if (reflected && chunk.type() == ChunkType::kAbort) {
     roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer does not know it"});
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {

@@ -121,8 +121,7 @@ void Engine::ProbePeers(Instant now, Side from) {
     parts_->last_probed = tcb->id;
     const IpAddress& peer = tcb->addresses.list.front().ip;
     // RFC 9260, 8.3: none after our SHUTDOWN or SHUTDOWN ACK. The peer may have forgotten us, and would abort.
-    const bool closing = tcb->state == State::kShutdownSent || tcb->state == State::kShutdownAckSent;
-    if (!tcb->is_up() || closing || absl::c_linear_search(probed, peer)) continue;
+    if (!tcb->is_up() || tcb->has_said_goodbye() || absl::c_linear_search(probed, peer)) continue;
     if (!ServiceAddress(context.config, from, peer.family())) continue;
     probed.push_back(peer);
     parts_->roster.Attend(*tcb).Probe(from);

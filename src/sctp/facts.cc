@@ -2,7 +2,7 @@
 
 namespace hitless::sctp {
 
-Fact Found(Random& random) {
+Fact BeginLineage(Random& random) {
   Founded founded;
   random.Fill(founded.secret);
   // Ids stay under 2^53, so that an operator's JSON tools print them exactly.

@@ -166,6 +166,6 @@ class Recorder {
 };
 
 // The first fact of a new lineage.
-Fact Found(Random& random);
+Fact BeginLineage(Random& random);
 
 }  // namespace hitless::sctp

@@ -90,7 +90,7 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {
     // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.
     Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
-  } else if (chunk.type() == ChunkType::kAbort && (chunk.flags() & wire::kTagReflected) == 0) {
+  } else if (chunk.type() == ChunkType::kAbort && !chunk.tag_reflected()) {
     roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer refused"});
   } else if (chunk.type() == ChunkType::kError && echoed && ReportsStaleCookie(chunk)) {
     roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
@@ -113,15 +113,14 @@ bool Initiator::OnCookieAck(const Tcb& echoed) {
     return false;
   }
   // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
-  roster_.Attend(tcb).Resume(/*repeats=*/2);
+  roster_.Attend(tcb).Resume(Association::kRepeatsIfBusy);
   return true;
 }
 
 void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
   const auto init = wire::Init::Parse(incoming.chunks.front());
-  if (!init || !incoming.chunks.without_front().empty()) {
-    ++context_.counters.malformed_packets;
-    return context_.Complain("malformed_packet", "a malformed INIT ACK", incoming.route);
+  if (!init || !incoming.chunks.has_just_one()) {
+    return context_.NoteMalformed("a malformed INIT ACK", incoming.route);
   }
   // The peer has no state yet, so there is nothing to abort (RFC 9260, 3.3.3).
   const auto read = Offer::Read(*init, incoming.route.remote, context_.config);

@@ -105,13 +105,16 @@ void Roster::Report(const Tcb& tcb, const Ending& ending) {
   }
 }
 
-Instant Roster::Flush(Duration behind) {
+void Roster::EnqueueDue() {
   for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
     Enqueue(*entries_.Find({*owner}), context_.now);
   }
+}
 
+Instant Roster::Flush(Duration behind) {
+  EnqueueDue();
   const Counters& counters = context_.counters;
   const uint64_t packet_limit = counters.packets_sent + kPacketsPerTurn;
   const uint64_t messages_before = counters.messages_received;

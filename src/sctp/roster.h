@@ -18,7 +18,7 @@ class Roster {
   // No cookie that could open it is younger than `cookie_stamp`.
   const Tcb& Establish(Image image, CookieStamp cookie_stamp);
   // Returns the association, resuming it if need be, and flushes it at the end of this turn.
-  Association& Attend(const Tcb& tcb, uint8_t repeats_if_resumed = 2);
+  Association& Attend(const Tcb& tcb, uint8_t repeats_if_resumed = Association::kRepeatsIfBusy);
   const Association* Find(AssociationId id) const;
   // Ends an association, up or not. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);
@@ -44,6 +44,7 @@ class Roster {
 
   Entry& Add(const Tcb& tcb);
   void Enqueue(Entry& entry, Instant since);
+  void EnqueueDue();
   void ExpectQueued() const;
   void Schedule(Entry& entry, bool lingering);
   void Report(const Tcb& tcb, const Ending& ending);

@@ -52,7 +52,11 @@ bool Sender::Flush(Bundler& bundler) {
   if (paths_.StateOf(index) == PathState::kUnconfirmed) return false;
   Path& path = paths_[index];
   if (outstanding_.flight(index) == 0) path.congestion.OnIdle((context_.now - path.last_data_at) / path.rto.value());
+  return SendBurst(bundler, index) == Obstacle::kBurst;
+}
 
+// Returns what ended the burst.
+Sender::Obstacle Sender::SendBurst(Bundler& bundler, size_t index) {
   const Route route = paths_.RouteTo(index);
   const auto write = [&](const wire::Data& data) {
     data.Write(bundler.Add(route, wire::ChunkType::kData, SizeOf(data)));
@@ -73,19 +77,22 @@ bool Sender::Flush(Bundler& bundler) {
     NoteSent(tsn, SizeOf(data), index);
   }
   fast_retransmit_due_ = false;
-  path.congestion.set_limiting(obstacle == Obstacle::kCongestion || obstacle == Obstacle::kBurst);
-  if (!last) return false;
+  paths_[index].congestion.set_limiting(obstacle == Obstacle::kCongestion || obstacle == Obstacle::kBurst);
+  if (!last) return obstacle;
 
   // RFC 9260, 6.1: if we may have to wait for the SACK, the peer must not sit on it for 200 ms.
-  const size_t room =
-      std::min(PeerRoom(), path.congestion.size() - std::min(path.congestion.size(), outstanding_.flight(index)));
-  last->immediate = recovering || obstacle != Obstacle::kNothingToSend || room < tcb_.max_packet_size() ||
+  last->immediate = recovering || obstacle != Obstacle::kNothingToSend || !HasRoomForPacket(index) ||
                     tcb_.state != State::kEstablished;
   if (outstanding_.horizon() != tcb_.outbound.position().horizon) {
     context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
   }
   write(*last);
-  return obstacle == Obstacle::kBurst;
+  return obstacle;
+}
+
+bool Sender::HasRoomForPacket(size_t path) const {
+  const size_t packet_size = tcb_.max_packet_size();
+  return PeerRoom() >= packet_size && outstanding_.flight(path) + packet_size <= paths_[path].congestion.size();
 }
 
 void Sender::NoteSent(Tsn tsn, size_t size, size_t index) {

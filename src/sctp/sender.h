@@ -46,6 +46,8 @@ class Sender {
   Obstacle ObstacleTo(Tsn tsn, size_t size, size_t path, size_t burst) const;
   bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
   size_t PeerRoom() const;
+  Obstacle SendBurst(Bundler& bundler, size_t path);
+  bool HasRoomForPacket(size_t path) const;
   void NoteSent(Tsn tsn, size_t size, size_t path);
   void OnTimeout(size_t path);
 

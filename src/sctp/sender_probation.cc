@@ -16,8 +16,7 @@ constexpr uint32_t kQuestionBehind = 1 << 24;
 void Sender::AskPosition(Bundler& bundler) {
   const size_t index = paths_.Best();
   Path& path = paths_[index];
-  const bool has_said_goodbye = tcb_.state == State::kShutdownSent || tcb_.state == State::kShutdownAckSent;
-  if (has_said_goodbye || paths_.StateOf(index) == PathState::kUnconfirmed) return;
+  if (tcb_.has_said_goodbye() || paths_.StateOf(index) == PathState::kUnconfirmed) return;
   if (!std::exchange(question_due_, false) && deadline() != kNever) return;
 
   const wire::Data duplicate{.tsn = {Wrap(outstanding_.horizon()).value - kQuestionBehind},

@@ -8,7 +8,7 @@ std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& data
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet) return std::nullopt;
   const wire::Chunk heartbeat = packet->chunks.front();
-  if (heartbeat.type() != wire::ChunkType::kHeartbeat || !packet->chunks.without_front().empty()) return std::nullopt;
+  if (heartbeat.type() != wire::ChunkType::kHeartbeat || !packet->chunks.has_just_one()) return std::nullopt;
   if (!wire::Parameters::Parse(heartbeat.value()) || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
 
   const Tcb* const tcb = store.table().FindByEndpoint(Incoming{datagram.route, packet->header}.endpoint());

@@ -10,11 +10,10 @@ bool Store::Apply(const Fact& fact) {
 
 void Store::PutOnProbation() {
   for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
-    const bool had_said_goodbye = tcb->state == State::kShutdownSent || tcb->state == State::kShutdownAckSent;
     // What an earlier resumption left unproven stays so, whatever has been said since.
     Probation& probation = table_.Find(tcb->id)->probation;
     probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
-    probation.outbound = probation.outbound || !had_said_goodbye;
+    probation.outbound = probation.outbound || !tcb->has_said_goodbye();
   }
 }
 

@@ -26,7 +26,7 @@ Instant TakeoverSweep::Step() {
   const TcbTable& table = context_.store.table();
   if (!busiest_last_.empty()) {
     for (size_t visits = 0; visits < kBusyPerStep && !busiest_last_.empty(); ++visits, busiest_last_.pop_back()) {
-      if (const Tcb* const tcb = table.Find(busiest_last_.back())) Visit(*tcb, /*repeats=*/2);
+      if (const Tcb* const tcb = table.Find(busiest_last_.back())) Visit(*tcb, Association::kRepeatsIfBusy);
     }
     return next_step_;
   }
@@ -34,7 +34,7 @@ Instant TakeoverSweep::Step() {
     const Tcb* const tcb = table.After(walked_);
     if (!tcb || tcb->id >= first_own_) return next_step_ = kNever;
     walked_ = tcb->id;
-    Visit(*tcb, /*repeats=*/1);
+    Visit(*tcb, Association::kRepeatsIfQuiet);
   }
   return next_step_;
 }

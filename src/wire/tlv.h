@@ -22,6 +22,7 @@ struct Chunk {
 
   ChunkType type() const { return ChunkType{whole[0]}; }
   uint8_t flags() const { return whole[1]; }
+  bool tag_reflected() const { return (flags() & kTagReflected) != 0; }  // of an ABORT or a SHUTDOWN COMPLETE
   ByteView value() const { return whole.subspan(kTlvHeaderSize); }
 };
 
@@ -65,6 +66,7 @@ class TlvList {
   Iterator begin() const { return Iterator(bytes_); }
   Iterator end() const { return Iterator({}); }
   bool empty() const { return bytes_.empty(); }
+  bool has_just_one() const { return !empty() && without_front().empty(); }
   Item front() const { return *begin(); }
   TlvList without_front() const { return TlvList(AfterFirst(bytes_)); }
   ByteView bytes() const { return bytes_; }

@@ -29,7 +29,7 @@ class Footprint : public ::testing::Test, Recorder, PacketSink, Random, EventLog
  protected:
   Footprint() {
     last_sent.reserve(2000);
-    Record(Found(*this));
+    Record(BeginLineage(*this));
     peer.offers_asconf = true;
     peer.streams = UINT16_MAX;
   }

@@ -20,7 +20,7 @@ Duration Time(auto&& work) {
 class End : Recorder, PacketSink, Random, EventLog, User {
  public:
   explicit End(Config config) : config_(std::move(config)), generator_(config_.dials.size()) {
-    Record(Found(*this));
+    Record(BeginLineage(*this));
     TakeOver();
   }
 

@@ -50,7 +50,7 @@ void Replica::Record(const Fact& fact) {
 }
 
 Gateway::Gateway(Config initial_config, uint64_t seed) : config(std::move(initial_config)), generator_(seed) {
-  Record(Found(*this));
+  Record(BeginLineage(*this));
   StartEngine({});
 }
 

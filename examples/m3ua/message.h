@@ -16,7 +16,6 @@ inline constexpr uint32_t kPayloadProtocol = 3;
 // The class and the type together (3.1.2).
 enum class Kind : uint16_t {
   kError = 0x0000,
-  kNotify = 0x0001,
   kData = 0x0101,
   kAspUp = 0x0301,
   kHeartbeat = 0x0303,

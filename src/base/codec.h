@@ -216,6 +216,17 @@ inline std::optional<RawRecord> TakeRecord(ByteView& in) {
   return RawRecord{body[0], body.subspan(1)};
 }
 
+// Returns nothing if `raw` is of another type, or too short.
+template <typename T>
+std::optional<T> DecodeRecordAs(const RawRecord& raw) {
+  if (raw.type != T::kType) return std::nullopt;
+  T record;
+  Decoder decoder(raw.fields);
+  decoder(record);
+  if (!decoder.ok()) return std::nullopt;
+  return record;
+}
+
 // Decodes `raw` as that alternative of `Variant` whose kType it has. Returns nothing if there is none, or if the
 // record is too short.
 template <typename Variant, size_t I = 0>

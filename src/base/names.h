@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/strong.h"
 
 // Names that several layers, and the client library, have in common.
@@ -7,6 +9,7 @@ namespace hitless {
 
 // One of the pair's two machines, in the order of their names. A single gateway is kA.
 enum class Side : uint8_t { kA, kB };
+inline constexpr std::array kSides = {Side::kA, Side::kB};
 constexpr Side Other(Side side) { return side == Side::kA ? Side::kB : Side::kA; }
 constexpr unsigned Index(Side side) { return static_cast<unsigned>(side); }
 

@@ -122,8 +122,9 @@ void Mailbox::Enter(const Delivery& delivery) {
 void Mailbox::Expect(const Delivery& delivery) const {
   const auto expect = [&](const Received& received) {
     received.message.payload.Prefetch();
-    if (const sctp::Tcb* const tcb = associations_->table().Find(received.association))
+    if (const sctp::Tcb* const tcb = associations_->table().Find(received.association)) {
       __builtin_prefetch(&tcb->unread);
+    }
   };
   delivery.Visit(Overloaded{expect, [](const auto&) {}});
 }

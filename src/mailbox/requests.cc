@@ -57,8 +57,9 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
 
   for (size_t index = 0; index < commit.sends.size(); ++index) {
     constexpr size_t kStillWarm = 128;
-    if (index % sctp::kLookAhead == 0 && commit.sends.size() > kStillWarm)
+    if (index % sctp::kLookAhead == 0 && commit.sends.size() > kStillWarm) {
       Expect(std::span(commit.sends).subspan(index));
+    }
     Queue(commit.sends[index]);
   }
   Consume(commit.through, commit.checkpoint);

@@ -39,13 +39,13 @@ Server::Server(const sctp::Config& config, Outbox& outbox, EventLog& log, Counte
 
 Server::~Server() = default;
 
-void Server::OnOpened(Instant, ConnectionId id, std::string application) {
+void Server::OnOpened(ConnectionId id, std::string application) {
   auto& connection = connections_[id] = std::make_unique<Connection>();
   connection->id = id;
   connection->application = std::move(application);
 }
 
-void Server::OnClosed(Instant, ConnectionId id) {
+void Server::OnClosed(ConnectionId id) {
   if (const auto closed = connections_.extract(id)) succession_.OnDeparted(closed.mapped()->instance);
 }
 
@@ -69,7 +69,7 @@ void Server::OnBytes(Instant now, ConnectionId id, ByteView bytes) {
              fmt::format("Refused a connection of application '{}': {}.", connection.application, refusal->reason));
   outbox_.SendNow(id, Encode(*refusal));
   outbox_.Close(id);
-  OnClosed(now, id);
+  OnClosed(id);
 }
 
 std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& record) {

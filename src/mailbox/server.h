@@ -25,9 +25,9 @@ class Server {
   ~Server();
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
-  void OnOpened(Instant now, ConnectionId id, std::string application);
+  void OnOpened(ConnectionId id, std::string application);
   void OnBytes(Instant now, ConnectionId id, ByteView bytes);
-  void OnClosed(Instant now, ConnectionId id);
+  void OnClosed(ConnectionId id);
 
   // Each ends all attachments and announces the new role. The service's stores must live until the next of these calls
   // has returned.

@@ -95,8 +95,8 @@ void Node::OnLinkClosed(Instant now, ConnectionId id) {
   if (standby_) standby_->OnLinkClosed(id);
 }
 
-void Node::OnApplicationOpened(Instant now, ConnectionId id, std::string application) {
-  server_.OnOpened(now, id, std::move(application));
+void Node::OnApplicationOpened(ConnectionId id, std::string application) {
+  server_.OnOpened(id, std::move(application));
 }
 
 void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
@@ -104,7 +104,7 @@ void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
   server_.OnBytes(now, id, bytes);
 }
 
-void Node::OnApplicationClosed(Instant now, ConnectionId id) { server_.OnClosed(now, id); }
+void Node::OnApplicationClosed(ConnectionId id) { server_.OnClosed(id); }
 
 void Node::Send(ConnectionId connection, ByteView frames) {
   gate().Hold(replication::ToApplication{connection, frames});
@@ -120,7 +120,7 @@ Instant Node::Turn(Instant now) {
   if (recovery_) FinishRecovery();
 
   Instant deadline = Flush();
-  while (context_.membership.Step(Progress())) {
+  while (context_.membership.Step(GatherProgress())) {
     ChangeRole();
     deadline = Flush();
   }
@@ -144,7 +144,7 @@ Instant Node::Flush() {
   return std::min({primary_->ProcessQueued(), server_.Flush(now), primary_->FlushEngine()});
 }
 
-pair::Progress Node::Progress() const {
+pair::Progress Node::GatherProgress() const {
   pair::Progress progress = primary_ ? primary_->progress() : pair::Progress{};
   if (standby_) progress.linked = standby_->linked();
   progress.fed = standby_ && standby_->fed();
@@ -158,8 +158,8 @@ pair::Progress Node::Progress() const {
 // Addresses first, then the fence, then packets: the fence must not open on an address that is no longer ours.
 void Node::Steer() {
   pair::Steering& steering = context_.steering;
-  steering.Step(Progress().linked, primary_ && primary_->hears_peers());
-  for (const Side side : {Side::kA, Side::kB}) {
+  steering.Step(GatherProgress().linked, primary_ && primary_->hears_peers());
+  for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));
   }
   if (const Instant fence = context_.membership.fence(); fence != fence_) context_.environment.SetFence(fence_ = fence);
@@ -175,8 +175,7 @@ void Node::SpeakToMateAndArbiter() {
   stance.probe_answers = standby_ ? standby_->probe_answers() : 0;
   const auto heartbeat = context_.mate.PollHeartbeat(stance);
   if (!heartbeat || context_.config.pair.single) return;
-  context_.environment.SendHeartbeat(pair::Network::kLink, *heartbeat);
-  context_.environment.SendHeartbeat(pair::Network::kManagement, *heartbeat);
+  for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
 }
 
 bool Node::WantsInput() const { return !primary_ || primary_->wants_input() || primary_->owes_host_a_turn(); }

@@ -42,9 +42,9 @@ class Node final : private mailbox::Outbox {
   void OnLinkClosed(Instant now, ConnectionId id);
 
   // `application` is the name that the host has authenticated, or empty for any.
-  void OnApplicationOpened(Instant now, ConnectionId id, std::string application);
+  void OnApplicationOpened(ConnectionId id, std::string application);
   void OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes);
-  void OnApplicationClosed(Instant now, ConnectionId id);
+  void OnApplicationClosed(ConnectionId id);
 
   // Returns when to call it again if nothing arrives; at once, if that is not in the future.
   Instant Turn(Instant now);
@@ -73,7 +73,7 @@ class Node final : private mailbox::Outbox {
 
   void FinishRecovery();
   Instant Flush();
-  pair::Progress Progress() const;
+  pair::Progress GatherProgress() const;
   void ChangeRole();
   void BecomePrimary(Role former);
   void StopWork();

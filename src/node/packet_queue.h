@@ -38,8 +38,9 @@ class PacketQueue {
   // As many from the front as the engine looks ahead over.
   absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> Upcoming() const {
     absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
-    for (size_t i = 0; i < std::min(size(), sctp::kLookAhead); ++i)
+    for (size_t i = 0; i < std::min(size(), sctp::kLookAhead); ++i) {
       datagrams.push_back({entries_[i].route, entries_[i].packet});
+    }
     return datagrams;
   }
 

@@ -21,8 +21,9 @@ void Settlement::Note(replication::LogIndex committed) {
     if (settled.through < position.last) {
       std::deque<Mark>& marks = unsettled_[application];
       if (marks.empty() || marks.back().last < position.last) marks.push_back({log_.latest(), position.last});
-      for (; !marks.empty() && marks.front().index <= committed; marks.pop_front())
+      for (; !marks.empty() && marks.front().index <= committed; marks.pop_front()) {
         settled.through = marks.front().last;
+      }
     }
     if (settled != position.settled) log_.Record(mailbox::Offered{application, position.offered, settled});
   }

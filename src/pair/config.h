@@ -7,6 +7,8 @@ namespace hitless::pair {
 
 // The networks between the two machines.
 enum class Network : uint8_t { kLink, kManagement };
+inline constexpr std::array kNetworks = {Network::kLink, Network::kManagement};
+constexpr unsigned Index(Network network) { return static_cast<unsigned>(network); }
 
 // Both machines must have the same, but for `side`.
 struct Config {

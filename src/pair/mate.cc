@@ -11,9 +11,9 @@ Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
 
 bool Mate::OnHeartbeat(Network network, ByteView bytes) {
   const auto raw = TakeRecord(bytes);
-  const auto decoded = raw ? DecodeRecord<std::variant<Heartbeat>>(*raw) : std::nullopt;
+  const auto decoded = raw ? DecodeRecordAs<Heartbeat>(*raw) : std::nullopt;
   if (!decoded) return false;
-  const Heartbeat& heartbeat = std::get<0>(*decoded);
+  const Heartbeat& heartbeat = *decoded;
   const Stance& said = heartbeat.stance;
   if (said.member.side != Other(config_.side) || said.lease < 0s || said.lease > 1h) return false;
   if (heartbeat.sent.at <= kLongAgo) return false;
@@ -29,7 +29,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
     allowance_.ForgetStamps();
   }
 
-  const auto index = static_cast<size_t>(network);
+  const auto index = Index(network);
   if (heartbeat.sequence == sequences_[index]) repeated_at_[index] = watch_.awake();
   if (heartbeat.sequence <= sequences_[index]) return true;
   sequences_[index] = heartbeat.sequence;
@@ -84,7 +84,7 @@ Duration Mate::suspected_after() const {
 
 Duration Mate::UntilSilent(Network network) const {
   const Duration limit = suspected_after();
-  const Duration until_repeat_fades = limit - watch_.AwakeSince(repeated_at_[static_cast<size_t>(network)]);
+  const Duration until_repeat_fades = limit - watch_.AwakeSince(repeated_at_[Index(network)]);
   return std::max(limit - Silence(network), std::min(until_repeat_fades, config_.patience - Silence(network)));
 }
 

@@ -39,7 +39,7 @@ class Mate {
   bool HasOutlived(Incarnation incarnation) const { return alive() && stance().member.incarnation != incarnation; }
 
   bool Hears(Network network) const { return UntilSilent(network) > 0s; }
-  bool WorksBothWays(Network network) const { return Hears(network) && stance().hears[static_cast<size_t>(network)]; }
+  bool WorksBothWays(Network network) const { return Hears(network) && stance().hears[Index(network)]; }
   // The network that can carry the log now, the link for choice.
   std::optional<Network> LogNetwork() const;
 
@@ -54,7 +54,7 @@ class Mate {
   Instant lease_granted_until() const { return lease_granted_until_; }
 
  private:
-  Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[static_cast<size_t>(network)]); }
+  Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[Index(network)]); }
   Duration UntilSilent(Network network) const;
   bool AnswersUs(const Heartbeat& heartbeat) const;
 

@@ -167,8 +167,9 @@ void Membership::StepStandby(const Progress& progress) {
   if (!has_promised()) return Claim(Reason::kTakeover, progress);
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
-  if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for()))
+  if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for())) {
     context_.arbiter.Swap(Successor(Reason::kEnded));
+  }
 }
 
 void Membership::StepPrimary(const Progress& progress) {
@@ -195,8 +196,9 @@ void Membership::StepRetired(const Progress& progress) {
                        context_.mate.IsAliveAs(record()->primary.incarnation) && mate_is_primary();
   if (progress.drained || revived) return Rejoin();
   // The arbiter has forgotten that the lineage has ended, and its primary may only have been paused.
-  if (!record() && context_.arbiter.known() && !context_.arbiter.lost())
+  if (!record() && context_.arbiter.known() && !context_.arbiter.lost()) {
     context_.arbiter.Swap(Successor(Reason::kEnded));
+  }
 }
 
 void Membership::OnHandedOver(const Reading& reading) {
@@ -274,8 +276,9 @@ Instant Membership::fence() const {
   const auto leased_by = [&](Incarnation grantor) {
     return lease.grantor == grantor && lease.epoch == term_.epoch ? lease.until : kLongAgo;
   };
-  if (primary_)
+  if (primary_) {
     return primary_->gating_mate() ? leased_by(*primary_->gating_mate()) : context_.watch.now() + kLoneLease;
+  }
   // A former primary stays fenced for a while, for packets of its epoch that are still on their way out.
   if (context_.watch.now() < quiet_until_ || !is_following()) return kLongAgo;
   return leased_by(term_.primary.incarnation);

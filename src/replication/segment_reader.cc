@@ -44,19 +44,17 @@ void SegmentReader::KeepAftermath(ByteView bytes) {
 // The flaw may be in a length, so this looks for a later entry at every offset. Unsynced writes can reach the disk in
 // any order, so an intact entry proves nothing by itself; what it says about the durable position does.
 SegmentReader::Ending SegmentReader::ending() const {
-  // A file is grown ahead of its use, with zeros.
+  // A crash can leave a file longer than what reached the disk, and the rest reads as zeros.
   if (std::all_of(aftermath_.begin(), aftermath_.end(), [](uint8_t byte) { return byte == 0; })) return Ending::kClean;
 
   const Position last_good = position_.value_or(Position{});
   for (ByteView rest = aftermath_; !rest.empty(); rest = rest.subspan(1)) {
     ByteView candidate = rest;
     const auto raw = TakeRecord(candidate);
-    if (!raw || raw->type != JournalBatch::kType) continue;
-    const auto unchecked = DecodeRecord<std::variant<JournalBatch>>(*raw);
-    if (!unchecked) continue;
-    const JournalBatch& batch = std::get<0>(*unchecked);
+    const auto batch = raw ? DecodeRecordAs<JournalBatch>(*raw) : std::nullopt;
+    if (!batch) continue;
     constexpr uint64_t kPlausibleDistance = uint64_t{1} << 32;  // spares the checksum for nearly every false start
-    if (batch.durable <= last_good || batch.position - batch.durable > kPlausibleDistance) continue;
+    if (batch->durable <= last_good || batch->position - batch->durable > kPlausibleDistance) continue;
     if (DecodeEntry(segment_, *raw)) return Ending::kCorrupt;
   }
   return Ending::kTorn;

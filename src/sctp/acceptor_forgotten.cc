@@ -21,8 +21,9 @@ bool ComesFromEstablishedPeer(const Incoming& incoming) {
 
 void Acceptor::ReportIfForgotten(const Incoming& incoming) {
   const Identity identity = incoming.identity();
-  if (context_.now - context_.started >= context_.startup.report_forgotten_for || forgotten_.size() == kMaxForgotten)
+  if (context_.now - context_.started >= context_.startup.report_forgotten_for || forgotten_.size() == kMaxForgotten) {
     return;
+  }
   if (!ComesFromEstablishedPeer(incoming) || context_.store.tombstones().Find(identity.key())) return;
   const Offer offer{
       .tag = identity.local_tag, .outbound_streams = 1, .inbound_streams = 1, .addresses = {incoming.route.remote}};

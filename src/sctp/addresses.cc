@@ -23,7 +23,7 @@ const IpAddress* ServiceAddress(const Config& config, Side side, Family family) 
 }
 
 std::optional<Side> SideOf(const Config& config, const IpAddress& address) {
-  for (const Side side : {Side::kA, Side::kB}) {
+  for (const Side side : kSides) {
     const auto& addresses = config.addresses[Index(side)];
     if (std::find(addresses.begin(), addresses.end(), address) != addresses.end()) return side;
   }

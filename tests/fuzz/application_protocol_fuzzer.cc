@@ -91,7 +91,7 @@ class Scene : client::Transport {
         core_({.application = "app", .endpoints = {"gateway"}, .auto_commit = input.ConsumeBool()}, *this, random_) {
     gateway_.Serve(now_, lineage_, epoch_);
     gateway_.replica->Arrive(gateway_.replica->Open(), "message");
-    stranger_ = gateway_.Accept(now_);
+    stranger_ = gateway_.Accept();
     for (int round = 0; round < 5; ++round) Pass(100ms);
     core_.Receive(events_, 1);
     HITLESS_ASSERT(events_.at(0).As<client::Resumed>());
@@ -103,7 +103,7 @@ class Scene : client::Transport {
     if (choice < 80) return gateway_.serving() ? PlayPeer(input_, gateway_) : void();
     if (choice < 130) return PlayApplication(choice);
     if (choice < 160) return gateway_.server.OnBytes(now_, stranger_, Improvise<frame::FromLibrary>(input_));
-    if (choice < 164) return gateway_.server.OnClosed(now_, std::exchange(stranger_, gateway_.Accept(now_)));
+    if (choice < 164) return gateway_.server.OnClosed(std::exchange(stranger_, gateway_.Accept()));
     if (choice < 172) return ChangeRole(choice);
     if (!connection_) return;
     if (choice < 214) return gateway_.server.OnBytes(now_, *connection_, Improvise<frame::FromLibrary>(input_));
@@ -121,14 +121,14 @@ class Scene : client::Transport {
   void Write(size_t, ByteView bytes) override { gateway_.server.OnBytes(now_, connection_.value(), bytes); }
   void HangUp(size_t) override {
     dialling_ = false;
-    if (connection_) gateway_.server.OnClosed(now_, *std::exchange(connection_, std::nullopt));
+    if (connection_) gateway_.server.OnClosed(*std::exchange(connection_, std::nullopt));
   }
 
   void Pass(Duration time) {
     core_.Flush(now_ += time);
     gateway_.Turn(now_);
     if (std::exchange(dialling_, false)) {
-      connection_ = gateway_.Accept(now_);
+      connection_ = gateway_.Accept();
       core_.OnConnected(now_, 0);
     }
     if (connection_) core_.OnBytes(now_, 0, std::exchange(gateway_.pipes[*connection_].to_client, {}));

@@ -94,7 +94,7 @@ class SmallPair::Host final : public node::Environment {
   }
   void NoteTerm(ByteView frames) {
     while (const auto raw = TakeRecord(frames)) {
-      if (const auto role = DecodeRecord<std::variant<frame::Role>>(*raw)) pair_.last_term_ = std::get<0>(*role).term;
+      if (const auto role = DecodeRecordAs<frame::Role>(*raw)) pair_.last_term_ = role->term;
     }
   }
 
@@ -191,7 +191,7 @@ void SmallPair::FromApplication(Side side, const frame::FromLibrary& frame) {
 
 void SmallPair::Attach(Side side) {
   node::Node& node = *hosts_[Index(side)]->node;
-  node.OnApplicationOpened(now_, kApplication, "echo");
+  node.OnApplicationOpened(kApplication, "echo");
   FromApplication(side, frame::Hello{.application = "echo"});
   FromApplication(side, frame::Attach{.term = last_term_, .instance = {1}, .resuming = true, .credit = 65536});
   frame::Commit commit{.first = {1}, .through = {1}, .checkpoint = Bytes(4)};

@@ -30,7 +30,7 @@ class Refusals : public Site {
   frame::Outgoing Outgoing(size_t size) const { return {id, 0, {Payload(Bytes(size, 'x'))}}; }
 
   AssociationId id = a().replica->Open("app", 100);
-  ConnectionId connection = a().Accept(now);
+  ConnectionId connection = a().Accept();
 };
 
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 1", frame::Hello{.version = 2}); }
@@ -42,7 +42,7 @@ TEST_F(Refusals, LargeFrameBeforeHello) {
 }
 
 TEST_F(Refusals, AnotherApplicationsCredential) {
-  connection = a().Accept(now, "other");
+  connection = a().Accept("other");
   ExpectRefusedAndHarmless("credential", frame::Hello{.application = "app"});
 }
 

@@ -50,10 +50,10 @@ void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   Wire& wire = wires_[endpoint];
   Gateway& gateway = *machine.gateway;
   for (const ConnectionId id : std::exchange(wire.hung_up, {})) {
-    if (wire.boot == machine.boot) gateway.server.OnClosed(now, id);
+    if (wire.boot == machine.boot) gateway.server.OnClosed(id);
   }
   if (std::exchange(wire.dialling, false)) {
-    wire.connection = gateway.Accept(now);
+    wire.connection = gateway.Accept();
     wire.boot = machine.boot;
     core.OnConnected(now, endpoint);
   }

@@ -46,8 +46,7 @@ Bytes Seal(const auto& message, ByteView key) {
 template <typename Message>
 std::optional<Message> Peek(ByteView datagram) {
   const auto raw = TakeRecord(datagram);
-  auto decoded = raw ? DecodeRecord<std::variant<Message>>(*raw) : std::nullopt;
-  return decoded ? std::optional(std::get<Message>(std::move(*decoded))) : std::nullopt;
+  return raw ? DecodeRecordAs<Message>(*raw) : std::nullopt;
 }
 
 struct UdpAddress {

@@ -104,8 +104,9 @@ void EtcdCluster::OnAttemptEnded(const std::shared_ptr<Call>& call, size_t membe
 void EtcdCluster::KeepWarm(std::string read) {
   loop_.After(0s, [this, read] {
     on_first_answer_ = [this, read] {
-      for (EtcdMember& member : members_)
+      for (EtcdMember& member : members_) {
         loop_.After(RandomUpTo(kFirstWarmWithin), [this, &member, read] { Warm(member, read); });
+      }
     };
   });
 }

@@ -93,8 +93,9 @@ std::string Associations::ToJson(const Report& report, const Census& census) {
     json["if_lost"][report.machines[side].name] = {{"exposed", census.exposed_to[side]},
                                                    {"worst_stall_ms", census.worst_stall[side] / 1ms}};
   }
-  for (const auto& [remedy, count] : census.remedies)
+  for (const auto& [remedy, count] : census.remedies) {
     json["remedies"].push_back({{"count", count}, {"remedy", remedy}});
+  }
   return json.dump(2);
 }
 

@@ -58,7 +58,7 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   ++covered[static_cast<size_t>(outlook.cover)];
   unprobed += !outlook.probed && !pair.single;
   if (outlook.exposed()) ++remedies[outlook.remedy];
-  for (const Side side : {Side::kA, Side::kB}) {
+  for (const Side side : kSides) {
     if (association.peer_primary.value_or(side) != side) continue;  // the peer does not send there
     exposed_to[Index(side)] += outlook.exposed();
     worst_stall[Index(side)] = std::max(worst_stall[Index(side)], outlook.stall);

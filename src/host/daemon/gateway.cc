@@ -57,7 +57,7 @@ absl::Status Gateway::Start() {
 }
 
 absl::Status Gateway::MeetMateAndArbiter() {
-  for (const pair::Network network : {pair::Network::kLink, pair::Network::kManagement}) {
+  for (const pair::Network network : pair::kNetworks) {
     auto socket = HeartbeatSocket::Open(config_, network, loop_, log_, [this, network](ByteView heartbeat) {
       node_.OnHeartbeat(Now(), network, heartbeat);
     });
@@ -142,7 +142,7 @@ void Gateway::Write(Severity severity, std::string_view event, std::string_view 
 }
 
 void Gateway::SendHeartbeat(pair::Network network, ByteView heartbeat) {
-  heartbeats_.at(static_cast<size_t>(network))->Send(heartbeat);
+  heartbeats_.at(Index(network))->Send(heartbeat);
 }
 
 void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
@@ -160,7 +160,7 @@ void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
 }
 
 void Gateway::OnOpened(Party party, ConnectionId id, std::string identity) {
-  party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(Now(), id, std::move(identity));
+  party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(id, std::move(identity));
 }
 
 void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
@@ -168,7 +168,7 @@ void Gateway::OnBytes(Party party, ConnectionId id, ByteView bytes) {
 }
 
 void Gateway::OnClosed(Party party, ConnectionId id) {
-  party == Party::kMate ? node_.OnLinkClosed(Now(), id) : node_.OnApplicationClosed(Now(), id);
+  party == Party::kMate ? node_.OnLinkClosed(Now(), id) : node_.OnApplicationClosed(id);
 }
 
 }  // namespace hitless::host

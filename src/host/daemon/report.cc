@@ -61,7 +61,7 @@ Report Report::Of(Daemon& daemon) {
           .status = gateway.node().status(),
           .counters = gateway.node().counters(),
           .loop = daemon.duty_cycle().counters(),
-          .realtime = daemon.duty_cycle().realtime(),
+          .realtime = daemon.duty_cycle().may_run_realtime(),
           .fenced = gateway.kernel().fenced(),
           .packets_received = gateway.peers().packets_received(),
           .packets_sent = gateway.peers().sender().packets_queued(),

@@ -46,7 +46,7 @@ bpf_tc_opts FilterOf(const Config& config) {
 Fence::Fence(const Config& config) {
   unshared_.mark = BaseMark(config) | (RandomNumber() & kFenceGeneration);
   size_t count = 0;
-  for (const Side side : {Side::kA, Side::kB}) {
+  for (const Side side : kSides) {
     for (const IpNetwork& network : config.service[Index(side)]) {
       HITLESS_ASSERT(count < kFenceAddresses);
       FenceAddress& address = unshared_.addresses[count++];
@@ -103,8 +103,9 @@ bool Fence::SetDeadline(Instant deadline, Instant now) {
   // A node that loses its place closes the fence outright. One whose lease only lapsed for a moment is what it was, and
   // so are the packets that it has queued.
   // The mark changes first, so that no packet of the last generation sees the new deadline.
-  if (reopens && !IsOpen(now - kBriefLapse))
+  if (reopens && !IsOpen(now - kBriefLapse)) {
     std::atomic_ref(state_->mark) = (mark() & ~kFenceGeneration) | ((mark() + 1) & kFenceGeneration);
+  }
   std::atomic_ref(state_->deadline) = deadline.time_since_epoch().count();
   return reopens;
 }

@@ -19,7 +19,7 @@ Hook::~Hook() {
 
 Instant Hook::CatchUp() {
   Instant next = kNever;
-  for (const Side side : {Side::kA, Side::kB}) {
+  for (const Side side : kSides) {
     const bool take = fence_.IsClaimed(side);
     std::optional<bool>& told = told_[Index(side)];
     if (told == take || config_.service[Index(side)].empty()) continue;

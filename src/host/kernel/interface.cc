@@ -86,7 +86,7 @@ absl::StatusOr<Interface> Interface::Open(const std::string& name) {
 
 int Interface::Request(Message& message, OnEntry on_entry) {
   const auto relay = [](const nlmsghdr* entry, void* data) {
-    (*static_cast<OnEntry*>(data))(entry);
+    if (const OnEntry& handle = *static_cast<OnEntry*>(data)) handle(entry);
     return MNL_CB_OK;
   };
 

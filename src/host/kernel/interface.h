@@ -36,8 +36,7 @@ class Interface {
 
   Interface(std::string name, int index, Socket socket);
   using OnEntry = std::function<void(const nlmsghdr*)>;
-  int Request(
-      Message& message, OnEntry on_entry = [](const nlmsghdr*) {});  // returns an errno
+  int Request(Message& message, OnEntry on_entry = nullptr);  // returns an errno
   void AwaitLocalRoute(const IpAddress& address);
 
   std::string name_;

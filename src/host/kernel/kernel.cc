@@ -51,7 +51,7 @@ class Managed : public Kernel {
   ~Managed() override {
     if (!poller_) return;
     poller_->Stop();
-    for (const Side side : {Side::kA, Side::kB}) fence_.Claim(side, false);
+    for (const Side side : kSides) fence_.Claim(side, false);
     for (AddressKeeper& keeper : keepers_) keeper.Remove().IgnoreError();  // the next start tries again
   }
 

@@ -36,8 +36,9 @@ DutyCycle::DutyCycle(int realtime_priority, Duration lease, EventLog& log)
       reckoned_at_(last_turn_),
       cpu_time_(ThreadCpuTime()) {
   prctl(PR_SET_TIMERSLACK, Duration(1us).count());
-  if (priority_ == 0 || (SetRealtimePriority(pthread_self(), priority_) && SetRealtimePriority(pthread_self(), 0)))
+  if (priority_ == 0 || (SetRealtimePriority(pthread_self(), priority_) && SetRealtimePriority(pthread_self(), 0))) {
     return;
+  }
   priority_ = 0;
   log_.Write(Severity::kWarning, "not_realtime",
              "Real-time scheduling is not permitted, so a busy neighbour could cause a needless takeover; grant "

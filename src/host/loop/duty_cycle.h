@@ -29,7 +29,7 @@ class DutyCycle {
   void EndTurn(Instant due, Instant woke);
 
   const Counters& counters() const { return counters_; }
-  bool realtime() const { return priority_ > 0; }  // whenever it needs to be
+  bool may_run_realtime() const { return priority_ > 0; }
 
  private:
   void NoteDelay(Duration overslept, Duration worked);

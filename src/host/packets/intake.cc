@@ -42,7 +42,8 @@ void Intake::WatchSocket() {
 void Intake::ReadSocket() {
   size_t total = 0, count = 0;
   do {
-    total += count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
+    count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
+    total += count;
   } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
   arrears_.Note(count < ReceiveSpace::kSlots);
   if (!helper_ || total < kLendAtPacketsPerTurn) return;

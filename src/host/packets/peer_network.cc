@@ -40,7 +40,7 @@ PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, Packet
 absl::Status PeerNetwork::Open(const Config& config) {
   const sctp::Config& sctp = config.node.sctp;
   absl::Status status;
-  for (const Side side : {Side::kA, Side::kB}) {
+  for (const Side side : kSides) {
     if (side != sctp.side && !config.node.pair.adoption) continue;
     for (const IpAddress& local : sctp.addresses[Index(side)]) {
       status.Update(Open(local, sctp::Transport::kUdp, config.ports.sctp_udp));

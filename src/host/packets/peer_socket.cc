@@ -74,8 +74,9 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
     if (status.ok()) status = socket.Bind(queue, udp_port);
   }
   if (status.ok()) status = socket.Sort();
-  if (status.ok() && transport == sctp::Transport::kIp && local.family() == Family::kIpv6)
+  if (status.ok() && transport == sctp::Transport::kIp && local.family() == Family::kIpv6) {
     status = socket.HeedPacketTooBig();
+  }
   if (!status.ok()) return status;
 
   // Transparent: a survivor sends from an adopted address in the very turn in which it asks for it.

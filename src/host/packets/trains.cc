@@ -38,8 +38,9 @@ Packets Marshal(const PacketList& list, bool sorted, std::span<OutgoingPacket, k
     const OutgoingPacket packet = list[count];
     if (packet.envelope.socket != list[0].envelope.socket) break;
     Place& place = places[count] = {AssociationOf(packet.content), 0, packet.content.size(), count};
-    for (size_t earlier = 0; earlier < count; ++earlier)
+    for (size_t earlier = 0; earlier < count; ++earlier) {
       place.round += places[earlier].association == place.association;
+    }
   }
   std::sort(places.begin(), places.begin() + (sorted ? count : 0), [](const Place& a, const Place& b) {
     return std::tie(a.round, b.size, a.index) < std::tie(b.round, a.size, b.index);
@@ -120,7 +121,8 @@ SendOutcome SendSome(PacketList& packets, bool in_trains, const std::function<bo
     size_t taken = HandToKernel(left, in_trains, too_late);
     if (taken == 0 && !std::exchange(in_trains, false)) {
       outcome.error = errno;
-      outcome.lost += taken = 1;
+      ++outcome.lost;
+      taken = 1;
     }
     left = left.subspan(taken);
   }

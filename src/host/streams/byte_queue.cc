@@ -7,8 +7,9 @@ namespace hitless::host {
 void ByteQueue::Push(ByteView bytes) {
   size_ += bytes.size();
   while (!bytes.empty()) {
-    if (blocks_.empty() || blocks_.back().size() == kBlockSize)
+    if (blocks_.empty() || blocks_.back().size() == kBlockSize) {
       blocks_.emplace_back(spares_.Take()).reserve(kBlockSize);
+    }
     const size_t taken = std::min(bytes.size(), kBlockSize - blocks_.back().size());
     Append(blocks_.back(), bytes.first(taken));
     bytes = bytes.subspan(taken);

@@ -78,9 +78,9 @@ absl::Status Doorkeeper::Start(const Config& config) {
       Listen(Party::kApplication, BindSocket({config.self().management, config.ports.application}, SOCK_STREAM)));
   if (!config.node.pair.single) {
     std::tie(to_mate_, from_mate_) = LinkContexts(config);
-    for (const pair::Network network : {pair::Network::kLink, pair::Network::kManagement}) {
-      own_addresses_[static_cast<size_t>(network)] = {config.self().On(network), 0};
-      mate_addresses_[static_cast<size_t>(network)] = {config.mate().On(network), config.ports.link};
+    for (const pair::Network network : pair::kNetworks) {
+      own_addresses_[Index(network)] = {config.self().On(network), 0};
+      mate_addresses_[Index(network)] = {config.mate().On(network), config.ports.link};
       status.Update(Listen(Party::kMate, BindSocket({config.self().On(network), config.ports.link}, SOCK_STREAM)));
     }
   }
@@ -152,16 +152,12 @@ void Doorkeeper::Accept(const Listener& listener) {
 }
 
 void Doorkeeper::Connect(ConnectionId id, pair::Network network) {
-  const SocketAddress& mate = mate_addresses_[static_cast<size_t>(network)];
-  absl::StatusOr<FileDescriptor> socket = BindSocket(own_addresses_[static_cast<size_t>(network)], SOCK_STREAM);
+  const SocketAddress& mate = mate_addresses_[Index(network)];
+  absl::StatusOr<FileDescriptor> socket = BindSocket(own_addresses_[Index(network)], SOCK_STREAM);
   if (socket.ok() && connect(socket->get(), mate.raw(), mate.size()) != 0 && errno != EINPROGRESS) {
     socket = SystemError("connect");
   }
-  if (!socket.ok()) {
-    log_.Write(Severity::kWarning, "link_not_opened",
-               fmt::format("No link to {}: {}.", mate.ToString(), std::string(socket.status().message())));
-    return handler_({.party = Party::kMate, .dialled = id});
-  }
+  if (!socket.ok()) return FailDial(id, mate, std::string(socket.status().message()));
   Handshake& handshake = Begin(Party::kMate, mate, *std::move(socket), to_mate_);
   handshake.dialled = id;
   handshake.deadline = Now() + kConnectTimeout;
@@ -204,11 +200,15 @@ void Doorkeeper::Advance(Handshakes::iterator handshake) {
   handler_(std::move(arrival));
 }
 
+void Doorkeeper::FailDial(ConnectionId id, const SocketAddress& mate, std::string_view why) {
+  log_.Write(Severity::kWarning, "link_not_opened", fmt::format("No link to {}: {}.", mate.ToString(), why));
+  handler_({.party = Party::kMate, .dialled = id});
+}
+
 void Doorkeeper::Fail(Handshakes::iterator handshake, std::string_view why) {
   const std::string remote = handshake->remote.ToString();
   if (handshake->dialled) {
-    log_.Write(Severity::kWarning, "link_not_opened", fmt::format("No link to {}: {}.", remote, why));
-    handler_({.party = Party::kMate, .dialled = handshake->dialled});
+    FailDial(*handshake->dialled, handshake->remote, why);
   } else if (handshake->party == Party::kMate) {
     log_.Write(Severity::kWarning, "link_refused",
                fmt::format("Refused a link from {}, which is not this pair's other node: {}.", remote, why));

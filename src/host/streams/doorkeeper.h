@@ -65,6 +65,7 @@ class Doorkeeper {
   Handshake& Begin(Party party, const SocketAddress& remote, FileDescriptor socket,
                    std::shared_ptr<const TlsContext> context);
   void Advance(Handshakes::iterator handshake);
+  void FailDial(ConnectionId id, const SocketAddress& mate, std::string_view why);
   void Fail(Handshakes::iterator handshake, std::string_view why);
 
   EventLog& log_;

@@ -40,10 +40,10 @@ void Gateway::Withdraw(Instant now) {
   for (auto& [id, pipe] : pipes) pipe.gated.clear();
 }
 
-ConnectionId Gateway::Accept(Instant now, std::string authenticated) {
+ConnectionId Gateway::Accept(std::string authenticated) {
   last_connection_ = last_connection_.next();
   pipes[last_connection_] = {};
-  server.OnOpened(now, last_connection_, std::move(authenticated));
+  server.OnOpened(last_connection_, std::move(authenticated));
   return last_connection_;
 }
 

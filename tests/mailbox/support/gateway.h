@@ -37,7 +37,7 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   // Not Replica::Close: the engine would go on referring to the association.
   void End(AssociationId id) { engine_->Abort(id); }
 
-  ConnectionId Accept(Instant now, std::string authenticated = "");
+  ConnectionId Accept(std::string authenticated = "");
   // Ends a turn. Unless `gate_shut`, the follower has its facts at once and its output leaves.
   void Turn(Instant now);
 

@@ -147,7 +147,7 @@ void Gateway::AskForSwitchover() {
 void Gateway::AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name) {
   const ConnectionId id = last_connection_ = last_connection_.next();
   Adopt(id, std::move(end), Source::kApplications);
-  Post(Source::kApplications, [this, id, name] { node_->OnApplicationOpened(machine_.now(), id, name); });
+  Post(Source::kApplications, [this, id, name] { node_->OnApplicationOpened(id, name); });
 }
 
 void Gateway::ResetConnections(Wire wire) {
@@ -172,7 +172,7 @@ void Gateway::PostClosed(ConnectionId id, Source source) {
   Post(source, [this, id, source] {
     streams_.erase(id);
     if (!closed_.insert(id).second) return;
-    source == Source::kLink ? node_->OnLinkClosed(machine_.now(), id) : node_->OnApplicationClosed(machine_.now(), id);
+    source == Source::kLink ? node_->OnLinkClosed(machine_.now(), id) : node_->OnApplicationClosed(id);
   });
 }
 

@@ -33,8 +33,7 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   Keep(datagram);
   if (context_.config.pair.shadowing || !linked()) return;  // With shadowing, the primary has heard it too.
 
-  // An answer says that this address works. While the link may not, that would draw the peer away from the primary's.
-  const bool may_speak = context_.membership.fence() > context_.watch.now() && !context_.mate.stance().log_is_late;
+  const bool may_speak = context_.membership.fence() > context_.watch.now();
   const auto answer = may_speak ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
   if (answer) {
     context_.environment.SendPacket(*answer);

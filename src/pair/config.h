@@ -18,7 +18,7 @@ struct Config {
   Duration heartbeat_interval = 4ms;
   Duration suspect_after = 20ms;  // of silence; also the length of a lease
   Duration patience = 250ms;      // at most, for a loop or a log that is late, or a network that is known to stall
-  Duration slow_standby = 150ms;  // of a silent link; a log that is merely late gets `patience` on top
+  Duration slow_standby = 150ms;  // of a silent link; for a log that is merely late, see lateness.h
   Duration arbiter_poll = 1s;
   Duration arbiter_timeout = 250ms;
   Duration afresh_after = 15s;  // of silence from the only node with state

@@ -44,14 +44,13 @@ struct Stance {
   bool hears_segment = false;
   uint32_t probe_answers = 0;  // HEARTBEAT ACKs that have reached the standby
   Duration allowance{};        // so that what the pair has learnt of its network outlives either process
-  bool log_is_late = false;    // from a primary: its standby is half way to counting as slow
 
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
     // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
           self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance, Appended(self.log_is_late));
+          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance);
   }
 };
 

@@ -302,8 +302,7 @@ Stance Membership::stance() const {
           .arbiter_strayed = context_.arbiter.stray().has_value(),
           .promise = promise_,
           .stuck = primary_ && primary_->stuck(),
-          .speaks = fence() > context_.watch.now(),
-          .log_is_late = primary_ && primary_->log_is_late()};
+          .speaks = fence() > context_.watch.now()};
 }
 
 Instant Membership::deadline() const {

@@ -81,9 +81,7 @@ bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
 
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
 void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follower) {
-  mate_delay_ = follower ? follower->delay : 0s;
-  mate_drags_ =
-      mate_drag_.Note(context_.watch.awake(), mate_delay_ > context_.config.slow_standby, 2 * longest_delay());
+  too_late_ = lateness_.IsTooMuch(context_.watch.awake(), follower ? follower->delay : 0s);
   const Trouble trouble = FindTrouble(follower);
   if (record().standby && !admitted_) {
     admitted_ = true;
@@ -116,10 +114,7 @@ PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProg
   // counts towards that: peers that give up our address meanwhile would find the mate's dead too.
   const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.allowance(), 0s);
   if (!follower || context_.watch.AwakeSince(link_worked_at_) > grace) return Trouble::kNoLink;
-  // A link that carries heartbeats has time for a timeout of TCP's, and for the backlog after it.
-  if (follower->delay > longest_delay() || mate_drags_) {
-    return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
-  }
+  if (too_late_) return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
   return Trouble::kNone;
 }
 
@@ -142,7 +137,7 @@ const char* PrimaryRules::Describe(Trouble trouble) {
 void PrimaryRules::Dismiss(Incarnation follower) {
   dismissed_ = follower;
   gating_.reset();
-  admitted_ = mate_drags_ = false;
+  admitted_ = too_late_ = false;
   trouble_ = last_trouble_ = Trouble::kNone;
 }
 

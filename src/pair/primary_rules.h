@@ -4,6 +4,7 @@
 
 #include "pair/context.h"
 #include "pair/drag.h"
+#include "pair/lateness.h"
 #include "pair/progress.h"
 
 namespace hitless::pair {
@@ -32,7 +33,6 @@ class PrimaryRules {
 
   // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
-  bool log_is_late() const { return gating_ && mate_delay_ > context_.config.slow_standby / 2; }
   // The arbiter has strayed, and this node can never show that it is still the primary.
   bool cannot_restore() const;
   // Why a failure of this machine would be noticed; nothing if it would not.
@@ -46,7 +46,6 @@ class PrimaryRules {
   bool IsHopeless(const FollowerProgress& candidate) const;
   void WatchGatingMate(const std::optional<FollowerProgress>& follower);
   Trouble FindTrouble(const std::optional<FollowerProgress>& follower) const;
-  Duration longest_delay() const { return context_.config.slow_standby + context_.config.patience; }
   void Dismiss(Incarnation follower);
   void LengthenReadmissionWait();
   void WatchJournal(const std::optional<JournalProgress>& journal);
@@ -74,9 +73,8 @@ class PrimaryRules {
   bool admitted_ = false;  // the record has been seen to name gating_
   bool linked_ = false;
   Instant link_worked_at_ = context_.watch.awake();
-  Duration mate_delay_{};
-  Drag mate_drag_{context_.watch.awake()};
-  bool mate_drags_ = false;
+  Lateness lateness_{context_.config, context_.watch.awake()};
+  bool too_late_ = false;
   Trouble trouble_ = Trouble::kNone;
   Trouble last_trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it

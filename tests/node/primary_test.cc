@@ -82,7 +82,7 @@ TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
 TEST(Primary, NeverAdmitsAMateOfAVersionWithoutProbation) {
   fuzz::SmallPair pair;
   pair.on_heartbeat = [](Bytes& bytes) {  // Such a version's heartbeats end before the allowance.
-    bytes.resize(bytes.size() - sizeof(pair::Stance::allowance) - sizeof(pair::Stance::log_is_late));
+    bytes.resize(bytes.size() - sizeof(pair::Stance::allowance));
     const uint32_t length = bytes.size() - sizeof length;
     std::memcpy(bytes.data(), &length, sizeof length);
   };

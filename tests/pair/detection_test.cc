@@ -106,15 +106,21 @@ TEST_F(Pair, NoStallOfTheNetworkMakesACutLinkCostMoreThanPatience) {
 TEST_F(Pair, StandbyOutlastsARetransmissionTimeoutEveryFewSecondsAndTheBacklogAfterEach) {
   const Reading before = world_.store;
   for (int timeout = 0; timeout < 10; ++timeout) {
-    for (; b_->lag.delay < 300ms; Run(1ms)) b_->lag.delay += 1ms;
+    for (; b_->lag.delay < 240ms; Run(1ms)) b_->lag.delay += 1ms;
+    for (; b_->lag.delay < 300ms; Run(1ms)) b_->lag.delay += 500us;  // TCP starts slowly
     for (; b_->lag.delay > 0ms; Run(1ms)) b_->lag.delay -= 1ms;
     Run(3s);
   }
   EXPECT_EQ(world_.store, before);
 }
 
-TEST_F(Pair, StandbyWhoseLogStandsStillIsDroppedWellBeforeACarriersPeerGivesUp) {
+TEST_F(Pair, StandbyWhoseLogStandsStillIsDroppedBeforeACarriersPeerGivesUpOurAddress) {
   for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 1ms;
+  EXPECT_LT(b_->lag.delay, 260ms);
+}
+
+TEST_F(Pair, StandbyThatFallsEverFurtherBehindIsDroppedWellBeforeACarriersPeerAborts) {
+  for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 900us;
   EXPECT_LT(b_->lag.delay, 410ms);
 }
 

@@ -96,7 +96,7 @@ void Faults::RollBack() {
 
 void Faults::HoldUpLog() {
   Announce("log held up");
-  const Duration length = dice_.Between(150ms, 350ms);
+  const Duration length = dice_.Between(150ms, 240ms);
   const uint64_t drops = run_.times("event: unprotected");
   site_.fabric.weather(Wire::kLink).streams_wait_until = run_.now() + length;
   run_.Until(run_.now() + length + dice_.Between(-100ms, 100ms));

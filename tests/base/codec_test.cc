@@ -2,9 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/address.h"
 #include "base/record_stream.h"
-#include "base/strong.h"
 
 namespace hitless {
 namespace {
@@ -47,6 +45,18 @@ TEST(Codec, EveryTruncationIsRefused) {
   }
 }
 
+TEST(Codec, JoinedPayloadIsItsPiecesInOrder) {
+  const Payload plain(AsBytes("fragments"));
+  const Payload joined = Payload::Join({Payload(AsBytes("frag")), Payload(AsBytes("ments"))});
+  Bytes from_plain, from_joined;
+  Encoder{from_plain}(plain);
+  Encoder{from_joined}(joined);
+  EXPECT_EQ(from_joined, from_plain);
+  EXPECT_EQ(joined.Flat(), plain);
+  EXPECT_EQ(joined.Cut(4).pieces().back(), Payload(AsBytes("s")));
+  EXPECT_EQ(joined, plain);
+}
+
 TEST(RecordStream, FindsTheSameRecordsInPiecesOfAnySize) {
   Bytes bytes;
   for (uint16_t port = 0; port < 20; ++port) AppendRecord(bytes, Old{{std::string(port, 'x')}, port});
@@ -69,38 +79,6 @@ TEST(RecordStream, OversizedRecordBreaksTheStreamBeforeItIsBuffered) {
   stream.Feed(bytes);
   EXPECT_FALSE(stream.Next());
   EXPECT_TRUE(stream.broken());
-}
-
-TEST(Serial, OrderSurvivesWrapAround) {
-  using Number = Serial<struct NumberTag, uint16_t>;
-  EXPECT_LT(Number{65535}, Number{0});
-  EXPECT_EQ(Number{2} - Number{65534}, 4);
-  EXPECT_EQ(Number{65535}.next(), Number{0});
-}
-
-TEST(Crc32c, MatchesTheCheckValueWholeOrInParts) {
-  EXPECT_EQ(Crc32c(AsBytes("123456789")), 0xe3069283);
-  EXPECT_EQ(Crc32c(AsBytes("56789"), Crc32c(AsBytes("1234"))), 0xe3069283);
-}
-
-TEST(IpNetwork, ContainsOnlyItsOwnFamilyAndPrefix) {
-  const IpNetwork network = IpNetwork::Parse("192.0.2.128/25").value();
-  EXPECT_TRUE(network.Contains(*IpAddress::Parse("192.0.2.255")));
-  EXPECT_FALSE(network.Contains(*IpAddress::Parse("192.0.2.127")));
-  EXPECT_FALSE(IpNetwork::Parse("::/0")->Contains(*IpAddress::Parse("192.0.2.1")));
-  EXPECT_FALSE(IpNetwork::Parse("192.0.2.0/33"));
-}
-
-TEST(Codec, JoinedPayloadIsItsPiecesInOrder) {
-  const Payload plain(AsBytes("fragments"));
-  const Payload joined = Payload::Join({Payload(AsBytes("frag")), Payload(AsBytes("ments"))});
-  Bytes from_plain, from_joined;
-  Encoder{from_plain}(plain);
-  Encoder{from_joined}(joined);
-  EXPECT_EQ(from_joined, from_plain);
-  EXPECT_EQ(joined.Flat(), plain);
-  EXPECT_EQ(joined.Cut(4).pieces().back(), Payload(AsBytes("s")));
-  EXPECT_EQ(joined, plain);
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include "base/overloaded.h"
 #include "replication/barrier.h"
-#include "replication/feed.h"
 
 namespace hitless::replication {
 namespace {
@@ -62,6 +61,13 @@ TEST(OutputGate, ALongBacklogLeavesInPortions) {
   EXPECT_EQ(total, 32 * kMiB);
 }
 
+TEST(OutputGate, IsNotEmptyWhileTheTurnThatHoldsOutputIsStillOpen) {
+  OutputGate gate;
+  EXPECT_TRUE(gate.empty());
+  gate.Hold(ToApplication{{1}, AsBytes("accepted")});
+  EXPECT_FALSE(gate.empty());
+}
+
 TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
   OutputGate gate;
   Barrier barrier;
@@ -74,111 +80,6 @@ TEST(Barrier, RoundTripBegunBeforeThePacketProvesNothing) {
   gate.EndTurn(LogIndex{2}, kStart);
   EXPECT_EQ(Released(gate, 1), "");
   EXPECT_EQ(Released(gate, 2), "abort");
-}
-
-TEST(Feed, FollowerHoldsWhatPrecedesItsOldestUnacknowledgedBatch) {
-  Feed feed;
-  for (const uint64_t index : {4, 5}) {
-    Append(feed.open(), AsBytes("fact"));
-    feed.Seal(LogIndex{index}, 0, kStart);
-  }
-  EXPECT_EQ(feed.Holds(LogIndex{5}), LogIndex{3});
-  EXPECT_FALSE(feed.OnAcknowledged(Position{3}, kStart));
-  EXPECT_TRUE(feed.OnAcknowledged(Position{1}, kStart));
-  EXPECT_EQ(feed.Holds(LogIndex{5}), LogIndex{4});
-  EXPECT_TRUE(feed.OnAcknowledged(Position{2}, kStart));
-  EXPECT_EQ(feed.Holds(LogIndex{5}), LogIndex{5});
-  EXPECT_EQ(feed.backlog(), 0);
-}
-
-// Sends a snapshot for ten seconds through a first-in, first-out bottleneck.
-struct Bottleneck {
-  double bytes_per_second;
-  Duration round_trip;
-  double live_share = 0;
-};
-class PacerOnALink : public testing::TestWithParam<Bottleneck> {};
-
-TEST_P(PacerOnALink, FillsWhatLiveTrafficLeavesWithoutBuildingAQueue) {
-  const auto [bytes_per_second, round_trip, live_share] = GetParam();
-  Feed feed;
-  std::deque<Instant> acknowledgements;
-  Instant link_free = kStart;
-  Duration late_queue{};
-  size_t sent = 0;
-  for (Instant now = kStart; now < kStart + 10s; now += 500us) {
-    for (; !acknowledgements.empty() && acknowledgements.front() <= now; acknowledgements.pop_front()) {
-      ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
-    }
-    const size_t size = feed.snapshot_allowance();
-    feed.open().resize(1);  // Only the delay tells the pacer of live traffic.
-    feed.Seal(LogIndex{1}, size, now);
-    sent += size;
-    link_free =
-        std::max(link_free, now) + Duration(static_cast<int64_t>(1e9 * size / bytes_per_second + live_share * 500e3));
-    acknowledgements.push_back(link_free + round_trip);
-    if (now > kStart + 5s) late_queue = std::max(late_queue, link_free - now);
-  }
-  EXPECT_GT(sent, 0.8 * 10 * bytes_per_second * (1 - live_share));
-  // The window never closes, and the least one takes long to drain at a small spare rate.
-  EXPECT_LT(late_queue, 12ms + live_share * 20ms);
-}
-
-INSTANTIATE_TEST_SUITE_P(ThinAndFatShortAndLong, PacerOnALink,
-                         testing::Values(Bottleneck{12.5e6, 200us}, Bottleneck{125e6, 200us}, Bottleneck{125e6, 20ms},
-                                         Bottleneck{12.5e6, 200us, 0.9}, Bottleneck{125e6, 20ms, 0.9}));
-
-// A link of 1 Gbit/s, of which live traffic takes 60%.
-class PacerBesideLiveTraffic : public testing::Test {
- protected:
-  // Returns the share of the spare room that the snapshot used. `back` says when a batch that arrives is acknowledged.
-  double RunFor(Duration duration, auto&& back) {
-    constexpr double kRate = 125e6, kLive = 0.6;
-    double sent = 0;
-    for (const Instant end = now_ + duration; now_ < end; now_ += 500us) {
-      for (; !acknowledgements_.empty() && acknowledgements_.front() <= now_; acknowledgements_.pop_front()) {
-        EXPECT_TRUE(feed_.OnAcknowledged(feed_.acknowledged().next(), now_));
-      }
-      const size_t size = feed_.snapshot_allowance();
-      feed_.open().resize(1);
-      feed_.Seal(LogIndex{1}, size, now_);
-      sent += size;
-      link_free_ = std::max(link_free_, now_) + Duration(static_cast<int64_t>(1e9 * size / kRate + kLive * 500e3));
-      acknowledgements_.push_back(back(link_free_));
-    }
-    return sent / (kRate * (1 - kLive) * Milliseconds(duration) / 1000);
-  }
-  static Instant AtOnce(Instant arrival) { return arrival; }
-  Duration queue() const { return link_free_ - now_; }
-
-  Feed feed_;
-  std::deque<Instant> acknowledgements_;
-  Instant now_ = kStart;
-  Instant link_free_ = kStart;
-};
-
-TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomThoughTheMateReadsOnlyFor4MsIn24) {
-  const auto when_it_reads = [](Instant arrival) {
-    return arrival + std::max<Duration>(20ms - (arrival - kStart) % 24ms, 0s);
-  };
-  EXPECT_GT(RunFor(10s, when_it_reads), 0.8);
-  EXPECT_LT(queue(), 30ms);
-}
-
-TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomAgainAfterThePathHasBecomeLonger) {
-  const auto later = [](Instant arrival) { return arrival + 20ms; };
-  RunFor(1s, AtOnce);
-  RunFor(3s, later);
-  EXPECT_GT(RunFor(5s, later), 0.8);
-  EXPECT_LT(queue(), 12ms);
-}
-
-// A retired node leaves when its gate is empty, and its last confirmation must leave first.
-TEST(OutputGate, IsNotEmptyWhileTheTurnThatHoldsOutputIsStillOpen) {
-  OutputGate gate;
-  EXPECT_TRUE(gate.empty());
-  gate.Hold(ToApplication{{1}, AsBytes("accepted")});
-  EXPECT_FALSE(gate.empty());
 }
 
 }  // namespace

@@ -108,8 +108,7 @@ void Receiver::WriteSack(Bundler& bundler) {
 // It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.
 bool Receiver::IsSackRoutine() const {
   return !peer_waits_ && bytes_since_sack_ > 0 && bytes_since_sack_ < tcb_.max_fragment_size() &&
-         tcb_.inbound.received.ranges().empty() && !window_.narrow() &&
-         tcb_.state == State::kEstablished;
+         tcb_.inbound.received.ranges().empty() && !window_.narrow() && tcb_.state == State::kEstablished;
 }
 
 }  // namespace hitless::sctp

@@ -93,6 +93,7 @@ std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
   std::partial_sort_copy(touches_.begin(), touches_.end(), latest.begin(), latest.end(),
                          [](auto a, auto b) { return std::tie(b.count, a.id) < std::tie(a.count, b.id); });
   std::vector<AssociationId> ids;
+  ids.reserve(latest.size());
   for (const LastTouch& touch : latest) ids.push_back(touch.id);
   return ids;
 }

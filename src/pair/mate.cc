@@ -22,11 +22,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
   if (heartbeat.sent.process != latest_.sent.process) {
     // It is, or may be, a straggler from before a restart.
     if (alive() && (!answers_us || heartbeat.sent.process == former_process_)) return true;
-    former_process_ = latest_.sent.process;
-    latest_ = {};
-    sequences_ = {};
-    heard_at_ = repeated_at_ = {kLongAgo, kLongAgo};
-    allowance_.ForgetStamps();
+    ForgetProcess();
   }
 
   const auto index = Index(network);
@@ -38,7 +34,21 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
   if (heartbeat.sequence <= latest_.sequence) return true;
   latest_ = heartbeat;
   latest_arrived_at_ = watch_.now();
-  if (!answers_us) return true;
+  if (answers_us) Believe(heartbeat);
+  return true;
+}
+
+void Mate::ForgetProcess() {
+  former_process_ = latest_.sent.process;
+  latest_ = {};
+  sequences_ = {};
+  heard_at_ = repeated_at_ = {kLongAgo, kLongAgo};
+  allowance_.ForgetStamps();
+}
+
+// It is the latest, and a sign of life.
+void Mate::Believe(const Heartbeat& heartbeat) {
+  const Stance& said = heartbeat.stance;
   hung_up_ = false;
   allowance_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
   allowance_.RaiseTo(watch_.now(), said.allowance);
@@ -46,7 +56,6 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
     lease_held_ = {said.member.incarnation, said.reading.record->epoch, heartbeat.echo.at,
                    heartbeat.echo.at + said.lease};
   }
-  return true;
 }
 
 // Only a heartbeat that echoes a recent one of ours is a sign of life. Any other may be a recording.

@@ -56,6 +56,8 @@ class Mate {
  private:
   Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[Index(network)]); }
   Duration UntilSilent(Network network) const;
+  void ForgetProcess();
+  void Believe(const Heartbeat& heartbeat);
   bool AnswersUs(const Heartbeat& heartbeat) const;
 
   const Config& config_;

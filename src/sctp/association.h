@@ -54,12 +54,15 @@ class Association {
   };
 
   // association_input.cc
+  bool MayRead(wire::ChunkType type, Reading& reading);
   Outcome OnChunk(const wire::Chunk& chunk, Reading& reading);
   Outcome OnData(const wire::Chunk& chunk, Reading& reading);
   Outcome OnSack(const wire::Chunk& chunk, Reading& reading);
   Outcome OnShutdown(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnShutdownAck(Reading& reading);
   Outcome OnAsconf(const wire::Chunk& chunk, Reading& reading);
   void OnHeartbeat(const wire::Chunk& chunk, Reading& reading);
+  void OnHeartbeatAck(const wire::Chunk& chunk);
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);

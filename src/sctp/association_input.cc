@@ -22,19 +22,23 @@ Outcome Association::OnPacket(const Incoming& incoming) {
   return std::nullopt;
 }
 
-Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
+// A chunk that may not be read ends the reading of its packet.
+bool Association::MayRead(ChunkType type, Reading& reading) {
+  // A packet has room for 16,000, and each may draw an answer or change the addresses.
+  constexpr uint8_t kMaxControlChunksPerPacket = 32;
   // Only an ASCONF may come from a new address, in order to add it (RFC 5061, 5.2).
-  if (!reading.from_known_address && chunk.type() != ChunkType::kAuth && chunk.type() != ChunkType::kAsconf) {
+  if (!reading.from_known_address && type != ChunkType::kAuth && type != ChunkType::kAsconf) {
     ++context_.counters.wrong_tags;
     context_.Complain("wrong_tag", "a packet for an association that it is no part of", reading.incoming.route);
     reading.stopped = true;
-    return std::nullopt;
+  } else if (type != ChunkType::kData && ++reading.control_chunks > kMaxControlChunksPerPacket) {
+    DropMalformed(reading);
   }
-  // A packet has room for 16,000, and each may draw an answer or change the addresses.
-  constexpr uint8_t kMaxControlChunksPerPacket = 32;
-  if (chunk.type() != ChunkType::kData && ++reading.control_chunks > kMaxControlChunksPerPacket) {
-    return DropMalformed(reading);
-  }
+  return !reading.stopped;
+}
+
+Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
+  if (!MayRead(chunk.type(), reading)) return std::nullopt;
   const bool reflected = chunk.tag_reflected();  // Then our own tag is wrong (RFC 9260, 8.5.1).
   switch (chunk.type()) {
     case ChunkType::kData:
@@ -45,19 +49,14 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
       OnHeartbeat(chunk, reading);
       break;
     case ChunkType::kHeartbeatAck:
-      if (const auto sent_at = heartbeats_.OnAck(chunk); sent_at && probation_) {
-        probation_->OnHeartbeatAck(*sent_at, context_.now);
-      }
+      OnHeartbeatAck(chunk);
       break;
     case ChunkType::kAbort:
       return reflected ? Outcome() : Ending{CloseReason::kPeerAborted, "the peer aborted it"};
     case ChunkType::kShutdown:
       return OnShutdown(chunk, reading);
     case ChunkType::kShutdownAck:
-      if (tcb_.probation != Probation{} && tcb_.state < State::kShutdownSent) {
-        context_.Condemn(tcb_, "answers a SHUTDOWN that we do not remember");
-      }
-      return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);
+      return OnShutdownAck(reading);
     case ChunkType::kShutdownComplete:
       return reflected ? Outcome() : closer_.OnShutdownComplete();
     case ChunkType::kError:
@@ -118,6 +117,13 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
   return sender_.OnCumulativeAck(shutdown->cumulative);
 }
 
+Outcome Association::OnShutdownAck(Reading& reading) {
+  if (tcb_.probation != Probation{} && tcb_.state < State::kShutdownSent) {
+    context_.Condemn(tcb_, "answers a SHUTDOWN that we do not remember");
+  }
+  return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);
+}
+
 // The answer leaves from the address that was probed, which is the one that the peer wants to know about.
 void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   if (!wire::Parameters::Parse(chunk.value())) {
@@ -126,6 +132,11 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   }
   reading.replies.AddChunk(reading.incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   sender_.OnPeerHeartbeat();
+}
+
+void Association::OnHeartbeatAck(const wire::Chunk& chunk) {
+  const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk);
+  if (sent_at && probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
 }
 
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {

@@ -28,6 +28,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
+- [etcd-on-two-cores](etcd-on-two-cores.md): the same on a small etcd, whose load turned out not to be the limit.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.

@@ -78,7 +78,7 @@ On 28eef34, with all four mends, eight runs in a row. Each carried 120,151 messa
 | 2 | lost | 159: 916, 1,191 | 1,015 | **failed** the 1 s limit in 11 pairs |
 
 Where fewer than 300 took over, the other pairs had their primary in the second site, and had to drop a standby instead.
-The earlier round's etcd had two cores; we moved to eight after the failures below, and advise that.
+The earlier round's etcd had two cores; we moved to eight after the failures below. [Later](etcd-on-two-cores.md), two were enough.
 
 ### On the way there
 
@@ -114,7 +114,7 @@ In order. Nothing was lost or restarted unless it says so.
   peers' machine, and the capture has nothing from the one to the other.
 - The drill watched etcd through any member. If that was the lost one, it learnt of the takeovers seconds late and blamed the
   new primaries for speaking. Each machine now watches its own member.
-- **Two cores are too few for etcd.** 600 gateways keep them a third to half busy at rest, and the swaps saturate them.
+- **Two cores seemed too few for etcd.** 600 gateways keep them a third to half busy at rest, and the swaps saturate them.
 - **A fleet over sites should keep a long suspicion.** A site does not fail in one instant. In the last run, 23 doomed
   primaries lost their standbys more than 100 ms before they lost etcd. They dropped them, rightly, and then died with the only
   copy. No detector can help that: `suspect_after_ms` must exceed the time over which a site goes dark. The default

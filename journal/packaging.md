@@ -81,7 +81,7 @@ bcrypt, and a whole fleet would ask for one in the middle of an election.
 A rule that names a metric which no longer exists is silent, and so are its unit tests if their series are written by hand.
 Ours start a real pair and take its scrape as the healthy state. Each test changes a few of those series, and promtool must then
 see that alert fire and no other. Every query of the dashboard must find something in the same scrape. Debian has no Grafana, so
-the dashboard's queries are tested and its looks are not.
+the dashboard's queries, the labels in its legends and its grid are tested, and its looks are not.
 
 In a real drill under Debian's Prometheus (`tests/monitoring/watch_alerts.py`), eight of the nineteen alerts fired:
 

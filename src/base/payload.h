@@ -54,7 +54,13 @@ class Payload {
     if (joined()) return static_cast<const JoinedBlock*>(block_)->pieces;
     return {this, block_ ? 1u : 0u};
   }
+  // These ask the cache for its size and count, and for as many of its bytes as most messages have.
   void Prefetch() const { __builtin_prefetch(block_); }
+  void PrefetchBytes() const {
+    for (size_t line = 0; line < 5; ++line) {
+      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(block_) + line * kCacheLine));
+    }
+  }
 
   friend bool operator==(const Payload& a, const Payload& b);
 

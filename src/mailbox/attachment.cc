@@ -6,6 +6,7 @@
 namespace hitless::mailbox {
 namespace {
 
+constexpr size_t kPrefetchAhead = 4;
 constexpr size_t kRollCallStep = 1024;
 constexpr size_t kOutputPerTurn = kMiB;
 constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it is in the cache
@@ -128,6 +129,7 @@ bool Attachment::Deliver() {
     for (output_.clear(); CanDeliver() && output_.size() < kOutputAtOnce; ++counters_.deliveries) {
       const size_t start = output_.size();
       delivered_ = delivered_.next();
+      if (delivered_ + kPrefetchAhead <= deliverable_) mailbox_.at(delivered_ + kPrefetchAhead).PrefetchBytes();
       mailbox_.at(delivered_).Visit([&]<typename Content>(const Content& content) {
         AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
       });

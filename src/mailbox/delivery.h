@@ -63,6 +63,7 @@ class Delivery {
   }
 
   bool is_notice() const { return notice_ != nullptr; }
+  void PrefetchBytes() const { received_.message.payload.PrefetchBytes(); }
   void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
 
   friend bool operator==(const Delivery& a, const Delivery& b) {

@@ -63,6 +63,10 @@ void Roster::ExpectQueued() const {
   absl::InlinedVector<AssociationId, kLookAhead> ids;
   for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) ids.push_back(queue_[i].id);
   Expect(ids);
+  for (const AssociationId id : ids) {
+    const Entry* const entry = entries_.Find(id);
+    if (entry) entry->association.sender().ExpectUnsent();
+  }
 }
 
 void Roster::Enqueue(Entry& entry, Instant since) {

@@ -25,6 +25,10 @@ class Sender {
   bool Flush(Bundler& bundler);
   Instant deadline() const;
   bool has_unsent() const { return outstanding_.horizon() != tcb_.outbound.position().next; }
+  void ExpectUnsent() const {
+    if (const QueuedSend* next = tcb_.outbound.SendAt(outstanding_.horizon()))
+      next->send.message.payload.PrefetchBytes();
+  }
   const Outstanding& outstanding() const { return outstanding_; }
 
   // Sends the successor's probe again, if no SACK has come.

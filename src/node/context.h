@@ -12,7 +12,7 @@ namespace hitless::node {
 struct Overload {
   bool lagging = false;     // Theirs lie unread, or ours unsent. So their silence means nothing.
   bool backlogged = false;  // So many wait to be sent that the engine should make no more than it must.
-  Duration behind{};        // for which input has come faster than it is taken
+  Duration behind{};        // How long input waits to be taken.
 };
 
 // The parts of a node that last as long as its process, whatever its role.

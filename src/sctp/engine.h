@@ -39,7 +39,7 @@ class Engine {
   void OnWindowOpened(AssociationId id);
 
   // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
-  // `behind` is how long input has been coming faster than it is taken. Output then lingers, to share packets.
+  // `behind` is how long input waits to be taken. Output may then linger for as long, to share packets.
   Instant Flush(Instant now, Duration behind = {});
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.

@@ -14,7 +14,7 @@ constexpr size_t kSendsReturnedPerTurn = 8192;
 
 // An overloaded engine makes fewer, fuller packets, which costs it and the peers less for each message. So the further
 // behind it falls, the faster it gets. The limit stays well under any peer's timeout.
-constexpr Duration kLingerIfBehind = 2ms;
+constexpr Duration kLingerIfBehind = 8ms;
 constexpr Duration kLongestLinger = 25ms;
 
 }  // namespace

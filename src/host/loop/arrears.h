@@ -1,20 +1,41 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
 
-#include "host/system/clock.h"
+#include "base/time.h"
 
 namespace hitless::host {
 
-// How long a source of input has gone without being read to its end.
+// How long input waits for the loop. It marks the end of the queue, and sees how long the loop takes to get there.
 class Arrears {
  public:
-  // After each helping.
-  void Note(bool read_to_end) { since_ = read_to_end ? kNever : std::min(since_, Now()); }
-  Duration age(Instant now) const { return now - std::min(since_, now); }
+  // After each helping, with how much was taken and how much is left, in any one unit.
+  void Note(Instant now, size_t taken, size_t left) {
+    if (left == 0) {
+      *this = {};
+    } else if (taken < before_mark_) {
+      before_mark_ -= taken;
+    } else {
+      last_wait_ = Since(marked_at_, now);
+      marked_at_ = now;
+      before_mark_ = left;
+      behind_since_ = std::min(behind_since_, now);
+    }
+  }
+
+  // More may wait out of sight, at a stream's sender. So a queue that never empties counts for more and more.
+  Duration wait(Instant now) const {
+    return std::max({last_wait_, Since(marked_at_, now), Since(behind_since_, now) / 10});
+  }
 
  private:
-  Instant since_ = kNever;
+  static Duration Since(Instant then, Instant now) { return now - std::min(then, now); }
+
+  Instant behind_since_ = kNever;
+  Instant marked_at_ = kNever;
+  size_t before_mark_ = 0;
+  Duration last_wait_{};
 };
 
 }  // namespace hitless::host

@@ -45,8 +45,9 @@ void Intake::ReadSocket() {
     count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
     total += count;
   } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
-  arrears_.Note(count < ReceiveSpace::kSlots);
+  arrears_.Note(Now(), total, count < ReceiveSpace::kSlots ? 0 : SIZE_MAX);  // A socket does not say how many.
   if (!helper_ || total < kLendAtPacketsPerTurn) return;
+  arrears_ = {};  // From here on it counts bundles.
   helper_read_at_ = Now();
   helper_->Push({});
   socket_watch_.reset();
@@ -56,6 +57,7 @@ void Intake::ReadBundles() {
   std::vector<Bytes> arrived;
   bundles_.Take(arrived);
   std::move(arrived.begin(), arrived.end(), std::back_inserter(taken_));
+  const size_t waiting = taken_.size();
   for (bool next_prefetched = false; !taken_.empty();) {
     const Bytes bundle = std::move(taken_.front());
     taken_.pop_front();
@@ -69,7 +71,7 @@ void Intake::ReadBundles() {
     unread_bytes_ -= bundle.capacity();
     if (!loop_.has_time(kPacketsPercent)) break;
   }
-  arrears_.Note(taken_.empty());
+  arrears_.Note(Now(), waiting - taken_.size(), taken_.size());
   if (!taken_.empty()) bundles_.Ring();
 }
 

@@ -98,7 +98,7 @@ bool PeerNetwork::Lags(Instant now) {
 
 Duration PeerNetwork::Behind(Instant now) const {
   Duration longest{};
-  for (const Intake& intake : intakes_) longest = std::max(longest, intake.arrears().age(now));
+  for (const Intake& intake : intakes_) longest = std::max(longest, intake.arrears().wait(now));
   return longest;
 }
 

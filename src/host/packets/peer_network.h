@@ -20,7 +20,7 @@ class PeerNetwork {
   void Send(const sctp::Datagram& datagram, uint32_t mark);
   // Whether packets are waiting in this process, either way, as when a helper thread gets no core. Call it every turn.
   bool Lags(Instant now);
-  // For how long the packets of established associations have come faster than the loop takes them.
+  // How long the packets of established associations wait for the loop.
   Duration Behind(Instant now) const;
   // Whether a helper has done nothing at all for some peer, or some socket, for a fifth of a second or more.
   bool Hangs(Instant now);

@@ -98,7 +98,7 @@ bool Connections::WriterHangs(Instant now) {
 Duration Connections::Behind(Party party, Instant now) const {
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
-    if (connection.party == party) longest = std::max(longest, connection.arrears.age(now));
+    if (connection.party == party) longest = std::max(longest, connection.arrears.wait(now));
   }
   return longest;
 }
@@ -123,15 +123,20 @@ void Connections::Adopt(Doorkeeper::Arrival arrival) {
 }
 
 void Connections::OnReady(ConnectionId id) {
-  while (Connection* connection = FindOpen(id)) {
-    const ByteView bytes = connection->stream->Read(*scratch_);
+  for (size_t taken = 0; Connection* connection = FindOpen(id);) {
+    Stream& stream = *connection->stream;
+    const ByteView bytes = stream.Read(*scratch_);
+    taken += bytes.size();
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
-    if (connection->stream->ended()) return Drop(id);
-    connection->arrears.Note(connection->stream->drained());
-    if (connection->party == Party::kApplication && applications_yield_) return;
-    const int share = connection->party == Party::kMate ? kLinkPercent : kApplicationPercent;
-    if (connection->stream->drained() || !loop_.has_time(share)) return;
+    if (stream.ended()) return Drop(id);
+    if (stream.drained() || !MayReadOn(connection->party))
+      return connection->arrears.Note(Now(), taken, stream.Unread());
   }
+}
+
+bool Connections::MayReadOn(Party party) const {
+  if (party == Party::kMate) return loop_.has_time(kLinkPercent);
+  return !applications_yield_ && loop_.has_time(kApplicationPercent);
 }
 
 void Connections::Drop(ConnectionId id) {

@@ -35,7 +35,7 @@ class Connections {
   void Flush(Party party);
   bool WriterHangs(Instant now);
 
-  // For how long that party's bytes have come faster than the loop takes them.
+  // How long that party's bytes wait for the loop.
   Duration Behind(Party party, Instant now) const;
   // Whether applications are read only a little in each turn.
   void set_applications_yield(bool yield) { applications_yield_ = yield; }
@@ -58,6 +58,7 @@ class Connections {
   void Write(Connection& connection);
   void Adopt(Doorkeeper::Arrival arrival);
   void OnReady(ConnectionId id);
+  bool MayReadOn(Party party) const;
   void Drop(ConnectionId id);
   Connection* FindOpen(ConnectionId id);
   void ListForFlush(ConnectionId id, Connection& connection);

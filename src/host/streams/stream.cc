@@ -1,5 +1,6 @@
 #include "host/streams/stream.h"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <mutex>
@@ -26,6 +27,11 @@ ByteView Stream::Read(Scratch& scratch) {
   const ByteView plain = tls_->Decrypt(received, scratch.plain_);
   ended_ = tls_->ended();
   return plain;
+}
+
+size_t Stream::Unread() const {
+  int unread = 0;
+  return drained_ || ioctl(socket_.get(), FIONREAD, &unread) != 0 ? 0 : static_cast<size_t>(unread);
 }
 
 void Stream::Send(ByteView bytes) {

@@ -28,6 +28,7 @@ class Stream {
   // Reads once. The result lies in `scratch`, and may be empty.
   ByteView Read(Scratch& scratch);
   bool drained() const { return drained_; }  // as of the last Read
+  size_t Unread() const;
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
 

@@ -23,7 +23,7 @@ packet of DATA, in order, with no I bit and a wide window.
 | trains, up to 8 ms | 25.6 | 2.29 |
 | trains, 4 ms, and a second sender only beyond 24 waiting peers, not 12 | 23.7 | 2.12 |
 
-We did not use SCTP's own delayed SACK. An association at the rated load has a message every 70 ms on average, so it would
+At first we did not use SCTP's own delayed SACK. An association at the rated load has a message every 70 ms on average, so it would
 have had to wait tens of milliseconds to save anything, and a peer resends after a failure only what is older than its
 estimate of the round trip. A peer has a message every 2 ms. The wait turned out to [help at a failover](peers-timers.md).
 
@@ -86,15 +86,51 @@ We had judged the idea by one workload, and its spikes were probably the collaps
 That run showed a starvation too. With the standby back on a full link, the packets that it relayed took each bit of room in the log as it
 opened, so the application was not read for seconds. Now the two take turns.
 
+## A second attempt at ten times
+
+The collapse that remained had [a cause and a cure](overload.md) of its own. These were for the p99 and the CPU.
+
+**BBR.** The machines' default congestion control cut the link's window to four segments for 200 ms, every 10 s or so. We had taken
+those spikes for the host's. It is [no longer used](detection.md).
+
+**SCTP's delayed SACK after all,** but only where it is harmless. A peer that sends 40 packets a second on an association has filled its
+congestion window long before any timeout, so it has nothing young to leave on a dead path. Those are also the only associations on which a short
+wait finds company. Alternately on one machine, with timers no longer cutting the gathering short:
+
+| rated load | packets sent, /s | CPU, µs | outbound p99, ms |
+| --- | --- | --- | --- |
+| no delay | 47,900 | 24.3, 23.8 | 2.19, 2.11 |
+| **10 ms, above 40 packets/s** | 39,200 | 21.5, 22.3 | 2.00, 2.04 |
+| 16 ms, above 25 packets/s | 37,500 | 22.3, 22.9 | 2.19, 2.37 |
+
+The worst stall at a power cut, on three 8-core machines with the same seeds for each version:
+
+| peers | every SACK at once | up to 5 ms in the host | and this delay |
+| --- | --- | --- | --- |
+| `tuned`, 7 to 9 runs | 701 to 735 | 699 to 731 | 686 to 734 |
+| `quick` and `asconf`, 6 runs | 2,052 to 2,099 | 2,059 to 2,106 | 2,066 to 2,107 |
+
+**Fewer cold lines.** Recency is a stamp and no longer a list, ids are looked up in a small array first, and the standby and the deliveries look
+ahead too. The list had been 2 to 4% of the loop's profile, and the lookups 2%. We could not measure the sum through the noise.
+
+**A pipeline instead of one loop.** With every write to the link and the application on threads of their own, the loop does little but run the state machine.
+
+| four cores, p99 in ms (inbound / outbound) | 300,000/s | 360,000/s | 400,000/s |
+| --- | --- | --- | --- |
+| the loop writes, unless it is 192 KB or more | 14 / 22, 11 / 12 | 19 / 32 | 22 / 36 |
+| the same, each thread pinned to a core | 12 / 16, 11 / 18 | 9 / 11 | |
+| the pipeline, pinned, its writers at real-time priority | 14 / 30, 10 / 17 | 18 / 72 | 12 / 15, and 12 / 22 with huge pages |
+| the pipeline, not pinned, on another machine | 33 / 37 | 20 / 22 | |
+
+The pipeline takes about a tenth off the loop, but it is six threads on four cores, and they queue behind one another: a sender waited for
+a core up to a third of the time. None of these reached 10 ms at 400,000/s, and the differences are hardly more than those between two runs of one
+setting. So we kept the first, which needs no cores of its own. To repeat the pipeline, lower `kWorthHandingOver` to 24 KB.
+
 ## What is left
 
-A collapse remains on a slow host, when the backlog of a takeover outlasts the peers' timeouts: `surge` has since stalled for 17 s.
-
-At 300,000/s the p50 is 3 to 4 ms and the p99 13 to 40. The loop is about 90% busy, so every hiccup of the host takes several times
-its length to work off. The first tenth of a second of load is one such, with waits of 40 to 90 ms, whose cause we did not find:
-huge pages did not cure it. That is why the benchmark's steady runs went from 5 s to 15, for every subject.
-
-The next step would have to divide the state machine among threads, and with it [the one log](one-log.md).
+At 300,000/s the four cores are 80% busy in all, two thirds of it in the kernel's handling of packets. Dividing the state machine among
+threads, and with it [the one log](one-log.md), could therefore add a quarter at most on four cores, and we did not build it. At these rates the
+60 peers and the application also have a p99 of 2 to 4 ms in merely sending on time, which counts against the 10.
 
 ## A helper that hangs
 

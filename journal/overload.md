@@ -11,11 +11,11 @@ whole shortfall fell on a handful of peers, and any hiccup of the host set them 
 Somebody must wait when there is too much. The worst wait is shortest if everybody does, and there is one queue that spreads a wait evenly and harms
 nobody's windows: the application's stream.
 
-**What we do.** Each source of input notes how long it has gone without being read to its end.
+**What we do.** Each source of input measures how long it waits for the loop.
 
-- When packets have been behind for 20 ms, applications get one read in a turn. Their commits and credit wait among their sends,
+- When packets wait 20 ms, applications get one read in a turn. Their commits and credit wait among their sends,
   so beyond the credit the deliveries wait too, in order, and the peers are slowed by their receive windows.
-- When any input is behind, an association's output lingers for as long, up to 25 ms, and then shares packets. The further behind the
+- When any input waits 8 ms or more, an association's output lingers for as long, up to 25 ms, and then shares packets. The further behind the
   loop is, the less a message costs it and the peers.
 
 On one crowded machine, 8 s of `surge`'s traffic, one run each:
@@ -32,3 +32,17 @@ worse, and at a time when the application's credit was too small.
 
 The lingering is the smaller part, and hard to see through the noise: with 500,000/s offered, the pair carried 364,000 and 352,000 with it,
 and 298,000 and 362,000 without. The threads that send were about a sixth less busy.
+
+The first version measured how long a source had gone without being read to its end. But near capacity a hiccup of 5 ms takes 50 to work off, and
+output then lingered for 25. Now the end of the queue is marked, and the time to reach the mark is the wait.
+
+**Result,** on a machine of its own with four cores for each gateway. Until then the pair had collapsed at 360,000 to 400,000/s.
+
+| offered, /s | p50, ms | p99, ms (the worse direction) | worst wait, ms |
+| --- | --- | --- | --- |
+| 300,000 | 5.1, 3.3 | 15, 11 | 49, 52 |
+| 400,000 | 8.3, 10.2 | 20, 24 | 88, 80 |
+| 500,000 | 15 | 41 | 89 |
+| `surge` at 400,000, with its power cut | 9.7 | 468 | 1,077 |
+
+With only two cores for each gateway, `surge` itself still stalled a busy association for 7.6 s. Both threads were then saturated.

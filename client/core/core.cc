@@ -186,8 +186,9 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   }
   // There may have been another lineage in between, lost without our ever seeing it.
   const bool follows = lineage == Lineage{current_->lineage().realm, current_->epoch().next()};
-  if (current_->abandoned() && current_->introduced() && !follows) inbox_.PushOwn({Lost{}});
+  const bool may_have_missed_one = !follows && (current_->abandoned() || lineage.realm == current_->lineage().realm);
   current_->Abandon();
+  if (current_->introduced() && may_have_missed_one) inbox_.PushOwn({Lost{}});
   // If we took two realms in the wrong order, we have given up on this one, and can only begin again.
   if (IsPast(lineage) && current_->introduced()) StepDown(now);
   // A lineage that has retired is no sign that the one we leave for it is over. One that we never owned can

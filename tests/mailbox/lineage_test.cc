@@ -35,6 +35,15 @@ class Lineages : public Site {
   Application* application = nullptr;
 };
 
+TEST_F(Lineages, LossIsToldOnceIfTheEpochsLeaveNoRoomForAnotherLineage) {
+  Begin();
+  machines[0].silent = true;
+  b().Serve(now, {kFirst.realm, {2}}, {2});
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?"));
+}
+
+// Here and below, the second "lost" is for any lineage between the two.
 TEST_F(Lineages, LibraryIssuesTheNoticesWhenBothMachinesForget) {
   Begin();
   application->Send(id, "unaccepted");
@@ -42,7 +51,7 @@ TEST_F(Lineages, LibraryIssuesTheNoticesWhenBothMachinesForget) {
   b().replica->Open();
   Run();
   EXPECT_THAT(application->Receive(),
-              ElementsAre("lost", "unknown accepted", "unknown unaccepted", "down 1 inbound?", "up 1"));
+              ElementsAre("lost", "unknown accepted", "unknown unaccepted", "down 1 inbound?", "lost", "up 1"));
 }
 
 TEST_F(Lineages, CommitThatNoGatewayHasIsNotCalledSafe) {
@@ -79,7 +88,7 @@ TEST_F(Lineages, ConfirmedSendsAreNotInTheNotices) {
   Run();
   StartAfresh();
   Run();
-  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound?"));
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound?", "lost"));
 }
 
 TEST_F(Lineages, OwnerGoesOnAheadOfItsTwinAndCarriesTheCheckpointOver) {
@@ -112,7 +121,7 @@ TEST_F(Lineages, SuccessorSaysThatItCannotListItsPredecessorsSends) {
   application = &StartOwner();
   StartAfresh();
   Run();
-  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound? sends?"));
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound? sends?", "lost"));
 }
 
 TEST_F(Lineages, NoticesOutlastADeposition) {
@@ -124,7 +133,7 @@ TEST_F(Lineages, NoticesOutlastADeposition) {
   application->silent = false;
   Run();
   EXPECT_THAT(twin.Receive(), ElementsAre("resumed ''"));
-  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "deposed"));
+  EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?", "lost", "deposed"));
 }
 
 TEST_F(Lineages, ReturningNodeHandsOverWhatIsLeftAndNoNoticeTwice) {

@@ -171,13 +171,25 @@ At 15dbdf8, 600,000 of any class passed, and 2 of 600,000 fresh `rollback` seeds
 (1195046) a peer shut down during its probation, the node crashed again, and the second resumption cleared what the first had left
 unproven, so a loss went unreported. A resumption now only adds to the probation.
 
+## Checks that changed with the spent copies
+
+[That work](spent-copies.md) added a draw to each plan, so every seed number above now names another run.
+
+| check | change | why |
+| --- | --- | --- |
+| A message is not consumed again after a confirmed commit | New. It excuses a damaged disk, a lost or reset arbiter, a commit that was carried over to another lineage or never accepted, and a primary that retires beside a standby that had promised | The promise is new |
+| A send that is listed as never sent does not arrive | Excused if the notice fell within what a rollback forgot | No journal or peer can show it, and failures.md has always said so. It was most of the one `rollback` seed in 100,000 |
+| A message behind a hole may be kept back if the state was shared | Shared from the swap that proposes an admission, not from its answer | The swap may have landed unseen |
+
 ## Still open
 
+- At d1f74ed, about one `multiple` seed in 150,000 has two instances commit the same message, in the ways that
+  [failures.md](../docs/failures.md#limits-of-salvage) lists (353987, 560124782, 560440792, 560443646). The check does not excuse them. In 560399772 a
+  message is lost with notice while a retired node restarts, we think behind a hole.
 - About one `single` run in a million stalls for a little over 3 s with no failover at all: a backlog of 19 KB messages crosses
   a peer's 8 KB window at one chunk for each round trip. The check and the workload are unchanged.
-- `--class rollback` still fails about one seed in 100,000, in two ways that [failures.md](../docs/failures.md#what-cannot-be-detected)
-  lists and the checks do not excuse. A send that an instance saw fail as never sent arrives after all, because the journal has forgotten
-  the end of its association and that instance has died (128668, 170823, 368948, 497281, 659317). And a single gateway serves a lineage
-  that it had given up, which deposes the only instance (63576, 125513).
+- At d1f74ed, `--class rollback` failed one seed of 600,000 (570551771): a message of the forgotten moment is lost unreported. We take it for
+  the gap acknowledgement below, and have not traced it. Earlier ranges also had a single gateway serve a lineage that it had given up,
+  and a deposed primary's tail delivered under another id. [failures.md](../docs/failures.md) lists all three, and no check excuses them.
 - Two more are in that document and were not mended, though no seed shows them now: a forgotten gap acknowledgement (609975 at f740438),
   and a new instance that gets from a second copy what its predecessor had to skip.

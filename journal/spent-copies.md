@@ -47,5 +47,13 @@ Later ranges showed two more, each in some 100,000 seeds:
 - **An owner that was deposed while the pair was protected** was in no record, and outlived both copies. The standby now keeps the
   names too, from the log, and its takeover records them.
 
+A deposed primary's copy also gave its next owner the checkpoint of commits that it had never accepted. It now gives none if the record
+names its owner as deposed.
+
+One repeat is a choice. A backlog that nobody has read is handed over at once, even while the primary is silent. If that primary was only
+paused, its twin may then commit the same messages there. Keeping the backlog back would prevent that, and throw it all away whenever the
+primary is gone for good. We tried having the retired node record whom it deposes. That did not help, since the stale copy often
+does not know the primary's last owner, and it is not in the code.
+
 The fullest record did not fit the embedded arbiter's datagram, because a swap carries a second copy for the history. Hence the small
 limits. A fourth application with a backlog has it given up at once.

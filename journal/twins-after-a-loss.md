@@ -16,6 +16,7 @@ among them.
 | Once ids were distinct: 20 sends neither received nor listed | They were listed, to a successor that had never known their association, and the drill's application could not say whose they were | The send's context names the association |
 | (our first, wrong guess at those 20) | A real fault all the same. On giving up a lineage, the library let its mailbox drop what open commits had consumed. If the instance then died or was deposed, those commits took effect nowhere | The deliveries stay until the checkpoint is safe in the new lineage |
 | A stale copy came back later, and "forgot" commits | Those commits came after the copy was made, so it says nothing about them | If every good copy was destroyed, the judge lets confirmed commits stand |
+| An association of a lineage that lasted 0.2 s was never reported | The owner had not yet dialled that node again, and heard one `Lost` for two lineages | A second `Lost` whenever the epochs leave room for a lineage that it missed |
 
 About 740 workloads were run for these, on the code as it changed. Of the last 80, 77 passed. The rest of this page is about the others.
 

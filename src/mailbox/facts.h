@@ -97,8 +97,10 @@ struct Salvaged {
   bool shared = false;      // the arbiter has shown that the mate may have more of it
   bool superseded = false;  // and that the lineage went on without it
   std::vector<SpentElsewhere> spent;
+  std::vector<InstanceId> deposed;
   static void Fields(auto& self, auto&& visit) {
-    visit(Appended(self.own), Appended(self.shared), Appended(self.superseded), Appended(self.spent));
+    visit(Appended(self.own), Appended(self.shared), Appended(self.superseded), Appended(self.spent),
+          Appended(self.deposed));
   }
 };
 

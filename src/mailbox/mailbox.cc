@@ -47,6 +47,10 @@ void Mailbox::Distrust(const Salvaged& salvaged) {
   const bool shared = !salvaged.own || salvaged.shared || position_.settled.mirrored;
   holes.skipping = shared ? Skipping::kIfAlone : Skipping::kUnlessBettered;
 
+  // A successor has deposed our owner, so the last commits here may be ones that never took effect.
+  const bool deposed = std::count(salvaged.deposed.begin(), salvaged.deposed.end(), position_.owner) > 0;
+  if (deposed && salvaged.own && position_.settled.mirrored) position_.checkpoint.clear();
+
   holes.settled = std::max(position_.settled.through, position_.committed);
   if (!salvaged.own || !position_.settled.mirrored || holes.settled == position_.last) return;
   // The latest messages may have been acknowledged before they were marked as settled, so without word of a successor

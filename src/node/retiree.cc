@@ -12,7 +12,8 @@ Retiree::Retiree(Context& context, Replica& replica) : context_(context), log_(r
                              "get what it has, and are told that messages may be missing.");
   const pair::Provenance& provenance = context_.membership.provenance();
   log_.Record(mailbox::Salvaged{provenance.own, provenance.shared, provenance.superseded,
-                                SpentIn(replica.mailboxes, provenance.outrun_by)});
+                                SpentIn(replica.mailboxes, provenance.outrun_by),
+                                DeposedIn(context_.arbiter.record())});
 }
 
 std::optional<mailbox::Service> Retiree::Prepare() {

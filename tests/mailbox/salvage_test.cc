@@ -158,6 +158,15 @@ TEST_F(Salvage, OwnerStepsDownWhenAnyNodeNamesItAsDeposed) {
   EXPECT_THAT(application->Receive(), ::testing::Contains("deposed"));
 }
 
+TEST_F(Salvage, CheckpointOfAnOwnerThatASuccessorDeposedIsNotOffered) {
+  Settle();
+  Salvaged salvaged = kDeposedPrimary;
+  salvaged.deposed = {state.mailboxes.PositionOf("app").owner};
+  ASSERT_THAT(state.mailboxes.PositionOf("app").checkpoint, ::testing::Not(IsEmpty()));
+  state.Record(salvaged);
+  EXPECT_THAT(state.mailboxes.PositionOf("app").checkpoint, IsEmpty());
+}
+
 TEST_F(Salvage, JournalThatForgotAnEndDoesNotFillAHoleThatWasGivenUp) {
   state.ArriveBehindHole(id, "#2");
   const Bytes put_back_and_resumed = WithHoleFilled("#1");

@@ -211,8 +211,6 @@ bool Ledger::IsOutboundSettled(const Entry& entry) const {
   // successor's DATA for a confirmation of that commit's sends.
   const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;
   if (unearthed && book_.ToldSendsMayBeMissing(entry.association)) return true;
-  // An instance was shown that commit's checkpoint and told of the loss, and nothing was ever built on it.
-  if (unearthed && !transactions_[entry.transaction].continued && book_.ToldOfLossSince(entry.written)) return true;
   return circumstances_.state_destroyed &&
          (book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written));
 }

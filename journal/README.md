@@ -20,6 +20,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
 - [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
+- [late-standby](late-standby.md): Why the log was late on separate machines, and how long a standby is waited for.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.
 - [catching-up](catching-up.md): How a successor finds its place in each association, and reopens its window.
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.

@@ -163,12 +163,10 @@ Takeovers came 282 to 788 ms after the noted times, which says little: a fault b
 
 With no takeover, the last fault hit the standby. It stalled a message for 1,238 ms, over the limit too.
 
-We do not know what slowed the log. The allowance did not cover it: that is earned by late heartbeats, and a log that is late
-earns none. So on such a network a hitch of 0.2 s costs the pair its protection, and one real failure in that time ends the
-associations. **This is not mended.** A higher `slow_standby_ms` should ride it out, at the price of a longer stall when the link
-is really cut; we have not measured that alone. It is the second needless drop to come just before a partition
-([the first](soak-and-fleet.md#separate-machines)). We cannot explain the coincidence, but this slowdown
-began 0.14 s before the order was given.
+The allowance did not cover it: that is earned by late heartbeats, and a log that is late earns none. It was the second needless
+drop to come just before a partition ([the first](soak-and-fleet.md#separate-machines)). [The cause was BBR](late-standby.md), these hosts' default for TCP, which
+every ten seconds or more sends four segments a round trip for 200 ms. The link no longer uses it, and a log that stands still is now given 250 ms. We tried
+400, and gave it up: `carrier` peers left the primary's address meanwhile.
 
 ## What stays from the first detector
 
@@ -180,4 +178,4 @@ nothing, and a node that wakes from a pause does not blame its mate.
 
 **A quiet link is not a dead mate.** The primary first dropped its standby when the link alone fell silent. That once
 happened 250 ms before a real partition of the primary, and all 660 associations restarted. A mate that is heard elsewhere
-gets `slow_standby_ms` (150). The price is a stall of that length when the link is really cut.
+gets `slow_standby_ms` (150). The price is a stall of that length when the link is really cut. ([The present limits](late-standby.md#the-policy).)

@@ -103,5 +103,5 @@ bulk, on the one thread that limits the highest load. It also spares us a transp
 the standby for about a second. A lost tail costs about 30 ms, and that only because the link asks for a 20 ms minimum
 timeout, which needs Linux 6.15. On an older kernel TCP's minimum is 200 ms, longer than `slow_standby_ms`, so we expect a
 lost tail to drop the standby for a moment. `rto_min` on the link's route should do the same there. Neither was measured. (A
-late log has since been given [400 ms](../docs/architecture.md#detecting-a-failure), which outlasts one such timeout.) If
+late log has since been given 250 ms, which outlasts one such timeout, and the link no longer uses BBR, under which all this was measured: [loss now costs more](late-standby.md).) If
 lossy links prove common, the datagram link is the remedy, once its window is mended.

@@ -50,6 +50,9 @@ Later ranges showed two more, each in some 100,000 seeds:
 A deposed primary's copy also gave its next owner the checkpoint of commits that it had never accepted. It now gives none if the record
 names its owner as deposed.
 
+We first skipped only messages, and a random workload then had seven sends listed as failed twice. Those notices are skipped too, and
+the `Down` says that sends may be missing.
+
 One repeat is a choice. A backlog that nobody has read is handed over at once, even while the primary is silent. If that primary was only
 paused, its twin may then commit the same messages there. Keeping the backlog back would prevent that, and throw it all away whenever the
 primary is gone for good. We tried having the retired node record whom it deposes. That did not help, since the stale copy often

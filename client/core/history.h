@@ -44,6 +44,9 @@ class History {
   Worth Weigh(DeliveryNumber number);
   bool Admits(DeliveryNumber number, Worth worth, AssociationId association);
 
+  // Whether an earlier instance may have committed this delivery, or its like, on the primary that left the copy
+  // behind.
+  bool IsSpent(DeliveryNumber number) const;
   // The association has ended, and its last messages may have skipped one.
   void OnEndedWithHole(AssociationId association);
 
@@ -56,7 +59,6 @@ class History {
   bool salvaged() const { return role_.salvaged(); }
   // Whether the copy has deliveries of which we cannot tell whether an earlier instance has committed them.
   bool IsInDoubt(const frame::Role& role) const { return role.holes.spent && !last_commit_; }
-  bool IsSpent(DeliveryNumber number) const;
   bool MaySkip(DeliveryNumber number) const;
   void Reach(DeliveryNumber number);
 

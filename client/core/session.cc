@@ -183,7 +183,9 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
   if constexpr (std::is_same_v<Content, mailbox::Received>) {
     event = ToEvent(delivery.number, delivery.content, worth);
   } else if (worth != Worth::kRepeated) {
-    event = ToEvent(delivery.content, worth == Worth::kGenuine);
+    // A send that comes back may be sent again, so that notice must no more be repeated than a message.
+    const bool spent = std::is_same_v<Content, mailbox::SendFailed> && history_.IsSpent(delivery.number);
+    if (!spent) event = ToEvent(delivery.content, worth == Worth::kGenuine);
   }
   if (event) {
     // An earlier instance that outlived the lineage may have had this from another copy, or from its own library.

@@ -32,6 +32,7 @@ class Salvage : public Site {
     for (int round = 0; round < 12; ++round) {
       Run(100ms);
       for (const std::string& line : application->Receive()) {
+        events.push_back(line);
         if (line.starts_with('#')) messages.push_back(line.substr(0, line.find(' ')));
       }
     }
@@ -71,6 +72,7 @@ class Salvage : public Site {
   AssociationId id;
   Application* application;
   Replica state;
+  Lines events;  // all that Messages() has taken
 };
 
 // The standby was dropped with three messages, and the record says that the first two may be committed.
@@ -114,6 +116,17 @@ TEST_F(OutrunStandby, BacklogThatNobodyReadDoesNotWaitForThePrimary) {
   salvaged.spent.front().through = state.mailboxes.PositionOf("app").committed;
   ComeBack(1, stale, salvaged);
   EXPECT_THAT(Messages(), ElementsAre("#1", "#2", "#3"));
+}
+
+TEST_F(OutrunStandby, SendThatMayHaveComeBackAlreadyIsNotListedAgain) {
+  ReplaceTheApplication();
+  state.Record(Returned{"app", id, {.number = {1}, .message = {.payload = Payload(AsBytes("returned"))}}});
+  salvaged.spent.front().through.value += 2;
+  PrimaryComesBackEmpty();
+  ComeBack(1, state.log, salvaged);
+  Messages();
+  EXPECT_THAT(events, ::testing::Contains(::testing::StartsWith("down 1 inbound? sends?")));
+  EXPECT_THAT(events, ::testing::Not(::testing::Contains(::testing::HasSubstr("returned"))));
 }
 
 TEST_F(OutrunStandby, OwnerThatSurvivedKnowsBetterAndGetsEverything) {

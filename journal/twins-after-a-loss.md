@@ -51,5 +51,7 @@ stale twin above, which the record now deposes. What remains:
 - On a network that duplicates, a second copy of our COOKIE ECHO can reach the peer after we have aborted that first dial. The peer
   opens the association again, and is aborted out of the blue. Nothing was accepted on it, but the judge counts a failure that the
   application never heard of. One of 200 later workloads failed so.
+- If the arbiter is wiped as well, one twin can read the old copy while the other starts afresh. In one of 200 later workloads the judge then
+  missed five sends. The one that we looked at was made in the instant of the power loss, and we think that none was ever accepted.
 - Only the primary that started afresh aborts its first dials. A successor that takes over before they are up does not, nor does a
   pair whose arbiter was wiped too. A usrsctp peer that they restart cannot be steered.

@@ -21,7 +21,7 @@ the handshake from the *first* one, and so believed in a 600 ms round trip for t
 
 **Options.** Draining the other socket first only narrows the race, and does nothing for a network that reorders.
 Answering the INIT at once departs from the RFC. We keep the INIT, and answer it when the SHUTDOWN COMPLETE comes
-(`sctp/early_inits.h`).
+(`sctp/handshake/early_inits.h`).
 
 **Result.** The same thirty runs: 679 to 730 ms on four machines, and 734 to 818 ms on a fifth that was slow at the time
 (its handshakes took up to 60 ms).

@@ -1,7 +1,7 @@
 #include "mailbox/attachment.h"
 
 #include "base/codec.h"
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::mailbox {
 namespace {

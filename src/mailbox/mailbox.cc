@@ -2,7 +2,7 @@
 
 #include "base/assert.h"
 #include "base/overloaded.h"
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::mailbox {
 namespace {

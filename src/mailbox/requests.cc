@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "sctp/containers/prefetch.h"
 #include "sctp/engine.h"
-#include "sctp/prefetch.h"
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::mailbox {
 namespace {

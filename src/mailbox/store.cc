@@ -1,6 +1,6 @@
 #include "mailbox/store.h"
 
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::mailbox {
 namespace {

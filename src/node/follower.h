@@ -3,7 +3,7 @@
 #include "mailbox/snapshot.h"
 #include "node/log.h"
 #include "replication/feed.h"
-#include "sctp/snapshot.h"
+#include "sctp/state/snapshot.h"
 
 namespace hitless::node {
 

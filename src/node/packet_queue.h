@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "sctp/containers/prefetch.h"
 #include "sctp/engine.h"
-#include "sctp/prefetch.h"
 
 namespace hitless::node {
 

@@ -4,7 +4,7 @@
 
 #include "base/overloaded.h"
 #include "node/spent.h"
-#include "sctp/addresses.h"
+#include "sctp/multihoming/addresses.h"
 #include "wire/packet.h"
 
 namespace hitless::node {

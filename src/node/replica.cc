@@ -1,7 +1,7 @@
 #include "node/replica.h"
 
 #include "base/codec.h"
-#include "sctp/prefetch.h"
+#include "sctp/containers/prefetch.h"
 
 namespace hitless::node {
 namespace {

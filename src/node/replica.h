@@ -1,7 +1,7 @@
 #pragma once
 
 #include "mailbox/store.h"
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::node {
 

@@ -2,12 +2,12 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/addresses.h"
-#include "sctp/dialer.h"
-#include "sctp/dispatcher.h"
-#include "sctp/invitation_sweep.h"
-#include "sctp/prefetch.h"
-#include "sctp/takeover_sweep.h"
+#include "sctp/association/takeover_sweep.h"
+#include "sctp/containers/prefetch.h"
+#include "sctp/handshake/dialer.h"
+#include "sctp/multihoming/addresses.h"
+#include "sctp/multihoming/invitation_sweep.h"
+#include "sctp/packets/dispatcher.h"
 
 namespace hitless::sctp {
 

@@ -6,8 +6,8 @@
 #include "sctp/counters.h"
 #include "sctp/packet_sink.h"
 #include "sctp/startup.h"
+#include "sctp/state/store.h"
 #include "sctp/status.h"
-#include "sctp/store.h"
 
 namespace hitless::sctp {
 

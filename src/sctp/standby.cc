@@ -1,6 +1,6 @@
 #include "sctp/standby.h"
 
-#include "sctp/bundler.h"
+#include "sctp/packets/bundler.h"
 
 namespace hitless::sctp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::sctp {
 

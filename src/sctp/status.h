@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/control.h"
+#include "sctp/state/control.h"
 
 // What the operator may ask about an association.
 namespace hitless::sctp {

@@ -8,8 +8,8 @@
 
 #include "base/overloaded.h"
 #include "mailbox/delivery.h"
-#include "sctp/reassembly_queue.h"
-#include "sctp/send_queue.h"
+#include "sctp/state/reassembly_queue.h"
+#include "sctp/state/send_queue.h"
 
 namespace hitless::host {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sctp/offer.h"
+#include "sctp/handshake/offer.h"
 #include "wire/data.h"
 #include "wire/packet.h"
 #include "wire/print.h"

@@ -1,6 +1,6 @@
 #include "mailbox/snapshot.h"
 
-#include "sctp/snapshot.h"
+#include "sctp/state/snapshot.h"
 #include "site.h"
 
 namespace hitless::mailbox::testing {

@@ -1,4 +1,4 @@
-#include "sctp/recent_tags.h"
+#include "sctp/handshake/recent_tags.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {

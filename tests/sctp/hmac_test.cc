@@ -1,4 +1,4 @@
-#include "sctp/hmac.h"
+#include "sctp/packets/hmac.h"
 
 #include <openssl/hmac.h>
 

@@ -1,4 +1,4 @@
-#include "sctp/snapshot.h"
+#include "sctp/state/snapshot.h"
 #include "base/codec.h"
 #include "support/engine_test.h"
 #include "support/lossy_network.h"

@@ -1,4 +1,4 @@
-#include "sctp/tcb_table.h"
+#include "sctp/state/tcb_table.h"
 
 #include <gtest/gtest.h>
 

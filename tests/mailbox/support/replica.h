@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "mailbox/store.h"
-#include "sctp/store.h"
+#include "sctp/state/store.h"
 
 namespace hitless::mailbox::testing {
 

@@ -1,7 +1,7 @@
 #include "support/gateway.h"
 
 #include "base/codec.h"
-#include "sctp/snapshot.h"
+#include "sctp/state/snapshot.h"
 
 namespace hitless::sctp::testing {
 

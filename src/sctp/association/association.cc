@@ -1,0 +1,92 @@
+#include "sctp/association/association.h"
+
+namespace hitless::sctp {
+namespace {
+
+// The first repeat makes up for a lost packet well within any peer's RTO. The last comes after whatever the old
+// primary still had on its way, since a peer believes the window in a late SACK.
+Duration RepeatAfter(uint8_t repeats_left) { return repeats_left > 1 ? 80ms : 1s; }
+
+}  // namespace
+
+Association::Association(Context& context, const Tcb& tcb)
+    : context_(context),
+      tcb_(tcb),
+      paths_(context, tcb),
+      receiver_(context, tcb, paths_),
+      sender_(context, tcb, paths_),
+      heartbeats_(context, tcb, paths_),
+      steerer_(context, tcb, paths_),
+      closer_(context, tcb, paths_),
+      probation_(tcb.probation.inbound ? std::make_unique<InboundProbation>() : nullptr) {}
+
+void Association::Resume(uint8_t repeats) {
+  repeats_left_ = repeats + 1;
+  repeat_at_ = kLongAgo;
+}
+
+void Association::RepeatResumption() {
+  if (takes_data()) receiver_.RequestSack();
+  sender_.RepeatProbe();
+  steerer_.Repeat();
+  repeat_at_ = --repeats_left_ == 0 ? kNever : context_.now + RepeatAfter(repeats_left_);
+}
+
+// A peer that is still in its handshake would not answer the heartbeat.
+void Association::Probe(Side from) {
+  if (MayLackCookieAck(from)) {
+    const Route route = RouteBetween(context_.config, from, tcb_.identity, tcb_.addresses.list[paths_.Best()]);
+    Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+  }
+  heartbeats_.Probe(from);
+}
+
+// A peer whose COOKIE ACK was lost with the other side may repeat its COOKIE ECHO to that address alone. Any other peer
+// discards the chunk (RFC 9260, 5.2.5).
+bool Association::MayLackCookieAck(Side from) const {
+  const std::vector<Ssn>& next_ssn = tcb_.inbound.next_ssn;
+  return !tcb_.steering.HasReached(from) && tcb_.outbound.position().last_confirmed == RequestNumber{} &&
+         std::all_of(next_ssn.begin(), next_ssn.end(), [](Ssn ssn) { return ssn == Ssn{}; });
+}
+
+void Association::FlushReceiver(Bundler& bundler) {
+  const bool asks = probation_ && probation_->PollQuestion(context_.now);
+  if (asks) receiver_.RequestSack();
+  receiver_.Flush(bundler, sender_.has_unsent());
+  if (asks) heartbeats_.Accompany(bundler, receiver_.reply_path());
+}
+
+Outcome Association::Flush() {
+  const bool resuming = repeat_at_ <= context_.now;
+  if (resuming) RepeatResumption();
+  if (steerer_.PollGreeting() && sends_heartbeats()) Probe(Other(context_.config.side));
+  sender_.ExpireTimers();
+  closer_.ExpireTimer();
+  if (takes_data()) {
+    if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
+  }
+  if (!paths_.peer_unreachable()) {
+    // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
+    Bundler bundler(context_, tcb_);
+    if (resuming && takes_data() && MayLackCookieAck(context_.config.side)) {
+      bundler.AddChunk(paths_.RouteTo(paths_.Best()), wire::ChunkType::kCookieAck);
+    }
+    if (steers()) steerer_.Flush(bundler);
+    if (takes_data()) FlushReceiver(bundler);
+    closer_.Flush(bundler);
+    more_to_send_ = sender_.Flush(bundler);
+    bundler.EndPacket();  // A standby can answer only a heartbeat that comes alone, and the peer may be a pair too.
+    if (sends_heartbeats()) heartbeats_.Flush(bundler);
+  }
+  if (!paths_.peer_unreachable()) return std::nullopt;
+  return Ending{CloseReason::kPeerUnreachable, "the peer does not answer",
+                Objection{wire::CauseCode::kUserInitiatedAbort, AsBytes("too many retransmissions")}};
+}
+
+Instant Association::deadline() const {
+  if (more_to_send_) return context_.now;
+  return std::min({sender_.deadline(), closer_.deadline(), repeat_at_, takes_data() ? receiver_.deadline() : kNever,
+                   steers() ? steerer_.deadline() : kNever, sends_heartbeats() ? heartbeats_.deadline() : kNever});
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,96 @@
+#pragma once
+
+#include "sctp/association/closer.h"
+#include "sctp/multihoming/heartbeats.h"
+#include "sctp/multihoming/steerer.h"
+#include "sctp/receiving/inbound_probation.h"
+#include "sctp/receiving/receiver.h"
+#include "sctp/sending/sender.h"
+
+namespace hitless::sctp {
+
+// The living half of an association that is up: everything that only the primary has, built around the TCB.
+class Association {
+ public:
+  Association(Context& context, const Tcb& tcb);
+  Association(const Association&) = delete;
+  Association& operator=(const Association&) = delete;
+
+  // For one that the peer may know from before our time: say where we stand without being asked, now and `repeats`
+  // times later.
+  void Resume(uint8_t repeats);
+  static constexpr uint8_t kRepeatsIfBusy = 2;
+  static constexpr uint8_t kRepeatsIfQuiet = 1;
+
+  // The packet's verification tag is right.
+  Outcome OnPacket(const Incoming& incoming);
+  void Shutdown() { closer_.Begin(); }
+  void RepeatShutdownAck() { closer_.Remind(); }
+  void Probe(Side from);
+  bool window_update_due() const { return receiver_.window_update_due(); }
+
+  // Acts on the timers, and sends all that is due.
+  Outcome Flush();
+  // When to flush again if nothing else happens.
+  Instant deadline() const;
+
+  const Tcb& tcb() const { return tcb_; }
+  const Paths& paths() const { return paths_; }
+  const Sender& sender() const { return sender_; }
+
+ private:
+  // The progress through one packet.
+  struct Reading {
+    const Incoming& incoming;
+    Bundler replies;
+    wire::Chunks rest;  // from the current chunk on
+    bool from_known_address = false;
+    uint8_t control_chunks = 0;
+    uint8_t sacks = 0;
+    bool authenticated = false;
+    bool had_data = false;
+    bool reported_unrecognized = false;  // One report is enough, and is never much larger than its cause.
+    bool stopped = false;
+  };
+
+  // association_input.cc
+  bool MayRead(wire::ChunkType type, Reading& reading);
+  Outcome OnChunk(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnData(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnSack(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnShutdown(const wire::Chunk& chunk, Reading& reading);
+  Outcome OnShutdownAck(Reading& reading);
+  Outcome OnAsconf(const wire::Chunk& chunk, Reading& reading);
+  void OnHeartbeat(const wire::Chunk& chunk, Reading& reading);
+  void OnHeartbeatAck(const wire::Chunk& chunk);
+  void OnAuth(const wire::Chunk& chunk, Reading& reading);
+  void OnError(const wire::Chunk& chunk, Reading& reading);
+  void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
+  void HearTestimony(wire::Tsn tsn);
+  Outcome DropMalformed(Reading& reading);
+  Route ReplyRoute(const Reading& reading) const;
+
+  // association.cc
+  void RepeatResumption();
+  bool MayLackCookieAck(Side from) const;
+  void FlushReceiver(Bundler& bundler);
+  bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
+  // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
+  bool steers() const { return tcb_.state != State::kShutdownAckSent; }
+  bool sends_heartbeats() const { return !tcb_.has_said_goodbye(); }  // RFC 9260, 8.3
+
+  Context& context_;
+  const Tcb& tcb_;
+  Paths paths_;
+  Receiver receiver_;
+  Sender sender_;
+  Heartbeats heartbeats_;
+  Steerer steerer_;
+  Closer closer_;
+  std::unique_ptr<InboundProbation> probation_;  // until its verdict
+  Instant repeat_at_ = kNever;
+  uint8_t repeats_left_ = 0;
+  bool more_to_send_ = false;
+};
+
+}  // namespace hitless::sctp

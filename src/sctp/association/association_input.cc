@@ -1,0 +1,206 @@
+#include "sctp/association/association.h"
+#include "sctp/multihoming/address_change.h"
+#include "sctp/packets/authentication.h"
+
+namespace hitless::sctp {
+
+using wire::CauseCode;
+using wire::ChunkType;
+
+Outcome Association::OnPacket(const Incoming& incoming) {
+  Reading reading{.incoming = incoming,
+                  .replies = {context_, tcb_},
+                  .rest = incoming.chunks,
+                  .from_known_address = tcb_.addresses.IndexOf(incoming.route.remote).has_value()};
+  for (; !reading.rest.empty() && !reading.stopped; reading.rest = reading.rest.without_front()) {
+    if (Outcome outcome = OnChunk(reading.rest.front(), reading)) return outcome;
+  }
+  if (reading.had_data) {
+    receiver_.OnPacketEnd(reading.replies);
+    closer_.Remind();
+  }
+  return std::nullopt;
+}
+
+// A chunk that may not be read ends the reading of its packet.
+bool Association::MayRead(ChunkType type, Reading& reading) {
+  // A packet has room for 16,000, and each may draw an answer or change the addresses.
+  constexpr uint8_t kMaxControlChunksPerPacket = 32;
+  // Only an ASCONF may come from a new address, in order to add it (RFC 5061, 5.2).
+  if (!reading.from_known_address && type != ChunkType::kAuth && type != ChunkType::kAsconf) {
+    ++context_.counters.wrong_tags;
+    context_.Complain("wrong_tag", "a packet for an association that it is no part of", reading.incoming.route);
+    reading.stopped = true;
+  } else if (type != ChunkType::kData && ++reading.control_chunks > kMaxControlChunksPerPacket) {
+    DropMalformed(reading);
+  }
+  return !reading.stopped;
+}
+
+Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
+  if (!MayRead(chunk.type(), reading)) return std::nullopt;
+  const bool reflected = chunk.tag_reflected();  // Then our own tag is wrong (RFC 9260, 8.5.1).
+  switch (chunk.type()) {
+    case ChunkType::kData:
+      return OnData(chunk, reading);
+    case ChunkType::kSack:
+      return OnSack(chunk, reading);
+    case ChunkType::kHeartbeat:
+      OnHeartbeat(chunk, reading);
+      break;
+    case ChunkType::kHeartbeatAck:
+      OnHeartbeatAck(chunk);
+      break;
+    case ChunkType::kAbort:
+      return reflected ? Outcome() : Ending{CloseReason::kPeerAborted, "the peer aborted it"};
+    case ChunkType::kShutdown:
+      return OnShutdown(chunk, reading);
+    case ChunkType::kShutdownAck:
+      return OnShutdownAck(reading);
+    case ChunkType::kShutdownComplete:
+      return reflected ? Outcome() : closer_.OnShutdownComplete();
+    case ChunkType::kError:
+      OnError(chunk, reading);
+      break;
+    case ChunkType::kAuth:
+      OnAuth(chunk, reading);
+      break;
+    case ChunkType::kAsconf:
+    case ChunkType::kAsconfAck:
+      return OnAsconf(chunk, reading);
+    case ChunkType::kInitAck:    // RFC 9260, 5.2.3
+    case ChunkType::kCookieAck:  // RFC 9260, 5.2.5
+      break;
+    case ChunkType::kInit:  // These two are valid only at the start of a packet.
+    case ChunkType::kCookieEcho:
+      return DropMalformed(reading);
+    default:
+      OnUnrecognized(chunk, reading);
+  }
+  return std::nullopt;
+}
+
+Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
+  const auto data = wire::Data::Parse(chunk);
+  if (!data) return DropMalformed(reading);
+  if (!takes_data()) return std::nullopt;
+  if (data->payload.empty()) {  // RFC 9260, 6.2
+    return Ending{CloseReason::kProtocolViolation, "a DATA chunk is empty",
+                  Objection{CauseCode::kNoUserData, chunk.value().first(sizeof data->tsn)}};
+  }
+  reading.had_data = true;
+  if (Outcome outcome = receiver_.OnData(*data, reading.incoming, reading.replies)) return outcome;
+  if (probation_) HearTestimony(data->tsn);
+  return std::nullopt;
+}
+
+void Association::HearTestimony(wire::Tsn tsn) {
+  using Verdict = InboundProbation::Verdict;
+  const ReceivedTsns& received = tcb_.inbound.received;
+  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), received, context_.now);
+  if (verdict == Verdict::kForgotten) context_.Condemn(tcb_, "discards our SACKs, because it has had later ones");
+  if (verdict != Verdict::kOpen) probation_.reset();
+}
+
+Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
+  // Each can cost a walk over all that is outstanding, and no honest packet holds many.
+  constexpr uint8_t kMaxSacksPerPacket = 4;
+  const auto sack = wire::Sack::Parse(chunk);
+  if (!sack || ++reading.sacks > kMaxSacksPerPacket) return DropMalformed(reading);
+  return reading.incoming.replayed() ? sender_.OnCumulativeAck(sack->cumulative) : sender_.OnSack(*sack);
+}
+
+Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
+  const auto shutdown = wire::Shutdown::Parse(chunk);
+  if (!shutdown) return DropMalformed(reading);
+  closer_.OnShutdown();
+  return sender_.OnCumulativeAck(shutdown->cumulative);
+}
+
+Outcome Association::OnShutdownAck(Reading& reading) {
+  if (tcb_.probation != Probation{} && tcb_.state < State::kShutdownSent) {
+    context_.Condemn(tcb_, "answers a SHUTDOWN that we do not remember");
+  }
+  return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);
+}
+
+// The answer leaves from the address that was probed, which is the one that the peer wants to know about.
+void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
+  if (!wire::Parameters::Parse(chunk.value())) {
+    DropMalformed(reading);
+    return;
+  }
+  reading.replies.AddChunk(reading.incoming.route, ChunkType::kHeartbeatAck, chunk.value());
+  sender_.OnPeerHeartbeat();
+}
+
+void Association::OnHeartbeatAck(const wire::Chunk& chunk) {
+  const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk);
+  if (sent_at && probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
+}
+
+void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {
+  // One AUTH covers the rest of the packet. To verify more would let a packet buy many passes over itself.
+  const AuthVerdict verdict = reading.authenticated ? AuthVerdict::kForged : Verify(tcb_.authentication, reading.rest);
+  reading.authenticated = verdict == AuthVerdict::kGenuine;
+  if (reading.authenticated) return;
+  reading.stopped = true;
+  ++context_.counters.authentication_failures;
+  context_.Complain("authentication_failed", "an AUTH chunk that is wrong", reading.incoming.route);
+  if (verdict == AuthVerdict::kUnsupportedHmac) {
+    reading.replies.AddCause(ReplyRoute(reading), ChunkType::kError, CauseCode::kUnsupportedHmac,
+                             chunk.value().subspan(2, 2));
+  }
+}
+
+Outcome Association::OnAsconf(const wire::Chunk& chunk, Reading& reading) {
+  if (!reading.authenticated) {  // RFC 5061, 4.1
+    ++context_.counters.authentication_failures;
+    context_.Complain("authentication_failed", "an ASCONF without an AUTH chunk", reading.incoming.route);
+    return std::nullopt;
+  }
+  const auto asconf = wire::Asconf::Parse(chunk);
+  if (!asconf) return DropMalformed(reading);
+  if (chunk.type() == ChunkType::kAsconfAck) return steerer_.OnAck(*asconf);
+  if (AnswerAsconf(context_, tcb_, *asconf, reading.incoming.route, reading.replies)) {
+    if (paths_.FollowAddresses()) sender_.OnPathsRenumbered();
+    reading.from_known_address = tcb_.addresses.IndexOf(reading.incoming.route.remote).has_value();
+  }
+  return std::nullopt;
+}
+
+void Association::OnError(const wire::Chunk& chunk, Reading& reading) {
+  const auto causes = wire::Causes::Parse(chunk.value());
+  if (!causes) {
+    DropMalformed(reading);
+    return;
+  }
+  context_.Complain("peer_error", "an ERROR chunk", reading.incoming.route);
+  const auto unrecognized = causes->Find(CauseCode::kUnrecognizedChunk);
+  if (!unrecognized || unrecognized->value().empty()) return;
+  const ChunkType type{unrecognized->value()[0]};
+  if (type == ChunkType::kAsconf || type == ChunkType::kAuth) steerer_.OnUnrecognized();
+}
+
+// RFC 9260, 3.2.
+void Association::OnUnrecognized(const wire::Chunk& chunk, Reading& reading) {
+  ++context_.counters.unrecognized_chunks;
+  context_.Complain("unrecognized_chunk", "a chunk of a type that we do not speak", reading.incoming.route);
+  const wire::IfUnrecognized action = wire::ActionFor(chunk.type());
+  reading.stopped = !action.carry_on;
+  if (!action.report || std::exchange(reading.reported_unrecognized, true)) return;
+  const ByteView echoed = chunk.whole.first(std::min(chunk.whole.size(), tcb_.max_fragment_size()));
+  reading.replies.AddCause(ReplyRoute(reading), ChunkType::kError, CauseCode::kUnrecognizedChunk, echoed);
+}
+
+Outcome Association::DropMalformed(Reading& reading) {
+  context_.NoteMalformed("a malformed chunk", reading.incoming.route);
+  reading.stopped = true;
+  return std::nullopt;
+}
+
+Route Association::ReplyRoute(const Reading& reading) const {
+  return paths_.RouteTo(paths_.Towards(reading.incoming.route.remote));
+}
+
+}  // namespace hitless::sctp

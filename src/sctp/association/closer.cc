@@ -1,0 +1,72 @@
+#include "sctp/association/closer.h"
+
+#include "wire/sack.h"
+
+namespace hitless::sctp {
+
+void Closer::Enter(State state) {
+  context_.recorder.Record(StateChanged{tcb_.id, state});
+  retransmit_at_ = kNever;
+}
+
+void Closer::Begin() {
+  if (tcb_.state == State::kEstablished) Enter(State::kShutdownPending);
+}
+
+void Closer::OnShutdown() {
+  if (tcb_.state < State::kShutdownReceived) Enter(State::kShutdownReceived);
+  Remind();
+}
+
+Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
+  const bool crossed = tcb_.state == State::kShutdownReceived && tcb_.outbound.all_acknowledged();
+  if (!tcb_.has_said_goodbye() && !crossed) return OnUnaskedShutdownAck();
+  bundler.EndPacket();  // RFC 9260, 6.10: it travels alone.
+  bundler.AddChunk(reply_route, wire::ChunkType::kShutdownComplete);
+  return Ending{CloseReason::kShutdown};
+}
+
+// A stray one is discarded. A peer that insists has had a SHUTDOWN which a journal has forgotten, and would wait for
+// the end for as long as we answer its heartbeats.
+Outcome Closer::OnUnaskedShutdownAck() {
+  constexpr uint8_t kInsistence = 4;
+  if (++unasked_acks_ < kInsistence) return std::nullopt;
+  constexpr std::string_view kWhy = "the peer answers a SHUTDOWN that we do not remember";
+  return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)}};
+}
+
+Outcome Closer::OnShutdownComplete() const {
+  if (tcb_.state != State::kShutdownAckSent) return std::nullopt;
+  return Ending{CloseReason::kShutdown};
+}
+
+// There is no T5-shutdown-guard. A peer that is still sending, perhaps into a closed window, must lose nothing.
+void Closer::Remind() {
+  if (tcb_.state == State::kShutdownSent) paths_.OnPeerHeard();
+  retransmit_at_ = kNever;
+}
+
+void Closer::ExpireTimer() {
+  if (retransmit_at_ > context_.now) return;
+  retransmit_at_ = kNever;
+  paths_.OnTimeout(paths_.Best());
+  paths_.OnPeerSilent();
+}
+
+void Closer::Flush(Bundler& bundler) {
+  if (tcb_.state == State::kEstablished || !tcb_.outbound.all_acknowledged()) return;
+  if (tcb_.state == State::kShutdownPending) Enter(State::kShutdownSent);
+  if (tcb_.state == State::kShutdownReceived) Enter(State::kShutdownAckSent);
+  if (retransmit_at_ != kNever) return;
+
+  const size_t path = paths_.Best();
+  if (tcb_.state == State::kShutdownSent) {
+    const wire::Shutdown shutdown{Wrap(tcb_.inbound.received.cumulative())};
+    shutdown.Write(bundler.Add(paths_.RouteTo(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
+  } else {
+    bundler.AddChunk(paths_.RouteTo(path), wire::ChunkType::kShutdownAck);
+  }
+  retransmit_at_ = context_.now + paths_[path].rto.value();
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "sctp/association/ending.h"
+#include "sctp/multihoming/paths.h"
+#include "sctp/packets/bundler.h"
+
+namespace hitless::sctp {
+
+// The graceful shutdown (RFC 9260, 9.2). The state is a fact and says which chunk is owed, so a successor simply
+// sends that chunk again.
+class Closer {
+ public:
+  Closer(Context& context, const Tcb& tcb, Paths& paths) : context_(context), tcb_(tcb), paths_(paths) {}
+
+  void Begin();
+  void OnShutdown();
+  Outcome OnShutdownAck(const Route& reply_route, Bundler& bundler);
+  Outcome OnShutdownComplete() const;
+  // The peer has sent DATA, or is trying to restart: tell it again where we stand.
+  void Remind();
+
+  void ExpireTimer();
+  void Flush(Bundler& bundler);
+  Instant deadline() const { return retransmit_at_; }
+
+ private:
+  void Enter(State state);
+  Outcome OnUnaskedShutdownAck();
+
+  Context& context_;
+  const Tcb& tcb_;
+  Paths& paths_;
+  Instant retransmit_at_ = kNever;  // T2-shutdown; kNever also when a chunk is owed now
+  uint8_t unasked_acks_ = 0;
+};
+
+}  // namespace hitless::sctp

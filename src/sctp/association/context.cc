@@ -1,0 +1,29 @@
+#include "sctp/association/context.h"
+
+#include <fmt/core.h>
+
+namespace hitless::sctp {
+
+void Context::Complain(std::string_view event, std::string_view what, const Route& route) {
+  constexpr Duration kQuietTime = 1s;
+  auto last = std::find_if(last_complaints.begin(), last_complaints.end(),
+                           [&](const auto& complaint) { return complaint.first == event; });
+  if (last == last_complaints.end()) last = last_complaints.emplace(last, event, kLongAgo);
+  if (now - last->second < kQuietTime) return;
+  last->second = now;
+  log.Write(Severity::kWarning, event, fmt::format("{} sent {}.", route.remote.ToString(), what));
+}
+
+void Context::Condemn(const Tcb& witness, std::string_view testimony) {
+  if (std::exchange(condemned, true)) return;
+  log.Write(Severity::kAlarm, "journal_rolled_back",
+            fmt::format("The peer of {} {}. The journal was put back or cut short, so every association ends.",
+                        NameOf(witness), testimony));
+}
+
+std::string NameOf(const Tcb& tcb) {
+  return fmt::format("association {} ({} port {})", tcb.id.value, tcb.addresses.list.front().ip.ToString(),
+                     tcb.identity.peer_port);
+}
+
+}  // namespace hitless::sctp

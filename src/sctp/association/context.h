@@ -1,0 +1,77 @@
+#pragma once
+
+#include "base/event_log.h"
+#include "sctp/counters.h"
+#include "sctp/packet_sink.h"
+#include "sctp/startup.h"
+#include "sctp/state/store.h"
+#include "wire/packet.h"
+
+namespace hitless::sctp {
+
+// A packet whose checksum and lengths are right.
+struct Incoming {
+  Route route;
+  wire::CommonHeader header;
+  wire::Chunks chunks;  // those not yet dealt with
+  Arrival arrival = Arrival::kDirect;
+
+  bool replayed() const { return arrival == Arrival::kReplayed; }
+  PeerEndpoint endpoint() const { return {route.remote, header.source_port, header.destination_port, route.transport}; }
+  Identity identity() const { return {route.transport, header.destination_port, header.source_port, header.tag}; }
+};
+
+// What all parts of the engine share. They read the store, and change it only by recording facts.
+struct Context {
+  const Config& config;
+  const Store& store;
+  Recorder& recorder;
+  PacketSink& sink;
+  Random& random;
+  EventLog& log;
+  Counters& counters;
+  Epoch epoch;
+  Startup startup;
+  Instant started;
+  Instant now;
+  Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
+  Bytes packet;                        // the one being built
+  size_t narrow_windows = 0;           // receive windows last advertised as less than half open
+  absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
+  bool condemned = false;
+
+  CookieStamp stamp() const { return {epoch, now - started}; }
+
+  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false) {
+    ++counters.packets_sent;
+    sink.Send({route, sealed_packet, may_wait});
+  }
+
+  // Answers from the address that was written to. `write_chunks` is handed a wire::Writer.
+  void Reply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
+    Send(incoming.route, BuildReply(incoming, tag, write_chunks));
+  }
+  void ReplyAfterBarrier(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
+    ++counters.packets_sent;
+    sink.SendAfterBarrier({incoming.route, BuildReply(incoming, tag, write_chunks)});
+  }
+  ByteView BuildReply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
+    wire::Writer writer = wire::BeginPacket(packet, incoming.header.Reply(tag));
+    write_chunks(writer);
+    return wire::SealPacket(packet);
+  }
+
+  // Logs bad input, but for each `event` only now and then, so that a flood does not even cost the formatting.
+  void Complain(std::string_view event, std::string_view what, const Route& route);
+  void NoteMalformed(std::string_view what, const Route& route) {
+    ++counters.malformed_packets;
+    Complain("malformed_packet", what, route);
+  }
+  // The peer of an association on probation has shown that the journal was not the latest.
+  void Condemn(const Tcb& witness, std::string_view testimony);
+};
+
+// Such as "association 7 (192.0.2.1 port 2905)".
+std::string NameOf(const Tcb& tcb);
+
+}  // namespace hitless::sctp

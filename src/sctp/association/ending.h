@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sctp/handshake/offer.h"
+#include "sctp/user.h"
+
+namespace hitless::sctp {
+
+// A finding that an association is over. It is returned upwards, so that nothing is destroyed while it is in use.
+struct Ending {
+  CloseReason reason = CloseReason::kShutdown;
+  std::string_view why;                // for the log
+  std::optional<Objection> objection;  // to send in an ABORT
+  bool state_in_doubt = false;         // the peer may know of more than we remember
+
+  static Ending Violation(std::string_view why) {
+    return {CloseReason::kProtocolViolation, why, Objection{wire::CauseCode::kProtocolViolation, AsBytes(why)}};
+  }
+};
+
+// Nothing, if the association goes on.
+using Outcome = std::optional<Ending>;
+
+}  // namespace hitless::sctp

@@ -1,0 +1,166 @@
+#include "sctp/association/roster.h"
+
+#include <fmt/core.h>
+
+#include "sctp/containers/prefetch.h"
+
+namespace hitless::sctp {
+namespace {
+
+// These keep a turn to about two milliseconds.
+constexpr size_t kPacketsPerTurn = 1024;
+constexpr size_t kAssociationsPerTurn = 2048;
+constexpr size_t kSendsReturnedPerTurn = 8192;
+
+// An overloaded engine makes fewer, fuller packets, which costs it and the peers less for each message. So the further
+// behind it falls, the faster it gets. The limit stays well under any peer's timeout.
+constexpr Duration kLingerIfBehind = 8ms;
+constexpr Duration kLongestLinger = 25ms;
+
+}  // namespace
+
+Roster::Entry& Roster::Add(const Tcb& tcb) { return entries_.Add(tcb.id, std::make_unique<Entry>(context_, tcb)); }
+
+const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
+  const AssociationId id = image.control.id;
+  image.control.state = State::kEstablished;
+  image.control.cookie_stamp = cookie_stamp;
+  image.control.peer_cookie = {};
+  context_.recorder.Record(Opened{std::move(image)});
+  const Tcb& tcb = *context_.store.table().Find(id);
+  Enqueue(Add(tcb), context_.now);
+  ++context_.counters.associations_opened;
+  context_.log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
+  return tcb;
+}
+
+Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
+  Entry* entry = entries_.Find(tcb.id);
+  if (!entry) {
+    entry = &Add(tcb);
+    ++context_.counters.associations_resumed;
+    entry->association.Resume(repeats_if_resumed);
+  }
+  Enqueue(*entry, context_.now);
+  return entry->association;
+}
+
+const Association* Roster::Find(AssociationId id) const {
+  const Entry* const entry = entries_.Find(id);
+  return entry ? &entry->association : nullptr;
+}
+
+void Roster::Expect(std::span<const AssociationId> ids) const {
+  absl::InlinedVector<const Entry*, kLookAhead> found;
+  for (const AssociationId id : ids) {
+    if (const Entry* const entry = entries_.Find(id)) Prefetch(*found.emplace_back(entry));
+  }
+  context_.store.table().Expect(ids);
+  for (const Entry* entry : found) entry->association.sender().outstanding().Prefetch();
+}
+
+void Roster::ExpectQueued() const {
+  absl::InlinedVector<AssociationId, kLookAhead> ids;
+  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) ids.push_back(queue_[i].id);
+  Expect(ids);
+  for (const AssociationId id : ids) {
+    const Entry* const entry = entries_.Find(id);
+    if (entry) entry->association.sender().ExpectUnsent();
+  }
+}
+
+void Roster::Enqueue(Entry& entry, Instant since) {
+  if (!std::exchange(entry.queued, true)) queue_.PushBack({entry.association.tcb().id, since});
+}
+
+void Roster::Close(const Tcb& tcb, const Ending& ending) {
+  // The journal may have forgotten that this dial succeeded, and all that it then carried. Only a Down can say so.
+  if (tcb.state == State::kCookieEchoed && tcb.probation.inbound) {
+    return Close(Establish(tcb.ToImage(), context_.stamp()), ending);
+  }
+  const AssociationId id = tcb.id;
+  if (ending.objection && tcb.state != State::kCookieWait) {
+    const Association* const association = Find(id);
+    const Route route = association ? association->paths().RouteTo(association->paths().Best())
+                                    : RouteBetween(context_.config, context_.config.side, tcb.identity,
+                                                   tcb.addresses.list[tcb.addresses.primary]);
+    Bundler(context_, tcb)
+        .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
+  }
+  Report(tcb, ending);
+  entries_.Erase(id);
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt);
+  on_closed_(id);
+}
+
+void Roster::Report(const Tcb& tcb, const Ending& ending) {
+  Counters& counters = context_.counters;
+  if (!tcb.is_up()) {
+    context_.log.Write(Severity::kWarning, "dial_failed",
+                       fmt::format("Could not open {}: {}.", NameOf(tcb), ending.why));
+  } else if (ending.reason == CloseReason::kShutdown) {
+    ++counters.associations_shut_down;
+    context_.log.Write(Severity::kInfo, "association_down", fmt::format("Shut down {}.", NameOf(tcb)));
+  } else {
+    ++counters.associations_failed;
+    if (ending.reason == CloseReason::kPeerRestarted) ++counters.peer_restarts;
+    if (ending.reason == CloseReason::kProtocolViolation) ++counters.protocol_violations;
+    context_.log.Write(Severity::kWarning, "association_failed", fmt::format("Lost {}: {}.", NameOf(tcb), ending.why));
+  }
+}
+
+void Roster::EnqueueDue() {
+  for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
+    const auto owner = wheel_.PopDue(context_.now);
+    if (!owner) break;
+    Enqueue(*entries_.Find({*owner}), context_.now);
+  }
+}
+
+Instant Roster::Flush(Duration behind) {
+  EnqueueDue();
+  const Counters& counters = context_.counters;
+  const uint64_t packet_limit = counters.packets_sent + kPacketsPerTurn;
+  const uint64_t messages_before = counters.messages_received;
+  size_t sends_returned = 0;
+  bool closed = false;
+  const Duration linger = behind < kLingerIfBehind ? Duration{} : std::min(behind, kLongestLinger);
+  const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
+  for (size_t done = 0; done < queued && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn;
+       ++done) {
+    if (queue_.front().since + linger > context_.now) break;
+    if (done % kLookAhead == 0) ExpectQueued();
+    Entry* const found = entries_.Find(queue_.PopFront().id);
+    if (!found) continue;
+    Entry& entry = *found;
+    entry.queued = false;
+    if (const Outcome outcome = entry.association.Flush()) {
+      closed = true;
+      sends_returned += entry.association.tcb().outbound.sends().size();
+      Close(entry.association.tcb(), *outcome);
+    } else {
+      Schedule(entry, linger > 0ms);
+    }
+  }
+  for (const AssociationId id : again_) queue_.PushFront({id, kLongAgo});
+  again_.clear();
+  // The user was flushed before us, so whatever we have just told it needs another turn.
+  const bool told_user = closed || counters.messages_received != messages_before;
+  if (told_user) return context_.now;
+  return std::min(wheel_.NextVisit(), queue_.empty() ? kNever : queue_.front().since + linger);
+}
+
+// Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.
+void Roster::Schedule(Entry& entry, bool lingering) {
+  const Instant deadline = entry.association.deadline();
+  if (deadline <= context_.now && lingering) {
+    entry.queued = true;
+    again_.push_back(entry.association.tcb().id);
+  } else if (deadline <= context_.now) {
+    Enqueue(entry, context_.now);
+  } else if (deadline < entry.timer.deadline()) {
+    wheel_.Set(entry.timer, deadline);
+  }
+}
+
+}  // namespace hitless::sctp

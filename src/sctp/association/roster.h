@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+
+#include "base/timer_wheel.h"
+#include "sctp/association/association.h"
+
+namespace hitless::sctp {
+
+// The living associations, and whose turn it is. An inherited TCB has no Association until something needs one, which
+// is why a takeover costs the same however much is held.
+class Roster {
+ public:
+  Roster(Context& context, std::function<void(AssociationId)> on_closed)
+      : context_(context), on_closed_(std::move(on_closed)), wheel_(context.now) {}
+
+  // Records that the association is established, and brings it to life.
+  // No cookie that could open it is younger than `cookie_stamp`.
+  const Tcb& Establish(Image image, CookieStamp cookie_stamp);
+  // Returns the association, resuming it if need be, and flushes it at the end of this turn.
+  Association& Attend(const Tcb& tcb, uint8_t repeats_if_resumed = Association::kRepeatsIfBusy);
+  const Association* Find(AssociationId id) const;
+  // Ends an association, up or not. The TCB is gone afterwards.
+  void Close(const Tcb& tcb, const Ending& ending);
+
+  // Looks ahead over up to kLookAhead associations that are about to be needed, if they exist.
+  void Expect(std::span<const AssociationId> ids) const;
+
+  // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
+  Instant Flush(Duration behind);
+
+ private:
+  struct Entry {
+    Entry(Context& context, const Tcb& tcb) : association(context, tcb), timer(tcb.id.value) {}
+
+    Association association;
+    TimerWheel::Timer timer;
+    bool queued = false;
+  };
+  struct Waiting {
+    AssociationId id;
+    Instant since;
+  };
+
+  Entry& Add(const Tcb& tcb);
+  void Enqueue(Entry& entry, Instant since);
+  void EnqueueDue();
+  void ExpectQueued() const;
+  void Schedule(Entry& entry, bool lingering);
+  void Report(const Tcb& tcb, const Ending& ending);
+
+  Context& context_;
+  std::function<void(AssociationId)> on_closed_;
+  TimerWheel wheel_;
+  IdMap<Entry> entries_;
+  Ring<Waiting> queue_;
+  std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/names.h"
+#include "sctp/containers/split_map.h"
+
+namespace hitless::sctp {
+
+// Owns one object for each association, at a fixed address. A message looks its association up a dozen times, so there
+// is a shortcut before the hash map. Ids are handed out in order, and their low bits seldom collide.
+template <typename T>
+class IdMap {
+ public:
+  T* Find(AssociationId id) const {
+    Shortcut& shortcut = ShortcutTo(id);
+    if (shortcut.id == id) return shortcut.object;
+    const std::unique_ptr<T>* const found = objects_.Find(id);
+    if (found) shortcut = {id, found->get()};
+    return found ? found->get() : nullptr;
+  }
+
+  // It must not be there yet.
+  T& Add(AssociationId id, std::unique_ptr<T> object) {
+    if (++size_ > shortcuts_.size() && shortcuts_.size() < kMostShortcuts) shortcuts_.assign(2 * shortcuts_.size(), {});
+    ShortcutTo(id) = {id, object.get()};
+    return *(objects_[id] = std::move(object));
+  }
+  void Erase(AssociationId id) {
+    if (!Find(id)) return;
+    --size_;
+    ShortcutTo(id) = {};
+    objects_.Erase(id);
+  }
+
+ private:
+  static constexpr size_t kMostShortcuts = 16384;
+
+  struct Shortcut {
+    AssociationId id;
+    T* object = nullptr;
+  };
+
+  Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
+
+  SplitMap<AssociationId, std::unique_ptr<T>> objects_;
+  mutable std::vector<Shortcut> shortcuts_{16};
+  size_t size_ = 0;
+};
+
+}  // namespace hitless::sctp

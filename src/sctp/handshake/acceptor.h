@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "sctp/association/roster.h"
+#include "sctp/handshake/cookie.h"
+#include "sctp/handshake/recent_tags.h"
+
+namespace hitless::sctp {
+
+// The passive side of the handshake, with its collisions and restarts (RFC 9260, 5.1 and 5.2).
+// It allocates nothing for an INIT, and needs nothing that it kept.
+class Acceptor {
+ public:
+  Acceptor(Context& context, Roster& roster) : context_(context), roster_(roster) {}
+
+  // Returns the association that is in the way, if it lacks only its SHUTDOWN COMPLETE.
+  const Tcb* OnInit(const Incoming& incoming);
+  // Returns the association that the rest of the packet is for, if there is one.
+  const Tcb* OnCookieEcho(const Incoming& incoming);
+  // For a packet from an endpoint that has no association.
+  void ReportIfForgotten(const Incoming& incoming);
+
+  // Whether the packet's sender may be waiting for our COOKIE ACK.
+  bool MayBeOpening(const Incoming& incoming) const {
+    return offered_.MayContain(incoming.header.tag, context_.now) &&
+           !context_.store.tombstones().Find(incoming.identity().key());
+  }
+
+ private:
+  // Who gets an association, and on what terms.
+  struct Owner {
+    const std::string& application;
+    const PeerGroup& group;
+  };
+
+  const Tcb* FindExisting(const Identity& identity, const Offer& offer) const;
+  std::optional<Owner> FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing) const;
+  bool HasRoom() const;
+
+  // acceptor_init.cc
+  void Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const PeerGroup& group);
+  std::nullptr_t Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
+                        std::optional<Objection> objection = std::nullopt);
+  bool RefuseIfAddressesAreNew(const Incoming& incoming, const Offer& offer, const Tcb& existing);
+
+  // acceptor_cookie.cc
+  const Tcb* Redeem(const Incoming& incoming, const Cookie& cookie);
+  bool IsFresh(const Incoming& incoming, const Cookie& cookie, const PeerGroup& group);
+  bool MayReplace(const Incoming& incoming, const Cookie& cookie, const Tcb& existing);
+  void Acknowledge(const Incoming& incoming, const Tcb& tcb);
+  std::nullptr_t RefuseCookie(const Incoming& incoming, std::string_view what);
+
+  Context& context_;
+  Roster& roster_;
+  RecentTags offered_;
+  absl::flat_hash_set<uint64_t> forgotten_;  // reported already, by Identity::key()
+  Bytes scratch_;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,123 @@
+#include <absl/algorithm/container.h>
+
+#include "sctp/handshake/acceptor.h"
+#include "sctp/multihoming/addresses.h"
+
+namespace hitless::sctp {
+
+using wire::CauseCode;
+using wire::ChunkType;
+
+const Tcb* Acceptor::FindExisting(const Identity& identity, const Offer& offer) const {
+  for (const IpAddress& address : offer.addresses) {
+    if (const Tcb* const tcb = context_.store.table().FindByEndpoint(PeerEndpoint::Of(identity, address))) return tcb;
+  }
+  return nullptr;
+}
+
+std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, const Offer& offer,
+                                                   const Tcb* existing) const {
+  if (existing && !existing->is_up()) return Owner{existing->application, existing->group};
+  const auto has_peer = [&](const IpNetwork& network) { return network.Contains(offer.addresses.front()); };
+  bool port_is_served = false;
+  for (const Listener& listener : context_.config.listeners) {
+    if (listener.port != identity.local_port || listener.transport != identity.transport) continue;
+    if (listener.allow.empty() || absl::c_any_of(listener.allow, has_peer)) {
+      return Owner{listener.application, listener.group};
+    }
+    port_is_served = true;
+  }
+  // A peer that we dialled may restart, although nobody listens on that port.
+  if (existing && !port_is_served) return Owner{existing->application, existing->group};
+  return std::nullopt;
+}
+
+bool Acceptor::HasRoom() const {
+  return context_.store.table().size() < context_.config.max_associations &&
+         context_.store.inbound_bytes() <= context_.config.receive_memory;
+}
+
+const Tcb* Acceptor::OnInit(const Incoming& incoming) {
+  const auto init = wire::Init::Parse(incoming.chunks.front());
+  // RFC 9260, 3.3.2, 6.10 and 8.5.1 A.
+  if (!init || init->initiate_tag == VerificationTag{} || incoming.header.tag != VerificationTag{} ||
+      !incoming.chunks.has_just_one()) {
+    context_.NoteMalformed("a malformed INIT", incoming.route);
+    return nullptr;
+  }
+  const auto read = Offer::Read(*init, incoming.route.remote, context_.config);
+  if (const auto* const objection = std::get_if<Objection>(&read)) {
+    return Refuse(incoming, init->initiate_tag, "an INIT with invalid parameters", *objection);
+  }
+  const Offer& offer = std::get<Offer>(read);
+  const Tcb* const existing = FindExisting(incoming.identity(), offer);
+  const auto owner = FindOwner(incoming.identity(), offer, existing);
+  if (!owner || !ServiceAddress(context_.config, context_.config.side, incoming.route.remote.family())) {
+    return Refuse(incoming, offer.tag, "an INIT that no listener allows");
+  }
+  if (!existing && !HasRoom()) {
+    return Refuse(incoming, offer.tag, "an INIT when the gateway was full", Objection{CauseCode::kOutOfResource});
+  }
+  if (existing && existing->state != State::kCookieWait) {
+    if (existing->is_up() && incoming.replayed() && offer.tag == existing->identity.peer_tag) return nullptr;
+    if (existing->state == State::kShutdownAckSent) {  // RFC 9260, 9.2
+      roster_.Attend(*existing).RepeatShutdownAck();
+      return existing;
+    }
+    if (RefuseIfAddressesAreNew(incoming, offer, *existing)) return nullptr;
+  }
+  Answer(incoming, offer, existing, owner->group);
+  return nullptr;
+}
+
+// RFC 9260, 5.2.1 and 5.2.2: otherwise anyone could take over an association by naming one of its addresses.
+bool Acceptor::RefuseIfAddressesAreNew(const Incoming& incoming, const Offer& offer, const Tcb& existing) {
+  scratch_.clear();
+  wire::Writer new_addresses(scratch_);
+  for (const IpAddress& address : offer.addresses) {
+    if (!existing.addresses.IndexOf(address)) wire::WriteAddress(new_addresses, address);
+  }
+  if (scratch_.empty()) return false;
+  Refuse(incoming, offer.tag, "an INIT that adds addresses to an association",
+         Objection{CauseCode::kRestartWithNewAddresses, scratch_});
+  return true;
+}
+
+void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const PeerGroup& group) {
+  // RFC 9260, 5.2.1: in a collision we repeat what our own INIT said.
+  const bool collision = existing && !existing->is_up();
+  if (collision && !existing->addresses.IndexOf(incoming.route.remote)) return;  // Our tag goes only where we dialled.
+  const Cookie cookie{
+      .stamp = context_.stamp(),
+      .tie = existing ? existing->id : AssociationId{},
+      .written_to = incoming.route.local,
+      .proposal = collision ? Proposal::Of(*existing) : Proposal::Draw(context_, incoming.endpoint(), group),
+      .offer = offer};
+  cookie.Seal(context_.store.secret(), scratch_);
+  offered_.Add(cookie.proposal.identity.local_tag, context_.now);
+  ++context_.counters.inits_answered;
+  context_.Reply(incoming, offer.tag, [&](wire::Writer& writer) {
+    writer.NestChunk(ChunkType::kInitAck, 0, [&] {
+      WriteProposal(writer, context_, cookie.proposal, group, &offer);
+      for (const ByteView parameter : offer.unrecognized) {
+        writer.PutParameter(wire::ParameterType::kUnrecognized, parameter);
+      }
+      writer.PutParameter(wire::ParameterType::kStateCookie, scratch_);
+    });
+  });
+}
+
+std::nullptr_t Acceptor::Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
+                                std::optional<Objection> objection) {
+  if (incoming.replayed()) return nullptr;  // The old primary may have accepted it.
+  ++context_.counters.inits_refused;
+  context_.Complain("init_refused", what, incoming.route);
+  context_.ReplyAfterBarrier(incoming, peer_tag, [&](wire::Writer& writer) {
+    writer.NestChunk(ChunkType::kAbort, 0, [&] {
+      if (objection) writer.PutCause(objection->code, objection->information);
+    });
+  });
+  return nullptr;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,158 @@
+#include "sctp/handshake/initiator.h"
+
+#include "sctp/multihoming/addresses.h"
+
+namespace hitless::sctp {
+namespace {
+
+using wire::CauseCode;
+using wire::ChunkType;
+
+constexpr size_t kAttemptsPerTurn = 128;
+
+bool ReportsStaleCookie(const wire::Chunk& error) {
+  const auto causes = wire::Causes::Parse(error.value());
+  return causes && causes->Find(CauseCode::kStaleCookie);
+}
+
+PeerEndpoint EndpointOf(const Dial& dial) {
+  return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
+}
+
+// Each retransmission tries the next address that may be written to.
+const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t transmissions) {
+  absl::InlinedVector<const PeerAddress*, kMaxPeerAddresses> candidates;
+  for (const PeerAddress& address : tcb.addresses.list) {
+    if (address.confirmed && ServiceAddress(config, config.side, address.ip.family())) candidates.push_back(&address);
+  }
+  return candidates.empty() ? tcb.addresses.list.front() : *candidates[transmissions % candidates.size()];
+}
+
+}  // namespace
+
+Initiator::Initiator(Context& context, Roster& roster) : context_(context), roster_(roster) {
+  if (!context.startup.expects_leftovers) return;
+  for (const Dial& dial : context.config.dials) leftovers_.insert(EndpointOf(dial));
+}
+
+AssociationId Initiator::Open(const Dial& dial) {
+  Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group), dial.application, dial.group);
+  const AssociationId id = image.control.id = context_.store.next_id();
+  PeerAddresses& addresses = image.control.addresses;
+  for (const IpAddress& ip : dial.addresses) {
+    if (addresses.IndexOf(ip) || addresses.list.size() == kMaxPeerAddresses) continue;
+    const uint16_t udp_port = dial.transport == Transport::kUdp ? dial.udp_port : 0;
+    addresses.list.push_back({.ip = ip, .udp_port = udp_port, .confirmed = true});
+  }
+  ++context_.counters.dials;
+  context_.recorder.Record(Opened{std::move(image)});
+  Begin(*context_.store.table().Find(id));
+  return id;
+}
+
+void Initiator::Resume(const Tcb& tcb) {
+  if (!attempts_.contains(tcb.id)) Begin(tcb);
+}
+
+void Initiator::Begin(const Tcb& tcb, std::span<const ByteView> unrecognized) {
+  if (const auto earlier = attempts_.extract(tcb.id)) schedule_.erase({earlier.mapped().retransmit_at, tcb.id});
+  Transmit(tcb, attempts_.emplace(tcb.id, Attempt{RetransmissionTimeout(tcb.group)}).first->second, unrecognized);
+}
+
+void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized) {
+  const Config& config = context_.config;
+  const Route route =
+      RouteBetween(config, config.side, tcb.identity, Destination(config, tcb, attempt.transmissions++));
+  attempt.retransmit_at = context_.now + attempt.timeout.value();
+  schedule_.emplace(attempt.retransmit_at, tcb.id);
+
+  Bundler bundler(context_, tcb);
+  if (tcb.state == State::kCookieWait) {
+    wire::Writer& writer = bundler.Add(route, ChunkType::kInit, 0);
+    writer.NestChunk(ChunkType::kInit, 0,
+                     [&] { WriteProposal(writer, context_, Proposal::Of(tcb), tcb.group, nullptr); });
+    return;
+  }
+  bundler.AddChunk(route, ChunkType::kCookieEcho, tcb.peer_cookie);
+  for (const ByteView parameter : unrecognized) {  // RFC 9260, 3.2.2: only in the same packet
+    if (!bundler.HasRoomFor(ChunkType::kError, 2 * wire::kTlvHeaderSize + parameter.size())) break;
+    bundler.AddCause(route, ChunkType::kError, CauseCode::kUnrecognizedParameters, parameter);
+  }
+}
+
+bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
+  const wire::Chunk chunk = incoming.chunks.front();
+  const bool echoed = tcb.state == State::kCookieEchoed;
+  if (chunk.type() == ChunkType::kInitAck && !echoed) {
+    OnInitAck(tcb, incoming);
+  } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
+    return OnCookieAck(tcb);
+  } else if (chunk.type() == ChunkType::kHeartbeat && echoed) {
+    // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.
+    Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
+  } else if (chunk.type() == ChunkType::kAbort && !chunk.tag_reflected()) {
+    roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer refused"});
+  } else if (chunk.type() == ChunkType::kError && echoed && ReportsStaleCookie(chunk)) {
+    roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
+  }
+  return false;
+}
+
+// Our INIT may have restarted an association that the peer still had, and nothing on the wire says so.
+bool Initiator::OnCookieAck(const Tcb& echoed) {
+  const Tcb& tcb = roster_.Establish(echoed.ToImage(), context_.stamp());
+  size_t leftovers = 0;
+  for (const PeerAddress& address : tcb.addresses.list) {
+    leftovers += leftovers_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
+  }
+  // A restarted usrsctp rejects every AUTH chunk, and may wait for ever for the rest of an old message. Now we have a
+  // tag to abort it with.
+  if (leftovers > 0) {
+    roster_.Close(tcb, {CloseReason::kGatewayFailed, "it may be a restart of one that was lost, so we dial it anew",
+                        Objection{CauseCode::kUserInitiatedAbort, AsBytes("state was lost; dialling again")}});
+    return false;
+  }
+  // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
+  roster_.Attend(tcb).Resume(Association::kRepeatsIfBusy);
+  return true;
+}
+
+void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
+  const auto init = wire::Init::Parse(incoming.chunks.front());
+  if (!init || !incoming.chunks.has_just_one()) {
+    return context_.NoteMalformed("a malformed INIT ACK", incoming.route);
+  }
+  // The peer has no state yet, so there is nothing to abort (RFC 9260, 3.3.3).
+  const auto read = Offer::Read(*init, incoming.route.remote, context_.config);
+  const auto* const offer = std::get_if<Offer>(&read);
+  if (!offer || offer->state_cookie.empty() || offer->state_cookie.size() > kMaxKeptValue) {
+    return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the INIT ACK is invalid"});
+  }
+  Image image = tcb.ToImage();
+  Accept(image, context_, *offer, incoming.route.remote_udp_port, incoming.route.local);
+  if (!context_.store.table().IsFree(tcb.id, tcb.identity, image.control.addresses)) {
+    return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the peer names another association's address"});
+  }
+  image.control.state = State::kCookieEchoed;
+  image.control.peer_cookie.assign(offer->state_cookie.begin(), offer->state_cookie.end());
+  context_.recorder.Record(Opened{std::move(image)});
+  Begin(tcb, offer->unrecognized);
+}
+
+void Initiator::Flush() {
+  for (size_t done = 0; done < kAttemptsPerTurn && deadline() <= context_.now; ++done) {
+    const AssociationId id = schedule_.extract(schedule_.begin()).value().second;
+    const Tcb* const tcb = context_.store.table().Find(id);
+    Attempt& attempt = attempts_.at(id);
+    const bool unfinished = tcb && !tcb->is_up();
+    if (unfinished && attempt.transmissions <= tcb->group.init_max_retransmissions) {
+      attempt.timeout.BackOff();
+      Transmit(*tcb, attempt);
+      continue;
+    }
+    attempts_.erase(id);
+    if (unfinished) roster_.Close(*tcb, {CloseReason::kPeerUnreachable, "the peer does not answer"});
+  }
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "sctp/association/roster.h"
+#include "sctp/handshake/negotiation.h"
+
+namespace hitless::sctp {
+
+// The active side of the handshake (RFC 9260, 5.1). Each step is a fact, so a successor goes on with the same tag.
+class Initiator {
+ public:
+  Initiator(Context& context, Roster& roster);
+
+  AssociationId Open(const Dial& dial);
+  // Takes up a predecessor's handshake, unless that has been done.
+  void Resume(const Tcb& tcb);
+
+  // For an association that is not up. Returns whether this packet began with the COOKIE ACK that brought it up.
+  bool OnPacket(const Tcb& tcb, const Incoming& incoming);
+
+  void Flush();
+  Instant deadline() const { return schedule_.empty() ? kNever : schedule_.begin()->first; }
+
+ private:
+  struct Attempt {
+    RetransmissionTimeout timeout;
+    Instant retransmit_at;  // T1-init or T1-cookie
+    uint32_t transmissions = 0;
+  };
+
+  bool OnCookieAck(const Tcb& tcb);
+  void OnInitAck(const Tcb& tcb, const Incoming& incoming);
+  void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
+  void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
+
+  Context& context_;
+  Roster& roster_;
+  // An entry outlives its handshake until it next falls due.
+  absl::flat_hash_map<AssociationId, Attempt> attempts_;
+  absl::btree_set<std::pair<Instant, AssociationId>> schedule_;
+  absl::flat_hash_set<PeerEndpoint> leftovers_;  // see Startup; by each dial's first address, until it has come up
+};
+
+}  // namespace hitless::sctp

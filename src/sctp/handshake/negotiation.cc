@@ -1,0 +1,87 @@
+#include "sctp/handshake/negotiation.h"
+
+#include "sctp/multihoming/addresses.h"
+#include "sctp/packets/authentication.h"
+
+namespace hitless::sctp {
+namespace {
+
+constexpr uint8_t kExtensions[] = {static_cast<uint8_t>(wire::ChunkType::kAuth),
+                                   static_cast<uint8_t>(wire::ChunkType::kAsconfAck),
+                                   static_cast<uint8_t>(wire::ChunkType::kAsconf)};
+
+// Both sides' addresses, even while one machine is down: this is the only chance to name them to most peers.
+void WriteAddresses(wire::Writer& writer, const Config& config, const Offer* offer) {
+  if (config.addresses[0].size() + config.addresses[1].size() == 1) return;  // The source says it, even through a NAT.
+  for (const auto& side : config.addresses) {
+    for (const IpAddress& address : side) {
+      if (!offer || offer->Supports(address.family())) wire::WriteAddress(writer, address);
+    }
+  }
+}
+
+}  // namespace
+
+Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group) {
+  Proposal proposal{.identity = {endpoint.transport, endpoint.local_port, endpoint.peer_port},
+                    .streams = group.streams};
+  const auto is_taken = [&](uint64_t key) {
+    return context.store.table().FindByKey(key) || context.store.tombstones().Find(key);
+  };
+  do {
+    const uint64_t drawn = context.random.Next();
+    proposal.identity.local_tag = {static_cast<uint32_t>(drawn >> 32)};
+    proposal.initial_tsn = {static_cast<uint32_t>(drawn)};
+  } while (proposal.identity.local_tag == VerificationTag{} || is_taken(proposal.identity.key()));
+  return proposal;
+}
+
+Proposal Proposal::Of(const Tcb& tcb) { return {tcb.identity, Wrap(tcb.outbound.position().next), tcb.group.streams}; }
+
+void WriteProposal(wire::Writer& writer, const Context& context, const Proposal& proposal, const PeerGroup& group,
+                   const Offer* offer) {
+  wire::Init{.initiate_tag = proposal.identity.local_tag,
+             .window = group.receive_window,
+             .outbound_streams = offer ? std::min(proposal.streams, offer->inbound_streams) : proposal.streams,
+             .inbound_streams = proposal.streams,
+             .initial_tsn = proposal.initial_tsn}
+      .WriteFixedFields(writer);
+  WriteAddresses(writer, context.config, offer);
+  if (offer && offer->random.empty()) return;
+  writer.PutParameter(wire::ParameterType::kSupportedExtensions, kExtensions);
+  WriteAuthenticationOffer(writer, context.store.secret(), proposal.identity.local_tag);
+}
+
+Image Propose(const Proposal& proposal, const std::string& application, const PeerGroup& group) {
+  const Tsn first = FirstLap(proposal.initial_tsn);
+  return {.control = {.identity = proposal.identity,
+                      .steering = {.serial = {proposal.initial_tsn.value}},  // RFC 5061, 5.1 A2
+                      .application = application,
+                      .group = group},
+          .inbound = {ReceivedTsns(FirstLap({})), std::vector<Ssn>(proposal.streams)},
+          .outbound = {Previous(first), first, first, std::vector<Ssn>(proposal.streams)}};
+}
+
+void Accept(Image& image, const Context& context, const Offer& offer, uint16_t udp_port, const IpAddress& ours) {
+  Control& control = image.control;
+  control.identity.peer_tag = offer.tag;
+  control.peer_window = offer.window;
+  control.peer_asconf.serial = {offer.initial_tsn.value - 1};
+  control.authentication = AgreeOnAuthentication(offer, context.store.secret(), control.identity.local_tag);
+  control.steering.offered = offer.speaks_asconf && !control.authentication.key.empty();
+  control.steering.peer_primary = SideOf(context.config, ours);
+
+  // RFC 9260, 5.4: the handshake confirms the address that it used, and the operator those that we dial.
+  const PeerAddresses dialled = control.addresses;
+  control.addresses.list.clear();
+  for (const IpAddress& ip : offer.addresses) {
+    control.addresses.list.push_back({ip, udp_port, ip == offer.addresses.front() || dialled.IndexOf(ip)});
+  }
+
+  // RFC 9260, 5.1.1.
+  image.inbound.received = ReceivedTsns(FirstLap(offer.initial_tsn));
+  image.inbound.next_ssn.resize(std::min<size_t>(image.inbound.next_ssn.size(), offer.outbound_streams));
+  image.outbound.next_ssn.resize(std::min<size_t>(image.outbound.next_ssn.size(), offer.inbound_streams));
+}
+
+}  // namespace hitless::sctp

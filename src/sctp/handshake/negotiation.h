@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sctp/association/context.h"
+#include "sctp/handshake/offer.h"
+
+// What is the same for both roles in the handshake (RFC 9260, 5.1).
+namespace hitless::sctp {
+
+// Our half of the terms.
+struct Proposal {
+  Identity identity;
+  wire::Tsn initial_tsn;
+  uint16_t streams = 0;
+
+  // With a fresh tag and TSN.
+  static Proposal Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group);
+  // The one that a dialled association has made.
+  static Proposal Of(const Tcb& tcb);
+
+  static void Fields(auto& self, auto&& visit) { visit(self.identity, self.initial_tsn, self.streams); }
+};
+
+// Writes the value of an INIT, or the start of that of an INIT ACK which answers `offer`.
+void WriteProposal(wire::Writer& writer, const Context& context, const Proposal& proposal, const PeerGroup& group,
+                   const Offer* offer);
+
+// An association of which only our half is known. The caller names it and gives it addresses.
+Image Propose(const Proposal& proposal, const std::string& application, const PeerGroup& group);
+
+// Adds the peer's half. `ours` is the address of ours that the peer wrote to, and so will take as its primary.
+void Accept(Image& image, const Context& context, const Offer& offer, uint16_t udp_port, const IpAddress& ours);
+
+}  // namespace hitless::sctp

@@ -1,0 +1,62 @@
+#include "sctp/packets/bundler.h"
+
+#include "sctp/packets/authentication.h"
+
+namespace hitless::sctp {
+
+PacketBuilder::PacketBuilder(const Control& control, Bytes& buffer)
+    : control_(control),
+      buffer_(buffer),
+      writer_(wire::BeginPacket(
+          buffer, {control.identity.local_port, control.identity.peer_port, control.identity.peer_tag})) {}
+
+bool PacketBuilder::NeedsAuthBefore(wire::ChunkType type) const {
+  return auth_offset_ == 0 && PeerDemandsAuth(control_.authentication, type);
+}
+
+bool PacketBuilder::HasRoomFor(wire::ChunkType type, size_t size) const {
+  if (NeedsAuthBefore(type)) size += AuthChunkSize(control_.authentication);
+  return writer_.size() + size <= control_.max_packet_size();
+}
+
+wire::Writer& PacketBuilder::WriterFor(wire::ChunkType type) {
+  if (NeedsAuthBefore(type)) {
+    auth_offset_ = writer_.size();
+    WriteBlankAuth(writer_, control_.authentication);
+  }
+  return writer_;
+}
+
+ByteView PacketBuilder::Seal() {
+  if (auth_offset_ != 0) {
+    writer_.Pad();
+    Sign(control_.authentication, std::span(buffer_).subspan(auth_offset_));
+  }
+  return wire::SealPacket(buffer_);
+}
+
+wire::Writer& Bundler::Add(const Route& route, wire::ChunkType type, size_t size, bool may_wait) {
+  if (route != route_ || !HasRoomFor(type, size)) EndPacket();
+  may_wait_ = may_wait && (may_wait_ || !packet_);
+  if (!packet_) {
+    route_ = route;
+    packet_.emplace(control_, context_.packet);
+  }
+  return packet_->WriterFor(type);
+}
+
+void Bundler::AddChunk(const Route& route, wire::ChunkType type, ByteView value) {
+  Add(route, type, wire::kTlvHeaderSize + value.size()).PutChunk(type, value);
+}
+
+void Bundler::AddCause(const Route& route, wire::ChunkType type, wire::CauseCode code, ByteView information) {
+  wire::Writer& writer = Add(route, type, 2 * wire::kTlvHeaderSize + information.size());
+  writer.NestChunk(type, 0, [&] { writer.PutCause(code, information); });
+}
+
+void Bundler::EndPacket() {
+  if (packet_) context_.Send(route_, packet_->Seal(), may_wait_);
+  packet_.reset();
+}
+
+}  // namespace hitless::sctp

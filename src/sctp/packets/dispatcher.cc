@@ -1,0 +1,129 @@
+#include "sctp/packets/dispatcher.h"
+
+#include "sctp/multihoming/addresses.h"
+#include "sctp/packets/out_of_the_blue.h"
+
+namespace hitless::sctp {
+
+using wire::ChunkType;
+
+namespace {
+
+bool IsLoneHeartbeat(const wire::Chunks& chunks) {
+  return chunks.has_just_one() && chunks.front().type() == ChunkType::kHeartbeat;
+}
+
+// A peer answers to any of our addresses. It shows that it has confirmed one, or is about to, only by what it sends
+// there unasked, or in the handshake: nothing is left of a packet that held only a COOKIE ECHO.
+bool ShowsAddressInUse(const wire::Chunks& chunks) {
+  return chunks.empty() || chunks.Find(ChunkType::kData) || chunks.Find(ChunkType::kHeartbeat) ||
+         chunks.Find(ChunkType::kCookieAck);
+}
+
+}  // namespace
+
+void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
+  ++context_.counters.packets_received;
+  if (!wire::HasValidChecksum(datagram.packet)) {
+    ++context_.counters.bad_checksums;
+    return context_.Complain("bad_checksum", "a packet with a wrong checksum", datagram.route);
+  }
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  if (!packet || packet->header.source_port == 0 || packet->header.destination_port == 0 ||
+      datagram.route.transport > Transport::kIp || !IsUnicast(datagram.route.remote)) {
+    return context_.NoteMalformed("a malformed packet", datagram.route);
+  }
+  Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
+  const ChunkType first = incoming.chunks.front().type();
+  if (first == ChunkType::kInit) {
+    const Tcb* const closing = acceptor_.OnInit(incoming);
+    if (closing && !incoming.replayed()) early_inits_.Keep(closing->id, datagram, context_.now);
+    return;
+  }
+  Dispatch(incoming);
+  if (first == ChunkType::kShutdownComplete) RetryEarlyInits();
+}
+
+void Dispatcher::RetryEarlyInits() {
+  early_inits_.Release(
+      context_.now, [this](AssociationId id) { return !context_.store.table().Find(id); },
+      [this](const Datagram& init) { OnPacket(init, Arrival::kDirect); });
+}
+
+void Dispatcher::Dispatch(Incoming& incoming) {
+  const ChunkType first = incoming.chunks.front().type();
+  if (first == ChunkType::kCookieEcho) {
+    const Tcb* const tcb = acceptor_.OnCookieEcho(incoming);
+    incoming.chunks = incoming.chunks.without_front();
+    if (tcb) Deliver(*tcb, incoming);
+    return;
+  }
+
+  const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
+  if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
+  if (tcb->is_up()) return Deliver(*tcb, incoming);
+  if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
+  if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
+  if (incoming.arrival != Arrival::kAnsweredByStandby && initiator_.OnPacket(*tcb, incoming)) Deliver(*tcb, incoming);
+}
+
+void Dispatcher::OnUnknownTag(const Incoming& incoming) {
+  // With quick failover, usrsctp sends a heartbeat behind a repeated COOKIE ECHO. It can overtake, since cookies have a
+  // queue of their own, and an ABORT would end the attempt just as we accept it.
+  if (IsLoneHeartbeat(incoming.chunks) && acceptor_.MayBeOpening(incoming)) return;
+
+  const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
+  const wire::Chunk chunk = incoming.chunks.front();
+  if (!tcb) acceptor_.ReportIfForgotten(incoming);
+  // While our INIT is unanswered, the packet is of an earlier association. Until the peer drops that, usrsctp may send
+  // its INIT ACK to that one's primary address, which may be dead.
+  if (!tcb || tcb->state == State::kCookieWait || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) {
+    return AnswerOutOfTheBlue(context_, incoming);
+  }
+
+  // RFC 9260, 8.5.1 B and C: a peer that has forgotten the association can only hand our packet's tag back.
+  const bool reflected = chunk.tag_reflected() && incoming.header.tag == tcb->identity.peer_tag;
+  if (reflected && chunk.type() == ChunkType::kAbort) {
+    roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer does not know it"});
+  } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
+    if (tcb->state == State::kShutdownAckSent) roster_.Close(*tcb, {CloseReason::kShutdown});
+  } else if (!incoming.replayed()) {
+    ++context_.counters.wrong_tags;
+    context_.Complain("wrong_tag", "a packet with a wrong verification tag", incoming.route);
+  }
+}
+
+void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
+  const bool repeat = IsFirstProbe(tcb, incoming);
+  LearnFrom(tcb, incoming);
+  for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
+    if (const Outcome outcome = roster_.Attend(tcb).OnPacket(incoming)) return roster_.Close(tcb, *outcome);
+  }
+}
+
+// Such a heartbeat is answered twice. If the answer were lost we could not tell, and until its next probe, which can be
+// a minute away, the peer would not obey Set-Primary.
+bool Dispatcher::IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const {
+  if (!tcb.steering.offered || !IsLoneHeartbeat(incoming.chunks)) return false;
+  const auto side = SideOf(context_.config, incoming.route.local);
+  return side && !tcb.steering.HasReached(*side);
+}
+
+void Dispatcher::LearnFrom(const Tcb& tcb, const Incoming& incoming) {
+  const auto source = tcb.addresses.IndexOf(incoming.route.remote);
+  if (!source) return;
+  // RFC 6951, 5.4: only now that the tag has been checked. A replayed packet may be from before the port changed.
+  if (tcb.addresses.list[*source].udp_port != incoming.route.remote_udp_port && !incoming.replayed()) {
+    PeerAddresses addresses = tcb.addresses;
+    addresses.list[*source].udp_port = incoming.route.remote_udp_port;
+    context_.recorder.Record(AddressesChanged{tcb.id, addresses});
+  }
+  const auto side = SideOf(context_.config, incoming.route.local);
+  if (side && !tcb.steering.HasReached(*side) && ShowsAddressInUse(incoming.chunks)) {
+    Steering steering = tcb.steering;
+    steering.sides_reached |= 1 << Index(*side);
+    context_.recorder.Record(SteeringChanged{tcb.id, steering});
+  }
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "sctp/handshake/acceptor.h"
+#include "sctp/handshake/early_inits.h"
+#include "sctp/handshake/initiator.h"
+
+namespace hitless::sctp {
+
+// Checks each packet, and finds whom it is for (RFC 9260, 6.8 and 8.5).
+class Dispatcher {
+ public:
+  Dispatcher(Context& context, Roster& roster, Initiator& initiator)
+      : context_(context), roster_(roster), initiator_(initiator), acceptor_(context, roster) {}
+
+  void OnPacket(const Datagram& datagram, Arrival arrival);
+
+ private:
+  void Dispatch(Incoming& incoming);
+  void RetryEarlyInits();
+  void OnUnknownTag(const Incoming& incoming);
+  void Deliver(const Tcb& tcb, const Incoming& incoming);
+  bool IsFirstProbe(const Tcb& tcb, const Incoming& incoming) const;
+  void LearnFrom(const Tcb& tcb, const Incoming& incoming);
+
+  Context& context_;
+  Roster& roster_;
+  Initiator& initiator_;
+  Acceptor acceptor_;
+  EarlyInits early_inits_;
+};
+
+}  // namespace hitless::sctp

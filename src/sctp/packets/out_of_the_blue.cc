@@ -1,0 +1,26 @@
+#include "sctp/packets/out_of_the_blue.h"
+
+namespace hitless::sctp {
+
+using wire::ChunkType;
+
+void AnswerOutOfTheBlue(Context& context, const Incoming& incoming) {
+  const auto has = [&](ChunkType type) { return incoming.chunks.Find(type).has_value(); };
+  const auto answer = [&](ChunkType type) {
+    context.ReplyAfterBarrier(incoming, incoming.header.tag,
+                              [&](wire::Writer& writer) { writer.PutChunk(type, {}, wire::kTagReflected); });
+  };
+  if (!incoming.replayed()) ++context.counters.out_of_the_blue;
+  if (incoming.header.tag == VerificationTag{} || has(ChunkType::kAbort) || has(ChunkType::kInit)) return;
+  if (has(ChunkType::kShutdownAck)) return answer(ChunkType::kShutdownComplete);
+  if (has(ChunkType::kShutdownComplete) || has(ChunkType::kCookieAck) || has(ChunkType::kError)) return;
+
+  // A late copy of some packet must not turn a graceful close into an abort, for a peer that is still waiting for our
+  // SHUTDOWN COMPLETE. And a replayed packet was sent while its association may well have existed.
+  const Tombstone* const tombstone = context.store.tombstones().Find(incoming.identity().key());
+  if (incoming.replayed() || (tombstone && tombstone->graceful)) return;
+  context.Complain("out_of_the_blue", "a packet for an association that does not exist", incoming.route);
+  answer(ChunkType::kAbort);
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/time.h"
+#include "sctp/state/tcb.h"
+
+namespace hitless::sctp {
+
+// Notices when the peer has stopped trying to fill a hole.
+//
+// When both of its paths time out, usrsctp can lose count of the chunks that it has marked for retransmission. If gap
+// blocks cover all the rest, nothing is in flight, no timer runs, and the stream waits for ever. Only a timeout makes
+// it count again. So our SACKs then leave the gap blocks out until it retransmits something. To the peer that is
+// reneging (RFC 9260, 6.2), but we keep every chunk.
+class HoleWatch {
+ public:
+  // Longer than an ordinary peer takes to time out by itself.
+  static constexpr Duration kPatience = 2s;
+  // Longer than its second timeout. After Set-Primary the hole is on the old path and all the rest on the new one. To
+  // put the rest back in flight fills the new path's window, and a retransmission that was about to come cannot leave.
+  static constexpr Duration kPatienceIfSteered = 5s;
+  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks.
+  static constexpr Duration kPatienceOnProbation = 90s;
+
+  bool hides_gaps() const { return hides_gaps_; }
+  Instant deadline() const { return deadline_; }
+
+  void OnRetransmission() { *this = {}; }
+
+  // Returns whether a SACK must go now.
+  bool Check(const Tcb& tcb, Instant now) {
+    if (tcb.inbound.received.ranges().empty()) return false;
+    if (deadline_ != kNever && now < deadline_) return false;
+    hides_gaps_ = deadline_ != kNever;
+    deadline_ = now + (tcb.probation.inbound  ? kPatienceOnProbation
+                       : tcb.steering.offered ? kPatienceIfSteered
+                                              : kPatience);
+    return hides_gaps_;
+  }
+
+ private:
+  Instant deadline_ = kNever;
+  bool hides_gaps_ = false;
+};
+
+}  // namespace hitless::sctp

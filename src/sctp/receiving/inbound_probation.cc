@@ -1,0 +1,40 @@
+#include "sctp/receiving/inbound_probation.h"
+
+namespace hitless::sctp {
+namespace {
+
+// A chunk that left before the HEARTBEAT ACK may arrive after it, by this much or by a round trip.
+constexpr Duration kLeastOvertaking = 50ms;
+// One can still be the work of a network that reorders or duplicates.
+constexpr uint8_t kDefiancesForProof = 2;
+
+}  // namespace
+
+InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, const ReceivedTsns& received, Instant now) {
+  if (tsn <= received.cumulative().next()) return Verdict::kSound;
+  // A chunk that we refused is rightly sent again, unless the peer has skipped further than we can acknowledge.
+  const bool beyond_reach = tsn > received.highest().next() && !received.CanAdd(tsn);
+  if ((!received.Contains(tsn) && !beyond_reach) || (witness_ && tsn > *witness_)) return Verdict::kOpen;
+
+  if (std::exchange(witness_, tsn) != tsn) {
+    defiances_ = 0;
+  } else if (now >= heeded_from_) {
+    if (++defiances_ == kDefiancesForProof) return Verdict::kForgotten;
+  } else if (heeded_from_ != kNever) {
+    return Verdict::kOpen;
+  }
+  asked_at_ = heeded_from_ = kNever;
+  question_due_ = true;
+  return Verdict::kOpen;
+}
+
+bool InboundProbation::PollQuestion(Instant now) {
+  if (question_due_) asked_at_ = now;
+  return std::exchange(question_due_, false);
+}
+
+void InboundProbation::OnHeartbeatAck(Instant sent_at, Instant now) {
+  if (sent_at == asked_at_) heeded_from_ = now + std::max(kLeastOvertaking, now - sent_at);
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "sctp/association/context.h"
+
+namespace hitless::sctp {
+
+// How much room we advertise, and which DATA we take (RFC 9260, 6.2). We never renege, so all limits act on arrival.
+class ReceiveWindow {
+ public:
+  ReceiveWindow(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { Advertise(); }
+  ReceiveWindow(const ReceiveWindow&) = delete;
+  ~ReceiveWindow() { context_.narrow_windows -= narrow_; }
+
+  // The a_rwnd for a SACK that is about to be sent.
+  uint32_t Advertise();
+  bool narrow() const { return narrow_; }  // as last advertised
+  // Whether the window has opened enough to be worth a SACK of its own.
+  bool DeservesUpdate() const;
+
+  // Whether to take a chunk that is new.
+  bool Admit(Tsn tsn, size_t size);
+  // The peer has filled all that we will ever hold with chunks that make no message, so reading cannot help.
+  bool IsClogged() const;
+
+ private:
+  // However promptly we refuse a chunk, usrsctp may count each timeout towards Association.Max.Retrans, which is
+  // usually 10 (RFC 9260, 16). While one machine is down, every second probe goes there and we never see it.
+  static constexpr uint8_t kRefusalsPerProbe = 4;
+
+  size_t Room() const;
+  size_t Ceiling() const;
+  bool IsAtCeiling(bool fills_hole = false) const;
+
+  Context& context_;
+  const Tcb& tcb_;
+  uint32_t advertised_ = 0;
+  bool narrow_ = false;
+  // What is left of the most generous window that we have advertised. The window itself can shrink faster than the
+  // peer expects, through our own bookkeeping or when a large message completes, but we keep our word.
+  uint32_t credit_ = 0;
+  // Starts high, because a predecessor's refusals are not known.
+  uint8_t refusals_ = kRefusalsPerProbe;
+};
+
+}  // namespace hitless::sctp

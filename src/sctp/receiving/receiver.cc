@@ -1,0 +1,114 @@
+#include "sctp/receiving/receiver.h"
+
+#include "sctp/receiving/reassembler.h"
+
+namespace hitless::sctp {
+namespace {
+
+constexpr size_t kMaxDuplicatesReported = 16;
+// RFC 9260, 7.2.4: the peer retransmits after three SACKs that show the hole.
+constexpr uint8_t kGapSacksPerTurn = 3;
+// More than one full packet. A bulk sender needs a SACK for every second one, to open its congestion window.
+constexpr size_t kBytesPerSack = 2000;
+
+}  // namespace
+
+Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler) {
+  sack_due_ = true;
+  peer_waits_ = peer_waits_ || data.immediate || incoming.replayed();
+  last_source_ = incoming.route.remote;
+  const ReceivedTsns& received = tcb_.inbound.received;
+  const Tsn tsn = Unwrap(data.tsn, received.cumulative());
+  if (tsn <= received.highest()) {
+    hole_watch_.OnRetransmission();
+    peer_waits_ = true;
+  }
+
+  if (received.Contains(tsn)) {
+    if (incoming.replayed()) return std::nullopt;  // The peer sent it only once.
+    ++context_.counters.duplicate_chunks;
+    if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
+    return std::nullopt;
+  }
+  if (data.stream >= tcb_.inbound.next_ssn.size() && received.CanAdd(tsn)) {  // RFC 9260, 6.5
+    context_.recorder.Record(ChunkDiscarded{tcb_.id, tsn});
+    const uint8_t stream[] = {static_cast<uint8_t>(data.stream >> 8), static_cast<uint8_t>(data.stream), 0, 0};
+    bundler.AddCause(paths_.RouteTo(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
+    return std::nullopt;
+  }
+  return Take(tsn, data);
+}
+
+Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
+  const ReceivedTsns& received = tcb_.inbound.received;
+  if (received.CanAdd(tsn) && window_.Admit(tsn, data.payload.size())) {
+    bytes_since_sack_ += data.payload.size();
+    if (Outcome outcome = Reassembler(context_, tcb_).Accept(tsn, data)) return outcome;
+    if (!window_.IsClogged()) return std::nullopt;
+    return Ending{CloseReason::kProtocolViolation, "too many chunks make no message",
+                  Objection{wire::CauseCode::kOutOfResource}};
+  }
+  ++context_.counters.refused_chunks;
+  if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
+    kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload)});
+    kept_probe_->data.payload = kept_probe_->bytes.view();
+  }
+  return std::nullopt;
+}
+
+Outcome Receiver::TakeKeptProbe() {
+  if (!kept_probe_ || !window_.DeservesUpdate()) return std::nullopt;
+  const std::unique_ptr<KeptProbe> probe = std::move(kept_probe_);
+  const Tsn next = tcb_.inbound.received.cumulative().next();
+  if (probe->data.tsn != Wrap(next)) return std::nullopt;
+  sack_due_ = true;
+  hole_watch_.OnRetransmission();
+  return Take(next, probe->data);
+}
+
+void Receiver::OnPacketEnd(Bundler& bundler) {
+  delay_.OnDataPacket(context_.now);
+  if (!tcb_.inbound.received.ranges().empty() && gap_sacks_this_turn_ < kGapSacksPerTurn) {
+    ++gap_sacks_this_turn_;
+    WriteSack(bundler);
+  } else if (bytes_since_sack_ >= kBytesPerSack) {
+    WriteSack(bundler);
+  }
+}
+
+void Receiver::Flush(Bundler& bundler, bool data_follows) {
+  gap_sacks_this_turn_ = 0;
+  if (hole_watch_.Check(tcb_, context_.now)) {
+    ++context_.counters.neglected_holes;
+    sack_due_ = true;
+  }
+  if (sack_due_ && !data_follows && IsSackRoutine() && delay_.Holds(context_.now, bytes_since_sack_)) return;
+  if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
+}
+
+void Receiver::WriteSack(Bundler& bundler) {
+  const ReceivedTsns& received = tcb_.inbound.received;
+  wire::Sack sack{.cumulative = Wrap(received.cumulative()), .window = window_.Advertise()};
+  const auto has_room = [&] { return sack.size() + wire::Sack::kEntrySize <= tcb_.max_fragment_size(); };
+  const auto offset = [&](Tsn tsn) { return static_cast<uint16_t>(tsn - received.cumulative()); };
+  for (const ReceivedTsns::Range& range : received.ranges()) {
+    if (has_room() && !hole_watch_.hides_gaps()) sack.gaps.push_back({offset(range.first), offset(range.last)});
+  }
+  for (const wire::Tsn duplicate : duplicates_) {
+    if (has_room()) sack.duplicates.push_back(duplicate);
+  }
+  const Route route = paths_.RouteTo(reply_path());
+  sack.Write(bundler.Add(route, wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
+  delay_.OnSackSent();
+  duplicates_.clear();
+  bytes_since_sack_ = 0;
+  sack_due_ = peer_waits_ = false;
+}
+
+// It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.
+bool Receiver::IsSackRoutine() const {
+  return !peer_waits_ && bytes_since_sack_ > 0 && bytes_since_sack_ < tcb_.max_fragment_size() &&
+         tcb_.inbound.received.ranges().empty() && !window_.narrow() && tcb_.state == State::kEstablished;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "sctp/association/ending.h"
+#include "sctp/multihoming/paths.h"
+#include "sctp/packets/bundler.h"
+#include "sctp/receiving/hole_watch.h"
+#include "sctp/receiving/receive_window.h"
+#include "sctp/receiving/sack_delay.h"
+#include "wire/sack.h"
+
+namespace hitless::sctp {
+
+// Takes DATA and answers with SACKs (RFC 9260, 6.2). A SACK is made by the end of the turn, unless it is routine and
+// SackDelay holds it. The host may keep a routine one for a moment more.
+class Receiver {
+ public:
+  Receiver(Context& context, const Tcb& tcb, const Paths& paths)
+      : context_(context), tcb_(tcb), paths_(paths), window_(context, tcb) {}
+
+  Outcome OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler);
+  // After each packet that held DATA. Sends a SACK if the peer needs more of them than one a turn.
+  void OnPacketEnd(Bundler& bundler);
+
+  void RequestSack() { sack_due_ = peer_waits_ = true; }
+  bool window_update_due() const { return window_.DeservesUpdate(); }
+  // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
+  Outcome TakeKeptProbe();
+  // `data_follows` in the same packet, probably.
+  void Flush(Bundler& bundler, bool data_follows);
+  // RFC 9260, 6.4: back to where the DATA came from.
+  size_t reply_path() const { return paths_.Towards(last_source_); }
+  Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.deadline()); }
+
+ private:
+  struct KeptProbe {
+    wire::Data data;
+    Payload bytes;
+  };
+
+  Outcome Take(Tsn tsn, const wire::Data& data);
+  void WriteSack(Bundler& bundler);
+  bool IsSackRoutine() const;
+
+  Context& context_;
+  const Tcb& tcb_;
+  const Paths& paths_;
+  ReceiveWindow window_;
+  HoleWatch hole_watch_;
+  SackDelay delay_;
+  IpAddress last_source_;
+  std::vector<wire::Tsn> duplicates_;
+  std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
+  size_t bytes_since_sack_ = 0;
+  uint8_t gap_sacks_this_turn_ = 0;
+  bool sack_due_ = false;
+  bool peer_waits_ = false;  // for that SACK, as far as we can tell
+};
+
+}  // namespace hitless::sctp

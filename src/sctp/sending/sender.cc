@@ -1,0 +1,159 @@
+#include "sctp/sending/sender.h"
+
+namespace hitless::sctp {
+namespace {
+
+// In one turn, of one association (RFC 9260, 6.1 D). One turn takes in many SACKs, so this is above the usual four.
+constexpr size_t kMaxBurstPackets = 16;
+// usrsctp charges its window this much more than the payload for each chunk.
+constexpr size_t kPeerChunkOverhead = 256;
+// usrsctp drops what arrives once 512 chunks wait behind a hole.
+constexpr size_t kMaxOutstandingBehindHole = 500;
+
+size_t SizeOf(const wire::Data& data) { return wire::Padded(wire::Data::kHeaderSize + data.payload.size()); }
+
+}  // namespace
+
+Sender::Sender(Context& context, const Tcb& tcb, Paths& paths)
+    : context_(context),
+      tcb_(tcb),
+      paths_(paths),
+      outstanding_(tcb.outbound.position().acknowledged.next(), tcb.outbound.position().horizon),
+      peer_window_(tcb.peer_window),
+      position_unknown_(outstanding_.size() != 0) {}
+
+size_t Sender::PeerRoom() const {
+  const size_t taken =
+      outstanding_.flight() + outstanding_.chunks_in_flight() * (kPeerChunkOverhead - wire::Data::kHeaderSize);
+  return peer_window_ - std::min<size_t>(peer_window_, taken);
+}
+
+Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t path, size_t burst) const {
+  const size_t packet_size = tcb_.max_packet_size();
+  if (tsn == outstanding_.horizon()) {
+    const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
+    if (outstanding_.size() >= limit || tcb_.probation.outbound) return Obstacle::kPeer;
+  } else if (fast_retransmit_due_ && burst + size <= packet_size - wire::CommonHeader::kSize) {
+    return Obstacle::kNone;  // RFC 9260, 7.2.4: one packet, whatever the windows say.
+  }
+  if (outstanding_.flight() == 0) return Obstacle::kNone;  // RFC 9260, 6.1 A: one chunk may always probe.
+  if (position_unknown_ || size > PeerRoom()) return Obstacle::kPeer;
+  if (outstanding_.flight(path) + size > paths_[path].congestion.size()) return Obstacle::kCongestion;
+  return burst + size > kMaxBurstPackets * packet_size ? Obstacle::kBurst : Obstacle::kNone;
+}
+
+bool Sender::Flush(Bundler& bundler) {
+  if (tcb_.probation.outbound && outstanding_.size() == 0) {
+    AskPosition(bundler);
+    return false;
+  }
+  if (tcb_.outbound.all_acknowledged()) return false;
+  const size_t index = paths_.Best();
+  if (paths_.StateOf(index) == PathState::kUnconfirmed) return false;
+  Path& path = paths_[index];
+  if (outstanding_.flight(index) == 0) path.congestion.OnIdle((context_.now - path.last_data_at) / path.rto.value());
+  return SendBurst(bundler, index) == Obstacle::kBurst;
+}
+
+// Returns what ended the burst.
+Sender::Obstacle Sender::SendBurst(Bundler& bundler, size_t index) {
+  const Route route = paths_.RouteTo(index);
+  const auto write = [&](const wire::Data& data) {
+    data.Write(bundler.Add(route, wire::ChunkType::kData, SizeOf(data)));
+  };
+  const bool recovering = outstanding_.has_lost();
+  std::optional<wire::Data> last;  // held back until we know whether it needs the I bit
+  Obstacle obstacle = Obstacle::kNothingToSend;
+  size_t burst = 0;
+  for (Tsn tsn = outstanding_.NextToSend(); tsn != tcb_.outbound.position().next; tsn = outstanding_.NextToSend()) {
+    const wire::Data data = tcb_.outbound.ChunkAt(tsn);
+    if (const Obstacle found = ObstacleTo(tsn, SizeOf(data), index, burst); found != Obstacle::kNone) {
+      obstacle = found;
+      break;
+    }
+    if (last) write(*last);
+    last = data;
+    burst += SizeOf(data);
+    NoteSent(tsn, SizeOf(data), index);
+  }
+  fast_retransmit_due_ = false;
+  paths_[index].congestion.set_limiting(obstacle == Obstacle::kCongestion || obstacle == Obstacle::kBurst);
+  if (!last) return obstacle;
+
+  // RFC 9260, 6.1: if we may have to wait for the SACK, the peer must not sit on it for 200 ms.
+  last->immediate = recovering || obstacle != Obstacle::kNothingToSend || !HasRoomForPacket(index) ||
+                    tcb_.state != State::kEstablished;
+  if (outstanding_.horizon() != tcb_.outbound.position().horizon) {
+    context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
+  }
+  write(*last);
+  return obstacle;
+}
+
+bool Sender::HasRoomForPacket(size_t path) const {
+  const size_t packet_size = tcb_.max_packet_size();
+  return PeerRoom() >= packet_size && outstanding_.flight(path) + packet_size <= paths_[path].congestion.size();
+}
+
+void Sender::NoteSent(Tsn tsn, size_t size, size_t index) {
+  Path& path = paths_[index];
+  if (tsn == outstanding_.horizon()) {
+    if (!timed_) timed_ = Timed{tsn, context_.now, index};
+  } else {
+    ++context_.counters.retransmitted_chunks;
+    if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
+  }
+  // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
+  if (path.retransmit_at == kNever || Previous(tsn) == tcb_.outbound.position().acknowledged) {
+    path.retransmit_at = context_.now + path.rto.value();
+  }
+  path.last_data_at = context_.now;
+  outstanding_.OnSent(tsn, size, index);
+}
+
+void Sender::ExpireTimers() {
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (paths_[index].retransmit_at <= context_.now) OnTimeout(index);
+  }
+}
+
+// RFC 9260, 6.3.3.
+void Sender::OnTimeout(size_t index) {
+  Path& path = paths_[index];
+  path.retransmit_at = kNever;
+  outstanding_.MarkLost(index);
+  timed_out_ = true;
+  if (std::exchange(refused_, false)) {  // RFC 9260, 6.1 A: this is neither congestion nor a failure.
+    path.rto.BackOff();
+    return;
+  }
+  ++context_.counters.retransmission_timeouts;
+  resend_on_heartbeat_ = true;
+  fast_recovery_until_.reset();
+  path.congestion.OnTimeout();
+  paths_.OnTimeout(index);
+  paths_.OnPeerSilent();
+}
+
+Instant Sender::deadline() const {
+  Instant deadline = kNever;
+  for (size_t index = 0; index < paths_.size(); ++index) deadline = std::min(deadline, paths_[index].retransmit_at);
+  return deadline;
+}
+
+void Sender::RepeatProbe() {
+  question_due_ = !timed_out_;
+  if (position_unknown_ && !timed_out_) outstanding_.MarkLost();
+}
+
+void Sender::OnPeerHeartbeat() {
+  if (std::exchange(resend_on_heartbeat_, false) || position_unknown_) outstanding_.MarkLost();
+}
+
+void Sender::OnPathsRenumbered() {
+  outstanding_.ForgetPaths();
+  timed_.reset();
+  for (size_t index = 0; index < paths_.size(); ++index) paths_[index].retransmit_at = kNever;
+}
+
+}  // namespace hitless::sctp

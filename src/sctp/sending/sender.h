@@ -1,0 +1,85 @@
+#pragma once
+
+#include "sctp/association/ending.h"
+#include "sctp/multihoming/paths.h"
+#include "sctp/packets/bundler.h"
+#include "sctp/sending/outstanding.h"
+
+namespace hitless::sctp {
+
+// Sends the queue, as fast as the peer's window and the network allow, until it is acknowledged (RFC 9260, 6.1, 6.3
+// and 7).
+//
+// A successor knows only that chunks under the horizon may have been sent. It sends the earliest of them alone, asking
+// for a SACK at once, and goes on from what that SACK says.
+class Sender {
+ public:
+  Sender(Context& context, const Tcb& tcb, Paths& paths);
+
+  Outcome OnSack(const wire::Sack& sack);
+  // An acknowledgement that says nothing of gaps or the window: a SHUTDOWN, or a SACK too old to be believed in them.
+  Outcome OnCumulativeAck(wire::Tsn cumulative);
+
+  void ExpireTimers();
+  // Returns whether it stopped only to give other associations their turn.
+  bool Flush(Bundler& bundler);
+  Instant deadline() const;
+  bool has_unsent() const { return outstanding_.horizon() != tcb_.outbound.position().next; }
+  void ExpectUnsent() const {
+    if (const QueuedSend* next = tcb_.outbound.SendAt(outstanding_.horizon()))
+      next->send.message.payload.PrefetchBytes();
+  }
+  const Outstanding& outstanding() const { return outstanding_; }
+
+  // Sends the successor's probe again, if no SACK has come.
+  void RepeatProbe();
+  // The peer may have been SACKing to the dead address because it thought ours dead too. Our answer will revive it.
+  void OnPeerHeartbeat();
+  void OnPathsRenumbered();
+
+ private:
+  enum class Obstacle { kNone, kNothingToSend, kCongestion, kPeer, kBurst };
+
+  struct Timed {
+    Tsn tsn;
+    Instant sent_at;
+    size_t path = 0;
+  };
+
+  // sender.cc
+  Obstacle ObstacleTo(Tsn tsn, size_t size, size_t path, size_t burst) const;
+  bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
+  size_t PeerRoom() const;
+  Obstacle SendBurst(Bundler& bundler, size_t path);
+  bool HasRoomForPacket(size_t path) const;
+  void NoteSent(Tsn tsn, size_t size, size_t path);
+  void OnTimeout(size_t path);
+
+  // sender_acknowledgements.cc
+  Outcome Acknowledge(wire::Tsn wrapped, const wire::Sack* sack);
+  void OnWindow(uint32_t window, bool progressed);
+  void OnProgress(const Outstanding::Progress& progress);
+  void OnLoss(uint8_t paths);
+
+  // sender_probation.cc
+  void AskPosition(Bundler& bundler);
+  // Returns whether the acknowledgement fits what we remember.
+  bool HearTestimony(Tsn cumulative, const wire::Sack* sack);
+
+  Context& context_;
+  const Tcb& tcb_;
+  Paths& paths_;
+  Outstanding outstanding_;
+  uint32_t peer_window_;
+  std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
+  std::optional<Tsn> fast_recovery_until_;
+  bool fast_retransmit_due_ = false;
+  bool position_unknown_;
+  bool question_due_ = false;
+  bool timed_out_ = false;  // since the peer last acknowledged anything new
+  bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
+  // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.
+  bool resend_on_heartbeat_ = false;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,95 @@
+#include "sctp/sending/sender.h"
+
+namespace hitless::sctp {
+namespace {
+
+// A peer's window update may be lost or never sent, so probes that it answers do not back off for long.
+constexpr Duration kLongestProbeBackOff = 500ms;
+
+bool Has(uint8_t paths, size_t index) { return (paths >> index & 1) != 0; }
+
+}  // namespace
+
+Outcome Sender::OnSack(const wire::Sack& sack) { return Acknowledge(sack.cumulative, &sack); }
+
+Outcome Sender::OnCumulativeAck(wire::Tsn cumulative) { return Acknowledge(cumulative, nullptr); }
+
+// RFC 9260, 6.2.1 D.
+Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
+  const OutboundPosition& position = tcb_.outbound.position();
+  const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
+  if (cumulative < position.acknowledged) return std::nullopt;
+  if (tcb_.probation.outbound && !HearTestimony(cumulative, sack)) return std::nullopt;
+  if (cumulative >= position.horizon) {
+    // The peer is broken, or we have been deposed and it has heard from our successor. We cannot tell which.
+    Ending ending = Ending::Violation("a TSN was acknowledged that was never sent");
+    ending.state_in_doubt = true;
+    return ending;
+  }
+
+  const bool advanced = cumulative > position.acknowledged;
+  if (advanced) {
+    context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
+  }
+  Outstanding::Progress progress = outstanding_.OnCumulativeAck(cumulative);
+  if (fast_recovery_until_ && cumulative >= *fast_recovery_until_) fast_recovery_until_.reset();
+  // Without news of the gaps, a chunk that the cumulative TSN stops just short of has still been reneged on.
+  if (sack || (advanced && outstanding_.size() != 0 && outstanding_.IsAcknowledged(cumulative.next()))) {
+    outstanding_.OnGapBlocks(sack ? sack->gaps : std::span<const wire::GapBlock>(), fast_recovery_until_ && advanced,
+                             progress);
+  }
+  if (sack) OnWindow(sack->window, progress.highest.has_value());
+  if (sack || progress.earliest_acknowledged != 0 || outstanding_.size() == 0) position_unknown_ = false;
+  if (sack || advanced) paths_.OnPeerHeard();
+  OnProgress(progress);
+  if (progress.lost != 0) OnLoss(progress.lost);
+  return std::nullopt;
+}
+
+void Sender::OnWindow(uint32_t window, bool progressed) {
+  const bool reopened = IsPeerWindowClosed() && window > peer_window_ && !progressed;
+  peer_window_ = window;
+  // What is in flight met a closed window, so it need not wait for the timer.
+  if (reopened && !IsPeerWindowClosed()) outstanding_.MarkLost();
+  // A peer may also refuse DATA while it shows an open window, as usrsctp does with 512 chunks queued.
+  refused_ = IsPeerWindowClosed() || (timed_out_ && !progressed && !reopened);
+  if (!refused_ && !reopened) return;
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (paths_[index].retransmit_at != kNever) paths_[index].rto.LimitBackOff(kLongestProbeBackOff);
+  }
+}
+
+void Sender::OnProgress(const Outstanding::Progress& progress) {
+  if (progress.highest) timed_out_ = resend_on_heartbeat_ = false;
+  if (timed_ && outstanding_.IsAcknowledged(timed_->tsn)) {
+    paths_[timed_->path].rto.Measure(context_.now - timed_->sent_at);
+    timed_.reset();
+  }
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    Path& path = paths_[index];
+    if (progress.bytes[index] != 0) {
+      paths_.OnAnswer(index);
+      if (!fast_recovery_until_) path.congestion.OnAcknowledged(progress.bytes[index]);
+    }
+    // RFC 9260, 6.3.2 R2 to R4.
+    if (outstanding_.flight(index) == 0) {
+      path.retransmit_at = kNever;
+      path.congestion.OnAllAcknowledged();
+    } else if (Has(progress.earliest_acknowledged, index) || path.retransmit_at == kNever) {
+      path.retransmit_at = context_.now + path.rto.value();
+    }
+  }
+}
+
+// RFC 9260, 7.2.4.
+void Sender::OnLoss(uint8_t paths) {
+  ++context_.counters.fast_retransmits;
+  fast_retransmit_due_ = true;
+  if (fast_recovery_until_) return;
+  fast_recovery_until_ = Previous(outstanding_.horizon());
+  for (size_t index = 0; index < paths_.size(); ++index) {
+    if (Has(paths, index)) paths_[index].congestion.OnLoss();
+  }
+}
+
+}  // namespace hitless::sctp

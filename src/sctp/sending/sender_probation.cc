@@ -1,0 +1,45 @@
+// A journal may have forgotten sends. The peer would take new ones under their TSNs for duplicates, and acknowledge
+// them. So the horizon stands still until the peer has shown that it has everything before it, and nothing more.
+
+#include "sctp/sending/sender.h"
+
+namespace hitless::sctp {
+namespace {
+
+// So far back that no packet under this TSN can still be about, and so it never has two contents.
+constexpr uint32_t kQuestionBehind = 1 << 24;
+
+}  // namespace
+
+// Only DATA draws a SACK, and a duplicate draws one at once and is thrown away (RFC 9260, 6.2). It is timed like any
+// DATA.
+void Sender::AskPosition(Bundler& bundler) {
+  const size_t index = paths_.Best();
+  Path& path = paths_[index];
+  if (tcb_.has_said_goodbye() || paths_.StateOf(index) == PathState::kUnconfirmed) return;
+  if (!std::exchange(question_due_, false) && deadline() != kNever) return;
+
+  const wire::Data duplicate{.tsn = {Wrap(outstanding_.horizon()).value - kQuestionBehind},
+                             .unordered = true,
+                             .immediate = true,
+                             .payload = AsBytes("?")};
+  duplicate.Write(bundler.Add(paths_.RouteTo(index), wire::ChunkType::kData,
+                              wire::Padded(wire::Data::kHeaderSize + duplicate.payload.size())));
+  if (path.retransmit_at == kNever) path.retransmit_at = context_.now + path.rto.value();
+}
+
+bool Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
+  const Tsn horizon = outstanding_.horizon();
+  const auto is_forgotten = [&](const wire::GapBlock& gap) { return cumulative + gap.end >= horizon; };
+  if (cumulative >= horizon || (sack && std::any_of(sack->gaps.begin(), sack->gaps.end(), is_forgotten))) {
+    context_.Condemn(tcb_, "has acknowledged sends that we do not remember");
+    return false;
+  }
+  // A peer that is shutting down may answer DATA with nothing but SHUTDOWN, unless it has gaps to report (RFC
+  // 9260, 9.2).
+  const bool tells_all = sack || tcb_.state >= State::kShutdownReceived;
+  if (tells_all && cumulative.next() == horizon) context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+  return true;
+}
+
+}  // namespace hitless::sctp

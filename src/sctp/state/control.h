@@ -1,0 +1,143 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "sctp/config.h"
+#include "sctp/state/tsn.h"
+
+// The part of an association's durable state that is not about messages.
+namespace hitless::sctp {
+
+inline constexpr size_t kMaxPeerAddresses = 8;
+inline constexpr uint16_t kMinPathMtu = 576;
+// Of a cookie or an ASCONF response, which we keep in order to send it again.
+inline constexpr size_t kMaxKeptValue = 4096;
+
+// RFC 9260, 4. A closed association has no state at all.
+enum class State : uint8_t {
+  kCookieWait,
+  kCookieEchoed,
+  kEstablished,
+  kShutdownPending,
+  kShutdownSent,
+  kShutdownReceived,
+  kShutdownAckSent,
+};
+
+std::string_view ToString(State state);
+
+struct Identity {
+  Transport transport = Transport::kUdp;
+  uint16_t local_port = 0;
+  uint16_t peer_port = 0;
+  VerificationTag local_tag;
+  VerificationTag peer_tag;  // zero in COOKIE-WAIT
+
+  // What the common header of the peer's packets says, as one number.
+  uint64_t key() const { return uint64_t{local_tag.value} << 32 | uint32_t{local_port} << 16 | peer_port; }
+
+  friend bool operator==(const Identity&, const Identity&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.transport, self.local_port, self.peer_port, self.local_tag, self.peer_tag);
+  }
+};
+
+struct PeerAddress {
+  IpAddress ip;
+  uint16_t udp_port = 0;   // RFC 6951, 5.4
+  bool confirmed = false;  // RFC 9260, 5.4
+
+  friend bool operator==(const PeerAddress&, const PeerAddress&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.ip, self.udp_port, self.confirmed); }
+};
+
+struct PeerAddresses {
+  absl::InlinedVector<PeerAddress, 2> list;
+  uint8_t primary = 0;
+
+  std::optional<size_t> IndexOf(const IpAddress& ip) const;
+  bool IsValid() const;
+
+  friend bool operator==(const PeerAddresses&, const PeerAddresses&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.list, self.primary); }
+};
+
+// When a cookie was made. Each primary counts from its own start, so stamps are ordered without a shared clock.
+struct CookieStamp {
+  Epoch epoch;
+  Duration elapsed{};
+
+  friend auto operator<=>(const CookieStamp&, const CookieStamp&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.elapsed); }
+};
+
+enum class HmacAlgorithm : uint16_t { kSha1 = 1, kSha256 = 3 };  // RFC 4895, 3.3
+
+// RFC 4895, 6.1.
+struct Authentication {
+  Bytes key;           // empty if the peer does not offer AUTH
+  Bytes peer_demands;  // the chunk types that it accepts only after an AUTH chunk
+  HmacAlgorithm algorithm = HmacAlgorithm::kSha1;
+
+  friend bool operator==(const Authentication&, const Authentication&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.key, self.peer_demands, self.algorithm); }
+};
+
+// Which of our two addresses the peer sends to, and our requests to change that (RFC 5061).
+struct Steering {
+  bool offered = false;  // the peer speaks ASCONF, and has not refused Set-Primary
+  std::optional<Side> peer_primary;
+  std::optional<Side> requested;  // by the ASCONF that is not yet acknowledged
+  wire::AsconfSerial serial;      // of that ASCONF, or else of the next
+  uint8_t sides_reached = 0;      // a bit for each side whose address the peer has probed or used
+
+  bool HasReached(Side side) const { return (sides_reached >> Index(side) & 1) != 0; }
+  bool IsValid() const { return peer_primary <= Side::kB && requested <= Side::kB; }
+
+  friend bool operator==(const Steering&, const Steering&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.offered, self.peer_primary, self.requested, self.serial, self.sides_reached);
+  }
+};
+
+// The peer's latest ASCONF, kept so that a retransmission gets the same answer (RFC 5061, 5.2).
+struct PeerAsconf {
+  wire::AsconfSerial serial;
+  Bytes responses;
+
+  friend bool operator==(const PeerAsconf&, const PeerAsconf&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.serial, self.responses); }
+};
+
+struct Control {
+  AssociationId id;
+  State state = State::kCookieWait;
+  Identity identity;
+  PeerAddresses addresses;
+  Steering steering;
+  std::string application;
+  PeerGroup group;
+  Authentication authentication;
+  PeerAsconf peer_asconf;
+  uint32_t peer_window = 0;  // as the handshake gave it
+  AssociationId restart_of;
+  CookieStamp cookie_stamp;  // no cookie that could open it is younger
+  Bytes peer_cookie;         // only in COOKIE-ECHOED
+
+  // Whether the application has been told of it.
+  bool is_up() const { return state >= State::kEstablished; }
+  // We have sent our SHUTDOWN or SHUTDOWN ACK.
+  bool has_said_goodbye() const { return state == State::kShutdownSent || state == State::kShutdownAckSent; }
+  size_t max_packet_size() const;
+  size_t max_fragment_size() const;
+  bool IsValid() const;
+
+  friend bool operator==(const Control&, const Control&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.id, self.state, self.identity, self.addresses, self.steering, self.application, self.group,
+          self.authentication, self.peer_asconf, self.peer_window, self.restart_of, self.cookie_stamp,
+          self.peer_cookie);
+  }
+};
+
+}  // namespace hitless::sctp

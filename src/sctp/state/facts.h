@@ -1,0 +1,171 @@
+#pragma once
+
+#include <variant>
+
+#include "base/random.h"
+#include "sctp/state/tcb.h"
+#include "sctp/state/tombstones.h"
+
+// Every way in which SCTP's durable state can change. A fact says what happened and never why: the decisions are the
+// engine's, so a follower needs neither the packets nor, while it catches up, the payloads that they rested on.
+namespace hitless::sctp {
+
+using Secret = std::array<uint8_t, 32>;
+
+// The first fact of a lineage, and of a snapshot. Later on it only skips ids.
+struct Founded {
+  static constexpr uint8_t kType = 1;
+  Secret secret{};  // signs cookies
+  AssociationId next_id;
+  static void Fields(auto& self, auto&& visit) { visit(self.secret, self.next_id); }
+};
+
+// A new association, or the next step in the handshake of one that we dialled.
+struct Opened {
+  static constexpr uint8_t kType = 2;
+  Image image;
+  static void Fields(auto& self, auto&& visit) { visit(self.image); }
+};
+
+struct StateChanged {
+  static constexpr uint8_t kType = 3;
+  AssociationId id;
+  State state = State::kEstablished;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.state); }
+};
+
+struct Closed {
+  static constexpr uint8_t kType = 4;
+  AssociationId id;
+  CloseReason reason = CloseReason::kShutdown;
+  bool inbound_may_be_missing = false;
+  bool horizon_unknown = false;  // the state is stale, so any send may have left, and some may be forgotten
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.id, self.reason, self.inbound_may_be_missing, self.horizon_unknown);
+  }
+};
+
+// The common case: one chunk is a whole message, and its turn has come.
+struct MessageReceived {
+  static constexpr uint8_t kType = 5;
+  AssociationId id;
+  Tsn tsn;
+  Message message;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn, self.message); }
+};
+
+struct ChunkHeld {
+  static constexpr uint8_t kType = 6;
+  AssociationId id;
+  Tsn tsn;
+  HeldChunk chunk;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn, self.chunk); }
+};
+
+// Held chunks make a message whose turn has come.
+struct MessageAssembled {
+  static constexpr uint8_t kType = 7;
+  AssociationId id;
+  Extent extent;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.extent); }
+};
+
+// DATA for a stream that does not exist is acknowledged and thrown away (RFC 9260, 6.5).
+struct ChunkDiscarded {
+  static constexpr uint8_t kType = 8;
+  AssociationId id;
+  Tsn tsn;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn); }
+};
+
+// Binds the send to the next TSNs and stream sequence number.
+struct SendQueued {
+  static constexpr uint8_t kType = 9;
+  AssociationId id;
+  Send send;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.send); }
+};
+
+// It may move by nothing, to say that the peer has confirmed where it stands.
+struct HorizonMoved {
+  static constexpr uint8_t kType = 10;
+  AssociationId id;
+  Tsn horizon;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.horizon); }
+};
+
+struct SendsAcknowledged {
+  static constexpr uint8_t kType = 11;
+  AssociationId id;
+  Tsn cumulative;
+  RequestNumber last_confirmed;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.cumulative, self.last_confirmed); }
+};
+
+struct AddressesChanged {
+  static constexpr uint8_t kType = 12;
+  AssociationId id;
+  PeerAddresses addresses;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.addresses); }
+};
+
+struct SteeringChanged {
+  static constexpr uint8_t kType = 13;
+  AssociationId id;
+  Steering steering;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.steering); }
+};
+
+struct AsconfAnswered {
+  static constexpr uint8_t kType = 14;
+  AssociationId id;
+  PeerAsconf asconf;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.asconf); }
+};
+
+// The rest occur only in snapshots. They tell the application nothing, and leave a store that knows them unchanged.
+
+struct TombstonesRestated {
+  static constexpr uint8_t kType = 32;
+  CookieStamp floor;
+  std::vector<Tombstone> oldest_first;
+  static void Fields(auto& self, auto&& visit) { visit(self.floor, self.oldest_first); }
+};
+
+struct ImageRestated {
+  static constexpr uint8_t kType = 33;
+  Image image;
+  static void Fields(auto& self, auto&& visit) { visit(self.image); }
+};
+
+struct ChunkRestated {
+  static constexpr uint8_t kType = 34;
+  AssociationId id;
+  Tsn tsn;
+  HeldChunk chunk;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.tsn, self.chunk); }
+};
+
+// The send just before the oldest that the follower has.
+struct SendRestated {
+  static constexpr uint8_t kType = 35;
+  AssociationId id;
+  QueuedSend queued;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.queued); }
+};
+
+using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
+                          ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
+                          AsconfAnswered, TombstonesRestated, ImageRestated, ChunkRestated, SendRestated>;
+
+class Recorder {
+ public:
+  virtual ~Recorder() = default;
+  // For live facts: logs the fact, and applies it to the store before returning.
+  virtual void Record(const Fact& fact) = 0;
+};
+
+// The first fact of a new lineage.
+Fact BeginLineage(Random& random);
+
+}  // namespace hitless::sctp

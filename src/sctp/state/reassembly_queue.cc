@@ -1,0 +1,81 @@
+#include "sctp/state/reassembly_queue.h"
+
+namespace hitless::sctp {
+namespace {
+
+// The fragments stay where they are. A copy would need fresh memory while the pages of the fragments are still pinned
+// by those of other messages: when gigabytes of holes fill at once, 40% more. Only crumbs, which cost far more apart
+// than the message is charged, are copied together.
+Payload JoinFragments(ReassemblyQueue::Chunks::iterator begin, ReassemblyQueue::Chunks::iterator end) {
+  constexpr size_t kCrumb = 512;
+  const size_t count = std::prev(end)->first - begin->first + 1;
+  std::vector<Payload> fragments;
+  fragments.reserve(count);
+  for (; begin != end; ++begin) fragments.push_back(begin->second.payload);
+  const Payload joined = Payload::Join(std::move(fragments));
+  return joined.size() > (count - 1) * kCrumb ? joined : joined.Flat();
+}
+
+}  // namespace
+
+void ReassemblyQueue::Hold(Tsn tsn, const HeldChunk& chunk) {
+  if (!chunks_.try_emplace(tsn, chunk).second) return;
+  bytes_ += Charge(chunk.payload.size());
+  if (chunk.beginning && !chunk.unordered) ordered_beginnings_.try_emplace(SequenceKey(chunk.stream, chunk.ssn), tsn);
+  if (chunk.is_whole()) return;
+  fragment_bytes_ += Charge(chunk.payload.size());
+  if (chunk.beginning) first_fragments_.insert(tsn);
+  if (chunk.ending) last_fragments_.insert(tsn);
+}
+
+void ReassemblyQueue::Unindex(Tsn tsn, const HeldChunk& chunk) {
+  bytes_ -= Charge(chunk.payload.size());
+  if (chunk.beginning && !chunk.unordered) ordered_beginnings_.erase(SequenceKey(chunk.stream, chunk.ssn));
+  if (chunk.is_whole()) return;
+  fragment_bytes_ -= Charge(chunk.payload.size());
+  if (chunk.beginning) first_fragments_.erase(tsn);
+  if (chunk.ending) last_fragments_.erase(tsn);
+}
+
+std::optional<Extent> ReassemblyQueue::ExtentAround(Tsn tsn) const {
+  if (chunks_.at(tsn).is_whole()) return Extent{tsn, tsn};
+  const auto after_first = first_fragments_.upper_bound(tsn);
+  const auto last = last_fragments_.lower_bound(tsn);
+  if (after_first == first_fragments_.begin() || last == last_fragments_.end()) return std::nullopt;
+  return Extent{*std::prev(after_first), *last};
+}
+
+std::optional<Tsn> ReassemblyQueue::BeginningOf(uint16_t stream, Ssn ssn) const {
+  const auto found = ordered_beginnings_.find(SequenceKey(stream, ssn));
+  if (found == ordered_beginnings_.end()) return std::nullopt;
+  return found->second;
+}
+
+std::optional<size_t> ReassemblyQueue::MessageSize(Extent extent) const {
+  auto held = chunks_.find(extent.first);
+  if (held == chunks_.end()) return std::nullopt;
+  const HeldChunk& first = held->second;
+  size_t size = 0;
+  for (Tsn tsn = extent.first; held != chunks_.end() && held->first == tsn; tsn = tsn.next(), ++held) {
+    const HeldChunk& chunk = held->second;
+    const bool belongs = chunk.stream == first.stream && chunk.unordered == first.unordered &&
+                         (chunk.unordered || chunk.ssn == first.ssn);
+    if (!belongs || chunk.beginning != (tsn == extent.first) || chunk.ending != (tsn == extent.last)) break;
+    size += chunk.payload.size();
+    if (chunk.ending) return size;
+  }
+  return std::nullopt;
+}
+
+Message ReassemblyQueue::Take(Extent extent) {
+  const auto begin = chunks_.find(extent.first);
+  const auto end = chunks_.upper_bound(extent.last);
+  const HeldChunk& first = begin->second;
+  Message message{first.payload, first.payload_protocol, first.stream, first.unordered};
+  if (!first.is_whole()) message.payload = JoinFragments(begin, end);
+  for (auto held = begin; held != end; ++held) Unindex(held->first, held->second);
+  chunks_.erase(begin, end);
+  return message;
+}
+
+}  // namespace hitless::sctp

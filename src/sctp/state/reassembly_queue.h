@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "sctp/state/tsn.h"
+#include "sctp/user.h"
+
+namespace hitless::sctp {
+
+// A DATA chunk that was acknowledged but cannot be delivered yet: a fragment, or a message ahead of its turn.
+struct HeldChunk {
+  Payload payload;
+  uint32_t payload_protocol = 0;
+  uint16_t stream = 0;
+  Ssn ssn;
+  bool unordered = false;
+  bool beginning = false;
+  bool ending = false;
+
+  bool is_whole() const { return beginning && ending; }
+
+  friend bool operator==(const HeldChunk&, const HeldChunk&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.stream, self.ssn, self.unordered, self.beginning, self.ending, self.payload_protocol, self.payload);
+  }
+};
+
+// The consecutive TSNs of one message (RFC 9260, 6.9).
+struct Extent {
+  Tsn first;
+  Tsn last;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.first, self.last); }
+};
+
+// Held chunks, indexed so that no order of arrival makes finding a complete message slow.
+class ReassemblyQueue {
+ public:
+  using Chunks = absl::btree_map<Tsn, HeldChunk>;
+
+  // Does nothing if `tsn` is already held.
+  void Hold(Tsn tsn, const HeldChunk& chunk);
+
+  // From the nearest beginning to the nearest ending around a held chunk. There may be holes between them.
+  std::optional<Extent> ExtentAround(Tsn tsn) const;
+  // Where an ordered message begins.
+  std::optional<Tsn> BeginningOf(uint16_t stream, Ssn ssn) const;
+  // The size of the message in `extent`, if its chunks are all here and agree that they make exactly one.
+  std::optional<size_t> MessageSize(Extent extent) const;
+  Message Take(Extent extent);
+
+  const Chunks& chunks() const { return chunks_; }
+  bool empty() const { return chunks_.empty(); }
+  // In Charge() units: of all chunks, and of those that are fragments.
+  size_t bytes() const { return bytes_; }
+  size_t fragment_bytes() const { return fragment_bytes_; }
+
+  friend bool operator==(const ReassemblyQueue& a, const ReassemblyQueue& b) { return a.chunks_ == b.chunks_; }
+
+ private:
+  static uint32_t SequenceKey(uint16_t stream, Ssn ssn) { return uint32_t{stream} << 16 | ssn.value; }
+  void Unindex(Tsn tsn, const HeldChunk& chunk);
+
+  Chunks chunks_;
+  absl::btree_set<Tsn> first_fragments_;
+  absl::btree_set<Tsn> last_fragments_;
+  absl::btree_map<uint32_t, Tsn> ordered_beginnings_;
+  size_t bytes_ = 0;
+  size_t fragment_bytes_ = 0;
+};
+
+}  // namespace hitless::sctp

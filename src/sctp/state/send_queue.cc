@@ -1,0 +1,104 @@
+#include "sctp/state/send_queue.h"
+
+#include "sctp/config.h"
+
+namespace hitless::sctp {
+
+bool OutboundPosition::IsValid() const {
+  return IsPlausible(acknowledged) && IsPlausible(next) && acknowledged < horizon && horizon <= next &&
+         horizon - acknowledged.next() <= kMaxOutstandingTsns && next_ssn.size() <= UINT16_MAX;
+}
+
+bool SendQueue::Fits(const Message& message) const {
+  return message.stream < position_.next_ssn.size() && !message.payload.empty() &&
+         message.payload.size() <= kMaxMessageSize;
+}
+
+Tsn SendQueue::EndOf(const QueuedSend& queued) const {
+  const size_t size = queued.send.message.payload.size();
+  return queued.first_tsn + (size <= fragment_size_ ? 1 : (size + fragment_size_ - 1) / fragment_size_);
+}
+
+QueuedSend SendQueue::Fragmented(QueuedSend queued) const {
+  Payload& payload = queued.send.message.payload;
+  payload = payload.Cut(fragment_size_);
+  return queued;
+}
+
+bool SendQueue::Push(const Send& send) {
+  if (!Fits(send.message)) return false;
+  QueuedSend queued{.send = send, .first_tsn = position_.next};
+  if (!send.message.unordered) {
+    Ssn& next_ssn = position_.next_ssn[send.message.stream];
+    queued.ssn = std::exchange(next_ssn, next_ssn.next());
+  }
+  position_.next = EndOf(queued);
+  position_.last_queued = send.number;
+  bytes_ += Charge(send.message.payload.size());
+  sends_.PushBack(Fragmented(std::move(queued)));
+  return true;
+}
+
+bool SendQueue::Restore(const QueuedSend& older) {
+  if (!Fits(older.send.message) || !IsPlausible(older.first_tsn)) return false;
+  if (const QueuedSend* known = SendAt(older.first_tsn)) return known->first_tsn == older.first_tsn;
+  const Tsn oldest = sends_.empty() ? position_.next : sends_.front().first_tsn;
+  if (EndOf(older) != oldest || oldest <= position_.acknowledged.next()) return false;
+  bytes_ += Charge(older.send.message.payload.size());
+  sends_.PushFront(Fragmented(older));
+  return true;
+}
+
+bool SendQueue::MoveHorizon(Tsn horizon) {
+  if (horizon < position_.horizon || horizon > position_.next) return false;
+  if (horizon - position_.acknowledged.next() > kMaxOutstandingTsns) return false;
+  position_.horizon = horizon;
+  return true;
+}
+
+bool SendQueue::Acknowledge(Tsn cumulative, RequestNumber last_confirmed) {
+  if (cumulative < position_.acknowledged || cumulative >= position_.horizon) return false;
+  position_.acknowledged = cumulative;
+  position_.last_confirmed = last_confirmed;
+  while (!sends_.empty() && EndOf(sends_.front()) <= cumulative.next()) {
+    bytes_ -= Charge(sends_.PopFront().send.message.payload.size());
+  }
+  return true;
+}
+
+const QueuedSend* SendQueue::SendAt(Tsn tsn) const {
+  if (sends_.empty() || tsn < sends_.front().first_tsn || tsn >= position_.next) return nullptr;
+  // A send takes at least one TSN, so it lies no further in than this, and exactly here if none is fragmented.
+  size_t high = std::min<size_t>(tsn - sends_.front().first_tsn, sends_.size() - 1);
+  if (sends_[high].first_tsn <= tsn) return &sends_[high];
+  size_t low = 0;
+  while (high - low > 1) {
+    const size_t middle = low + (high - low) / 2;
+    (sends_[middle].first_tsn <= tsn ? low : high) = middle;
+  }
+  return &sends_[low];
+}
+
+wire::Data SendQueue::ChunkAt(Tsn tsn) const {
+  const QueuedSend* const queued = SendAt(tsn);
+  HITLESS_ASSERT(queued != nullptr);
+  const Message& message = queued->send.message;
+  const std::span<const Payload> fragments = message.payload.pieces();
+  const size_t index = tsn - queued->first_tsn;
+  return {.tsn = Wrap(tsn),
+          .stream = message.stream,
+          .ssn = queued->ssn,
+          .payload_protocol = message.payload_protocol,
+          .beginning = index == 0,
+          .ending = index + 1 == fragments.size(),
+          .unordered = message.unordered,
+          .payload = fragments[index].view()};
+}
+
+RequestNumber SendQueue::LastConfirmedBy(Tsn cumulative) const {
+  RequestNumber last = position_.last_confirmed;
+  for (size_t i = 0; i < sends_.size() && EndOf(sends_[i]) <= cumulative.next(); ++i) last = sends_[i].send.number;
+  return last;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "sctp/containers/ring.h"
+#include "sctp/state/tsn.h"
+#include "sctp/user.h"
+#include "wire/data.h"
+
+namespace hitless::sctp {
+
+// usrsctp and Linux both drop DATA that is further than this past their cumulative TSN.
+inline constexpr uint64_t kMaxOutstandingTsns = 4096;
+
+// An accepted send, with the numbers that it was bound to at once and for good.
+struct QueuedSend {
+  Send send;
+  Tsn first_tsn;
+  Ssn ssn;
+
+  friend bool operator==(const QueuedSend&, const QueuedSend&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.first_tsn, self.ssn, self.send); }
+};
+
+struct OutboundPosition {
+  Tsn acknowledged;           // cumulatively, by the peer
+  Tsn horizon;                // this TSN and those after it have never been sent; any before it may have been
+  Tsn next;                   // the first not bound to a send
+  std::vector<Ssn> next_ssn;  // by stream
+  RequestNumber last_queued;
+  RequestNumber last_confirmed;
+
+  bool IsValid() const;
+
+  friend bool operator==(const OutboundPosition&, const OutboundPosition&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.acknowledged, self.horizon, self.next, self.next_ssn, self.last_queued, self.last_confirmed);
+  }
+};
+
+// The sends that the peer has not yet acknowledged. Each is cut into fragments of one fixed size, so every replica
+// finds the same bytes under the same TSN. A follower that is still catching up lacks some of the oldest.
+class SendQueue {
+ public:
+  SendQueue(OutboundPosition position, size_t fragment_size)
+      : position_(std::move(position)), fragment_size_(fragment_size) {}
+
+  // These return false, and change nothing, for what does not fit the queue.
+  bool Push(const Send& send);
+  bool Restore(const QueuedSend& older);
+  bool MoveHorizon(Tsn horizon);
+  bool Acknowledge(Tsn cumulative, RequestNumber last_confirmed);
+
+  wire::Data ChunkAt(Tsn tsn) const;
+  const QueuedSend* SendAt(Tsn tsn) const;
+  // The last send that would be confirmed if the peer acknowledged up to `cumulative`.
+  RequestNumber LastConfirmedBy(Tsn cumulative) const;
+
+  const OutboundPosition& position() const { return position_; }
+  const Ring<QueuedSend>& sends() const { return sends_; }
+  bool all_acknowledged() const { return position_.acknowledged.next() == position_.next; }
+  bool lacks_sends() const { return !all_acknowledged() && !SendAt(position_.acknowledged.next()); }
+  size_t bytes() const { return bytes_; }  // in Charge() units
+
+  friend bool operator==(const SendQueue&, const SendQueue&) = default;
+
+ private:
+  bool Fits(const Message& message) const;
+  QueuedSend Fragmented(QueuedSend queued) const;
+  Tsn EndOf(const QueuedSend& queued) const;
+
+  OutboundPosition position_;
+  size_t fragment_size_;
+  Ring<QueuedSend> sends_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,105 @@
+#include "sctp/state/snapshot.h"
+
+#include "base/overloaded.h"
+
+namespace hitless::sctp {
+namespace {
+
+constexpr size_t kStepBytes = 32 * kKiB;
+constexpr size_t kUnlimited = SIZE_MAX;
+
+std::optional<AssociationId> SubjectOf(const Fact& fact) {
+  using Subject = std::optional<AssociationId>;
+  return std::visit(Overloaded{[](const Founded&) -> Subject { return std::nullopt; },
+                               [](const TombstonesRestated&) -> Subject { return std::nullopt; },
+                               [](const Opened& opened) -> Subject { return opened.image.control.id; },
+                               [](const ImageRestated& restated) -> Subject { return restated.image.control.id; },
+                               [](const auto& other) -> Subject { return other.id; }},
+                    fact);
+}
+
+}  // namespace
+
+Snapshot::Snapshot(const Store& store, Recorder& out) : store_(store), out_(out), first_unborn_(store.next_id()) {
+  if (!store.founded()) return;
+  out_.Record(Founded{store.secret(), store.next_id()});
+  const auto& tombstones = store.tombstones().oldest_first();
+  out_.Record(TombstonesRestated{store.tombstones().floor(), {tombstones.begin(), tombstones.end()}});
+}
+
+void Snapshot::Before(const Fact& live) {
+  const auto id = SubjectOf(live);
+  if (!id) return;
+  EnsureImage(*id);
+
+  const auto* const assembled = std::get_if<MessageAssembled>(&live);
+  if (!assembled && !std::holds_alternative<Closed>(live)) return;
+  const auto owed = owed_.find(*id);
+  if (owed == owed_.end()) return;
+  const Tcb& tcb = *store_.table().Find(*id);
+  if (assembled) {
+    const Extent held = owed->second.held;
+    Extent needed{std::max(held.first, assembled->extent.first), std::min(held.last, assembled->extent.last)};
+    RestateChunks(tcb, needed, kUnlimited);
+  } else {
+    RestateSends(tcb, owed->second, kUnlimited);  // The failure notice returns them.
+    owed_.erase(owed);
+  }
+}
+
+void Snapshot::EnsureImage(AssociationId id) {
+  if (id <= walked_ || id >= first_unborn_ || !restated_early_.insert(id).second) return;
+  RestateImage(*store_.table().Find(id));
+}
+
+void Snapshot::RestateImage(const Tcb& tcb) {
+  out_.Record(ImageRestated{tcb.ToImage()});
+  if (tcb.held.empty() && tcb.outbound.sends().empty()) return;
+  owed_[tcb.id] = {.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}};
+}
+
+bool Snapshot::StepControl() {
+  const Tcb* const tcb = store_.table().After(walked_);
+  if (!tcb || tcb->id >= first_unborn_) {
+    walked_ = first_unborn_;
+    restated_early_.clear();
+    return false;
+  }
+  walked_ = tcb->id;
+  if (restated_early_.erase(tcb->id) == 0) RestateImage(*tcb);
+  return true;
+}
+
+bool Snapshot::StepPayloads() {
+  if (owed_.empty()) return false;
+  auto& [id, owed] = *owed_.begin();
+  const Tcb& tcb = *store_.table().Find(id);
+  if (RestateChunks(tcb, owed.held, kStepBytes) && RestateSends(tcb, owed, kStepBytes)) owed_.erase(owed_.begin());
+  return true;
+}
+
+// Newest first, so that the follower always has a suffix, and what the peer acknowledges meanwhile is never restated.
+bool Snapshot::RestateSends(const Tcb& tcb, Owed& owed, size_t budget) {
+  size_t spent = 0;
+  while (const QueuedSend* const queued = tcb.outbound.SendAt(Previous(owed.sends_before))) {
+    if (spent >= budget) return false;
+    out_.Record(SendRestated{tcb.id, *queued});
+    owed.sends_before = queued->first_tsn;
+    spent += Charge(queued->send.message.payload.size());
+  }
+  return true;
+}
+
+bool Snapshot::RestateChunks(const Tcb& tcb, Extent& extent, size_t budget) {
+  const ReassemblyQueue::Chunks& chunks = tcb.held.chunks();
+  size_t spent = 0;
+  for (auto held = chunks.lower_bound(extent.first); held != chunks.end() && held->first <= extent.last; ++held) {
+    if (spent >= budget) return false;
+    out_.Record(ChunkRestated{tcb.id, held->first, held->second});
+    extent.first = held->first.next();
+    spent += Charge(held->second.payload.size());
+  }
+  return true;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "sctp/state/store.h"
+
+namespace hitless::sctp {
+
+// Brings one follower from nothing to a copy of the store, while every live fact keeps flowing to it. Images go first
+// and payloads behind them, and whatever a live fact needs jumps the queue.
+class Snapshot {
+ public:
+  // `out` only encodes; it does not apply.
+  Snapshot(const Store& store, Recorder& out);
+
+  // Called before `live` is logged and applied.
+  void Before(const Fact& live);
+
+  // Each restates a little, and returns false when nothing is left.
+  bool StepControl();
+  bool StepPayloads();
+
+ private:
+  // The payloads that an association had when its image was taken, less those restated since.
+  struct Owed {
+    Tsn sends_before;
+    Extent held;
+  };
+
+  void EnsureImage(AssociationId id);
+  void RestateImage(const Tcb& tcb);
+  // Each stops once it has restated `budget` bytes, and returns whether it got to the end.
+  bool RestateSends(const Tcb& tcb, Owed& owed, size_t budget);
+  bool RestateChunks(const Tcb& tcb, Extent& extent, size_t budget);
+
+  const Store& store_;
+  Recorder& out_;
+  const AssociationId first_unborn_;  // the follower sees this one and all later ones open
+  AssociationId walked_;
+  absl::btree_set<AssociationId> restated_early_;  // ahead of the walk
+  absl::btree_map<AssociationId, Owed> owed_;
+};
+
+}  // namespace hitless::sctp

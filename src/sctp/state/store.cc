@@ -1,0 +1,165 @@
+#include "sctp/state/store.h"
+
+#include "wire/packet.h"
+
+namespace hitless::sctp {
+
+bool Store::Apply(const Fact& fact) {
+  return std::visit([this](const auto& alternative) { return On(alternative); }, fact);
+}
+
+void Store::PutOnProbation() {
+  for (const Tcb* tcb = table_.After({}); tcb; tcb = table_.After(tcb->id)) {
+    // What an earlier resumption left unproven stays so, whatever has been said since.
+    Probation& probation = table_.Find(tcb->id)->probation;
+    probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
+    probation.outbound = probation.outbound || !tcb->has_said_goodbye();
+  }
+}
+
+// Even an earlier resumption of this same journal may have given some out, so the step is random.
+void Store::SkipForgottenIds(Random& random) { next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32); }
+
+bool Store::On(const Founded& fact) {
+  if (fact.next_id == AssociationId{} || (founded() && fact.secret != secret_)) return false;
+  secret_ = fact.secret;
+  next_id_ = std::max(next_id_, fact.next_id);
+  return true;
+}
+
+const Tcb* Store::Put(const Image& image) {
+  const Control& control = image.control;
+  if (!founded() || !image.IsValid() || !table_.IsFree(control.id, control.identity, control.addresses)) return nullptr;
+  next_id_ = std::max(next_id_, control.id.next());
+  if (control.is_up()) ++associations_up_;
+  if (const Tcb* const earlier = table_.Find(control.id)) queues_lacking_ -= earlier->outbound.lacks_sends();
+  const Tcb& tcb = table_.Put(image);
+  queues_lacking_ += tcb.outbound.lacks_sends();
+  return &tcb;
+}
+
+bool Store::On(const Opened& fact) {
+  const AssociationId id = fact.image.control.id;
+  const Tcb* const earlier = table_.Find(id);
+  if (earlier ? earlier->is_up() : id < next_id_) return false;
+  const Tcb* const tcb = Put(fact.image);
+  if (!tcb) return false;
+  table_.Touch(id);
+  if (tcb->is_up()) user_.OnUp(tcb->application, InfoOf(id));
+  return true;
+}
+
+bool Store::On(const ImageRestated& fact) { return table_.Find(fact.image.control.id) || Put(fact.image); }
+
+bool Store::On(const StateChanged& fact) {
+  Tcb* const tcb = TouchIfUp(fact.id);
+  if (!tcb || fact.state <= tcb->state || fact.state > State::kShutdownAckSent) return false;
+  tcb->state = fact.state;
+  return true;
+}
+
+bool Store::On(const Closed& fact) {
+  const Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb || fact.reason > CloseReason::kGatewayFailed) return false;
+  if (tcb->is_up()) {
+    const Ring<QueuedSend>& sends = tcb->outbound.sends();
+    for (size_t i = 0; i < sends.size(); ++i) {
+      const bool never_sent = !fact.horizon_unknown && sends[i].first_tsn >= tcb->outbound.position().horizon;
+      user_.OnSendFailed(tcb->application, fact.id, sends[i].send,
+                         never_sent ? SendOutcome::kNeverSent : SendOutcome::kUnknown);
+    }
+    user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown});
+    --associations_up_;
+  }
+  tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, fact.reason == CloseReason::kShutdown});
+  held_bytes_ -= tcb->held.bytes();
+  outbound_bytes_ -= tcb->outbound.bytes();
+  queues_lacking_ -= tcb->outbound.lacks_sends();
+  table_.Erase(fact.id);
+  return true;
+}
+
+bool Store::On(const AddressesChanged& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb || !fact.addresses.IsValid() || !table_.IsFree(fact.id, tcb->identity, fact.addresses)) return false;
+  table_.SetAddresses(*tcb, fact.addresses);
+  return true;
+}
+
+bool Store::On(const SteeringChanged& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb || !fact.steering.IsValid()) return false;
+  tcb->steering = fact.steering;
+  return true;
+}
+
+bool Store::On(const AsconfAnswered& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb || fact.asconf.responses.size() > kMaxKeptValue) return false;
+  tcb->peer_asconf = fact.asconf;
+  return true;
+}
+
+bool Store::On(const TombstonesRestated& fact) {
+  tombstones_ = {};
+  tombstones_.RaiseFloor(fact.floor);
+  for (const Tombstone& tombstone : fact.oldest_first) tombstones_.Add(tombstone);
+  return true;
+}
+
+std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
+  const Tcb* const tcb = table_.Find(id);
+  if (!tcb || !tcb->is_up()) return std::nullopt;
+  const OutboundPosition& position = tcb->outbound.position();
+  return Sending{.application = tcb->application,
+                 .streams = static_cast<uint16_t>(position.next_ssn.size()),
+                 .queued = tcb->outbound.bytes(),
+                 .buffer = tcb->group.send_buffer,
+                 .open = tcb->state == State::kEstablished,
+                 .on_probation = tcb->probation.outbound,
+                 .last_queued = position.last_queued,
+                 .last_confirmed = position.last_confirmed};
+}
+
+AssociationInfo Store::InfoOf(AssociationId id) const {
+  const Tcb* const tcb = table_.Find(id);
+  HITLESS_ASSERT(tcb != nullptr);
+  AssociationInfo info{.id = id,
+                       .peer_port = tcb->identity.peer_port,
+                       .local_port = tcb->identity.local_port,
+                       .inbound_streams = static_cast<uint16_t>(tcb->inbound.next_ssn.size()),
+                       .outbound_streams = static_cast<uint16_t>(tcb->outbound.position().next_ssn.size()),
+                       .send_buffer = tcb->group.send_buffer,
+                       .restart_of = tcb->restart_of};
+  for (const PeerAddress& address : tcb->addresses.list) info.peer_addresses.push_back(address.ip);
+  return info;
+}
+
+std::optional<AssociationId> Store::NextAfter(AssociationId id) const {
+  for (const Tcb* tcb = table_.After(id); tcb; tcb = table_.After(tcb->id)) {
+    if (tcb->is_up()) return tcb->id;
+  }
+  return std::nullopt;
+}
+
+bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
+  const wire::CommonHeader header = wire::Packet::Parse(outgoing.packet).value().header;
+  const Tcb* const tcb = store.table().FindByEndpoint(
+      {outgoing.route.remote, header.destination_port, header.source_port, outgoing.route.transport});
+  return tcb && tcb->is_up() && (tcb->identity.peer_tag == header.tag || tcb->identity.local_tag == header.tag);
+}
+
+bool operator==(const Store& a, const Store& b) {
+  const auto summary = [](const Store& store) {
+    return std::tie(store.secret_, store.next_id_, store.tombstones_, store.associations_up_, store.unread_bytes_,
+                    store.held_bytes_, store.outbound_bytes_);
+  };
+  if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;
+  for (const Tcb* tcb = a.table_.After({}); tcb; tcb = a.table_.After(tcb->id)) {
+    const Tcb* const twin = b.table_.Find(tcb->id);
+    if (!twin || *twin != *tcb) return false;
+  }
+  return true;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,108 @@
+#pragma once
+
+#include "sctp/state/facts.h"
+#include "sctp/state/tcb_table.h"
+
+namespace hitless::sctp {
+
+// All of SCTP's durable state. Primary, standby and journal recovery change it alike, by applying facts.
+class Store {
+ public:
+  explicit Store(User& user) : user_(user) {}
+  Store(const Store&) = delete;
+  Store& operator=(const Store&) = delete;
+
+  // Returns false, having changed nothing, for a fact that does not fit.
+  [[nodiscard]] bool Apply(const Fact& fact);
+
+  // For a store that was recovered from a journal, before it has a follower.
+  void PutOnProbation();
+  void SkipForgottenIds(Random& random);
+
+  // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
+  void ChargeUnread(AssociationId id, size_t bytes);
+  void RefundUnread(AssociationId id, size_t bytes);
+
+  struct Sending {
+    std::string_view application;
+    uint16_t streams = 0;
+    size_t queued = 0;  // in Charge() units, like the buffer
+    size_t buffer = 0;
+    bool open = false;          // still takes sends
+    bool on_probation = false;  // the queue may hold sends whose confirmation the user has had, and we have forgotten
+    RequestNumber last_queued;
+    RequestNumber last_confirmed;
+  };
+
+  // These three know only associations that the user has been told are up.
+  std::optional<Sending> SendingOf(AssociationId id) const;
+  AssociationInfo InfoOf(AssociationId id) const;
+  std::optional<AssociationId> NextAfter(AssociationId id) const;
+
+  // Some send queue is still to be restated, so no engine may run on this store.
+  bool lacks_sends() const { return queues_lacking_ > 0; }
+  size_t associations() const { return associations_up_; }
+  size_t inbound_bytes() const { return unread_bytes_ + held_bytes_; }
+  size_t held_bytes() const { return held_bytes_; }
+  size_t outbound_bytes() const { return outbound_bytes_; }
+
+  const TcbTable& table() const { return table_; }
+  const Tombstones& tombstones() const { return tombstones_; }
+  bool founded() const { return next_id_ != AssociationId{}; }
+  const Secret& secret() const { return secret_; }
+  AssociationId next_id() const { return next_id_; }
+
+  friend bool operator==(const Store& a, const Store& b);
+
+ private:
+  // store.cc: associations come and go.
+  bool On(const Founded& fact);
+  bool On(const Opened& fact);
+  bool On(const StateChanged& fact);
+  bool On(const Closed& fact);
+  bool On(const AddressesChanged& fact);
+  bool On(const SteeringChanged& fact);
+  bool On(const AsconfAnswered& fact);
+  bool On(const TombstonesRestated& fact);
+  bool On(const ImageRestated& fact);
+  const Tcb* Put(const Image& image);
+
+  // store_messages.cc: messages pass through them.
+  bool On(const MessageReceived& fact);
+  bool On(const ChunkHeld& fact);
+  bool On(const ChunkRestated& fact);
+  bool On(const MessageAssembled& fact);
+  bool On(const ChunkDiscarded& fact);
+  bool On(const SendQueued& fact);
+  bool On(const SendRestated& fact);
+  bool On(const HorizonMoved& fact);
+  bool On(const SendsAcknowledged& fact);
+  Tcb* TouchIfUp(AssociationId id);
+  void Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk);
+  void Deliver(Tcb& tcb, Message message);
+  bool ChangeSendQueue(Tcb* tcb, auto&& change);
+
+  User& user_;
+  Secret secret_{};
+  AssociationId next_id_;
+  TcbTable table_;
+  Tombstones tombstones_;
+  size_t associations_up_ = 0;
+  size_t unread_bytes_ = 0;
+  size_t held_bytes_ = 0;
+  size_t outbound_bytes_ = 0;
+  size_t queues_lacking_ = 0;
+};
+
+// Whether a packet of ours bears either tag of an association that is up, so that the peer would act on it.
+bool ReachesAssociation(const Store& store, const Datagram& outgoing);
+
+// Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,
+// because the peer has been told that we have it.
+void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool salvaged = false);
+
+// Closes up to `limit` associations as kGatewayFailed, sending nothing, and returns whether none is left.
+// `salvaged` says that the state is stale or incomplete: any send may have left, and inbound messages may be missing.
+bool CloseSome(Store& store, Recorder& recorder, size_t limit, bool salvaged);
+
+}  // namespace hitless::sctp

@@ -1,0 +1,127 @@
+#include "sctp/state/store.h"
+
+namespace hitless::sctp {
+namespace {
+
+bool Fits(const Tcb& tcb, uint16_t stream, const Payload& payload) {
+  return stream < tcb.inbound.next_ssn.size() && !payload.empty() && payload.size() <= kMaxMessageSize;
+}
+
+bool Receive(Tcb& tcb, Tsn tsn) {
+  if (!tcb.inbound.received.CanAdd(tsn)) return false;
+  if (tsn == tcb.inbound.received.cumulative().next()) tcb.probation.inbound = false;
+  tcb.inbound.received.Add(tsn);
+  return true;
+}
+
+}  // namespace
+
+Tcb* Store::TouchIfUp(AssociationId id) {
+  Tcb* const tcb = table_.Touch(id);
+  return tcb && tcb->is_up() ? tcb : nullptr;
+}
+
+void Store::Deliver(Tcb& tcb, Message message) {
+  if (!message.unordered) {
+    Ssn& next_ssn = tcb.inbound.next_ssn[message.stream];
+    next_ssn = next_ssn.next();
+  }
+  user_.OnMessage(tcb.application, tcb.id, std::move(message));
+}
+
+void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk) {
+  held_bytes_ -= tcb.held.bytes();
+  tcb.held.Hold(tsn, chunk);
+  held_bytes_ += tcb.held.bytes();
+}
+
+bool Store::On(const MessageReceived& fact) {
+  Tcb* const tcb = TouchIfUp(fact.id);
+  if (!tcb || !Fits(*tcb, fact.message.stream, fact.message.payload) || !Receive(*tcb, fact.tsn)) return false;
+  Deliver(*tcb, fact.message);
+  return true;
+}
+
+bool Store::On(const ChunkHeld& fact) {
+  Tcb* const tcb = TouchIfUp(fact.id);
+  if (!tcb || !Fits(*tcb, fact.chunk.stream, fact.chunk.payload) || !Receive(*tcb, fact.tsn)) return false;
+  Hold(*tcb, fact.tsn, fact.chunk);
+  return true;
+}
+
+bool Store::On(const ChunkRestated& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb || !tcb->is_up() || !Fits(*tcb, fact.chunk.stream, fact.chunk.payload)) return false;
+  if (!tcb->inbound.received.Contains(fact.tsn)) return false;
+  Hold(*tcb, fact.tsn, fact.chunk);
+  return true;
+}
+
+bool Store::On(const MessageAssembled& fact) {
+  Tcb* const tcb = TouchIfUp(fact.id);
+  if (!tcb) return false;
+  const std::optional<size_t> size = tcb->held.MessageSize(fact.extent);
+  if (!size || *size > kMaxMessageSize) return false;
+  held_bytes_ -= tcb->held.bytes();
+  Message message = tcb->held.Take(fact.extent);
+  held_bytes_ += tcb->held.bytes();
+  Deliver(*tcb, std::move(message));
+  return true;
+}
+
+bool Store::On(const ChunkDiscarded& fact) {
+  Tcb* const tcb = TouchIfUp(fact.id);
+  return tcb && Receive(*tcb, fact.tsn);
+}
+
+bool Store::ChangeSendQueue(Tcb* tcb, auto&& change) {
+  if (!tcb || !tcb->is_up()) return false;
+  outbound_bytes_ -= tcb->outbound.bytes();
+  const bool lacked = queues_lacking_ > 0 && tcb->outbound.lacks_sends();
+  const bool fits = change(tcb->outbound);
+  if (lacked && !tcb->outbound.lacks_sends()) --queues_lacking_;
+  outbound_bytes_ += tcb->outbound.bytes();
+  return fits;
+}
+
+bool Store::On(const SendQueued& fact) {
+  Tcb* const tcb = table_.Touch(fact.id);
+  return ChangeSendQueue(tcb,
+                         [&](SendQueue& queue) { return tcb->state == State::kEstablished && queue.Push(fact.send); });
+}
+
+bool Store::On(const SendRestated& fact) {
+  return ChangeSendQueue(table_.Touch(fact.id), [&](SendQueue& queue) { return queue.Restore(fact.queued); });
+}
+
+bool Store::On(const HorizonMoved& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!ChangeSendQueue(tcb, [&](SendQueue& queue) { return queue.MoveHorizon(fact.horizon); })) return false;
+  tcb->probation.outbound = false;
+  return true;
+}
+
+bool Store::On(const SendsAcknowledged& fact) {
+  Tcb* const tcb = table_.Touch(fact.id);
+  const bool confirms = tcb && fact.last_confirmed != tcb->outbound.position().last_confirmed;
+  if (!ChangeSendQueue(tcb,
+                       [&](SendQueue& queue) { return queue.Acknowledge(fact.cumulative, fact.last_confirmed); })) {
+    return false;
+  }
+  if (confirms) user_.OnConfirmed(tcb->application, fact.id, fact.last_confirmed);
+  return true;
+}
+
+void Store::ChargeUnread(AssociationId id, size_t bytes) {
+  unread_bytes_ += bytes;
+  if (Tcb* const tcb = table_.Find(id)) tcb->unread += bytes;
+}
+
+void Store::RefundUnread(AssociationId id, size_t bytes) {
+  HITLESS_ASSERT(bytes <= unread_bytes_);
+  unread_bytes_ -= bytes;
+  // A snapshot may have restated the delivery before the association that it came from.
+  if (Tcb* const tcb = table_.Find(id)) tcb->unread -= std::min(bytes, tcb->unread);
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "base/codec.h"
+#include "sctp/state/control.h"
+#include "sctp/state/reassembly_queue.h"
+#include "sctp/state/received_tsns.h"
+#include "sctp/state/send_queue.h"
+
+namespace hitless::sctp {
+
+struct InboundPosition {
+  ReceivedTsns received;
+  std::vector<Ssn> next_ssn;  // by stream: the next to deliver
+
+  friend bool operator==(const InboundPosition&, const InboundPosition&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.received, self.next_ssn); }
+};
+
+// A journal that was put back or cut short looks whole. So each direction of an association that is resumed from one is
+// on probation, until the peer shows that it stands where the journal says.
+struct Probation {
+  bool inbound = false;   // until the cumulative TSN advances: the peer would not send that TSN if we had SACKed it
+  bool outbound = false;  // until the next HorizonMoved
+
+  friend bool operator==(const Probation&, const Probation&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.inbound, self.outbound); }
+};
+
+// An association without its payloads. Its size does not depend on how much is held.
+struct Image {
+  Control control;
+  InboundPosition inbound;
+  OutboundPosition outbound;
+  Probation probation;
+
+  bool IsValid() const {
+    return control.IsValid() && inbound.received.IsValid() && inbound.next_ssn.size() <= UINT16_MAX &&
+           outbound.IsValid();
+  }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.control, self.inbound, self.outbound, Appended(self.probation));
+  }
+};
+
+// The transmission control block (RFC 9260, 14.2), less all that a successor can measure again: timers, round-trip
+// times, congestion windows and error counts.
+struct Tcb : Control {
+  explicit Tcb(const Image& image)
+      : Control(image.control),
+        probation(image.probation),
+        inbound(image.inbound),
+        outbound(image.outbound, max_fragment_size()) {}
+
+  Image ToImage() const { return {*this, inbound, outbound.position(), probation}; }
+  friend bool operator==(const Tcb&, const Tcb&) = default;
+
+  Probation probation;
+  InboundPosition inbound;
+  ReassemblyQueue held;
+  SendQueue outbound;
+  size_t unread = 0;  // delivered and not yet consumed, in Charge() units
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,111 @@
+#include "sctp/state/tcb_table.h"
+
+#include "sctp/containers/prefetch.h"
+
+namespace hitless::sctp {
+
+const Tcb* TcbTable::Find(AssociationId id) const {
+  const Slot* const slot = by_id_.Find(id);
+  return slot ? &slot->tcb : nullptr;
+}
+
+Tcb* TcbTable::Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
+
+const Tcb* TcbTable::FindByKey(uint64_t identity_key) const {
+  const auto* const found = by_key_.Find(identity_key);
+  return found ? *found : nullptr;
+}
+
+const Tcb* TcbTable::FindByEndpoint(const PeerEndpoint& endpoint) const {
+  const auto* const found = by_endpoint_.Find(endpoint);
+  return found ? *found : nullptr;
+}
+
+const Tcb* TcbTable::After(AssociationId id) const {
+  const auto next = ids_.upper_bound(id);
+  return next == ids_.end() ? nullptr : Find(*next);
+}
+
+void TcbTable::Expect(std::span<const AssociationId> ids) const {
+  absl::InlinedVector<const Slot*, kLookAhead> found;
+  for (const AssociationId id : ids) {
+    if (const Slot* const slot = by_id_.Find(id)) Prefetch(*found.emplace_back(slot));
+  }
+  for (const Slot* slot : found) {
+    __builtin_prefetch(slot->tcb.inbound.next_ssn.data());
+    __builtin_prefetch(slot->tcb.outbound.position().next_ssn.data());
+    slot->tcb.outbound.sends().PrefetchEnds();
+  }
+  for (const Slot* slot : found) {
+    const Ring<QueuedSend>& sends = slot->tcb.outbound.sends();
+    // A peer acknowledges every second chunk.
+    for (size_t i = 0; i < std::min<size_t>(sends.size(), 2); ++i) sends[i].send.message.payload.Prefetch();
+  }
+}
+
+bool TcbTable::IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const {
+  const auto is_another = [&](const Tcb* owner) { return owner != nullptr && owner->id != id; };
+  for (const PeerAddress& address : addresses.list) {
+    if (is_another(FindByEndpoint(PeerEndpoint::Of(identity, address.ip)))) return false;
+  }
+  return !is_another(FindByKey(identity.key()));
+}
+
+Tcb& TcbTable::Put(const Image& image) {
+  Tcb* tcb = Find(image.control.id);
+  if (tcb) {
+    Unindex(*tcb);
+    *tcb = Tcb(image);
+  } else {
+    tcb = &by_id_.Add(image.control.id, std::make_unique<Slot>(Slot{Tcb(image), touches_.size()})).tcb;
+    touches_.push_back({0, tcb->id});
+    ids_.insert(tcb->id);
+  }
+  Index(*tcb);
+  return *tcb;
+}
+
+void TcbTable::SetAddresses(Tcb& tcb, const PeerAddresses& addresses) {
+  Unindex(tcb);
+  tcb.addresses = addresses;
+  Index(tcb);
+}
+
+void TcbTable::Erase(AssociationId id) {
+  const Slot& slot = *by_id_.Find(id);
+  touches_[slot.place] = touches_.back();
+  by_id_.Find(touches_.back().id)->place = slot.place;
+  touches_.pop_back();
+  Unindex(slot.tcb);
+  ids_.erase(id);
+  by_id_.Erase(id);
+}
+
+Tcb* TcbTable::Touch(AssociationId id) {
+  Slot* const slot = by_id_.Find(id);
+  if (!slot) return nullptr;
+  touches_[slot->place].count = ++touch_count_;
+  return &slot->tcb;
+}
+
+std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
+  std::vector<LastTouch> latest(std::min(limit, touches_.size()));
+  std::partial_sort_copy(touches_.begin(), touches_.end(), latest.begin(), latest.end(),
+                         [](auto a, auto b) { return std::tie(b.count, a.id) < std::tie(a.count, b.id); });
+  std::vector<AssociationId> ids;
+  ids.reserve(latest.size());
+  for (const LastTouch& touch : latest) ids.push_back(touch.id);
+  return ids;
+}
+
+void TcbTable::Index(const Tcb& tcb) {
+  by_key_[tcb.identity.key()] = &tcb;
+  for (const PeerAddress& address : tcb.addresses.list) by_endpoint_[PeerEndpoint::Of(tcb.identity, address.ip)] = &tcb;
+}
+
+void TcbTable::Unindex(const Tcb& tcb) {
+  by_key_.Erase(tcb.identity.key());
+  for (const PeerAddress& address : tcb.addresses.list) by_endpoint_.Erase(PeerEndpoint::Of(tcb.identity, address.ip));
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "sctp/containers/id_map.h"
+#include "sctp/state/tcb.h"
+
+namespace hitless::sctp {
+
+// One of a peer's transport addresses, and the port of ours that it talks to. At most one association has it.
+struct PeerEndpoint {
+  IpAddress address;
+  uint16_t peer_port = 0;
+  uint16_t local_port = 0;
+  Transport transport = Transport::kUdp;
+
+  static PeerEndpoint Of(const Identity& identity, const IpAddress& address) {
+    return {address, identity.peer_port, identity.local_port, identity.transport};
+  }
+  friend bool operator==(const PeerEndpoint&, const PeerEndpoint&) = default;
+  template <typename H>
+  friend H AbslHashValue(H hash, const PeerEndpoint& endpoint) {
+    return H::combine(std::move(hash), endpoint.address, endpoint.peer_port, endpoint.local_port, endpoint.transport);
+  }
+};
+
+// Owns the TCBs, each at a fixed address, and finds them in every way that is needed.
+class TcbTable {
+ public:
+  const Tcb* Find(AssociationId id) const;
+  Tcb* Find(AssociationId id);
+  const Tcb* FindByKey(uint64_t identity_key) const;
+  const Tcb* FindByEndpoint(const PeerEndpoint& endpoint) const;
+  // The one with the next higher id.
+  const Tcb* After(AssociationId id) const;
+  size_t size() const { return ids_.size(); }
+  // These ask the cache for what FindByKey will read, and for all that a message of those associations will need.
+  void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
+  void Expect(std::span<const AssociationId> ids) const;
+
+  // Whether association `id` could have this identity and these addresses without taking any from another.
+  bool IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const;
+  // Adds an association, or overwrites the one with the same id.
+  Tcb& Put(const Image& image);
+  void SetAddresses(Tcb& tcb, const PeerAddresses& addresses);
+  void Erase(AssociationId id);
+
+  // Finds it and notes that it is carrying traffic, so that a successor knows whom to attend to first.
+  Tcb* Touch(AssociationId id);
+  std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
+
+ private:
+  struct Slot {
+    Tcb tcb;
+    size_t place;  // in `touches_`
+  };
+  struct LastTouch {
+    uint64_t count;
+    AssociationId id;
+  };
+
+  void Index(const Tcb& tcb);
+  void Unindex(const Tcb& tcb);
+
+  IdMap<Slot> by_id_;
+  std::vector<LastTouch> touches_;  // unsorted: a list in order would have every message write to two cold neighbours
+  uint64_t touch_count_ = 0;
+  absl::btree_set<AssociationId> ids_;
+  SplitMap<uint64_t, const Tcb*> by_key_;
+  SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "sctp/state/control.h"
+
+namespace hitless::sctp {
+
+struct Tombstone {
+  uint64_t key = 0;  // Identity::key()
+  CookieStamp cookie_stamp;
+  bool graceful = false;
+
+  friend bool operator==(const Tombstone&, const Tombstone&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.key, self.cookie_stamp, self.graceful); }
+};
+
+// Remembers closed associations, so that a late copy of a COOKIE ECHO cannot open one again and deliver its DATA twice.
+// When one must be forgotten, every cookie as old as its own is declared stale. So the bound costs no safety, and no
+// clock is trusted.
+class Tombstones {
+ public:
+  static constexpr size_t kLimit = 4096;
+
+  void Add(const Tombstone& tombstone) {
+    order_.push_back(tombstone);
+    by_key_[tombstone.key] = tombstone;
+    if (order_.size() <= kLimit) return;
+    const Tombstone& oldest = order_.front();
+    RaiseFloor(oldest.cookie_stamp);
+    if (const Tombstone* latest = Find(oldest.key); latest && *latest == oldest) by_key_.erase(oldest.key);
+    order_.pop_front();
+  }
+  void RaiseFloor(CookieStamp stamp) { floor_ = std::max(floor_, stamp); }
+
+  const Tombstone* Find(uint64_t key) const {
+    const auto found = by_key_.find(key);
+    return found == by_key_.end() ? nullptr : &found->second;
+  }
+  // Cookies up to this stamp may have been used.
+  CookieStamp floor() const { return floor_; }
+  const std::deque<Tombstone>& oldest_first() const { return order_; }
+
+  friend bool operator==(const Tombstones& a, const Tombstones& b) {
+    return a.floor_ == b.floor_ && a.order_ == b.order_;
+  }
+
+ private:
+  std::deque<Tombstone> order_;
+  absl::flat_hash_map<uint64_t, Tombstone> by_key_;
+  CookieStamp floor_;
+};
+
+}  // namespace hitless::sctp

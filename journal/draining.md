@@ -53,6 +53,10 @@ each have a writer, which keeps a stream until it is empty.
 Six new seeds then took 8.2, 8.4 and 11.3 s, and with cores set aside 11.7, 13.2 and 15.7. To imitate a slow host, a real-time program took each
 core for a quarter of the time. Three machines ran the same seed on both versions: 27.2, 35.1 and 18.6 s before, and 15.8, 18.3 and 17.3 after.
 
+At `a32efc6`, on another machine, three seeds took 16.8, 14.8 and 16.2 s. The first of them was then run there on both versions: 15.1 s at `8ef3c33`,
+and 15.8 now. So where the application's host is the limit, this work gains nothing, and the 10 to 12 s that we aimed for is reached only on a good host.
+What it removed is the gateway's own ways of being much slower than that.
+
 **What sets the time now** is the application's host. The gateway is out of credit four fifths of the time, 1 to 11 MB lie unread in
 the application's socket, and the library's thread runs for 40% of the time and waits for a core for 55%, among 60 peers.
 There is a second floor not far below. The peers have kept about 0.8 GB, and send it to the wiped machine's address, so it crosses the link.

@@ -133,3 +133,6 @@ with 12 to 15 s before, so we suspected the pieces, and ran one seed on both ver
 So the machines had become slower, and not the code. But the loop is saturated while it drains 4 GB beside live traffic, a
 journal and a catch-up, and its profile is flat: 28% our own code, 28% the kernel, 16% copying and 18% TLS. We found nothing cheap to take out.
 That was the wrong place to look: see [draining](draining.md).
+
+At `a32efc6` all 48 runs passed again, and those are now in the table. With 4 GB, takeovers took 26 to 43 ms and redundancy 8 to 18 s. Memory rose from 85% of
+its limit to 89%, probably because a catch-up may now fall further behind. We did not measure the worst size again; by our count it would be near 97%.

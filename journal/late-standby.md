@@ -52,6 +52,7 @@ and † where the standby was dropped:
 | 400 ms, and the standby answers no heartbeats meanwhile (5e6e503) | 167 | 571† | 580† | **2,298**† | 209 | 297† | **failed** |
 | 250 ms unless it moves (kept) | 172 | 356† | 373† | 406† | 336 | 278† | passed |
 | the same, another seed (c9a77e5) | 138 | 351 | 392† | 382† | 343 | 265† | passed |
+| the same, a third (a32efc6) | 171 | 391 | 606† | 360† | 337 | 251† | passed |
 
 After four timeouts, 0.36 to 0.48 s, such a peer gives up the primary's address for the standby's, which cannot relay. Some 90 associations then crawled, one
 retransmission every 120 ms, until the link was back. We first blamed the standby for answering their heartbeats, and had it keep quiet (e213907). That
@@ -85,6 +86,8 @@ except that a fault's end is noted as its beginning plus its length. The gateway
 | | `last-machine` | 43811 | passed | 9,853 | |
 | c9a77e5 | four faults | 221405, 317883 | passed, **but** | 913, 802 | each had a needless takeover, so that the partition of one and the pause of the other struck the standby |
 | | `last-machine` | 764120 | passed | 9,445 | |
+| a32efc6, on five other machines | four faults | 913452, 87688, 360312, 526692 | passed | 833, 787, 797, 775 | every fault struck the primary; redundant again within 0.64 s |
+| | `last-machine` | 747271, 435731 | passed | 10,293; 9,786 | |
 
 No run dropped a live standby, restarted an association at a single failure, or lost a message.
 

@@ -187,6 +187,8 @@ unproven, so a loss went unreported. A resumption now only adds to the probation
   [failures.md](../docs/failures.md#limits-of-salvage) lists (353987, 560124782, 560440792, 560443646). The check does not excuse them. In 560399772 a
   message is lost with notice while a retired node restarts, we think behind a hole. So we think of 1322395, where the instance cannot hear the mate.
   Four more repeats (560613510, 560690541, 590149050, 600241686) and a restart after a dial that failed (590079035) were not traced.
+- At a32efc6, of 100,000 new seeds of each class and of the mix, two failed, both by such a repeat after a fresh start: 7071711 of the mix,
+  with twins, and `multiple` 7379821, with neither twins nor a failed arbiter.
 - About one `single` run in a million stalls for a little over 3 s with no failover at all: a backlog of 19 KB messages crosses
   a peer's 8 KB window at one chunk for each round trip. The check and the workload are unchanged.
 - At d1f74ed, `--class rollback` failed one seed of 600,000 (570551771): a message of the forgotten moment is lost unreported. We take it for

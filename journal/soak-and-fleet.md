@@ -136,3 +136,26 @@ from 55.8 to 58.3 MB and from 55.4 to 56.1.
 
 Pinning each pair of the fleet to a core makes that test somewhat easier than it looks: mates stall together, which can hide
 a false takeover, and struck and spared pairs never share a core.
+
+## All of them again, at a32efc6
+
+All but the fleet ran at rated load, each on an 8-core virtual machine of its own.
+
+- **The soak** passed: 563 faults, 75.6 million messages, none lost, no restart. The worst stall after a fault had a median of
+  302 ms, a p90 of 723, a p99 of 884 and a maximum of 1,125. Takeovers took 27 ms at the median and 101 at worst, and redundancy
+  was back within 0.21 s. Over the last 142 faults the gateways went from 59.8 to 60.6 MB and from 58.6 to 58.7.
+- **The upgrade** from 8ef3c33 and back passed on three seeds of three, with switchovers of 28 to 45 ms and a worst stall of 305.
+- **Random double faults**: 200 new workloads of 200 passed.
+
+**The fleet of 300 on one machine failed.** These are all the runs, in order, on 32 virtual cores and one seed. The last three
+were made to explain the first, with `vmstat` and `top` sampling beside them.
+
+| daemon | pairs | time stolen by the host | verdict | |
+| --- | --- | --- | --- | --- |
+| a32efc6 | 300 | not read | **failed** before any load | a pair was not redundant within 30 s; the load average passed 700 |
+| 8ef3c33 | 300 | about 45% | **failed** in the same way | the machine had no idle time left at 470 gateways |
+| a32efc6 | 300 | none | **failed** in 2 pairs | two spared pairs waited 236 and 253 ms, where the limit is 200. That was 4 s before the fault, with the machine 87% busy. Nothing lost, no restart; takeovers 503 ms at the median and 607 at worst |
+| a32efc6 | 150 | none | passed | takeovers 408 and 441 ms; the spared waited 25 ms at worst |
+
+So we blame the host for the first, without proof. The third is the thin margin [seen before](#on-one-machine). We have no run of
+8ef3c33 on a quiet host to set beside it, so we cannot say whether an idle pair has become more costly.

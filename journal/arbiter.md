@@ -16,7 +16,7 @@ and client certificates.
 ## etcd
 
 - **Ask the next member without waiting for the first to fail.** A swap names a revision, so it can be sent to all of
-  them and lands at most once. The next member is asked after 10 ms. Failing over on a timeout would put that timeout,
+  them and lands at most once. The next member is asked after 10 ms ([later](etcd-on-two-cores.md): at least). Failing over on a timeout would put that timeout,
   which must be long enough for a slow disk, into the stall.
 - **Two warm connections to each member**, over HTTP/1.1, so that a stuck read holds one and the swap takes the other.
   The table's first two rows are what that saves, before any bcrypt for a password.

@@ -60,7 +60,7 @@ nearly halve a swap's bytes, but a crash could then lose it, and we kept the his
 
 ## The runs
 
-Every run that was made. Each had 300 takeovers and 120,151 messages, lost none, restarted nothing, and passed by both timings.
+Every run that was made, but for the two in the last paragraph. Each had 300 takeovers and 120,151 messages, lost none, restarted nothing, and passed by both timings.
 The load is the busiest member's, in cores: at rest, and in its busiest second.
 
 | commit | from the order: median, worst (ms) | from the cut | new leader after (ms) | worst stall (ms) | etcd at rest | at the peak |
@@ -76,7 +76,16 @@ The load is the busiest member's, in cores: at rest, and in its busiest second.
 | | 782, 831 | 630, 679 | 242 | 698 | 0.31 | 0.41 |
 | | 725, 792 | 582, 648 | 258 | 662 | 0.31 | 0.42 |
 | | 766, 854 | 617, 705 | 259 | 706 | 0.24 | 0.43 |
+| a32efc6 | 810, 906 | 631, 727 | 245 | 719 | 0.36 | 0.55 |
+| | 811, 856 | 669, 714 | 291 | 719 | 0.41 | 0.68 |
+| | 787, 995 | 649, 856 | 417 | 985 | 0.33 | 0.50 |
+| | 783, 840 | 654, 712 | 223 | 720 | 0.28 | 0.47 |
+| | 669, 761 | 534, 626 | 263 | 641 | 0.31 | 0.40 |
 
 At rest the three members together answer 690 requests a second, on 0.7 to 0.9 cores and 150 to 170 MB each. For some 300 ms after the
-swaps begin, the two machines that are left are half to fully busy. The orders took 130 to 170 ms here; one that took 400 would
-have failed most of these runs by the first timing. The thinnest margin came from a slow election, which no gateway can shorten.
+swaps begin, the two machines that are left are half to fully busy. The orders took 130 to 180 ms here; one that took 400 would
+have failed most of these runs by the first timing. The two thinnest margins came with slow elections, which no gateway can shorten, and
+with a gateways' machine that lost half its time to its host.
+
+Two runs of a32efc6 before these **failed** with 1,500 restarts each, by our mistake: the plan gave the wrong addresses for the link, so no pair
+ever had a standby. On separate machines the drill does not stop for that; it shows only in the verdict.

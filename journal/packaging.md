@@ -76,6 +76,9 @@ again, and instead of refusing an old token it waits to reach that index, so the
 logs in again. It now also logs in when no member has answered for 4 s. Doing so at every timeout would be simpler, but each login costs etcd a
 bcrypt, and a whole fleet would ask for one in the middle of an election.
 
+All of `tests/fresh` passed again on 8ef3c33, 53fcca5 and a32efc6. Trying the other documents' commands by hand found one fault: the
+`status` command that `hitless-drill --hold` prints ran outside the machine's networks, and so reached neither the mate nor the arbiter.
+
 ## Alert rules that cannot rot
 
 A rule that names a metric which no longer exists is silent, and so are its unit tests if their series are written by hand.

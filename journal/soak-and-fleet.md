@@ -144,6 +144,8 @@ All but the fleet ran at rated load, each on an 8-core virtual machine of its ow
 - **The soak** passed: 563 faults, 75.6 million messages, none lost, no restart. The worst stall after a fault had a median of
   302 ms, a p90 of 723, a p99 of 884 and a maximum of 1,125. Takeovers took 27 ms at the median and 101 at worst, and redundancy
   was back within 0.21 s. Over the last 142 faults the gateways went from 59.8 to 60.6 MB and from 58.6 to 58.7.
+- **Half an hour with every core busy** passed on both of two machines: no takeover, no drop of the standby, 108 million messages
+  each and none lost. The p99 was 10 to 12 ms, and the worst waits 374 and 495.
 - **The upgrade** from 8ef3c33 and back passed on three seeds of three, with switchovers of 28 to 45 ms and a worst stall of 305.
 - **Random double faults**: 200 new workloads of 200 passed.
 

@@ -7,7 +7,7 @@ layers were run together.
 
 ## Then and now
 
-Three runs each, taking turns on one virtual machine with 32 cores, four for each gateway. This version is `0407335653`.
+Three runs each, taking turns on one virtual machine with 32 cores, four for each gateway. "This version" here is `0407335653`, the first round of speed work.
 Rates add up both directions. Every run is in [performance.md](../docs/performance.md).
 
 | | `--baseline` (usrsctp, no standby) | first version | this version |

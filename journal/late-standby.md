@@ -62,6 +62,9 @@ cured nothing, and is gone. We do not know why one machine does not show it. So 
 limit raised, and saw stalls of at most 235, 298, 318 and 436 ms. So an outage of over 140 ms will sometimes cost the standby. In the simulator (`--class hitch`) the log is held up for 150 to
 240 ms just before each fault, and 2,000 seeds pass. At first the class drew up to 350 ms, of which the old policy passed 83 seeds of 200; that range was given up with the 400 ms.
 
+That has a price. If the log is stuck and the primary dies 320 ms later, the standby has been dropped by then. With the 400 ms, six such cases of an independent check were
+hitless. At a32efc6 all six fail: the primary comes back from its journal after 4 s, by when `tuned` and `carrier` peers have given up, and `stock` ones wait 8 s. That is a link and a primary failing together.
+
 **Not built.**
 
 - *Letting a dropped standby take over if it lacks nothing that was released.* Output resumes within milliseconds of the drop, and only the

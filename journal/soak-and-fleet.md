@@ -149,8 +149,8 @@ All but the fleet ran at rated load, each on an 8-core virtual machine of its ow
 - **The upgrade** from 8ef3c33 and back passed on three seeds of three, with switchovers of 28 to 45 ms and a worst stall of 305.
 - **Random double faults**: 200 new workloads of 200 passed.
 
-**The fleet of 300 on one machine failed.** These are all the runs, in order, on 32 virtual cores and one seed. The last three
-were made to explain the first, with `vmstat` and `top` sampling beside them.
+**The fleet of 300 on one machine failed.** These are all the runs, in order, on 32 virtual cores and one seed. All but the first
+were made to explain it, three of them with `vmstat` and `top` sampling beside them.
 
 | daemon | pairs | time stolen by the host | verdict | |
 | --- | --- | --- | --- | --- |
@@ -158,6 +158,8 @@ were made to explain the first, with `vmstat` and `top` sampling beside them.
 | 8ef3c33 | 300 | about 45% | **failed** in the same way | the machine had no idle time left at 470 gateways |
 | a32efc6 | 300 | none | **failed** in 2 pairs | two spared pairs waited 236 and 253 ms, where the limit is 200. That was 4 s before the fault, with the machine 87% busy. Nothing lost, no restart; takeovers 503 ms at the median and 607 at worst |
 | a32efc6 | 150 | none | passed | takeovers 408 and 441 ms; the spared waited 25 ms at worst |
+| 8ef3c33 | 300 | none | **failed** in 2 pairs | spared pairs waited 202 and 225 ms, before the fault; worst takeover 629 ms |
+| a32efc6 | 300 | none | passed | the spared waited 149 ms at worst; worst takeover 661 ms |
 
-So we blame the host for the first, without proof. The third is the thin margin [seen before](#on-one-machine). We have no run of
-8ef3c33 on a quiet host to set beside it, so we cannot say whether an idle pair has become more costly.
+So we blame the host for the first, without proof. The third is the thin margin [seen before](#on-one-machine). The last two
+left the machine 53 and 55% idle over the whole run, so a pair has not become more costly. But one pass in three is no pass, and the margin is not mended.

@@ -5,10 +5,10 @@
 
 namespace hitless::pair {
 
-// Whether a standby that is heard holds up output for longer than peers should bear; see journal/detection.md.
+// Whether a standby that is heard holds up output for longer than peers should bear; see journal/late-standby.md.
 //
-// A log that stands still is waited for as a late loop is, which outlasts a timeout of TCP's. One that moves gets
-// longer, for the backlog afterwards, because the peers hear from us meanwhile.
+// A log that stands still is waited for as a late loop is, which outlasts one timeout of TCP's, though not always its
+// backed-off second. One that moves gets longer, for the backlog afterwards, because the peers hear from us meanwhile.
 class Lateness {
  public:
   Lateness(const Config& config, Instant awake) : config_(config), drag_(awake) {}

@@ -28,7 +28,7 @@ const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   image.control.peer_cookie = {};
   context_.recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *context_.store.table().Find(id);
-  Enqueue(Add(tcb), context_.now);
+  Enqueue(Add(tcb));
   ++context_.counters.associations_opened;
   context_.log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
   return tcb;
@@ -41,7 +41,7 @@ Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
     ++context_.counters.associations_resumed;
     entry->association.Resume(repeats_if_resumed);
   }
-  Enqueue(*entry, context_.now);
+  Enqueue(*entry);
   return entry->association;
 }
 
@@ -69,8 +69,8 @@ void Roster::ExpectQueued() const {
   }
 }
 
-void Roster::Enqueue(Entry& entry, Instant since) {
-  if (!std::exchange(entry.queued, true)) queue_.PushBack({entry.association.tcb().id, since});
+void Roster::Enqueue(Entry& entry) {
+  if (!std::exchange(entry.queued, true)) queue_.PushBack({entry.association.tcb().id, context_.now});
 }
 
 void Roster::Close(const Tcb& tcb, const Ending& ending) {
@@ -113,7 +113,7 @@ void Roster::EnqueueDue() {
   for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
-    Enqueue(*entries_.Find({*owner}), context_.now);
+    Enqueue(*entries_.Find({*owner}));
   }
 }
 
@@ -157,7 +157,7 @@ void Roster::Schedule(Entry& entry, bool lingering) {
     entry.queued = true;
     again_.push_back(entry.association.tcb().id);
   } else if (deadline <= context_.now) {
-    Enqueue(entry, context_.now);
+    Enqueue(entry);
   } else if (deadline < entry.timer.deadline()) {
     wheel_.Set(entry.timer, deadline);
   }

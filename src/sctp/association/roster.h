@@ -43,7 +43,7 @@ class Roster {
   };
 
   Entry& Add(const Tcb& tcb);
-  void Enqueue(Entry& entry, Instant since);
+  void Enqueue(Entry& entry);
   void EnqueueDue();
   void ExpectQueued() const;
   void Schedule(Entry& entry, bool lingering);

@@ -40,6 +40,11 @@ the cluster id of this connection), in the same transaction. To be sure of that 
 is none, a read goes first. Tests wipe and restore both kinds of arbiter, and in the restored case the revision is the same,
 so only the identity keeps the swap out.
 
+**That guard has a hole, which is not mended.** The test of a restored etcd has failed twice, and the second time we looked: the old identity's swap had landed.
+By our reading, a background read opens a connection to the restored cluster, and a swap that was already made with the old cluster id is then sent on it.
+"Never opens a connection" is weaker than "uses one that has answered". The cure would be to tie the id to the connection. Also by our reading, no node
+promotes on such a swap, since a record that names another identity than its store's counts as none (`Arbiter::OnReply`).
+
 ## The embedded arbiter
 
 It speaks signed UDP. Every request can be repeated, so TCP would add only ways to be cold or stuck. It stores in SQLite,

@@ -98,6 +98,7 @@ class Drill:
             "scheduled": self._scheduled,
             "hot_association": schedule.hot_association(self.setting.workload),
             "generator_cores_busy": self._cores_busy,
+            "wires": [wire.lateness for wire in self.topology.wires.values()],
             "captures": [Capture.FILE],
             "expect": self.setting.workload.expect.given(),
             "faults": [blow.describe() for blow in self.injector.blows],

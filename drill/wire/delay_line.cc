@@ -13,10 +13,11 @@ void DelayLine::Push(Frame frame, Time now) {
   Enqueue(std::move(frame), now);
 }
 
-std::vector<Frame> DelayLine::PopDue(Time now) {
-  std::vector<Frame> due;
+std::vector<TimedFrame> DelayLine::PopDue(Time now) {
+  std::vector<TimedFrame> due;
   while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
-    due.push_back(std::move(in_flight_.extract(in_flight_.begin()).mapped()));
+    auto next = in_flight_.extract(in_flight_.begin());
+    due.push_back({next.key(), std::move(next.mapped())});
   }
   return due;
 }

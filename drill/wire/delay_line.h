@@ -21,12 +21,13 @@ struct Conditions {
 // One direction of an imperfect cable.
 class DelayLine {
  public:
-  using Time = std::chrono::steady_clock::time_point;
+  using Time = Clock::time_point;
 
   DelayLine(const Conditions& conditions, std::uint64_t seed) : conditions_(conditions), random_(seed) {}
 
   void Push(Frame frame, Time now);
-  std::vector<Frame> PopDue(Time now);
+  // Each with the time at which it was due.
+  std::vector<TimedFrame> PopDue(Time now);
   std::optional<Time> NextDue() const;
 
   std::uint64_t overflows() const { return overflows_; }

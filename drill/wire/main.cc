@@ -2,67 +2,112 @@
 // Many kernels are built without netem, and netem could not withhold a chunk.
 //
 // It prints `ready`, then takes the commands `withhold` and `release`, which act on frames from NEAR to FAR. `quit`
-// makes it print how many frames it lost by accident.
+// makes it print how late it was, and how many frames it lost by accident.
 
 #include <poll.h>
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <deque>
+#include <functional>
 #include <iostream>
+#include <mutex>
 #include <thread>
 
 #include "delay_line.h"
 #include "frame_port.h"
+#include "lateness.h"
 #include "withholder.h"
 
 namespace hitless::drill {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+// One thread's share of one direction.
+class Carrier {
+ public:
+  using Filter = std::function<bool(Frame&)>;
 
-void Wait(const FramePort& port, std::optional<Clock::time_point> until) {
-  constexpr std::chrono::nanoseconds kLongest = std::chrono::milliseconds(50);  // So that a stop is noticed.
-  const std::chrono::nanoseconds wait = until ? std::clamp(*until - Clock::now(), {}, kLongest) : kLongest;
-  const timespec timeout{.tv_nsec = wait.count()};
-  pollfd readable{.fd = port.descriptor(), .events = POLLIN};
-  ppoll(&readable, 1, &timeout, nullptr);
-}
+  Carrier(FramePort& from, const FramePort& to, const Conditions& conditions, std::uint64_t seed, Filter passes)
+      : from_(from),
+        to_(to),
+        line_(conditions, seed),
+        pause_(std::chrono::microseconds(static_cast<int>(100 * std::min(conditions.jitter_ms, 2.0)))),
+        passes_(std::move(passes)),
+        thread_([this](const std::stop_token& stop) { Carry(stop); }) {}
 
-template <typename Filter>
-void Carry(const std::stop_token& stop, FramePort& from, const FramePort& to, DelayLine& line, Filter passes) {
-  while (!stop.stop_requested()) {
-    std::vector<Frame> arrived = from.Receive();
-    if (arrived.empty()) Wait(from, line.NextDue());
-    const Clock::time_point now = Clock::now();
-    for (Frame& frame : arrived) {
-      if (passes(frame)) line.Push(std::move(frame), now);
+  void Stop() { thread_ = {}; }
+
+  // Only after Stop.
+  const Lateness& lateness() const { return lateness_; }
+  std::uint64_t TakeOverflows() const { return from_.TakeOverflows() + line_.overflows(); }
+
+ private:
+  void Carry(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::vector<TimedFrame> arrived = from_.Receive();
+      for (auto& [time, frame] : arrived) {
+        if (passes_(frame)) line_.Push(std::move(frame), time);
+      }
+      std::vector<TimedFrame> due = line_.PopDue(Clock::now());
+      to_.Send(due);
+      const Clock::time_point sent = Clock::now();
+      for (const TimedFrame& frame : due) lateness_.Add(frame.time, sent);
+      if (arrived.empty()) Wait();
     }
-    std::vector<Frame> due = line.PopDue(now);
-    to.Send(due);
   }
-}
 
-void Run(FramePort& near, FramePort& far, const Conditions& conditions, std::uint64_t seed) {
+  void Wait() const {
+    constexpr std::chrono::nanoseconds kLongest = std::chrono::milliseconds(50);  // So that a stop is noticed.
+    std::this_thread::sleep_for(pause_);
+    const std::optional<Clock::time_point> until = line_.NextDue();
+    const timespec timeout{.tv_nsec = (until ? std::clamp(*until - Clock::now(), {}, kLongest) : kLongest).count()};
+    pollfd readable{.fd = from_.descriptor(), .events = POLLIN};
+    ppoll(&readable, 1, &timeout, nullptr);
+  }
+
+  FramePort& from_;
+  const FramePort& to_;
+  DelayLine line_;
+  Clock::duration pause_;  // A tenth of the jitter, which would otherwise wake the thread twice for every frame.
+  Filter passes_;
+  Lateness lateness_;
+  std::jthread thread_;
+};
+
+void Run(const std::string& near, const std::string& far, const Conditions& conditions, std::uint64_t seed,
+         unsigned threads) {
   prctl(PR_SET_TIMERSLACK, 1);
-  DelayLine outward(conditions, 2 * seed);
-  DelayLine homeward(conditions, 2 * seed + 1);
   Withholder withholder;
+  std::mutex withholding;  // An association's paths are different flows.
   std::atomic<unsigned> round = 0;
-  {
-    const std::jthread out([&](const std::stop_token& stop) {
-      Carry(stop, near, far, outward, [&](Frame& frame) { return withholder.Filter(frame, round); });
-    });
-    const std::jthread home(
-        [&](const std::stop_token& stop) { Carry(stop, far, near, homeward, [](Frame&) { return true; }); });
-    std::cout << "ready" << std::endl;
-    unsigned rounds = 0;
-    for (std::string command; std::getline(std::cin, command) && command != "quit";) {
-      round = command == "withhold" ? ++rounds : 0;
-    }
+  const auto not_withheld = [&](Frame& frame) {
+    const std::scoped_lock lock(withholding);
+    return withholder.Filter(frame, round);
+  };
+  std::deque<FramePort> ports;
+  std::deque<Carrier> carriers;
+  for (unsigned thread = 0; thread < threads; ++thread) {
+    FramePort& near_port = ports.emplace_back(near);
+    FramePort& far_port = ports.emplace_back(far);
+    const std::uint64_t first_seed = 2 * (seed * threads + thread);
+    carriers.emplace_back(near_port, far_port, conditions, first_seed, not_withheld);
+    carriers.emplace_back(far_port, near_port, conditions, first_seed + 1, [](Frame&) { return true; });
   }
-  std::cout << "overflows " << near.TakeOverflows() + far.TakeOverflows() + outward.overflows() + homeward.overflows()
-            << std::endl;
+  std::cout << "ready" << std::endl;
+  unsigned rounds = 0;
+  for (std::string command; std::getline(std::cin, command) && command != "quit";) {
+    round = command == "withhold" ? ++rounds : 0;
+  }
+  Lateness lateness;
+  std::uint64_t overflows = 0;
+  for (Carrier& carrier : carriers) {
+    carrier.Stop();
+    lateness.Add(carrier.lateness());
+    overflows += carrier.TakeOverflows();
+  }
+  lateness.Print(std::cout);
+  std::cout << "overflows " << overflows << std::endl;
 }
 
 }  // namespace
@@ -74,6 +119,7 @@ int main(int argc, char** argv) {
   std::string far_name;
   Conditions conditions;
   std::uint64_t seed = 1;
+  unsigned threads = 1;
   CLI::App app("Carries frames between two interfaces, as an imperfect network would.");
   app.add_option("near", near_name)->required();
   app.add_option("far", far_name)->required();
@@ -82,11 +128,10 @@ int main(int argc, char** argv) {
   app.add_option("--delay-ms", conditions.delay_ms);
   app.add_option("--jitter-ms", conditions.jitter_ms);
   app.add_option("--seed", seed);
+  app.add_option("--threads", threads, "for each direction")->check(CLI::Range(1, 64));
   CLI11_PARSE(app, argc, argv);
   try {
-    FramePort near(near_name);
-    FramePort far(far_name);
-    Run(near, far, conditions, seed);
+    Run(near_name, far_name, conditions, seed, threads);
   } catch (const std::system_error& error) {
     std::cerr << "hitless-wire: " << error.what() << '\n';
     return 2;

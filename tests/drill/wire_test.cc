@@ -3,9 +3,11 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
+#include <sstream>
 #include <utility>
 
 #include "delay_line.h"
+#include "lateness.h"
 #include "withholder.h"
 
 namespace hitless::drill {
@@ -64,7 +66,9 @@ TEST(Withholder, MendsLengthsAndChecksumOfWhatIsLeft) {
 
 std::vector<Frame> Through(DelayLine& line, int count) {
   for (int i = 0; i < count; ++i) line.Push({static_cast<std::uint8_t>(i >> 8), static_cast<std::uint8_t>(i)}, {});
-  return line.PopDue(DelayLine::Time(1s));
+  std::vector<Frame> frames;
+  for (const TimedFrame& due : line.PopDue(DelayLine::Time(1s))) frames.push_back(due.frame);
+  return frames;
 }
 
 TEST(DelayLine, HoldsAFrameForExactlyTheDelay) {
@@ -89,6 +93,20 @@ TEST(DelayLine, OnlyJitterReorders) {
   const std::vector<Frame> shuffled = Through(jittery, 100);
   EXPECT_TRUE(std::is_sorted(in_order.begin(), in_order.end()));
   EXPECT_FALSE(std::is_sorted(shuffled.begin(), shuffled.end()));
+}
+
+TEST(Lateness, ReportsTheQuantileAndTheWorstFrameOfEachSliceAcrossThreads) {
+  const Clock::time_point start(10s);
+  Lateness one;
+  Lateness other;
+  for (int frame = 0; frame < 97; ++frame) one.Add(start, start + 50us);
+  one.Add(start, start + 3ms);
+  other.Add(start, start + 7ms);
+  other.Add(start, start + 250ms);
+  one.Add(other);
+  std::ostringstream printed;
+  one.Print(printed);
+  EXPECT_EQ(printed.str(), "p99 7000000\nlate 10007000000 7000000\nlate 10250000000 250000000\n");
 }
 
 }  // namespace

@@ -283,6 +283,35 @@ def test_a_late_sender_makes_the_run_inconclusive_unless_it_was_held_back(run, f
     assert run.assert_fails("waited", status)["generator_was_the_limit"] == (status == 2)
 
 
+@pytest.mark.parametrize("ends_after_ms, late_ms, status", [(3400, 3300, 2), (3400, 100, 1), (9000, 3300, 1)])
+def test_a_late_wire_makes_the_run_inconclusive_only_if_it_explains_the_wait(run, ends_after_ms, late_ms, status):
+    received = run.peers[0][run.peers[0].last(kind=Kind.RECEIVED)]
+    due_ns = int(received["due_ns"])
+    received["time_ns"] = due_ns + 3500 * MS
+    spell = {"at_ns": due_ns + ends_after_ms * MS, "late_ns": late_ms * MS}
+    run.manifest["wires"] = [{"p99_late_ns": 0, "spells": [spell]}]
+    assert run.assert_fails("waited", status)["wire_was_the_limit"] == (status == 2)
+
+
+def test_a_late_wire_excuses_no_loss(run):
+    run.manifest["wires"] = [
+        {"p99_late_ns": 10**10, "spells": [{"at_ns": run.manifest["end_ns"], "late_ns": 10**11}]}
+    ]
+    run.application.remove(run.application.where(kind=Kind.RECEIVED)[0])
+    run.assert_finds(sacked_but_lost=1)
+
+
+def test_a_gap_counts_from_the_oldest_waiting_message_and_not_during_a_blocking_fault(run):
+    run.expect["max_gap_ms"] = 1300
+    run.assert_passes()
+    end_ns = run.fault("stop-reading")["end_ns"]
+    late = run.application.where(end_ns, kind=Kind.RECEIVED, association=run.steady_association())
+    run.application.rows["time_ns"][late] = run.application.rows["time_ns"][late].clip(end_ns + 1400 * MS)
+    assert run.assert_fails("delivered none of its waiting inbound messages")["max_gap_ms"] == 1400
+    run.application[late[0]]["time_ns"] = end_ns + 700 * MS
+    assert run.assert_passes()["max_stall_ms"] >= 1400
+
+
 def test_a_fault_never_strikes(run):
     run.manifest["faults"].append({"do": "kill", "target": "primary", "host": None, "begin_ns": None})
     run.assert_fails("never struck")

@@ -80,6 +80,21 @@ def test_a_record_that_names_a_dead_process_is_no_redundancy(pair):
     pair.assert_fails("not yet redundant")
 
 
+def test_time_without_a_standby_counts_against_the_limit_only_while_no_fault_is_in_force(pair):
+    del pair.expect["redundant_s"]
+    pair.expect["unprotected_s"] = 1
+    before = pair.assert_passes()
+    assert before["unprotected_in_all_s"] > before["unprotected_s"]
+    last = pair.manifest["arbiter"][-1]
+    dropped_ns = pair.manifest["end_ns"]
+    pair.manifest["arbiter"].append({"at_ns": dropped_ns, "record": last["record"] | {"standby": None}})
+    pair.manifest["end_ns"] = pair.capture[-1]["time_ns"] = dropped_ns + 1500 * MS
+    after = pair.assert_fails("unprotected for")
+    assert after["unprotected_s"] == pytest.approx(before["unprotected_s"] + 1.5, abs=0.002)
+    pair.manifest["faults"].append({"do": "cut-link", "begin_ns": dropped_ns})
+    pair.assert_passes()
+
+
 def test_a_twin_delivers_when_its_commit_takes_effect(pair):
     pair.application.remove(pair.application.where(kind=Kind.COMMIT_CONFIRMED)[1:-1])
     pair.application[pair.application.last(kind=Kind.COMMIT_CONFIRMED)]["time_ns"] += 1000 * MS

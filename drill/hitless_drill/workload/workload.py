@@ -116,6 +116,8 @@ class Expect:
     takeover_ms: float | None = key(None, positive)
     redundant_s: float | None = key(None, positive)
     takeovers: int | None = key(None, integer(0, 1_000_000))
+    unprotected_s: float | None = key(None, number())
+    max_gap_ms: float | None = key(None, positive)
 
     def given(self):
         return {name: value for name, value in vars(self).items() if value is not None}

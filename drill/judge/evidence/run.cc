@@ -107,10 +107,29 @@ Expectations ReadExpectations(const Json& json) {
           .p99_ms = Optional<double>(json, "p99_ms"),
           .takeover_ms = Optional<double>(json, "takeover_ms"),
           .redundant_s = Optional<double>(json, "redundant_s"),
-          .takeovers = Optional<size_t>(json, "takeovers")};
+          .takeovers = Optional<size_t>(json, "takeovers"),
+          .unprotected_s = Optional<double>(json, "unprotected_s"),
+          .max_gap_ms = Optional<double>(json, "max_gap_ms")};
+}
+
+void ReadWires(const Json& wires, WireLateness& lateness) {
+  for (const Json& wire : wires) {
+    lateness.p99 = std::max(lateness.p99, Duration(wire.at("p99_late_ns").get<int64_t>()));
+    for (const Json& spell : wire.at("spells")) {
+      lateness.spells.push_back({ReadTime(spell, "at_ns"), Duration(spell.at("late_ns").get<int64_t>())});
+    }
+  }
 }
 
 }  // namespace
+
+Duration WireLateness::WorstDuring(Time begin, Time end) const {
+  Duration worst{0};
+  for (const Spell& spell : spells) {
+    if (spell.end > begin && spell.end - spell.late < end) worst = std::max(worst, spell.late);
+  }
+  return worst;
+}
 
 bool Run::KilledPeer(size_t peer, Time by) const {
   return std::any_of(faults.begin(), faults.end(), [&](const Fault& fault) {
@@ -145,6 +164,7 @@ Run ReadRun(const fs::path& folder) {
     run.machines.push_back({.cpu_s = machine.at("cpu_s"), .peak_rss_mb = machine.at("peak_rss_mb")});
   }
   ReadPeers(manifest, folder, run);
+  ReadWires(manifest.value("wires", Json::array()), run.wire_lateness);
   ReadFaults(manifest.at("faults"), run);
   ReadArbiter(manifest.at("arbiter"), run);
   return run;

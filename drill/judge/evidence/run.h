@@ -63,6 +63,22 @@ struct Expectations {
   std::optional<double> takeover_ms;
   std::optional<double> redundant_s;
   std::optional<size_t> takeovers;
+  std::optional<double> unprotected_s;
+  std::optional<double> max_gap_ms;
+};
+
+// How much later than they were due the drill's own wires passed frames on.
+struct WireLateness {
+  struct Spell {
+    Time end;  // When the frame left.
+    Duration late;
+  };
+
+  // Of any frame that was overdue between those times.
+  Duration WorstDuring(Time begin, Time end) const;
+
+  Duration p99{0};
+  std::vector<Spell> spells;
 };
 
 struct MachineUsage {
@@ -98,6 +114,7 @@ struct Run {
   std::vector<MachineUsage> machines;
   std::optional<uint32_t> hot_association;
   std::optional<double> generator_cores_busy;  // From 0 to 1.
+  WireLateness wire_lateness;
 
   size_t associations() const { return peer_of.size(); }
   size_t ProfileOf(uint32_t association) const { return peers[peer_of[association]].profile; }

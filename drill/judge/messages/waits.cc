@@ -12,13 +12,24 @@ bool Blocks(const Run& run, const Fault& fault, Direction direction) {
   return fault.action == "peers-stop-reading";
 }
 
+std::vector<const Fault*> BlockingFaults(const Run& run, Direction direction) {
+  std::vector<const Fault*> blocking;
+  for (const Fault& fault : run.faults) {
+    if (Blocks(run, fault, direction)) blocking.push_back(&fault);
+  }
+  return blocking;
+}
+
 }  // namespace
 
 Waits::Waits(const Run& run, Direction direction)
-    : run_(run), bins_(run), by_profile_(run.profiles.size()), series_(bins_.count()), after_fault_(run.faults.size()) {
-  for (const Fault& fault : run.faults) {
-    if (Blocks(run, fault, direction)) releases_.push_back(fault.end);
-  }
+    : run_(run),
+      bins_(run),
+      by_profile_(run.profiles.size()),
+      gaps_(run.associations(), BlockingFaults(run, direction)),
+      series_(bins_.count()),
+      after_fault_(run.faults.size()) {
+  for (const Fault* fault : BlockingFaults(run, direction)) releases_.push_back(fault->end);
   std::sort(releases_.begin(), releases_.end());
 }
 
@@ -32,7 +43,8 @@ void Waits::Add(const peer::Entry& message, Time delivered) {
   (behind_fault ? behind_faults_ : others_).Add(wait);
   if (run_.hot_association.value_or(message.association) != message.association) beside_hot_.Add(wait);
   if (delivered <= run_.load_end) ++delivered_under_load_;
-  if (wait > longest_.wait) longest_ = {wait, message};
+  if (wait > longest_.wait) longest_ = {wait, message, delivered};
+  gaps_.Add(message.association, due, delivered);
 
   ++series_[bins_.Of(delivered)].delivered;
   Bin& bin = series_[bins_.Of(due)];

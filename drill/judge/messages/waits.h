@@ -2,6 +2,7 @@
 
 #include "formats.h"
 #include "judge/evidence/bins.h"
+#include "judge/messages/gaps.h"
 #include "judge/messages/histogram.h"
 
 namespace hitless::judge {
@@ -12,6 +13,7 @@ class Waits {
   struct Longest {
     Duration wait{0};
     peer::Entry message{};
+    Time delivered{};
   };
   struct Bin {
     uint32_t delivered = 0;
@@ -30,6 +32,7 @@ class Waits {
   const Histogram& beside_hot() const { return beside_hot_; }
   uint64_t delivered_under_load() const { return delivered_under_load_; }
   const Longest& longest() const { return longest_; }
+  const Gaps::Gap& longest_gap() const { return gaps_.longest(); }
   const std::vector<Bin>& series() const { return series_; }
   // For each fault, the longest wait that ended after it struck and before a later one did.
   const std::vector<Duration>& after_fault() const { return after_fault_; }
@@ -44,6 +47,7 @@ class Waits {
   Histogram beside_hot_;  // Of every association but the hot one, if there is one.
   uint64_t delivered_under_load_ = 0;
   Longest longest_;
+  Gaps gaps_;
   std::vector<Bin> series_;
   std::vector<Duration> after_fault_;
 };

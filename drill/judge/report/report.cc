@@ -47,12 +47,15 @@ Json ToJson(const Expectations& expect) {
   if (expect.takeover_ms) json["takeover_ms"] = *expect.takeover_ms;
   if (expect.redundant_s) json["redundant_s"] = *expect.redundant_s;
   if (expect.takeovers) json["takeovers"] = *expect.takeovers;
+  if (expect.unprotected_s) json["unprotected_s"] = *expect.unprotected_s;
+  if (expect.max_gap_ms) json["max_gap_ms"] = *expect.max_gap_ms;
   return json;
 }
 
 void AddBreakdowns(const Verdict& verdict, Json& report) {
   for (const Direction direction : kDirections) {
     Json& json = report["by_direction"][kDirectionNames[direction]] = ToJson(FiguresOf(verdict, direction));
+    json["max_gap_ms"] = Ms(verdict.receiver(direction).waits().longest_gap().length);
     json["not_offered"] = verdict.sender(direction).not_offered();
     json["behind_faults"] = ToJson(verdict.receiver(direction).waits().behind_faults());
     json["not_behind_faults"] = ToJson(verdict.receiver(direction).waits().others());
@@ -83,6 +86,7 @@ Json FaultJson(const Verdict& verdict, size_t index) {
   for (const Rejoin& rejoin : verdict.rejoins) {
     if (rejoin.fault == &fault && rejoin.redundant != kNever) {
       json["redundant_s"] = Rounded(Seconds(rejoin.redundant - fault.end));
+      json["unprotected_s"] = Rounded(Seconds(rejoin.redundant - fault.begin));
     }
   }
   return json;
@@ -98,6 +102,8 @@ void AddRecovery(const Verdict& verdict, Json& report) {
       if (fault.contains(key)) report[key].push_back(fault[key]);
     }
   }
+  report["unprotected_s"] = Rounded(Seconds(verdict.exposure.without_fault));
+  report["unprotected_in_all_s"] = Rounded(Seconds(verdict.exposure.in_all));
   report["faults"] = std::move(faults);
 }
 
@@ -127,9 +133,14 @@ Json Report(const Verdict& verdict) {
               {"duration_s", AtSeconds(run, run.load_end)},
               {"expect", ToJson(run.expect)}};
   report.update(ToJson(FiguresOf(verdict)));
+  report["max_gap_ms"] =
+      Ms(std::max(verdict.peers.waits().longest_gap().length, verdict.application.waits().longest_gap().length));
   AddCost(verdict, report);
   AddRecovery(verdict, report);
   report["generator_was_the_limit"] = verdict.generator_was_the_limit;
+  report["wire_was_the_limit"] = verdict.wire_was_the_limit;
+  report["wire_lateness"] = {{"p99_ms", Ms(run.wire_lateness.p99)},
+                             {"max_ms", Ms(run.wire_lateness.WorstDuring(run.load_start, run.end))}};
   if (run.generator_cores_busy) report["generator_cores_busy"] = Rounded(*run.generator_cores_busy);
   report["capture"] = {{"packets", verdict.wire.packets}, {"dropped", verdict.findings.Count(Defect::kCaptureDropped)}};
   report["defects"] = Json::object();

@@ -37,14 +37,24 @@ std::string Summary(const Verdict& verdict) {
   }
   std::vector<double> takeover_ms;
   std::vector<double> redundant_s;
+  std::vector<double> unprotected_s;
   for (const Takeover& takeover : verdict.takeovers) {
     if (takeover.Took()) takeover_ms.push_back(Milliseconds(*takeover.Took()));
   }
   for (const Rejoin& rejoin : verdict.rejoins) {
-    if (rejoin.redundant != kNever) redundant_s.push_back(Seconds(rejoin.redundant - rejoin.fault->end));
+    if (rejoin.redundant == kNever) continue;
+    redundant_s.push_back(Seconds(rejoin.redundant - rejoin.fault->end));
+    unprotected_s.push_back(Seconds(rejoin.redundant - rejoin.fault->begin));
   }
   if (!takeover_ms.empty()) text += fmt::format("  takeover in {} ms\n", ListOrSpread(takeover_ms, 1));
-  if (!redundant_s.empty()) text += fmt::format("  redundant again in {} s\n", ListOrSpread(redundant_s, 2));
+  if (!redundant_s.empty()) {
+    text += fmt::format("  redundant again {} s after the return, {} s after the fault\n", ListOrSpread(redundant_s, 2),
+                        ListOrSpread(unprotected_s, 2));
+  }
+  if (verdict.exposure.in_all > 0s) {
+    text += fmt::format("  unprotected for {:.2f} s in all, {:.2f} s of it with no fault in force\n",
+                        Seconds(verdict.exposure.in_all), Seconds(verdict.exposure.without_fault));
+  }
   std::vector<double> stall_ms;
   for (size_t fault = 0; fault < run.faults.size(); ++fault) {
     stall_ms.push_back(Milliseconds(verdict.StallAfter(fault)));

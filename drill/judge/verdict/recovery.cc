@@ -55,6 +55,14 @@ Time FindRedundancy(const Run& run, const Fault& fault, Time until) {
   return since;
 }
 
+bool IsRedundantAt(const Run& run, Time time) {
+  const ArbiterRecord& record = run.arbiter[RecordAt(run, time)];
+  return record.standby && std::all_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
+           if (fault.begin > time || !fault.IsOnMachine()) return true;
+           return IsRedundant(run, record, fault) && !(fault.action == "pause" && fault.Covers(time));
+         });
+}
+
 }  // namespace
 
 std::optional<Duration> Takeover::Took() const {
@@ -84,6 +92,25 @@ std::vector<Rejoin> FindRejoins(const Run& run) {
     if (until > fault.end) rejoins.push_back({&fault, FindRedundancy(run, fault, until), until});
   }
   return rejoins;
+}
+
+Exposure FindExposure(const Run& run) {
+  Exposure exposure;
+  if (run.arbiter.empty()) return exposure;
+  std::vector<Time> changes{run.load_start, run.end};
+  for (const ArbiterRecord& record : run.arbiter) changes.push_back(record.seen);
+  for (const Fault& fault : run.faults) changes.insert(changes.end(), {fault.begin, fault.end});
+  std::erase_if(changes, [&](Time time) { return time < run.load_start || time > run.end; });
+  std::sort(changes.begin(), changes.end());
+  for (size_t index = 0; index + 1 < changes.size(); ++index) {
+    const Time from = changes[index];
+    if (IsRedundantAt(run, from)) continue;
+    exposure.in_all += changes[index + 1] - from;
+    if (std::none_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) { return fault.Covers(from); })) {
+      exposure.without_fault += changes[index + 1] - from;
+    }
+  }
+  return exposure;
 }
 
 std::vector<const Fault*> FindUnansweredFaults(const Run& run, const std::vector<Takeover>& takeovers) {

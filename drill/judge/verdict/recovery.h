@@ -19,8 +19,15 @@ struct Rejoin {
   Time watched_until;  // The next fault, or the end of the run.
 };
 
+// For how long the record named no standby that was running.
+struct Exposure {
+  Duration in_all{0};
+  Duration without_fault{0};  // While no fault was in force.
+};
+
 std::vector<Takeover> FindTakeovers(const Run& run, const std::vector<Time>& first_output);
 std::vector<Rejoin> FindRejoins(const Run& run);
+Exposure FindExposure(const Run& run);
 
 // The faults that ended a primary with a standby at its side, and that no takeover followed.
 std::vector<const Fault*> FindUnansweredFaults(const Run& run, const std::vector<Takeover>& takeovers);

@@ -17,6 +17,7 @@ Verdict::Verdict(const Run& judged) : run(judged), notes(run.notes) {
   audit = AuditBooks(run, peers, application, wire);
   takeovers = FindTakeovers(run, wire.first_output);
   rejoins = FindRejoins(run);
+  exposure = FindExposure(run);
 
   for (const Findings* some : {&peers.findings(), &application.findings(), &audit.findings, &wire.findings}) {
     findings.Add(*some);
@@ -28,36 +29,54 @@ Verdict::Verdict(const Run& judged) : run(judged), notes(run.notes) {
   for (const Direction direction : kDirections) CheckWaits(direction);
   CheckTakeovers();
   CheckRejoins();
+  CheckExposure();
 }
 
-// A limit that the sender's own lateness breaks says nothing about the gateway. It is no pass either.
 void Verdict::CheckWaits(Direction direction) {
   const char* name = kDirectionNames[direction];
   const Histogram& lateness = sender(direction).lateness();
   const Waits& waits = receiver(direction).waits();
-  const auto check = [&](double share, double limit_ms, const std::string& sentence) {
-    if (Milliseconds(waits.All().Quantile(share)) <= limit_ms) return;
-    const double late_ms = Milliseconds(lateness.Quantile(share));
-    if (late_ms <= limit_ms) return Fail(fmt::format("{}; the limit is {} ms.", sentence, limit_ms));
-    generator_was_the_limit = true;
-    Fail(fmt::format("{}; the limit is {} ms, but the load generator itself was {:.2f} ms behind its schedule.",
-                     sentence, limit_ms, late_ms),
-         Outcome::kInconclusive);
+  const auto lateness_during = [&](Time begin, Duration length) {
+    return Lateness{lateness.max(), run.wire_lateness.WorstDuring(begin, begin + length)};
   };
   const Waits::Longest& longest = waits.longest();
-  check(1, run.expect.max_stall_ms,
-        fmt::format("The {} message {} of association {}, due at {:.4f} s, waited {:.1f} ms", name, longest.message.id,
-                    longest.message.association, run.SecondsInto(TimeOf(longest.message.due_ns)),
-                    Milliseconds(longest.wait)));
+  CheckWait(longest.wait, run.expect.max_stall_ms, lateness_during(longest.delivered - longest.wait, longest.wait),
+            fmt::format("The {} message {} of association {}, due at {:.4f} s, waited {:.1f} ms", name,
+                        longest.message.id, longest.message.association,
+                        run.SecondsInto(TimeOf(longest.message.due_ns)), Milliseconds(longest.wait)));
+  if (const Gaps::Gap& gap = waits.longest_gap(); run.expect.max_gap_ms) {
+    CheckWait(gap.length, *run.expect.max_gap_ms, lateness_during(gap.begin, gap.length),
+              fmt::format("From {:.4f} s, association {} delivered none of its waiting {} messages for {:.1f} ms",
+                          run.SecondsInto(gap.begin), gap.association, name, Milliseconds(gap.length)));
+  }
   const Duration p99 = waits.All().Quantile(0.99);
   if (run.expect.p99_ms) {
-    check(0.99, *run.expect.p99_ms, fmt::format("The {} p99 is {:.2f} ms", name, Milliseconds(p99)));
+    CheckWait(p99, *run.expect.p99_ms, {lateness.Quantile(0.99), run.wire_lateness.p99},
+              fmt::format("The {} p99 is {:.2f} ms", name, Milliseconds(p99)));
   }
   if (const Duration late = lateness.Quantile(0.99); late > 1ms && 2 * late > p99) {
     generator_was_the_limit = true;
     notes.push_back(
         fmt::format("The load generator limits the {} p99 of {:.2f} ms: its own lateness has one of {:.2f} ms.", name,
                     Milliseconds(p99), Milliseconds(late)));
+  }
+}
+
+// A limit that the drill's own lateness breaks says nothing about the gateway. It is no pass either.
+void Verdict::CheckWait(Duration wait, double limit_ms, Lateness lateness, const std::string& sentence) {
+  if (Milliseconds(wait) <= limit_ms) return;
+  const std::string complaint = fmt::format("{}; the limit is {} ms", sentence, limit_ms);
+  if (Milliseconds(lateness.generator) > limit_ms) {
+    generator_was_the_limit = true;
+    Fail(fmt::format("{}, but the load generator itself was {:.2f} ms behind its schedule.", complaint,
+                     Milliseconds(lateness.generator)),
+         Outcome::kInconclusive);
+  } else if (Milliseconds(wait - 2 * lateness.wire) <= limit_ms || Milliseconds(lateness.wire) > limit_ms) {
+    wire_was_the_limit = true;  // A message that waits for a window needs the wire twice: the SACK, and then itself.
+    Fail(fmt::format("{}, but the drill's own wire was {:.2f} ms late.", complaint, Milliseconds(lateness.wire)),
+         Outcome::kInconclusive);
+  } else {
+    Fail(complaint + ".");
   }
 }
 
@@ -96,6 +115,13 @@ void Verdict::CheckRejoins() {
     } else if (!reached) {
       notes.push_back(sentence + ", when the run went on to another fault or ended.");
     }
+  }
+}
+
+void Verdict::CheckExposure() {
+  if (run.expect.unprotected_s && Seconds(exposure.without_fault) > *run.expect.unprotected_s) {
+    Fail(fmt::format("The pair was unprotected for {:.2f} s while no fault was in force; the limit is {} s.",
+                     Seconds(exposure.without_fault), *run.expect.unprotected_s));
   }
 }
 

@@ -25,17 +25,27 @@ class Verdict {
   Audit audit;
   std::vector<Takeover> takeovers;
   std::vector<Rejoin> rejoins;
+  Exposure exposure;
 
   Findings findings;
   Outcome outcome = Outcome::kPassed;
   std::vector<std::string> failures;
   std::vector<std::string> notes;
   bool generator_was_the_limit = false;
+  bool wire_was_the_limit = false;
 
  private:
+  // How late the drill's own instruments were, at the time of a wait or at its quantile.
+  struct Lateness {
+    Duration generator;
+    Duration wire;
+  };
+
   void CheckWaits(Direction direction);
+  void CheckWait(Duration wait, double limit_ms, Lateness lateness, const std::string& sentence);
   void CheckTakeovers();
   void CheckRejoins();
+  void CheckExposure();
   void Fail(std::string sentence, Outcome as = Outcome::kFailed);
 };
 

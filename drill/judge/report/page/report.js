@@ -41,6 +41,8 @@ function showTiles() {
        report.lost + spoiled > 0);
   limited("Slowest takeover", "takeover_ms", duration);
   limited("Redundant again", "redundant_s", seconds);
+  limited("Unprotected with no fault", "unprotected_s", seconds);
+  limited("Longest gap", "max_gap_ms", duration);
   limited("p99 wait", "p99_ms", duration);
   tile("CPU a message", `${digits(report.cpu_us_per_message)} µs`, `${count(report.peak_rss_mb)} MB at the peak`);
 }
@@ -80,7 +82,7 @@ function showTables() {
   showTable("Faults", report.faults.map((fault) => [faultName(fault), fault]), [
     ["struck", "target", (role) => role || "–"], ["at", "at_s", (s) => `${s} s`], ["until", "until_s", (s) => `${s} s`],
     ["takeover", "takeover_ms", duration], ["worst stall", "max_stall_ms", duration],
-    ["redundant after", "redundant_s", seconds],
+    ["redundant, from the return", "redundant_s", seconds], ["and from the fault", "unprotected_s", seconds],
   ]);
   const profiles = Object.entries(report.by_profile).flatMap(([name, figures]) =>
     DIRECTIONS.map((direction) => [`${name}, ${direction}`, figures[direction]]));

@@ -27,6 +27,8 @@ void Node::FinishRecovery() {
   auto found = std::exchange(recovery_, nullptr)->Finish();
   if (!found) return;
   replica_ = std::move(found->replica);
+  replica_->lineage = found->remains.lineage;
+  replica_->epoch = found->remains.epoch;
   recovered_to_ = replication::Position{found->remains.mark.position};
   context_.membership.Inherit(found->remains);
 }
@@ -118,6 +120,7 @@ replication::OutputGate& Node::gate() {
 Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (recovery_) FinishRecovery();
+  if (standby_ && replica_->whole && !kept_.empty()) FreeReplacedCopies();
 
   Instant deadline = Flush();
   while (context_.membership.Step(GatherProgress())) {

@@ -2,6 +2,7 @@
 
 #include "mailbox/server.h"
 #include "node/context.h"
+#include "node/kept_copies.h"
 #include "node/status.h"
 #include "replication/output_gate.h"
 #include "sctp/engine.h"
@@ -77,6 +78,8 @@ class Node final : private mailbox::Outbox {
   void ChangeRole();
   void BecomePrimary(Role former);
   void StopWork();
+  void BeginCatchingUp();
+  void FreeReplacedCopies();
   void DiscardState();
   void AnnounceRole(Role former);
   void Steer();
@@ -90,7 +93,8 @@ class Node final : private mailbox::Outbox {
   std::optional<replication::Position> recovered_to_;
 
   Role role_ = Role::kJoining;
-  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Replica> replica_;  // the latest copy
+  KeptCopies kept_{context_.environment};
   // At most one of these, by role.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Primary> primary_;

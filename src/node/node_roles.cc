@@ -48,8 +48,7 @@ void Node::ChangeRole() {
       context_.membership.has_remains() ? StopWork() : DiscardState();
       break;
     case Role::kCatchingUp:
-      DiscardState();
-      standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt);
+      if (former != Role::kStandby) BeginCatchingUp();  // One that was demoted goes on from its place in the log.
       break;
     case Role::kStandby:
       if (former == Role::kCatchingUp) break;
@@ -62,6 +61,7 @@ void Node::ChangeRole() {
       break;
     case Role::kRetired:
       StopWork();
+      if (KeptCopies::Copies kept = kept_.TakeAll(); !kept.empty()) replica_ = std::move(kept.front());
       retiree_ = std::make_unique<Retiree>(context_, *replica_);
       break;
   }
@@ -86,7 +86,20 @@ void Node::StopWork() {
   context_.link.CloseAllBut(std::nullopt);
 }
 
+void Node::BeginCatchingUp() {
+  kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
+  if (kept_.empty()) Journal::Erase(context_);  // Nothing could be read from it.
+  standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt);
+}
+
+// The journal, if there is one, holds the same as one of the kept copies, or less.
+void Node::FreeReplacedCopies() {
+  kept_.ReplaceWith(*replica_);
+  Journal::Erase(context_);
+}
+
 void Node::DiscardState() {
+  HITLESS_ASSERT(kept_.empty());
   struct Garbage {
     std::unique_ptr<Replica> replica;  // first, so that it is destroyed last
     std::unique_ptr<Standby> standby;

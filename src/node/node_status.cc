@@ -26,6 +26,7 @@ Status Node::status() const {
       .associations = replica_->associations.associations(),
       .inbound_bytes = replica_->associations.inbound_bytes(),
       .outbound_bytes = replica_->associations.outbound_bytes(),
+      .kept_bytes = kept_.bytes(),
       .replication_lag_bytes = primary_ ? primary_->lag_bytes() : 0,
       .applications = server_.Describe(),
   };

@@ -55,6 +55,8 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
       log_(replica),
       queued_(std::move(legacy.packets)),
       hearing_(context.watch) {
+  replica.lineage = term_.lineage;
+  replica.epoch = term_.epoch;
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
   if (journal_after) {
     replica.associations.PutOnProbation();

@@ -22,6 +22,9 @@ struct Replica {
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};
   bool whole = false;  // it has had the end of a snapshot
+  // Of the log that its last fact came from.
+  Lineage lineage;
+  Epoch epoch;
 };
 
 }  // namespace hitless::node

@@ -94,8 +94,11 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
 bool Standby::Apply(const link::Facts& batch) {
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
+  replica_.lineage = term_.lineage;
+  replica_.epoch = term_.epoch;
   if (!replica_.Apply(batch.facts)) {
     context_.environment.Write(Severity::kAlarm, "log_misfit", "A fact from the primary does not fit. Starting again.");
+    replica_.whole = false;
     context_.membership.OnStateCorrupt();
     return false;
   }

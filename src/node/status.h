@@ -31,6 +31,7 @@ struct Status {
   size_t associations = 0;
   size_t inbound_bytes = 0;
   size_t outbound_bytes = 0;
+  size_t kept_bytes = 0;  // in earlier copies of the state, until a catch-up has replaced them
   size_t replication_lag_bytes = 0;
   std::vector<mailbox::ApplicationStatus> applications;
 };

@@ -123,6 +123,7 @@ void Membership::StepJoining(const Progress& progress) {
       if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();
       return;
     case Prospect::kFollow:
+      if (remains_) remains_->sound = false;  // The lineage has gone on without it.
       return Become(Role::kCatchingUp);
     case Prospect::kSalvage:
       term_ = {.epoch = remains_->epoch, .lineage = remains_->lineage};
@@ -139,21 +140,20 @@ void Membership::StepJoining(const Progress& progress) {
   if (is_named_primary()) Become(Role::kPrimary);
 }
 
+// While the primary is only silent, we keep our place in its log. It may also have swapped us in with its last breath.
 void Membership::StepCatchingUp(const Progress& progress) {
-  const auto leave = [&] { progress.whole ? StepAside() : Rejoin(); };  // half a snapshot is not worth keeping
-  if (corrupt_) return Rejoin();
-  if (is_named_standby()) return Become(Role::kStandby);
-  const bool term_lasts = record() && record()->primary == term_.primary && record()->epoch == term_.epoch;
-  if (dismissed_ || !term_lasts) return leave();
+  if (progress.whole) remains_.reset();
+  if (is_named_standby() && !corrupt_) return Become(Role::kStandby);
+  if (corrupt_ || dismissed_ || !term_lasts()) return progress.fed || progress.whole ? StepAside() : Rejoin();
   if (context_.mate.IsAliveAs(term_.primary.incarnation)) return;
-  // The primary may have swapped us in with its last breath, so we keep what we have until that is beyond doubt.
   if (context_.mate.silence() < context_.config.arbiter_poll) context_.arbiter.ReadSoon();
-  const Instant last_swap_settled_at = context_.mate.lease_granted_until() + context_.config.arbiter_timeout;
-  if (context_.arbiter.confirmed_at() > last_swap_settled_at) leave();
+  if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for())) {
+    context_.arbiter.Swap(Successor(Reason::kEnded));
+  }
 }
 
 void Membership::StepStandby(const Progress& progress) {
-  if (corrupt_) return Rejoin();
+  if (corrupt_) return StepAside();
   if (is_named_primary()) {
     // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
     const bool expects_hand_over = record()->standby && context_.mate.IsAliveAs(record()->standby->incarnation) &&
@@ -162,7 +162,7 @@ void Membership::StepStandby(const Progress& progress) {
     if (handed_over_ || (!expects_hand_over && mate_is_fenced)) Become(Role::kPrimary);
     return;
   }
-  if (!is_named_standby()) return StepAside();
+  if (!is_named_standby()) return term_lasts() && !dismissed_ ? Become(Role::kCatchingUp) : StepAside();
   if (!SuspectsPrimary()) return;
   if (!has_promised()) return Claim(Reason::kTakeover, progress);
 
@@ -210,7 +210,7 @@ void Membership::Become(Role role) {
   primary_.reset();
   role_ = role;
   role_began_at_ = context_.watch.awake();
-  remains_.reset();
+  if (role != Role::kJoining && role != Role::kCatchingUp) remains_.reset();
   handed_over_ = dismissed_ = corrupt_ = false;
   if (role != Role::kJoining && role != Role::kRetired) term_ = *record();
   if (role == Role::kPrimary) primary_.emplace(context_);
@@ -225,6 +225,7 @@ void Membership::Rejoin() {
 // The record has gone on without us, but whoever it names may be dead, and our state the best that is left.
 void Membership::StepAside() {
   Rejoin();
+  if (remains_) return;  // What we have had since is only part of a copy.
   remains_ = {
       .lineage = term_.lineage, .epoch = state_epoch_, .mark = {kUnnamedJournal}, .provenance = {.own = state_is_own_}};
 }

@@ -9,12 +9,13 @@ namespace hitless::pair {
 //
 //              +------------- resumes its journal, or founds a lineage ------------+
 //              |                                                                   v
-//   start -> joining --> catching up --> standby <---- switchover, takeover ---> primary
+//   start -> joining --> catching up <-> standby <---- switchover, takeover ---> primary
 //              ^  ^           |             |                                      |
-//              |  +-----------+-- dropped --+------------- deposed ----------------+
+//              |  +-----------+-- dismissed +------------- deposed ----------------+
 //              +--- retired <------------- its lineage has ended ------------------+
 //
 // Every way back to joining or retired takes a new incarnation, so a record can never name state that is gone.
+// A standby that its primary drops is only demoted: it keeps its incarnation, its state and its place in the log.
 class Membership {
  public:
   explicit Membership(const Context& context);
@@ -37,7 +38,7 @@ class Membership {
   // Of a retired node: its state may be incomplete, or not the last of its lineage.
   bool salvaging() const { return salvaging_; }
   const Provenance& provenance() const { return provenance_; }  // of one that is salvaging
-  // Of a joining node: it keeps what it has until it finds a primary to follow.
+  // It holds a copy of the state that no record names, and that no whole, later copy has replaced.
   bool has_remains() const { return remains_.has_value(); }
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
   const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
@@ -74,6 +75,7 @@ class Membership {
   const std::optional<Record>& record() const { return context_.arbiter.record(); }
   bool is_named_primary() const { return record() && record()->primary == self(); }
   bool is_named_standby() const { return record() && record()->standby == self(); }
+  bool term_lasts() const { return record() && record()->primary == term_.primary && record()->epoch == term_.epoch; }
   bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
   bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
   bool has_promised() const { return record() && promise_ == record()->sequence; }

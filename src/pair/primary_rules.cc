@@ -49,15 +49,7 @@ void PrimaryRules::Step(const Progress& progress) {
 void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& follower) {
   if (!follower || follower->delay <= context_.config.slow_standby) prompt_at_ = context_.watch.awake();
   if (!follower || Dismisses(follower->incarnation)) return;
-  if (IsHopeless(*follower)) {
-    context_.log.Write(Severity::kWarning, "catch_up_abandoned",
-                       "The mate does not keep up with the log. Check the link.");
-    Dismiss(follower->incarnation);
-    behind_at_ = context_.watch.awake();
-    closed_until_ = context_.watch.awake() + kRestAfterAbandoning;
-    lateness_borne_ = Doubled(lateness_borne_);
-    return;
-  }
+  if (IsHopeless(*follower)) return GiveUpOn(follower->incarnation);
   const bool keeps_up = follower->linked && follower->has_snapshot &&
                         follower->delay < context_.config.slow_standby / 2 && FindTrouble(follower) == Trouble::kNone;
   if (!keeps_up) behind_at_ = context_.watch.awake();
@@ -77,6 +69,19 @@ bool PrimaryRules::IsHopeless(const FollowerProgress& candidate) const {
       context_.watch.AwakeSince(prompt_at_) > lateness_borne_ && candidate.backlog > 2 * candidate.snapshot_size;
   const size_t limit = kCandidateBacklogLimit + candidate.snapshot_size / kCandidateBacklogFraction;
   return outrun || candidate.backlog > limit || candidate.delay > kCandidatePatience;
+}
+
+void PrimaryRules::GiveUpOn(Incarnation candidate) {
+  dismissed_ = candidate;
+  behind_at_ = context_.watch.awake();
+  if (demoted_ == candidate) {
+    return context_.log.Write(Severity::kInfo, "kept_log_dropped",
+                              "The mate is too far behind to catch up from the log. It will reuse what it holds.");
+  }
+  context_.log.Write(Severity::kWarning, "catch_up_abandoned",
+                     "The mate does not keep up with the log. Check the link.");
+  closed_until_ = context_.watch.awake() + kRestAfterAbandoning;
+  lateness_borne_ = Doubled(lateness_borne_);
 }
 
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
@@ -104,7 +109,7 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
   }
   if (context_.watch.AwakeSince(admitted_at_) > kForgivenAfter) readmission_wait_ = 0s;
   if (trouble_ == Trouble::kSlow) LengthenReadmissionWait();
-  Dismiss(*gating_);
+  Demote();
 }
 
 PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProgress>& follower) const {
@@ -134,9 +139,10 @@ const char* PrimaryRules::Describe(Trouble trouble) {
   return "the mate was in doubt for a moment";
 }
 
-void PrimaryRules::Dismiss(Incarnation follower) {
-  dismissed_ = follower;
-  gating_.reset();
+// The mate becomes a candidate again. The log is kept for it, unless it has lost the state that the log continues.
+void PrimaryRules::Demote() {
+  demoted_ = std::exchange(gating_, std::nullopt);
+  if (trouble_ == Trouble::kRestarted) dismissed_ = demoted_;
   admitted_ = too_late_ = false;
   trouble_ = last_trouble_ = Trouble::kNone;
 }

@@ -44,9 +44,10 @@ class PrimaryRules {
 
   void WatchCandidate(const std::optional<FollowerProgress>& follower);
   bool IsHopeless(const FollowerProgress& candidate) const;
+  void GiveUpOn(Incarnation candidate);
   void WatchGatingMate(const std::optional<FollowerProgress>& follower);
   Trouble FindTrouble(const std::optional<FollowerProgress>& follower) const;
-  void Dismiss(Incarnation follower);
+  void Demote();
   void LengthenReadmissionWait();
   void WatchJournal(const std::optional<JournalProgress>& journal);
   void WatchSpent(const Progress& progress);
@@ -69,6 +70,7 @@ class PrimaryRules {
   const Context context_;
 
   std::optional<Incarnation> gating_;
+  std::optional<Incarnation> demoted_;
   std::optional<Incarnation> dismissed_;
   bool admitted_ = false;  // the record has been seen to name gating_
   bool linked_ = false;

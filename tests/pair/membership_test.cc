@@ -118,6 +118,29 @@ TEST_F(Pair, PrimaryWaitsForItsStandbyUntilItSeesTheDropLand) {
   EXPECT_FALSE(AWaitsForB());
 }
 
+TEST_F(Pair, StandbyThatWasPausedKeepsItsPlaceAndIsReadmittedAtOnce) {
+  const Member before = b_->membership.self();
+  b_->running = false;
+  Run(300ms);
+  ASSERT_FALSE(world_.store.record->standby);
+  b_->running = true;
+  Run(30ms);
+  EXPECT_EQ(world_.store.record->standby, before);
+}
+
+TEST_F(Pair, DemotedStandbyNeverTakesOverAndKeepsItsCopyUntilTheLineageHasEnded) {
+  b_->heard_on_link = false;
+  Run(1s);
+  ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
+  const Member demoted = b_->membership.self();
+  a_->running = false;
+  Run(b_->config.afresh_after - 100ms);
+  EXPECT_EQ(b_->membership.self(), demoted);
+  EXPECT_EQ(world_.store.record->primary, a_->membership.self());
+  Run(1s);
+  EXPECT_NE(world_.store.record->lineage, a_->membership.term().lineage);
+}
+
 TEST_F(Pair, StandbyDroppedForAMomentsSlownessWaitsToBeReadmitted) {
   b_->lag.delay = 1s;
   Run(1ms);

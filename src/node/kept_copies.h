@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "node/environment.h"
+#include "node/replica.h"
+
+namespace hitless::node {
+
+// The copies of the state that a node has set aside to follow a primary from the start.
+//
+// Until the new copy is whole, these may hold the only second copy of a message that a peer has seen SACKed. So they
+// are freed only then. If the lineage ends first, whoever ends it takes them.
+class KeptCopies {
+ public:
+  using Copies = std::vector<std::unique_ptr<Replica>>;  // the oldest first
+
+  explicit KeptCopies(Environment& environment) : environment_(environment) {}
+
+  void Keep(std::unique_ptr<Replica> copy);
+  void ReplaceWith(const Replica& later);
+  Copies TakeAll() { return std::exchange(copies_, {}); }
+
+  bool empty() const { return copies_.empty(); }
+  size_t bytes() const;
+
+ private:
+  Environment& environment_;
+  Copies copies_;
+};
+
+}  // namespace hitless::node

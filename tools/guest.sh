@@ -65,6 +65,8 @@ busybox poweroff -f
 END
 chmod +x "$scratch/init"
 
+cc -O2 -shared -fPIC -o "$scratch/xsave.so" "$(dirname "$0")/guest_xsave.c"
+
 mkfifo "$scratch/input"
 exec 3<> "$scratch/input" 4>&1 5<&0
 setpriv --pdeathsig KILL /usr/bin/python3 -IS "$(dirname "$0")/guest_input.py" "$scratch/input" <&5 > /dev/null 4>&- &
@@ -72,7 +74,7 @@ setpriv --pdeathsig KILL /usr/bin/python3 -IS "$(dirname "$0")/guest_input.py" "
 # The guest's memory is a file in TMPDIR, which must be an executable tmpfs. Its processes get a PID namespace whose
 # first process dies with this script, however that ends: the kernel then leaves none of them behind.
 TMPDIR=/dev/shm setpriv --pdeathsig KILL unshare --pid --kill-child setsid sh -c '"$@"; :' guest \
-  linux.uml mem="${GUEST_MEMORY:-512M}" loglevel=0 rootfstype=hostfs rootflags=/ ro init="$scratch/init" \
+  env LD_PRELOAD="$scratch/xsave.so" linux.uml mem="${GUEST_MEMORY:-512M}" loglevel=0 rootfstype=hostfs rootflags=/ ro init="$scratch/init" \
   uml_dir="$scratch" con=null ssl=null con0=fd:3,fd:4 \
   "vec0:transport=raw,ifname=$device,mac=02$(od -An -N5 -tx1 /dev/urandom | tr ' ' :)" > "$scratch/boot" 2>&1 &
 guest=$!

@@ -40,10 +40,10 @@ the cluster id of this connection), in the same transaction. To be sure of that 
 is none, a read goes first. Tests wipe and restore both kinds of arbiter, and in the restored case the revision is the same,
 so only the identity keeps the swap out.
 
-**That guard has a hole, which is not mended.** The test of a restored etcd has failed twice, and the second time we looked: the old identity's swap had landed.
-By our reading, a background read opens a connection to the restored cluster, and a swap that was already made with the old cluster id is then sent on it.
-"Never opens a connection" is weaker than "uses one that has answered". The cure would be to tie the id to the connection. Also by our reading, no node
-promotes on such a swap, since a record that names another identity than its store's counts as none (`Arbiter::OnReply`).
+**That guard had a hole.** "Never opens a connection" is weaker than "uses one that leads to the cluster that answered". A background read could open a
+connection to the restored cluster, and a swap that was already made with the old cluster id was then sent on it, and landed. The test of a restored etcd
+failed so now and then. A swap now refuses any connection that was opened after the known cluster last answered, and reads again. We did not remember an id for each
+connection, because libcurl chooses the connection after the request has been made. `ConnectionThatOpenedAfterTheGivenTimeIsRefusedUnused` holds the race still.
 
 ## The embedded arbiter
 

@@ -6,6 +6,7 @@
 
 #include "host/arbiter/etcd_cluster.h"
 #include "host/arbiter/etcd_store.h"
+#include "host/arbiter/store.h"
 #include "host/system/clock.h"
 #include "servers.h"
 
@@ -45,6 +46,23 @@ TEST(Etcd, SwapThatIsRepeatedDuringAnElectionLandsWhenThatEnds) {
   etcd.Signal(etcd.Leader(), SIGSTOP);
   arbiter->Ask({0, reading, RecordOfEpoch(1)}, [](auto) {});
   EXPECT_EQ(Must(TrySwap(*arbiter, reading, RecordOfEpoch(1))).record, RecordOfEpoch(1));
+}
+
+// As when a background read has found the restored cluster, and a swap was made for the one before.
+TEST(Etcd, ConnectionThatOpenedAfterTheGivenTimeIsRefusedUnused) {
+  Etcd etcd;
+  etcd.Start();
+  const Config config = etcd.ConfigFor("pair");
+  HttpLoop loop(config);
+  const auto post = [&](const char* path, std::optional<Instant> open_since) {
+    const HttpRequest request{config.endpoints[0] + path, R"({"key": "a2V5"})", "", open_since};
+    return Await<HttpResponse>([&](auto done) { loop.After(0s, [&, done] { loop.Post(request, done); }); });
+  };
+  const Instant before = Now();
+  const Instant answered = Must(post("/v3/kv/range", std::nullopt)).asked_at;
+  EXPECT_TRUE(post("/v3/kv/range", answered).ok());
+  EXPECT_TRUE(absl::IsAborted(post("/v3/kv/put", before).status()));
+  EXPECT_EQ(Must(post("/v3/kv/range", std::nullopt)).body.find("kvs"), std::string::npos);
 }
 
 TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {

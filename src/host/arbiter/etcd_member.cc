@@ -76,9 +76,9 @@ void EtcdMember::TransactKnowingCluster(Make make, std::string read, Done done, 
     });
   };
   // A member that has left one unanswered may have no leader. A read finds out when it has, at no cost in connections.
-  if (!cluster_id_ || in_doubt_) return read_and_retry();
+  if (!cluster_ || in_doubt_) return read_and_retry();
   in_doubt_ = true;
-  PostLoggedIn({.url = url_ + kTransactPath, .body = make(*cluster_id_), .warm_only = true},
+  PostLoggedIn({.url = url_ + kTransactPath, .body = make(cluster_->id), .open_since = cluster_->at},
                [this, read_and_retry, done](absl::StatusOr<Json> result) {
                  if (result.ok()) in_doubt_ = false;
                  absl::IsAborted(result.status()) ? read_and_retry() : done(std::move(result));
@@ -126,10 +126,9 @@ void EtcdMember::Post(HttpRequest request, Done done) {
     absl::StatusOr<Json> result = Interpret(response);
     if (result.ok()) {
       login_.answered_at = Now();
-      cluster_id_ = NumberAt(*result, "/header/cluster_id");
+      cluster_ = {NumberAt(*result, "/header/cluster_id"), response->asked_at};
       return done(std::move(result));
     }
-    if (response.ok()) cluster_id_.reset();  // that connection stays open, and did not say whose it is
     done(absl::Status(result.status().code(), fmt::format("{}: {}", url_, std::string(result.status().message()))));
   });
 }

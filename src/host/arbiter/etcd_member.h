@@ -27,12 +27,19 @@ class EtcdMember {
   // are the last thing that a slow member needs.
   void Poll(std::string read, Done done);
 
-  // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that has
-  // answered before, so if there is none, `read` goes first and opens one. So it does if the last such is unanswered.
+  // Makes the transaction for the very cluster that will receive it. That is certain only on a connection that was
+  // open when that cluster last answered, so if there is none, `read` goes first and opens one. So it does if the last
+  // such is unanswered.
   using Make = std::function<std::string(uint64_t cluster_id)>;
   void TransactKnowingCluster(Make make, std::string read, Done done, int reads_left = 4);
 
  private:
+  // A member that joins another cluster starts again, so no connection that was open at that time leads to a later one.
+  struct KnownCluster {
+    uint64_t id;
+    Instant at;
+  };
+
   void AwaitPoll(std::string read, std::function<void(absl::Status)> done);  // the one under way, or else a new one
   absl::Status Silence() const;
   void PostLoggedIn(HttpRequest request, Done done);
@@ -43,7 +50,7 @@ class EtcdMember {
   const std::string url_;
   EtcdLogin& login_;
   HttpLoop& loop_;
-  std::optional<uint64_t> cluster_id_;  // from the latest response, if that was a success
+  std::optional<KnownCluster> cluster_;  // from the latest success
   std::vector<std::function<void(absl::Status)>> awaiting_login_;
   Instant doubted_at_ = kLongAgo;
   bool polling_ = false;

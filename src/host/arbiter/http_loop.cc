@@ -1,6 +1,7 @@
 #include "host/arbiter/http_loop.h"
 
 #include <curl/curl.h>
+#include <fmt/core.h>
 
 #include "base/assert.h"
 #include "host/arbiter/arbiter.h"
@@ -20,11 +21,14 @@ long WholeMilliseconds(Duration duration) { return std::chrono::ceil<std::chrono
 struct HttpLoop::Transfer {
   HttpRequest request;
   Done done;
+  std::map<std::string, Instant>* opened_at = nullptr;
   CURL* handle = curl_easy_init();
   curl_slist* headers = nullptr;
   std::string received;
   std::array<char, CURL_ERROR_SIZE> error{};
-  bool was_cold = false;
+  bool opened_socket = false;
+  bool refused = false;
+  Instant asked_at;
 
   ~Transfer() {
     curl_easy_cleanup(handle);
@@ -38,8 +42,18 @@ struct HttpLoop::Transfer {
   }
 
   static int OnNewSocket(Transfer* self, curl_socket_t, curlsocktype) {
-    self->was_cold = self->request.warm_only;
-    return self->was_cold ? CURL_SOCKOPT_ERROR : CURL_SOCKOPT_OK;
+    self->opened_socket = true;
+    self->refused = self->request.open_since.has_value();
+    return self->refused ? CURL_SOCKOPT_ERROR : CURL_SOCKOPT_OK;
+  }
+
+  // Called last thing before the request is written, on a new connection or on one that another request has left.
+  static int OnConnected(Transfer* self, char* remote, char* local, int remote_port, int local_port) {
+    self->asked_at = Now();
+    Instant& opened_at = (*self->opened_at)[fmt::format("{} {} {} {}", remote, remote_port, local, local_port)];
+    if (self->opened_socket) opened_at = self->asked_at;
+    self->refused = opened_at > self->request.open_since.value_or(opened_at);
+    return self->refused ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   }
 
   void Set(CURLoption option, auto value) { curl_easy_setopt(handle, option, value); }
@@ -63,6 +77,8 @@ struct HttpLoop::Transfer {
     Set(CURLOPT_WRITEDATA, this);
     Set(CURLOPT_SOCKOPTFUNCTION, &OnNewSocket);
     Set(CURLOPT_SOCKOPTDATA, this);
+    Set(CURLOPT_PREREQFUNCTION, &OnConnected);
+    Set(CURLOPT_PREREQDATA, this);
     if (!tls.ca_file.empty()) {
       Set(CURLOPT_CAINFO, tls.ca_file.c_str());
       Set(CURLOPT_CAPATH, nullptr);
@@ -72,9 +88,9 @@ struct HttpLoop::Transfer {
   }
 
   absl::StatusOr<HttpResponse> Result(CURLcode result) {
-    if (was_cold) return absl::AbortedError("the connection closed");
+    if (refused) return absl::AbortedError("the connection closed");
     if (result != CURLE_OK) return absl::UnavailableError(error[0] ? error.data() : curl_easy_strerror(result));
-    HttpResponse response{.body = std::move(received)};
+    HttpResponse response{.body = std::move(received), .asked_at = asked_at};
     curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.code);
     return response;
   }
@@ -107,6 +123,7 @@ void HttpLoop::Post(HttpRequest request, Done done) {
   auto transfer = std::make_unique<Transfer>();
   transfer->request = std::move(request);
   transfer->done = std::move(done);
+  transfer->opened_at = &opened_at_;
   transfer->Prepare(tls_);
   HITLESS_ASSERT(curl_multi_add_handle(multi_, transfer->handle) == CURLM_OK);
   transfers_.emplace(transfer->handle, std::move(transfer));

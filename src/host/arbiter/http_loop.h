@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/time.h"
@@ -18,12 +19,14 @@ struct HttpRequest {
   std::string url;
   std::string body;
   std::string authorization;
-  bool warm_only = false;  // fail with kAborted, sending nothing, rather than open a connection
+  // Fails with kAborted, sending nothing, rather than use a connection that was not yet open at this time.
+  std::optional<Instant> open_since;
 };
 
 struct HttpResponse {
   long code = 0;
   std::string body;
+  Instant asked_at;  // when the request left, on a connection that was open
 };
 
 // A thread that runs timers and any number of POSTs at once. Each has a connection to itself while it runs, and
@@ -48,6 +51,7 @@ class HttpLoop {
   const Config tls_;
   void* multi_;
   std::map<void*, std::unique_ptr<Transfer>> transfers_;
+  std::map<std::string, Instant> opened_at_;  // by a connection's two ends, so the ephemeral ports bound it
   std::mutex mutex_;
   std::multimap<Instant, std::function<void()>> tasks_;
   std::atomic<bool> stopping_ = false;

@@ -88,14 +88,7 @@ mailbox::Service Primary::service() {
           .deposed = DeposedIn(term_)};
 }
 
-void Primary::OnPacket(const sctp::Datagram& datagram) {
-  hearing_.OnPacket();
-  const auto type = wire::FirstChunkType(datagram.packet);
-  const bool answer = type == wire::ChunkType::kSack || type == wire::ChunkType::kHeartbeatAck;
-  // With shadowing, the answers to the mate's probes reach us too. They say nothing of our own way out.
-  if (answer && (IsOwn(datagram.route.local) || !context_.mate.stance().holds_own_address)) hearing_.OnPeerHeard();
-  Receive(datagram, sctp::Arrival::kDirect);
-}
+void Primary::OnPacket(const sctp::Datagram& datagram) { Receive(datagram, sctp::Arrival::kDirect); }
 
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
@@ -106,8 +99,16 @@ void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
 void Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const sctp::Store& store = log_.replica().associations;
   const size_t held = store.held_bytes();
-  engine_->OnPacket(context_.watch.now(), datagram, arrival);
+  const sctp::Evidence evidence = engine_->OnPacket(context_.watch.now(), datagram, arrival);
+  if (arrival == sctp::Arrival::kDirect) Hear(evidence, datagram.route);
   assembled_this_turn_ += held - std::min(held, store.held_bytes());
+}
+
+void Primary::Hear(sctp::Evidence evidence, const sctp::Route& route) {
+  if (evidence != sctp::Evidence::kNone) hearing_.OnPacket();
+  // With shadowing, the answers to the mate's probes reach us too. They say nothing of our own way out.
+  const bool for_us = IsOwn(route.local) || !context_.mate.stance().holds_own_address;
+  if (evidence == sctp::Evidence::kAnswer && for_us) hearing_.OnPeerHeard();
 }
 
 bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
@@ -190,7 +191,7 @@ Instant Primary::FlushEngine() {
 
 // A primary that has lost the peers' network gives way.
 void Primary::Listen() {
-  const bool listening = wants_input() && !context_.overload.lagging;
+  const bool listening = wants_input() && queued_.empty() && !context_.overload.lagging;
   if (!listening || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
   const Side side = context_.config.pair.side;
   hearing_.SetMateCanProbe(context_.mate.stance().holds_own_address);

@@ -57,6 +57,7 @@ class Primary final : private sctp::PacketSink {
 
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
   void Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Hear(sctp::Evidence evidence, const sctp::Route& route);
   // Too much waits to be committed or released. It lasts until a follower has caught up.
   bool IsBackedUp() const;
   // It has done all the reassembly that one turn may. The next turn goes on.

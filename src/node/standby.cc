@@ -29,7 +29,12 @@ Standby::Standby(Context& context, Replica& replica, std::optional<Session> sess
       empty_(context.membership.role() == pair::Role::kCatchingUp) {}
 
 void Standby::OnPacket(const sctp::Datagram& datagram) {
-  probe_answers_ += wire::FirstChunkType(datagram.packet) == wire::ChunkType::kHeartbeatAck;
+  const std::optional<sctp::Evidence> evidence = sctp::Examine(replica_.associations, term_.epoch, datagram);
+  if (!evidence) {
+    ++context_.counters.packets_rejected;
+    return;
+  }
+  probe_answers_ += evidence == sctp::Evidence::kAnswer;
   Keep(datagram);
   if (context_.config.pair.shadowing || !linked()) return;  // With shadowing, the primary has heard it too.
 

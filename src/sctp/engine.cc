@@ -52,9 +52,10 @@ void Engine::Expect(std::span<const Datagram> datagrams) const {
 
 void Engine::Expect(std::span<const AssociationId> ids) const { parts_->roster.Expect(ids); }
 
-void Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
+Evidence Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
   parts_->context.now = now;
   parts_->dispatcher.OnPacket(datagram, arrival);
+  return std::exchange(parts_->context.evidence, Evidence::kNone);
 }
 
 void Engine::Send(AssociationId id, sctp::Send send) {

@@ -4,6 +4,7 @@
 
 #include "base/event_log.h"
 #include "sctp/counters.h"
+#include "sctp/evidence.h"
 #include "sctp/packet_sink.h"
 #include "sctp/startup.h"
 #include "sctp/state/store.h"
@@ -27,7 +28,7 @@ class Engine {
   void Expect(std::span<const Datagram> datagrams) const;
   void Expect(std::span<const AssociationId> ids) const;
 
-  void OnPacket(Instant now, const Datagram& datagram, Arrival arrival);
+  Evidence OnPacket(Instant now, const Datagram& datagram, Arrival arrival);
 
   // The caller has checked with Store::SendingOf that the association is open and has that stream, and that the
   // message is of 1 byte to kMaxMessageSize.

@@ -1,8 +1,12 @@
 #pragma once
 
+#include "sctp/evidence.h"
 #include "sctp/state/store.h"
 
 namespace hitless::sctp {
+
+// What the packet proves, to a standby of `epoch`; nothing if it is not even SCTP.
+std::optional<Evidence> Examine(const Store& store, Epoch epoch, const Datagram& datagram);
 
 // All that a standby says for itself. If the packet is a valid, lone HEARTBEAT of an association in `store`, builds
 // the answer in `buffer`.

@@ -28,11 +28,6 @@ struct Packet {
   static std::optional<Packet> Parse(ByteView bytes);
 };
 
-// A glance at a packet that has not been checked.
-inline std::optional<ChunkType> FirstChunkType(ByteView packet) {
-  return packet.size() > CommonHeader::kSize ? std::optional(ChunkType{packet[CommonHeader::kSize]}) : std::nullopt;
-}
-
 // RFC 9260, 6.8.
 bool HasValidChecksum(ByteView packet);
 

@@ -2,6 +2,7 @@
 
 #include "base/event_log.h"
 #include "sctp/counters.h"
+#include "sctp/evidence.h"
 #include "sctp/packet_sink.h"
 #include "sctp/startup.h"
 #include "sctp/state/store.h"
@@ -39,7 +40,9 @@ struct Context {
   size_t narrow_windows = 0;           // receive windows last advertised as less than half open
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   bool condemned = false;
+  Evidence evidence = Evidence::kNone;  // of the packet that is being read
 
+  void Witness(Evidence shown) { evidence = std::max(evidence, shown); }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false) {

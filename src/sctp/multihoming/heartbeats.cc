@@ -1,19 +1,8 @@
 #include "sctp/multihoming/heartbeats.h"
 
-#include "base/codec.h"
+#include "sctp/multihoming/heartbeat_info.h"
 
 namespace hitless::sctp {
-namespace {
-
-struct HeartbeatInfo {
-  IpAddress address;
-  uint64_t nonce = 0;  // also tells our heartbeats from a predecessor's, whose clock was another
-  Instant sent_at;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.address, self.nonce, self.sent_at); }
-};
-
-}  // namespace
 
 bool Heartbeats::IsInDoubt(size_t index) const {
   return paths_.StateOf(index) != PathState::kActive && paths_[index].errors <= tcb_.group.path_max_retransmissions;
@@ -47,7 +36,7 @@ void Heartbeats::Flush(Bundler& bundler) {
     const bool probed = path.retransmit_at != kNever || path.heartbeat_lost_at != kNever;
     const bool needs_probe = idle || paths_.StateOf(index) != PathState::kActive;
     if (probed || !needs_probe || !paths_.IsUsable(index)) continue;
-    Write(bundler, paths_.RouteTo(index), path);
+    Write(bundler, paths_.RouteTo(index));
     path.heartbeat_lost_at = now + path.rto.value();
   }
 }
@@ -63,28 +52,25 @@ Instant Heartbeats::deadline() const {
 void Heartbeats::Probe(Side from) {
   const size_t index = paths_.Best();
   Bundler bundler(context_, tcb_);
-  Write(bundler, RouteBetween(context_.config, from, tcb_.identity, tcb_.addresses.list[index]), paths_[index]);
+  Write(bundler, RouteBetween(context_.config, from, tcb_.identity, tcb_.addresses.list[index]));
 }
 
-void Heartbeats::Write(Bundler& bundler, const Route& route, Path& path) {
-  if (path.nonce == 0) path.nonce = context_.random.Next() | 1;
-  Bytes info;
-  Encoder{info}(HeartbeatInfo{path.address, path.nonce, context_.now});
-  wire::Writer& writer = bundler.Add(route, wire::ChunkType::kHeartbeat, 2 * wire::kTlvHeaderSize + info.size());
-  writer.NestChunk(wire::ChunkType::kHeartbeat, 0,
-                   [&] { writer.PutParameter(wire::ParameterType::kHeartbeatInfo, info); });
+void Heartbeats::Write(Bundler& bundler, const Route& route) {
+  HeartbeatInfo{context_.epoch, route.local, route.remote, context_.now}.WriteChunk(
+      bundler.Add(route, wire::ChunkType::kHeartbeat, HeartbeatInfo::kChunkSize), context_.store.secret(),
+      tcb_.identity);
 }
 
 std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
-  const auto parameters = wire::Parameters::Parse(chunk.value());
-  if (!parameters || parameters->empty()) return std::nullopt;
-  HeartbeatInfo info;
-  Decoder decoder(parameters->front().value());
-  decoder(info);
-  const auto index = tcb_.addresses.IndexOf(info.address);
-  if (!decoder.ok() || !index || info.nonce == 0 || info.nonce != paths_[*index].nonce) return std::nullopt;
-  if (info.sent_at < context_.started || info.sent_at > context_.now) return std::nullopt;
+  const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
+  const auto index = info ? tcb_.addresses.IndexOf(info->remote) : std::nullopt;
+  if (!index || info->epoch != context_.epoch) return std::nullopt;
 
+  // A copy of an earlier answer says nothing of the present, nor one to the mate's address of our own way out.
+  if (SideOf(context_.config, info->local) == context_.config.side && info->sent_at > latest_answered_) {
+    latest_answered_ = info->sent_at;
+    context_.Witness(Evidence::kAnswer);
+  }
   if (!tcb_.addresses.list[*index].confirmed) {
     PeerAddresses addresses = tcb_.addresses;
     addresses.list[*index].confirmed = true;
@@ -92,11 +78,11 @@ std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   }
   Path& path = paths_[*index];
   path.heartbeat_lost_at = kNever;
-  path.rto.Measure(context_.now - info.sent_at);
+  path.rto.Measure(context_.now - info->sent_at);
   paths_.OnAnswer(*index);
   // RFC 9260, 8.3: a peer that answers heartbeats but never DATA must still fail in the end.
   if (tcb_.outbound.all_acknowledged()) paths_.OnPeerHeard();
-  return info.sent_at;
+  return info->sent_at;
 }
 
 }  // namespace hitless::sctp

@@ -18,17 +18,18 @@ class Heartbeats {
   // Sends one on the best path from either side's address. Nothing follows if it goes unanswered.
   void Probe(Side from);
   // Sends one behind whatever the bundler holds for that path.
-  void Accompany(Bundler& bundler, size_t path) { Write(bundler, paths_.RouteTo(path), paths_[path]); }
+  void Accompany(Bundler& bundler, size_t path) { Write(bundler, paths_.RouteTo(path)); }
 
  private:
   bool IsInDoubt(size_t index) const;
   void PlanNext(size_t index);
   void OnLost(size_t index);
-  void Write(Bundler& bundler, const Route& route, Path& path);
+  void Write(Bundler& bundler, const Route& route);
 
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
+  Instant latest_answered_ = kLongAgo;  // when it was sent, from our own address
 };
 
 }  // namespace hitless::sctp

@@ -19,7 +19,6 @@ struct Path {
   Instant retransmit_at = kNever;  // T3-rtx
   Instant last_data_at = kLongAgo;
 
-  uint64_t nonce = 0;                  // in our heartbeats; drawn for the first
   Instant heartbeat_at = kNever;       // when the next is considered; kNever until it has been planned
   Instant heartbeat_lost_at = kNever;  // while one is unanswered
 };

@@ -142,6 +142,16 @@ std::optional<AssociationId> Store::NextAfter(AssociationId id) const {
   return std::nullopt;
 }
 
+const Tcb* AddresseeOf(const Store& store, const Datagram& incoming) {
+  if (incoming.packet.size() < wire::CommonHeader::kSize) return nullptr;
+  const wire::CommonHeader header = wire::CommonHeader::Read(incoming.packet);
+  const Identity identity{incoming.route.transport, header.destination_port, header.source_port, header.tag};
+  const Tcb* const tcb = store.table().FindByKey(identity.key());
+  const bool fits =
+      tcb && tcb->identity.transport == identity.transport && tcb->addresses.IndexOf(incoming.route.remote);
+  return fits ? tcb : nullptr;
+}
+
 bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
   const wire::CommonHeader header = wire::Packet::Parse(outgoing.packet).value().header;
   const Tcb* const tcb = store.table().FindByEndpoint(

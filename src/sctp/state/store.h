@@ -94,6 +94,9 @@ class Store {
   size_t queues_lacking_ = 0;
 };
 
+// The association whose tag and ports the packet bears, if it comes from one of that peer's addresses.
+const Tcb* AddresseeOf(const Store& store, const Datagram& incoming);
+
 // Whether a packet of ours bears either tag of an association that is up, so that the peer would act on it.
 bool ReachesAssociation(const Store& store, const Datagram& outgoing);
 

@@ -81,8 +81,8 @@ void Gateway::SendAfterBarrier(const Datagram& datagram) {
   gated_.back().after_barrier = true;
 }
 
-void Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) {
-  engine_->OnPacket(now_, {route, packet}, arrival);
+Evidence Gateway::Receive(const Route& route, ByteView packet, Arrival arrival) {
+  return engine_->OnPacket(now_, {route, packet}, arrival);
 }
 
 void Gateway::Send(AssociationId id, Message message) {

@@ -61,7 +61,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
  public:
   explicit Gateway(Config initial_config, uint64_t seed = 1);
 
-  void Receive(const Route& route, ByteView packet, Arrival arrival = Arrival::kDirect);
+  Evidence Receive(const Route& route, ByteView packet, Arrival arrival = Arrival::kDirect);
   void Send(AssociationId id, Message message);
   // Runs turns until the engine has nothing to do at once.
   void Flush();
@@ -81,6 +81,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   const Store& store() const { return primary_->store; }
   const Store& standby_store() const { return standby_->store; }
   const Inbox& inbox() const { return primary_->inbox; }
+  Epoch epoch() const { return epoch_; }
   Instant now() const { return now_; }
   Instant deadline() const { return deadline_; }
 

@@ -1,0 +1,73 @@
+#include "sctp/standby.h"
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Proof : public EngineTest {
+ protected:
+  using Both = std::pair<Evidence, std::optional<Evidence>>;  // to the primary, and to the standby
+
+  Both Show(const Bytes& packet) {
+    const auto to_standby = Examine(gateway.standby_store(), gateway.epoch(), {peer.route, packet});
+    return {gateway.Receive(peer.route, packet), to_standby};
+  }
+  Both Show(const Script& chunks) { return Show(peer.Build(peer.gateway_tag, chunks)); }
+
+  Bytes Probe() {
+    gateway.Advance(1ms);
+    gateway.engine().ProbePeers(gateway.now(), gateway.config.side);
+    gateway.Flush();
+    peer.Take();
+    const ByteView info = peer.Last(kHeartbeat).value();
+    return {info.begin(), info.end()};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Proof, ::testing::Bool(), NameOfRun);
+
+TEST_P(Proof, AnswerWithAWrongChecksumTagOrSourceProvesNothing) {
+  Connect();
+  MaybeHandOver();
+  const Script answer = peer.Plain(kHeartbeatAck, Probe());
+  Bytes corrupt = peer.Build(peer.gateway_tag, answer);
+  corrupt[8] ^= 1;
+  EXPECT_EQ(Show(corrupt), Both(Evidence::kNone, std::nullopt));
+  EXPECT_EQ(Show(peer.Build(peer.gateway_tag.next(), answer)), Both(Evidence::kNone, Evidence::kNone));
+  peer.route.remote = kPeerSecond;
+  EXPECT_EQ(Show(answer), Both(Evidence::kNone, Evidence::kNone));
+  peer.route.remote = kPeer;
+  EXPECT_EQ(Show(answer), Both(Evidence::kAnswer, Evidence::kAnswer));
+}
+
+TEST_P(Proof, PeerCannotAlterAnyByteOfAHeartbeat) {
+  Connect();
+  MaybeHandOver();
+  const Bytes info = Probe();
+  for (size_t at = wire::kTlvHeaderSize; at < info.size(); ++at) {
+    Bytes altered = info;
+    altered[at] ^= 1;
+    EXPECT_EQ(Show(peer.Plain(kHeartbeatAck, altered)), Both(Evidence::kPeer, Evidence::kPeer));
+  }
+}
+
+TEST_P(Proof, AnswerCountsOnceAndOnlyInItsEpoch) {
+  Connect();
+  MaybeHandOver();
+  const Script answer = peer.Plain(kHeartbeatAck, Probe());
+  EXPECT_EQ(Show(answer).first, Evidence::kAnswer);
+  EXPECT_EQ(Show(answer).first, Evidence::kPeer);
+  gateway.HandOver();
+  EXPECT_EQ(Show(answer), Both(Evidence::kPeer, Evidence::kPeer));
+}
+
+TEST_P(Proof, SackIsAnAnswerOnlyIfItAcknowledgesSomethingNew) {
+  Connect();
+  Send(1);
+  MaybeHandOver();
+  EXPECT_EQ(Show(peer.Sack(0)).first, Evidence::kPeer);
+  EXPECT_EQ(Show(peer.Sack(1)).first, Evidence::kAnswer);
+  EXPECT_EQ(Show(peer.Sack(1)).first, Evidence::kPeer);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

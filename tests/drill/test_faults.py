@@ -165,6 +165,23 @@ async def test_a_one_way_cut_leaves_the_other_way_and_the_other_networks(site):
     assert site.answer(site.a, site.setting.management("b")) == "echo"
 
 
+@on_site()
+async def test_a_deaf_host_is_heard_and_a_mute_one_hears(site):
+    listeners = {}
+    for host, mate in ((site.a, site.b), (site.b, site.a)):
+        assert site.answer(host, addresses.LINK[mate.name]) == "echo"  # Neither could find its neighbour later.
+        with host.entered():
+            listeners[host] = socket.socket(type=socket.SOCK_DGRAM)
+        listeners[host].bind(("", 9))
+        listeners[host].settimeout(0.1)
+    for do, heard in (("deaf", site.a), ("mute", site.b)):
+        ended = site.strike(do=do, for_s=0.01)
+        for sender, receiver in ((site.a, site.b), (site.b, site.a)):
+            site.connect(sender, addresses.LINK[receiver.name]).sendto(b"?", (addresses.LINK[receiver.name], 9))
+            assert hear(listeners[receiver]) == ("echo" if sender is heard else "silence")
+        await ended
+
+
 @on_site("[network]\nlink_loss_percent = 30")
 async def test_the_link_loses_its_share_of_frames_each_way(site):
     client = site.connect(site.a, addresses.LINK["b"])

@@ -35,6 +35,7 @@ def test_defaults_are_those_that_the_format_shows():
         ("duration_s = 5\n[[fault]]\ndo = 'kill'", "w.toml:2: fault.at_s: is after the load ends"),
         ("[[fault]]\ndo = 'cut-link'\ntarget = 'primary'", "w.toml:3: fault.target: cut-link takes no target"),
         ("[[fault]]\ndo = 'kill'\none_way = 'to-standby'", "w.toml:3: fault.one_way: only cut-link"),
+        ("[[fault]]\ndo = 'cut-peers'\none_way = 'to-standby'", "w.toml:3: fault.one_way: half of cut-peers is"),
         ("seed = 1\nseed = 2", "w.toml: Cannot overwrite a value (at "),
     ],
 )

@@ -11,10 +11,11 @@ from ..subjects import configuration
 from ..subjects.arbiters import ARBITERS
 from ..subjects.pair import Pair
 from ..workload import schema
-from ..workload.workload import MACHINE_ROLES, Fault
+from ..workload.workload import MACHINE_ROLES, ONE_WAYS, Fault
 
 _FAULTS = SCRATCH / "faults"
-_BY_HAND = ("switchover", "kill", "power-off", "wipe", "pause", "isolate", "cut-peers", "cut-arbiter", "cut-link")
+_BY_HAND = ("switchover", "kill", "power-off", "wipe", "pause", "isolate", "deaf", "mute")
+_BY_HAND += ("cut-peers", "cut-management", "cut-arbiter", "cut-link")
 
 
 async def run(setting, progress):
@@ -52,13 +53,13 @@ async def run(setting, progress):
 
 
 def parse_fault(line):
-    """Reads `DO [TARGET or ONE_WAY] [SECONDS]`."""
+    """Reads `DO [TARGET] [ONE_WAY] [SECONDS]`."""
     do, *words = line.split() or [""]
     values = {"do": schema.one_of(*_BY_HAND)(do)}
     for word in words:
         if word[0].isdigit():
             values["for_s"] = float(word)
-        elif do == "cut-link":
+        elif do == "cut-link" or word in ONE_WAYS["cut-peers"]:
             values["one_way"] = word
         else:
             values["target"] = schema.one_of(*MACHINE_ROLES, "arbiter")(word)
@@ -99,6 +100,8 @@ Strike a fault. Without the number of seconds it lasts for ever:
 
   switchover
   kill | power-off | wipe | pause | isolate   primary | standby | arbiter   [SECONDS]
-  cut-peers | cut-arbiter                     primary | standby             [SECONDS]
+  deaf | mute | cut-management                primary | standby | arbiter   [SECONDS]
+  cut-peers   [inbound | outbound]            primary | standby             [SECONDS]
+  cut-arbiter                                 primary | standby             [SECONDS]
   cut-link                                    [to-standby | to-primary]     [SECONDS]
 """

@@ -99,8 +99,8 @@ def deaf(port):
     return [f'oifname "{port.switch_side}" drop']
 
 
-def unplugged(*ports):
-    return [rule for port in ports for rule in mute(port) + deaf(port)]
+def unplugged(*ports, ways=("outbound", "inbound")):
+    return [rule for port in ports for way in ways for rule in (deaf if way == "inbound" else mute)(port)]
 
 
 class _Nftables:

@@ -32,17 +32,18 @@ class Baseline(Subject):
         await require(lambda: self._endpoint.ready, [self._endpoint], "The baseline endpoint was not ready")
 
     def aim(self, fault):
-        if fault.target in _ADDRESS_OF and fault.do in ("power-off", "wipe", "isolate", "cut-peers"):
-            return Blow(fault, self.topology.machines["a"], self._cut(_ADDRESS_OF[fault.target]))
+        if fault.target in _ADDRESS_OF and fault.do in ("power-off", "wipe", "isolate", "deaf", "mute", "cut-peers"):
+            return Blow(fault, self.topology.machines["a"], self._cut(_ADDRESS_OF[fault.target], fault.ways))
         return super().aim(fault)
 
     def prepare_for(self, rules):
         """usrsctp lets the kernel choose its source address, so the route must name one that is alive."""
         network = self.setting.network
-        source = network.service["b" if self._cut("a")[0] in rules else "a"]
+        source = network.service["b" if set(self._cut("a")) & set(rules) else "a"]
         with self.topology.machines["a"].entered():
             linux.ip(f"route replace {network.prefix} dev peers0 src {source}" + " metric 1" * network.ipv6)
 
-    def _cut(self, name):
+    def _cut(self, name, ways=("inbound", "outbound")):
         family = "ip6" if self.setting.network.ipv6 else "ip"
-        return [f"{family} {end} {self.setting.network.service[name]} drop" for end in ("daddr", "saddr")]
+        ends = {"inbound": "daddr", "outbound": "saddr"}
+        return [f"{family} {ends[way]} {self.setting.network.service[name]} drop" for way in ways]

@@ -57,10 +57,14 @@ class Subject:
                 blow.rules, blow.kills, blow.cuts_power = switch.unplugged(*host.ports), host.programs, True
             case "pause":
                 blow.freezes = True
-            case "isolate":
-                blow.rules = switch.unplugged(*host.ports)
+            case "isolate" | "deaf" | "mute":
+                blow.rules = switch.unplugged(*host.ports, ways=fault.ways)
             case "cut-peers":
-                blow.rules = switch.unplugged(host.port("peers"))
+                blow.rules = switch.unplugged(host.port("peers"), ways=fault.ways)
+            case "cut-management":
+                if not host.port("mgmt"):
+                    return None
+                blow.rules = switch.unplugged(*(port for port in host.ports if port.network == "mgmt"))
         return blow
 
     def prepare_for(self, rules):

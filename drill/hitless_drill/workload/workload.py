@@ -19,14 +19,20 @@ TARGETS = {
     "wipe": ALL_TARGETS,
     "pause": ALL_TARGETS,
     "isolate": ALL_TARGETS,
+    "deaf": ALL_TARGETS,
+    "mute": ALL_TARGETS,
     "cut-link": (),
     "cut-peers": (*MACHINE_ROLES, "application", "peer"),
+    "cut-management": (*MACHINE_ROLES, "arbiter", "application"),
     "cut-arbiter": (*MACHINE_ROLES, "application"),
     "stop-reading": (),
     "peers-stop-reading": (),
     "withhold": (),
     "abort": ("peer",),
 }
+
+# The faults that can cut half of a network, with the names of the halves.
+ONE_WAYS = {"cut-link": ("to-standby", "to-primary"), "cut-peers": ("inbound", "outbound")}
 
 MAX_PEERS = 1000  # A Linux bridge has 1,024 ports.
 MAX_ASSOCIATIONS_PER_PEER = 50_000  # Each has an SCTP port of its own.
@@ -92,7 +98,7 @@ class Fault:
     do: str = key("power-off", one_of(*TARGETS))
     target: str | None = key(None, one_of(*ALL_TARGETS))
     for_s: float | None = key(None, positive)
-    one_way: str | None = key(None, one_of("to-standby", "to-primary"))
+    one_way: str | None = key(None, one_of(*ONE_WAYS["cut-link"], *ONE_WAYS["cut-peers"]))
 
     def __post_init__(self):
         targets = TARGETS[self.do]
@@ -101,8 +107,16 @@ class Fault:
         if self.target is not None and self.target not in targets:
             allowed = f"only these targets: {', '.join(targets)}" if targets else "no target"
             raise BadKey(["target"], f"{self.do} takes {allowed}")
-        if self.one_way is not None and self.do != "cut-link":
-            raise BadKey(["one_way"], "only cut-link can be one-way")
+        if self.one_way is not None and self.do not in ONE_WAYS:
+            raise BadKey(["one_way"], f"only {' and '.join(ONE_WAYS)} can be one-way")
+        if self.one_way is not None and self.one_way not in ONE_WAYS[self.do]:
+            raise BadKey(["one_way"], f"half of {self.do} is {' or '.join(ONE_WAYS[self.do])}")
+
+    @property
+    def ways(self):
+        """The directions that it cuts, as its target sees them."""
+        half = {"deaf": "inbound", "mute": "outbound"}.get(self.do, self.one_way)
+        return (half,) if half else ("inbound", "outbound")
 
     def __str__(self):
         return " ".join(word for word in (self.do, self.target, self.one_way) if word)

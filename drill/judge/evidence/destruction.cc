@@ -20,7 +20,8 @@ bool LosesMemory(const Run& run, const std::string& machine, Time named, Time ti
 Time OutOfTouchSince(const Run& run, const Fault& blow) {
   Time since = blow.begin;
   for (const Fault& fault : run.faults) {
-    const bool silences = fault.action == "pause" || fault.action == "isolate";
+    const bool silences =
+        fault.action == "pause" || fault.action == "isolate" || fault.action == "deaf" || fault.action == "mute";
     if (silences && fault.host == blow.host && blow.begin < fault.end) since = std::min(since, fault.begin);
   }
   return since;

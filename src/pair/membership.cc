@@ -162,7 +162,7 @@ void Membership::StepStandby(const Progress& progress) {
     if (handed_over_ || (!expects_hand_over && mate_is_fenced)) Become(Role::kPrimary);
     return;
   }
-  if (!is_named_standby()) return term_lasts() && !dismissed_ ? Become(Role::kCatchingUp) : StepAside();
+  if (!is_named_standby()) return term_lasts() ? Become(Role::kCatchingUp) : StepAside();
   if (!SuspectsPrimary()) return;
   if (!has_promised()) return Claim(Reason::kTakeover, progress);
 
@@ -209,9 +209,10 @@ void Membership::OnHandedOver(const Reading& reading) {
 void Membership::Become(Role role) {
   primary_.reset();
   role_ = role;
+  if (!is_following()) dismissed_ = corrupt_ = false;  // They are of the log, which a follower keeps in either role.
   role_began_at_ = context_.watch.awake();
   if (role != Role::kJoining && role != Role::kCatchingUp) remains_.reset();
-  handed_over_ = dismissed_ = corrupt_ = false;
+  handed_over_ = false;
   if (role != Role::kJoining && role != Role::kRetired) term_ = *record();
   if (role == Role::kPrimary) primary_.emplace(context_);
 }

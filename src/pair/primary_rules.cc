@@ -142,6 +142,7 @@ const char* PrimaryRules::Describe(Trouble trouble) {
 // The mate becomes a candidate again. The log is kept for it, unless it has lost the state that the log continues.
 void PrimaryRules::Demote() {
   demoted_ = std::exchange(gating_, std::nullopt);
+  prompt_at_ = context_.watch.awake();
   if (trouble_ == Trouble::kRestarted) dismissed_ = demoted_;
   admitted_ = too_late_ = false;
   trouble_ = last_trouble_ = Trouble::kNone;

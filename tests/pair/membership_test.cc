@@ -141,6 +141,14 @@ TEST_F(Pair, DemotedStandbyNeverTakesOverAndKeepsItsCopyUntilTheLineageHasEnded)
   EXPECT_NE(world_.store.record->lineage, a_->membership.term().lineage);
 }
 
+TEST_F(Pair, DismissalOutlastsADemotion) {
+  const Member before = b_->membership.self();
+  b_->membership.OnDismissed();
+  Flip(b_->running, 300ms);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+  EXPECT_NE(b_->membership.self(), before);
+}
+
 TEST_F(Pair, StandbyDroppedForAMomentsSlownessWaitsToBeReadmitted) {
   b_->lag.delay = 1s;
   Run(1ms);

@@ -21,3 +21,7 @@ segment before the gap can be resumed.
 **Slow, but not slow enough.** A disk that took 300 ms for each sync was never given up, and a message that needed a dozen
 round trips through a small window stalled for over 3 s (simulator, about 3 in a million single faults). With a standby, a
 disk is now also given up once its syncs have taken more than a quarter of the limit for 400 ms, with only short breaks.
+
+**A quarter was still too much.** `hitch` seed 9130047600 had `journal.always`, a standby, and a disk that took about 50 ms for each sync. That was under the
+quarter of `slow_ms` that counted as dragging. But 80 KB had to pass through a peer's window of 8 KB, a chunk at a time, and each chunk waited for the disk: 3,153 ms.
+The delayed log that gave the seed its class had nothing to do with it. With a standby, the bound is now a tenth, 40 ms. The seed passes on the code of its day with that change alone.

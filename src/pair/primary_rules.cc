@@ -13,6 +13,8 @@ constexpr Duration kLatenessBorneAtFirst = 1s;
 constexpr Duration kRestAfterAbandoning = 500ms;
 constexpr Duration kSwitchoverPatience = 2s;
 constexpr Duration kForgivenAfter = 60s;
+// Of slow_journal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
+constexpr int kDraggingFraction = 10;
 
 Duration Doubled(Duration pause) { return std::clamp<Duration>(2 * pause, 500ms, 30s); }
 
@@ -170,7 +172,8 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
   const bool current = journal && journal->durable.id == journal_id_;
   const bool bad = current && (journal->failed || journal->delay > context_.config.slow_journal);
   const Duration limit = context_.config.slow_journal;
-  const bool drags = journal_drag_.Note(context_.watch.awake(), current && journal->delay > limit / 4, limit);
+  const bool drags =
+      journal_drag_.Note(context_.watch.awake(), current && journal->delay > limit / kDraggingFraction, limit);
   journal_troubled_ = (bad && can_spare_journal()) || (drags && has_standby());
   const bool was_awaiting_disk = std::exchange(awaiting_disk_, bad && !journal_troubled_);
   if (awaiting_disk_ && !was_awaiting_disk) {

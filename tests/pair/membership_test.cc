@@ -223,6 +223,17 @@ TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups)
   EXPECT_NE(world_.store.record->journal.id, journal);
 }
 
+TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatAddsFiftyMillisecondsToEveryRoundTrip) {
+  a_->config.journal_always = true;
+  const uint64_t journal = world_.store.record->journal.id;
+  a_->disk_delay = 30ms;
+  Run(2s);
+  EXPECT_EQ(world_.store.record->journal.id, journal);
+  a_->disk_delay = 50ms;
+  Run(500ms);
+  EXPECT_NE(world_.store.record->journal.id, journal);
+}
+
 TEST_F(Pair, DeposedPrimaryRemembersItsSuccessorThoughTheArbiterForgets) {
   a_->running = false;
   Run(100ms);

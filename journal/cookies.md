@@ -22,3 +22,8 @@ is. If it was ever used, the tombstones or the floor still stop it.
 **An INIT flood allocates nothing,** which `Footprint.InitFloodAllocatesNothing` checks by replacing `malloc`. OpenSSL 3's
 `HMAC()` makes 13 allocations and takes 2.0 µs for 200 bytes. The few lines of RFC 2104 over its older SHA-256 interface make
 none and take 0.35 µs, and a test compares them with OpenSSL's.
+
+**A COOKIE ECHO is repeated from each machine's address in turn.** In `noisy` seed 9140186054 the peer was established, its COOKIE ACK was lost, and the primary then
+stopped hearing the peers' network. The peer answered each repeat at the address that it came from. With no association up there was nobody to probe, so the primary
+did not give way; the dial timed out, and the peer's DATA drew an ABORT. We could have taken DATA for an implied COOKIE ACK, as usrsctp does. RFC 9260 says to discard it, and it
+would not help a peer that has nothing to send.

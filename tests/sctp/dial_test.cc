@@ -29,6 +29,20 @@ TEST_P(Dialing, HandshakeKeepsItsTagThroughEveryStep) {
   EXPECT_EQ(gateway.counters.dials, 1u);
 }
 
+TEST_P(Dialing, UnansweredCookieEchoIsRepeatedFromEachSideInTurn) {
+  StartDialing();
+  gateway.engine().SetMateServes(gateway.now(), true);
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  std::vector<IpAddress> sources;
+  while (sources.size() < 3) {
+    if (!peer.Take(kCookieEcho).empty()) sources.push_back(peer.taken.back().route.local);
+    gateway.Advance(100ms);
+  }
+  EXPECT_NE(sources[1], sources[0]);
+  EXPECT_EQ(sources[2], sources[0]);
+}
+
 TEST_P(Dialing, PeerThatWeMayHaveRestartedGetsASackUnasked) {
   StartDialing();
   peer.Take();

@@ -19,13 +19,21 @@ PeerEndpoint EndpointOf(const Dial& dial) {
   return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
 }
 
-// Each retransmission tries the next address that may be written to.
-const PeerAddress& Destination(const Config& config, const Tcb& tcb, size_t transmissions) {
+// Each retransmission tries the next address that may be written to. The peer answers where it was written from, so a
+// COOKIE ECHO then tries them all from the mate's address: the peer may be established, and we may be unable to hear
+// it.
+Route RouteOfAttempt(const Context& context, const Tcb& tcb, size_t transmissions) {
+  const Config& config = context.config;
   absl::InlinedVector<const PeerAddress*, kMaxPeerAddresses> candidates;
   for (const PeerAddress& address : tcb.addresses.list) {
     if (address.confirmed && ServiceAddress(config, config.side, address.ip.family())) candidates.push_back(&address);
   }
-  return candidates.empty() ? tcb.addresses.list.front() : *candidates[transmissions % candidates.size()];
+  if (candidates.empty()) candidates.push_back(&tcb.addresses.list.front());
+  const PeerAddress& destination = *candidates[transmissions % candidates.size()];
+  const bool through_mate = tcb.state == State::kCookieEchoed && transmissions / candidates.size() % 2 == 1 &&
+                            context.mate_serves_since != kNever &&
+                            ServiceAddress(config, Other(config.side), destination.ip.family());
+  return RouteBetween(config, through_mate ? Other(config.side) : config.side, tcb.identity, destination);
 }
 
 }  // namespace
@@ -60,9 +68,7 @@ void Initiator::Begin(const Tcb& tcb, std::span<const ByteView> unrecognized) {
 }
 
 void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized) {
-  const Config& config = context_.config;
-  const Route route =
-      RouteBetween(config, config.side, tcb.identity, Destination(config, tcb, attempt.transmissions++));
+  const Route route = RouteOfAttempt(context_, tcb, attempt.transmissions++);
   attempt.retransmit_at = context_.now + attempt.timeout.value();
   schedule_.emplace(attempt.retransmit_at, tcb.id);
 

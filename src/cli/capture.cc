@@ -62,7 +62,8 @@ std::string FilterFor(const host::Config& config) {
 }
 
 absl::StatusOr<Handle> Open(const host::Config& config) {
-  const std::string device = config.self().interface.empty() ? "any" : config.self().interface;
+  const std::set<std::string> interfaces(config.self().interfaces.begin(), config.self().interfaces.end());
+  const std::string device = interfaces.size() == 1 ? *interfaces.begin() : "any";
   std::array<char, PCAP_ERRBUF_SIZE> error{};
   Handle handle(pcap_create(device.c_str(), error.data()), pcap_close);
   if (!handle) return absl::UnavailableError(error.data());

@@ -51,10 +51,10 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
 struct InitOptions {
   std::string pair;
   std::string folder;
-  std::array<std::string, 2> service;  // these three by Side
-  std::array<std::string, 2> link;
+  std::vector<std::array<std::string, 2>> service;  // for each network, by Side
+  std::array<std::string, 2> link;                  // these two by Side
   std::array<std::string, 2> management;
-  std::string interface;
+  std::vector<std::string> interfaces;  // one for all networks, or one for each
   std::string steering = "plain";
   std::string embedded;
   std::vector<std::string> etcd;

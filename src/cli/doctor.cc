@@ -19,7 +19,7 @@ class Examination {
  public:
   explicit Examination(const host::Config& config) : config_(config), pair_(Pair::Around(config)) {
     CheckAddresses();
-    config.self().interface.empty() ? CheckUnmanagedHost() : CheckKernel();
+    config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
     CheckDisk();
     if (paired()) CheckArbiter();
     CheckSettings(self(), "gateway", "run `hitless reload`, or restart it");
@@ -47,7 +47,7 @@ class Examination {
   void CheckAddresses() {
     std::vector<std::string> needed = {config_.self().management.ToString()};
     if (config_.self().link) needed.push_back(config_.self().link->ToString());
-    if (config_.self().interface.empty()) {
+    if (config_.self().interfaces.empty()) {
       for (const IpNetwork& service : config_.self().service) needed.push_back(service.address.ToString());
     } else if (self().status.ok()) {
       for (const Json& held : self().status->at("addresses")) needed.push_back(held);
@@ -65,21 +65,26 @@ class Examination {
            "it is loaded, and will abort associations over plain IP; unload it, or name the `interface`");
   }
 
-  void CheckKernel() {
-    const std::string& name = config_.self().interface;
-    Expect("interface", kernel_.carrier, name + " is up", Verdict::kFailed,
-           name + (kernel_.interface_exists ? " is down, or has no carrier" : " does not exist; see `ip link`"));
+  void CheckInterface(const host::kernel::Inspection::OfInterface& interface) {
+    const std::string& name = interface.name;
+    Expect("interface", interface.carrier, name + " is up", Verdict::kFailed,
+           name + (interface.exists ? " is down, or has no carrier" : " does not exist; see `ip link`"));
     if (config_.node.pair.adoption && config_.kernel.hook.empty()) {
-      Expect("steering", kernel_.mate_on_segment, "both service addresses are in one subnet", Verdict::kFailed,
-             "the mate's address is in another subnet, so adopting it needs a steering.hook");
+      Expect("steering", interface.mate_on_segment, "both machines' addresses on " + name + " are in one subnet",
+             Verdict::kFailed,
+             "the mate has no address in the subnet of " + name + ", so adopting needs a steering.hook");
     }
-    if (!self().status.ok() || !kernel_.interface_exists) return;  // A gateway sets up the rest when it starts.
-
+    if (!self().status.ok() || !interface.exists) return;  // A gateway sets up the rest when it starts.
     const bool expected = self().status->at("fence");
-    Expect("fence", expected && kernel_.fence, "attached to " + name, expected ? Verdict::kFailed : Verdict::kWarning,
+    Expect("fence", expected && interface.fence, "attached to " + name, expected ? Verdict::kFailed : Verdict::kWarning,
            expected
-               ? "something has removed its filter; restart the gateway"
+               ? "something has removed its filter from " + name + "; restart the gateway"
                : "off: a machine that wakes from a pause can draw traffic away. It needs CAP_BPF and kernel.fence");
+  }
+
+  void CheckKernel() {
+    for (const auto& interface : kernel_.interfaces) CheckInterface(interface);
+    if (!self().status.ok()) return;
     if (!kernel_.rules) {
       return Note("rules", Verdict::kWarning, "cannot be seen without CAP_NET_ADMIN; run this as root");
     }

@@ -25,6 +25,10 @@ std::string NewSecret() {
 // A JSON string or list of strings is also TOML.
 std::string Quoted(const Json& value) { return value.dump(); }
 
+std::string OneOrList(const std::vector<std::string>& values) {
+  return values.size() == 1 ? Quoted(values.front()) : Quoted(values);
+}
+
 std::string ArbiterTable(const InitOptions& options) {
   if (options.etcd.empty()) return fmt::format("endpoints = [{}]\n", Quoted(options.embedded));
   return fmt::format("kind = \"etcd\"\nendpoints = {}\nuser = {}\npassword_file = \"etcd.password\"\n{}",
@@ -38,8 +42,10 @@ std::string Configuration(const InitOptions& options, std::string_view node) {
       "pair = {}\nnode = \"{}\"\nkey_file = \"pair.key\"\n",
       Quoted(options.pair), node);
   for (size_t side = 0; side < kNodes.size(); ++side) {
-    text += fmt::format("\n[nodes.{}]\nservice = {}\n", kNodes[side], Quoted(options.service[side]));
-    if (!options.interface.empty()) text += fmt::format("interface = {}\n", Quoted(options.interface));
+    std::vector<std::string> service;
+    for (const auto& network : options.service) service.push_back(network[side]);
+    text += fmt::format("\n[nodes.{}]\nservice = {}\n", kNodes[side], OneOrList(service));
+    if (!options.interfaces.empty()) text += fmt::format("interface = {}\n", OneOrList(options.interfaces));
     text += fmt::format("link = {}\nmanagement = {}\n", Quoted(options.link[side]), Quoted(options.management[side]));
   }
   text += "\n[arbiter]\n" + ArbiterTable(options);

@@ -82,8 +82,10 @@ class CommandLine {
     CLI::App* init =
         WithJson(app_.add_subcommand("init", "Write a new pair's keys, and both machines' configuration."));
     Option(init, "pair", "NAME", init_.pair, "The pair's name")->required();
-    Option(init, "--service", "A/N,B/N", init_.service, "The two addresses that peers use, with prefix lengths")
+    Option(init, "--service", "A/N,B/N", init_.service,
+           "The two addresses that peers use, with prefix lengths; again for each further network")
         ->delimiter(',')
+        ->allow_extra_args(false)
         ->required();
     Option(init, "--link", "A,B", init_.link, "The machines' addresses on the internal link")
         ->delimiter(',')
@@ -91,7 +93,9 @@ class CommandLine {
     Option(init, "--management", "A,B", init_.management, "And towards the arbiter, applications and you")
         ->delimiter(',')
         ->required();
-    Option(init, "--interface", "NAME", init_.interface, "Towards the peers; without it there is no fence or steering");
+    Option(init, "--interface", "NAME", init_.interfaces,
+           "Towards the peers, or one for each --service; without it there is no fence or steering")
+        ->allow_extra_args(false);
     Option(init, "--steering", "HOW", init_.steering, "What the peers' network allows")
         ->check(CLI::IsMember({"plain", "adoption", "shadowing"}))
         ->capture_default_str();

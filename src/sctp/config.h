@@ -10,6 +10,7 @@
 namespace hitless::sctp {
 
 inline constexpr size_t kMaxMessageSize = kMiB;
+inline constexpr size_t kMaxAddressesOfSide = 4;
 
 // Our timers and limits towards a group of peers (RFC 9260, 16). An association keeps those that it opened with.
 struct PeerGroup {
@@ -60,8 +61,9 @@ struct Dial {
 
 struct Config {
   Side side = Side::kA;
-  // The service addresses by Side, at most one of each family. A single gateway has none for kB.
+  // The service addresses by Side. A single gateway has none for kB.
   std::array<std::vector<IpAddress>, 2> addresses;
+  std::vector<IpNetwork> subnets;  // in which they lie, as far as that is known
   std::vector<Listener> listeners;
   std::vector<Dial> dials;
   size_t max_associations = 200'000;

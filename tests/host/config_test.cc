@@ -50,6 +50,20 @@ nodes.x = {service = ["2001:db8::1/64", "192.0.2.1/24"], interface = "lo", manag
   EXPECT_EQ(config->node.sctp.addresses[0].size(), 2);
 }
 
+TEST_F(ConfigTest, EachServiceAddressHasItsInterface) {
+  const auto load = [&](std::string_view interface) {
+    return Load(fmt::format(R"(pair = "p"
+node = "x"
+key_file = "pair.key"
+nodes.x = {{service = ["192.0.2.1/24", "198.51.100.1/24"], interface = {}, management = "::1"}})",
+                            interface));
+  };
+  using Names = std::vector<std::string>;
+  EXPECT_EQ(load("'eth1'").value().self().interfaces, (Names{"eth1", "eth1"}));
+  EXPECT_EQ(load("['eth1', 'eth1.20']").value().self().interfaces, (Names{"eth1", "eth1.20"}));
+  EXPECT_TRUE(load("['a', 'b', 'c']").status().ToString().ends_with("or one for each address in `service`"));
+}
+
 TEST_F(ConfigTest, ListenersTakeTheirGroupsTimers) {
   const Config config = LoadPairWith(R"(
 [[listener]]

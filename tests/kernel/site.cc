@@ -97,10 +97,14 @@ Site::Site() {
 
 int Site::domain() const { return ipv4() ? AF_INET : AF_INET6; }
 
-std::string Site::Address(int host) const { return (ipv4() ? "192.0.2." : "2001:db8::") + std::to_string(host); }
+// Hosts from 1,000 on are in a second subnet.
+std::string Site::Address(int host) const {
+  if (host >= 1000) return (ipv4() ? "198.51.100." : "2001:db8:1::") + std::to_string(host - 1000);
+  return (ipv4() ? "192.0.2." : "2001:db8::") + std::to_string(host);
+}
 
 Config Site::ConfigOf(Side side) const {
-  return {"pair", side, "eth0", {{{*IpNetwork::Parse(Network(kA))}, {*IpNetwork::Parse(Network(kB))}}}};
+  return {"pair", side, {"eth0"}, {{{*IpNetwork::Parse(Network(kA))}, {*IpNetwork::Parse(Network(kB))}}}};
 }
 
 std::unique_ptr<Kernel> Site::Start(const Config& config) {

@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <set>
 
 #include "host/config/peers.h"
 #include "host/config/section.h"
@@ -37,18 +38,35 @@ void ReadProcess(Section& file, Config& config) {
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
 }
 
-void ReadMachine(Section& section, Machine& machine) {
+void ReadServiceAddresses(Section& section, Machine& machine) {
   section.Require("service", R"("192.0.2.1/24")");
-  std::vector<IpNetwork>& service = machine.service;
-  if (section.Read("service", service)) {
-    std::sort(service.begin(), service.end(),
-              [](const IpNetwork& a, const IpNetwork& b) { return a.address.family() < b.address.family(); });
-    const bool one_of_each = service.size() == 2 && service[0].address.family() != service[1].address.family();
-    if (service.size() != 1 && !one_of_each) section.Reject("service", "must be one address, or one of each family");
+  const bool has_service = section.Read("service", machine.service);
+  std::set<IpAddress> distinct;
+  for (const IpNetwork& each : machine.service) distinct.insert(each.address);
+  if (has_service &&
+      (distinct.empty() || distinct.size() != machine.service.size() || distinct.size() > sctp::kMaxAddressesOfSide)) {
+    section.Reject("service", fmt::format("must be 1 to {} different addresses", sctp::kMaxAddressesOfSide));
   }
-  if (section.Read("interface", machine.interface) && machine.interface.size() >= IFNAMSIZ) {
-    section.Reject("interface", "is too long for an interface; `ip link` lists their names");
+  std::vector<std::string>& interfaces = machine.interfaces;
+  if (!section.Read("interface", interfaces)) return;
+  const auto is_bad = [](const std::string& name) { return name.empty() || name.size() >= IFNAMSIZ; };
+  if (std::any_of(interfaces.begin(), interfaces.end(), is_bad)) {
+    section.Reject("interface", "is too long for an interface, or empty; `ip link` lists their names");
+  } else if (interfaces.size() == 1) {
+    interfaces.resize(machine.service.size(), std::string(interfaces.front()));
+  } else if (has_service && interfaces.size() != machine.service.size()) {
+    section.Reject("interface", "must be one name, or one for each address in `service`");
   }
+}
+
+std::set<Family> FamiliesOf(const Machine& machine) {
+  std::set<Family> families;
+  for (const IpNetwork& each : machine.service) families.insert(each.address.family());
+  return families;
+}
+
+void ReadMachine(Section& section, Machine& machine) {
+  ReadServiceAddresses(section, machine);
   if (IpAddress link; section.Read("link", link)) machine.link = link;
   section.Require("management", R"("203.0.113.1")");
   section.Read("management", machine.management);
@@ -57,10 +75,10 @@ void ReadMachine(Section& section, Machine& machine) {
 void CheckAgainstMate(Section& section, const Machine& machine, const Machine& mate) {
   const auto suits = [](const IpAddress& a, const IpAddress& b) { return a != b && a.family() == b.family(); };
   const std::string mend = fmt::format("must differ from node {}'s, and be of the same family", mate.name);
-  if (!std::equal(machine.service.begin(), machine.service.end(), mate.service.begin(), mate.service.end(),
-                  [&](const IpNetwork& a, const IpNetwork& b) { return suits(a.address, b.address); })) {
-    section.Reject("service", mend);
-  }
+  const auto shared =
+      std::find_first_of(machine.service.begin(), machine.service.end(), mate.service.begin(), mate.service.end(),
+                         [](const IpNetwork& a, const IpNetwork& b) { return a.address == b.address; });
+  if (shared != machine.service.end() || FamiliesOf(machine) != FamiliesOf(mate)) section.Reject("service", mend);
   if (!suits(machine.management, mate.management)) section.Reject("management", mend);
   if (!machine.link || !mate.link) {
     section.Reject("link", R"(is needed for both nodes of a pair, such as `link = "198.51.100.1"`)");
@@ -89,7 +107,10 @@ void ReadMachines(Section& file, Config& config) {
   config.node.pair.single = machines.size() == 1;
   config.node.sctp.side = config.node.pair.side = own_name == machines.front().name ? Side::kA : Side::kB;
   for (size_t side = 0; side < machines.size(); ++side) {
-    for (const IpNetwork& service : machines[side].service) config.node.sctp.addresses[side].push_back(service.address);
+    for (const IpNetwork& service : machines[side].service) {
+      config.node.sctp.addresses[side].push_back(service.address);
+      config.node.sctp.subnets.push_back(service);
+    }
   }
 }
 

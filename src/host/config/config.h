@@ -11,9 +11,9 @@ namespace hitless::host {
 
 struct Machine {
   std::string name;
-  std::vector<IpNetwork> service;  // at most one of each family
-  std::string interface;           // on the peers' network; if empty, the host is left as it is
-  std::optional<IpAddress> link;   // absent only for a single gateway
+  std::vector<IpNetwork> service;
+  std::vector<std::string> interfaces;  // of each service address; if none, the host is left as it is
+  std::optional<IpAddress> link;        // absent only for a single gateway
   IpAddress management;
 
   const IpAddress& On(pair::Network network) const { return network == pair::Network::kLink ? *link : management; }

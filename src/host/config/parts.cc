@@ -35,7 +35,7 @@ arbiter::Config ArbiterPart(const Config& config) {
 kernel::Config KernelPart(const Config& config) {
   kernel::Config part = {.pair = config.pair,
                          .side = config.node.pair.side,
-                         .interface = config.self().interface,
+                         .interfaces = config.self().interfaces,
                          .fence = config.kernel.fence,
                          .shadowing = config.node.pair.shadowing,
                          .hook = config.kernel.hook};

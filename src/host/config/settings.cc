@@ -61,7 +61,7 @@ Settings SettingsOf(const Config& config) {
       {"pair", DigestOf(config.pair)},
       {"key_file", DigestOfKey(config.key)},
       {"spare_key_file", DigestOfKey(config.spare_key.value_or(Key{}))},
-      {"process", DigestOf(pair.side, config.self().interface, config.state_dir, config.run_dir, config.shards,
+      {"process", DigestOf(pair.side, config.self().interfaces, config.state_dir, config.run_dir, config.shards,
                            config.realtime_priority, config.log_format)},
       {"nodes", DigestOf(config.machines)},
       {"ports", DigestOf(ports.sctp_udp, ports.link, ports.application, ports.admin)},

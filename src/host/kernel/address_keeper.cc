@@ -14,9 +14,15 @@ constexpr Duration kLingerUnfenced = 50ms;
 
 }  // namespace
 
-AddressKeeper::AddressKeeper(const Config& config, Side side, const Fence& fence, Interface& interface,
-                             Segment& segment, EventLog& log)
-    : config_(config), side_(side), fence_(fence), interface_(interface), segment_(segment), log_(log) {}
+AddressKeeper::AddressKeeper(const Config& config, Side side, const std::vector<IpNetwork>& addresses,
+                             const Fence& fence, Interface& interface, Segment& segment, EventLog& log)
+    : config_(config),
+      side_(side),
+      addresses_(addresses),
+      fence_(fence),
+      interface_(interface),
+      segment_(segment),
+      log_(log) {}
 
 void AddressKeeper::AnnounceAfresh() {
   announce_at_ = kLongAgo;
@@ -30,7 +36,7 @@ Instant AddressKeeper::Keep(Instant now) {
   if (now < announce_at_) return announce_at_;
 
   present_ = true;
-  for (IpNetwork network : config_.service[Index(side_)]) {
+  for (IpNetwork network : addresses_) {
     // The mate's address brings no subnet: its subnet may be another site's.
     if (side_ != config_.side) network.prefix_length = network.address.bytes().size() * 8;
     if (const absl::Status status = interface_.AddAddress(network); !status.ok()) {
@@ -55,7 +61,7 @@ Instant AddressKeeper::LetGo(Instant now) {
 
 absl::Status AddressKeeper::Remove() {
   absl::Status status;
-  for (const IpNetwork& network : config_.service[Index(side_)]) {
+  for (const IpNetwork& network : addresses_) {
     status.Update(interface_.RemoveAddress(network.address));
   }
   present_ = !status.ok();
@@ -65,7 +71,7 @@ absl::Status AddressKeeper::Remove() {
 void AddressKeeper::Announce() {
   const std::optional<Mac> own = interface_.EthernetAddress();
   if (!own) return;
-  for (const IpNetwork& network : config_.service[Index(side_)]) {
+  for (const IpNetwork& network : addresses_) {
     segment_.Send(Announcement(network.address, config_.shadowing ? ShadowMac(config_) : *own));
   }
 }

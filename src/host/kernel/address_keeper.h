@@ -7,11 +7,11 @@
 
 namespace hitless::host::kernel {
 
-// Makes the interface, and the neighbours' caches, follow the fence's claim on one side's addresses.
+// Makes the interface, and the neighbours' caches, follow the fence's claim on one side's addresses there.
 class AddressKeeper {
  public:
-  AddressKeeper(const Config& config, Side side, const Fence& fence, Interface& interface, Segment& segment,
-                EventLog& log);
+  AddressKeeper(const Config& config, Side side, const std::vector<IpNetwork>& addresses, const Fence& fence,
+                Interface& interface, Segment& segment, EventLog& log);
 
   void AnnounceAfresh();
   Instant Step(Instant now);  // returns when the next is due
@@ -24,6 +24,7 @@ class AddressKeeper {
 
   const Config& config_;
   const Side side_;
+  const std::vector<IpNetwork>& addresses_;
   const Fence& fence_;
   Interface& interface_;
   Segment& segment_;

@@ -1,5 +1,5 @@
-// Runs on every packet that leaves the peers' interface. It judges only those of its own pair's service addresses,
-// and hands everything else to the next filter, which may be another pair's fence.
+// Runs on every packet that leaves an interface towards the peers. It judges only those of its own pair's service
+// addresses, and hands everything else to the next filter, which may be another pair's fence.
 
 #include <linux/bpf.h>
 #include <linux/icmpv6.h>

@@ -1,6 +1,7 @@
 #include "host/kernel/fence.h"
 
 #include <bpf/libbpf.h>
+#include <net/if.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -62,8 +63,8 @@ Fence::~Fence() {
   if (attached()) munmap(state_, sizeof *state_);
 }
 
-absl::Status Fence::Attach(const Config& config, int interface_index) {
-  bpf_tc_hook hook = EgressOf(interface_index);
+absl::Status Fence::Attach(const Config& config, std::span<const int> interface_indices) {
+  libbpf_set_print(nullptr);
   const std::unique_ptr<bpf_object, void (*)(bpf_object*)> object(
       bpf_object__open_mem(kFenceProgram.data(), kFenceProgram.size(), nullptr), bpf_object__close);
   if (!object || bpf_object__load(object.get()) != 0) return SystemError("load the fence's BPF program");
@@ -73,14 +74,18 @@ absl::Status Fence::Attach(const Config& config, int interface_index) {
   if (shared == MAP_FAILED) return SystemError("map the fence's state");
   std::memcpy(shared, &unshared_, sizeof unshared_);
 
-  bpf_tc_opts filter = FilterOf(config);
-  filter.prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
-  filter.flags = BPF_TC_F_REPLACE;
-  int error = -bpf_tc_hook_create(&hook);
-  if (error == 0 || error == EEXIST) error = -bpf_tc_attach(&hook, &filter);
-  if (error != 0) {
+  for (const int index : interface_indices) {
+    bpf_tc_hook hook = EgressOf(index);
+    bpf_tc_opts filter = FilterOf(config);
+    filter.prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
+    filter.flags = BPF_TC_F_REPLACE;
+    int error = -bpf_tc_hook_create(&hook);
+    if (error == 0 || error == EEXIST) error = -bpf_tc_attach(&hook, &filter);
+    if (error == 0) continue;
     munmap(shared, sizeof *state_);
-    return SystemError("attach the fence to " + config.interface, error);
+    std::array<char, IF_NAMESIZE> name{};
+    if_indextoname(index, name.data());
+    return SystemError(std::string("attach the fence to ") + name.data(), error);
   }
   state_ = static_cast<FenceState*>(shared);
   return absl::OkStatus();

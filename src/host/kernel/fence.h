@@ -8,7 +8,7 @@
 
 namespace hitless::host::kernel {
 
-// The second layer of fencing: a filter on the interface's egress that reads the lease from memory it shares with us.
+// The second layer of fencing: a filter on each interface's egress that reads the lease from memory it shares with us.
 // The deadline is absolute, so a process that froze just before renewing cannot reopen the fence by waking.
 // One thread changes it, and any may read it. Until it is attached it keeps the same state, and stops nothing.
 class Fence {
@@ -17,8 +17,8 @@ class Fence {
   Fence(const Fence&) = delete;
   ~Fence();  // closes it; the filter stays
 
-  // Replaces, in one step, the filter that an earlier process of this node left. The new one is closed.
-  absl::Status Attach(const Config& config, int interface_index);
+  // Replaces, in one step, each filter that an earlier process of this node left. The new ones are closed.
+  absl::Status Attach(const Config& config, std::span<const int> interface_indices);
   static bool IsAttached(const Config& config, int interface_index);  // by any process
   static void DetachStale(const Config& config, int interface_index);
 

@@ -5,7 +5,7 @@
 // The memory that the daemon shares with fence.bpf.c, and so written in C.
 
 enum {
-  kFenceAddresses = 4,      // two sides, two families
+  kFenceAddresses = 8,      // four for each side
   kFenceGeneration = 0xff,  // the bits of a mark that count the fence's openings
 };
 

@@ -6,6 +6,7 @@
 
 #include "host/kernel/fence.h"
 #include "host/kernel/interface.h"
+#include "host/kernel/layout.h"
 #include "host/kernel/rules.h"
 
 namespace hitless::host::kernel {
@@ -23,14 +24,16 @@ std::optional<IpAddress> AddressOf(const sockaddr* address) {
 }  // namespace
 
 Inspection Inspection::Of(const Config& config) {
-  Inspection found = {.mate_on_segment = MateOnSegment(config).has_value(),
-                      .sctp_module = access("/proc/net/sctp", F_OK) == 0};
-  const absl::StatusOr<Interface> interface = Interface::Open(config.interface);
-  if (!interface.ok()) return found;
-  found.interface_exists = true;
-  found.carrier = interface->HasCarrier();
-  found.fence = Fence::IsAttached(config, interface->index());
-  found.rules = AreRulesInstalled(config);
+  Inspection found = {.sctp_module = access("/proc/net/sctp", F_OK) == 0};
+  for (const Layout& layout : LayOut(config)) {
+    const absl::StatusOr<Interface> interface = Interface::Open(layout.interface);
+    found.interfaces.push_back({.name = layout.interface,
+                                .exists = interface.ok(),
+                                .carrier = interface.ok() && interface->HasCarrier(),
+                                .mate_on_segment = layout.mate_on_segment.has_value(),
+                                .fence = interface.ok() && Fence::IsAttached(config, interface->index())});
+  }
+  if (!found.interfaces.empty()) found.rules = AreRulesInstalled(config);
   return found;
 }
 

@@ -1,0 +1,72 @@
+#include "host/kernel/attachment.h"
+
+#include <algorithm>
+
+namespace hitless::host::kernel {
+
+absl::StatusOr<std::unique_ptr<Attachment>> Attachment::Open(const Config& config, Layout layout, const Fence& fence,
+                                                             EventLog& log) {
+  auto interface = Interface::Open(layout.interface);
+  if (!interface.ok()) return interface.status();
+  auto segment = Segment::Open(interface->index(), layout.mate_on_segment);
+  if (!segment.ok()) return segment.status();
+  return std::make_unique<Attachment>(config, std::move(layout), fence, *std::move(interface), *std::move(segment),
+                                      log);
+}
+
+Attachment::Attachment(const Config& config, Layout layout, const Fence& fence, Interface interface, Segment segment,
+                       EventLog& log)
+    : config_(config),
+      layout_(std::move(layout)),
+      interface_(std::move(interface)),
+      segment_(std::move(segment)),
+      keepers_{{{config, Side::kA, layout_.service[0], fence, interface_, segment_, log},
+                {config, Side::kB, layout_.service[1], fence, interface_, segment_, log}}} {}
+
+absl::Status Attachment::Prepare() {
+  const std::vector<IpNetwork>& own = layout_.service[Index(config_.side)];
+  absl::Status status = interface_.PromoteSecondaries();
+  for (const Family family : {Family::kIpv4, Family::kIpv6}) {
+    const auto matches = [&](const IpNetwork& network) { return network.address.family() == family; };
+    if (std::any_of(own.begin(), own.end(), matches)) status.Update(interface_.HastenResolution(family));
+  }
+  if (config_.shadowing) status.Update(segment_.Join(ShadowMac(config_)));
+  return status.ok() ? RemoveAddresses() : status;
+}
+
+absl::Status Attachment::RemoveAddresses() {
+  absl::Status status;
+  for (AddressKeeper& keeper : keepers_) status.Update(keeper.Remove());
+  return status;
+}
+
+Instant Attachment::KeepAddresses(Instant now, bool announce_afresh) {
+  Instant next = kNever;
+  for (AddressKeeper& keeper : keepers_) {
+    if (announce_afresh) keeper.AnnounceAfresh();
+    next = std::min(next, keeper.Step(now));
+  }
+  return next;
+}
+
+void Attachment::ProbeSegment() {
+  const std::optional<Mac> own = interface_.EthernetAddress();
+  if (own && segment_.watched()) {
+    if (probing_ == Probing::kIdle) probing_ = Probing::kAsked;
+    segment_.Send(Probe(*segment_.watched(), *own));
+  } else if (interface_.HasCarrier()) {
+    probing_ = Probing::kAnswered;
+  }
+}
+
+// A switch may reflect our own announcements of the mate's address, and those prove nothing.
+bool Attachment::PollSegmentAnswered() {
+  while (const std::optional<Mac> claimant = segment_.NextClaimant()) {
+    if (probing_ == Probing::kAsked && claimant != interface_.EthernetAddress()) probing_ = Probing::kAnswered;
+  }
+  if (probing_ != Probing::kAnswered) return false;
+  probing_ = Probing::kIdle;
+  return true;
+}
+
+}  // namespace hitless::host::kernel

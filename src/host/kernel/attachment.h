@@ -1,0 +1,42 @@
+#pragma once
+
+#include "host/kernel/address_keeper.h"
+#include "host/kernel/layout.h"
+
+namespace hitless::host::kernel {
+
+// This machine's place on one signaling network: the interface, both sides' addresses there, and the search for the
+// mate on that segment. Its calls wait for the kernel, so they are not for the loop's thread.
+class Attachment {
+ public:
+  static absl::StatusOr<std::unique_ptr<Attachment>> Open(const Config& config, Layout layout, const Fence& fence,
+                                                          EventLog& log);
+  Attachment(const Config& config, Layout layout, const Fence& fence, Interface interface, Segment segment,
+             EventLog& log);
+
+  // Sets the interface up for a takeover, and removes the addresses that an earlier process left.
+  absl::Status Prepare();
+  absl::Status RemoveAddresses();
+
+  // Makes the addresses follow the fence's claims. Returns when to be called again.
+  Instant KeepAddresses(Instant now, bool announce_afresh);
+
+  // Asks who has the mate's address. Where nobody can be asked, a carrier counts as the answer.
+  void ProbeSegment();
+  bool PollSegmentAnswered();
+
+  int interface_index() const { return interface_.index(); }
+  int descriptor() const { return segment_.descriptor(); }
+
+ private:
+  enum class Probing { kIdle, kAsked, kAnswered };
+
+  const Config& config_;
+  const Layout layout_;
+  Interface interface_;
+  Segment segment_;
+  std::array<AddressKeeper, 2> keepers_;  // by Side
+  Probing probing_ = Probing::kIdle;
+};
+
+}  // namespace hitless::host::kernel

@@ -1,0 +1,53 @@
+#include "host/kernel/layout.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+
+namespace hitless::host::kernel {
+namespace {
+
+// The index of our address that stands for the mate's address number `index`.
+size_t CounterpartOf(const Config& config, size_t index) {
+  const std::vector<IpNetwork>& own = config.service[Index(config.side)];
+  const std::vector<IpNetwork>& mate = config.service[Index(Other(config.side))];
+  const IpAddress& address = mate[index].address;
+  const auto is_alike = [&](const IpNetwork& each) { return each.address.family() == address.family(); };
+  std::vector<size_t> alike;
+  for (size_t each = 0; each < own.size(); ++each) {
+    if (own[each].Contains(address)) return each;
+    if (is_alike(own[each])) alike.push_back(each);
+  }
+  HITLESS_ASSERT(!alike.empty());
+  const auto place = static_cast<size_t>(std::count_if(mate.begin(), mate.begin() + index, is_alike));
+  return alike[place % alike.size()];
+}
+
+}  // namespace
+
+std::vector<Layout> LayOut(const Config& config) {
+  std::vector<Layout> layouts;
+  if (config.interfaces.empty()) return layouts;
+  const std::vector<IpNetwork>& own = config.service[Index(config.side)];
+  const std::vector<IpNetwork>& mate = config.service[Index(Other(config.side))];
+  HITLESS_ASSERT(config.interfaces.size() == own.size());
+  const auto layout_with = [&](size_t own_index) -> Layout& {
+    const std::string& name = config.interfaces[own_index];
+    const auto found =
+        std::find_if(layouts.begin(), layouts.end(), [&](const Layout& each) { return each.interface == name; });
+    return found != layouts.end() ? *found : layouts.emplace_back(Layout{.interface = name});
+  };
+  for (size_t index = 0; index < own.size(); ++index)
+    layout_with(index).service[Index(config.side)].push_back(own[index]);
+  for (size_t index = 0; index < mate.size(); ++index) {
+    const size_t counterpart = CounterpartOf(config, index);
+    Layout& layout = layout_with(counterpart);
+    layout.service[Index(Other(config.side))].push_back(mate[index]);
+    if (!layout.mate_on_segment && own[counterpart].Contains(mate[index].address)) {
+      layout.mate_on_segment = mate[index].address;
+    }
+  }
+  return layouts;
+}
+
+}  // namespace hitless::host::kernel

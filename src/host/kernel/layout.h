@@ -1,0 +1,18 @@
+#pragma once
+
+#include "host/kernel/config.h"
+
+namespace hitless::host::kernel {
+
+// The service addresses that belong on one of this machine's interfaces.
+struct Layout {
+  std::string interface;
+  std::array<std::vector<IpNetwork>, 2> service;  // by Side
+  std::optional<IpAddress> mate_on_segment;       // one of the mate's that lies in a subnet of ours there
+};
+
+// One for each interface. An address of the mate's belongs where we have its subnet. If we have not, the site is
+// routed, and it belongs with our address that has the same place among those of its family.
+std::vector<Layout> LayOut(const Config& config);
+
+}  // namespace hitless::host::kernel

@@ -43,8 +43,12 @@ class Drill:
         self._players = [*self._peers, *self.subject.applications.values()]
         self._capture = Capture(
             setting,
-            {name: host.port("peers").switch_side for name, host in self.topology.machines.items()},
-            ["--peers", ",".join(host.port("peers").switch_side for host in self.topology.peers)],
+            [
+                (name, port.switch_side)
+                for name, host in self.topology.machines.items()
+                for port in host.signaling_ports
+            ],
+            ["--peers", ",".join(port.switch_side for host in self.topology.peers for port in host.signaling_ports)],
         )
         self._instruments = [self._capture, *self.topology.wires.values()]
         self.injector = Injector(self.subject, self._peers)
@@ -89,7 +93,7 @@ class Drill:
             "load_end_ns": self.load_end_ns,
             "end_ns": self._end_ns,
             "associations": self.setting.workload.peers.associations,
-            "addresses": self.setting.network.service,
+            "addresses": {name: self.setting.network.addresses_of(name) for name in self.setting.network.service},
             "peers": self._peer_descriptions,
             "application": {
                 "placement": self.setting.workload.application.placement,

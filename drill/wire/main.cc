@@ -75,8 +75,7 @@ class Carrier {
   std::jthread thread_;
 };
 
-void Run(const std::string& near, const std::string& far, const Conditions& conditions, std::uint64_t seed,
-         unsigned threads) {
+void Run(const std::vector<std::string>& ends, const Conditions& conditions, std::uint64_t seed, unsigned threads) {
   prctl(PR_SET_TIMERSLACK, 1);
   Withholder withholder;
   std::mutex withholding;  // An association's paths are different flows.
@@ -87,10 +86,11 @@ void Run(const std::string& near, const std::string& far, const Conditions& cond
   };
   std::deque<FramePort> ports;
   std::deque<Carrier> carriers;
-  for (unsigned thread = 0; thread < threads; ++thread) {
-    FramePort& near_port = ports.emplace_back(near);
-    FramePort& far_port = ports.emplace_back(far);
-    const std::uint64_t first_seed = 2 * (seed * threads + thread);
+  const size_t lanes = ends.size() / 2 * threads;
+  for (size_t lane = 0; lane < lanes; ++lane) {
+    FramePort& near_port = ports.emplace_back(ends[lane / threads * 2]);
+    FramePort& far_port = ports.emplace_back(ends[lane / threads * 2 + 1]);
+    const std::uint64_t first_seed = 2 * (seed * lanes + lane);
     carriers.emplace_back(near_port, far_port, conditions, first_seed, not_withheld);
     carriers.emplace_back(far_port, near_port, conditions, first_seed + 1, [](Frame&) { return true; });
   }
@@ -115,14 +115,12 @@ void Run(const std::string& near, const std::string& far, const Conditions& cond
 
 int main(int argc, char** argv) {
   using namespace hitless::drill;
-  std::string near_name;
-  std::string far_name;
+  std::vector<std::string> ends;
   Conditions conditions;
   std::uint64_t seed = 1;
   unsigned threads = 1;
   CLI::App app("Carries frames between two interfaces, as an imperfect network would.");
-  app.add_option("near", near_name)->required();
-  app.add_option("far", far_name)->required();
+  app.add_option("ends", ends, "NEAR and FAR, of each network")->required()->type_size(2);
   app.add_option("--loss-percent", conditions.loss_percent)->check(CLI::Range(0.0, 100.0));
   app.add_option("--duplicate-percent", conditions.duplicate_percent)->check(CLI::Range(0.0, 100.0));
   app.add_option("--delay-ms", conditions.delay_ms);
@@ -131,7 +129,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", threads, "for each direction")->check(CLI::Range(1, 64));
   CLI11_PARSE(app, argc, argv);
   try {
-    Run(near_name, far_name, conditions, seed, threads);
+    Run(ends, conditions, seed, threads);
   } catch (const std::system_error& error) {
     std::cerr << "hitless-wire: " << error.what() << '\n';
     return 2;

@@ -36,6 +36,8 @@ def test_defaults_are_those_that_the_format_shows():
         ("[[fault]]\ndo = 'cut-link'\ntarget = 'primary'", "w.toml:3: fault.target: cut-link takes no target"),
         ("[[fault]]\ndo = 'kill'\none_way = 'to-standby'", "w.toml:3: fault.one_way: only cut-link"),
         ("[[fault]]\ndo = 'cut-peers'\none_way = 'to-standby'", "w.toml:3: fault.one_way: half of cut-peers is"),
+        ("[[fault]]\ndo = 'cut-network'\nnetwork = 'second'", "w.toml:3: fault.network: there is no second"),
+        ("[[fault]]\ndo = 'isolate'\nshare = 0.5", "w.toml:3: fault.share: only cut-peers on a machine"),
         ("seed = 1\nseed = 2", "w.toml: Cannot overwrite a value (at "),
     ],
 )

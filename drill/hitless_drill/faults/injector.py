@@ -106,7 +106,7 @@ class Injector:
 
     def _filter(self):
         rules = [rule for blow in self._in_force for rule in blow.rules]
-        self._subject.prepare_for(rules)
+        self._subject.prepare_for(self._in_force)
         self._topology.switch.filter(rules)
 
     def _reconcile(self):

@@ -92,8 +92,8 @@ def install(setting, hosts):
 def _install(setting, host, index, own):
     peers = setting.workload.peers
     profile, own_addresses = peers.profile_of(index), own[0].peer_addresses
-    service = list(setting.network.service.values())[: 1 if setting.subject == "single" else 2]
-    gateway = ",".join(reversed(service) if setting.via_standby else service)
+    machines = addresses.MACHINES[: 1 if setting.subject == "single" else 2]
+    gateway = ",".join(setting.network.addresses_of(*(reversed(machines) if setting.via_standby else machines)))
     verb = "dial" if peers.initiator == "peer" else "listen"
     table, record = setting.path(f"peers/{index}.table"), f"peers/{index}.record"
     table.write_text("".join(f"{each.index} {each.peer_port} {addresses.SCTP_PORT} {gateway} {verb}\n" for each in own))
@@ -124,6 +124,6 @@ def _in_guest(setting, host, index, own, command):
     cores = sorted(os.sched_getaffinity(0))
     core = cores[(setting.sandbox.outer_pid + index) % len(cores)]  # Two drills at once choose differently.
     own_addresses = ",".join(map(setting.network.with_prefix, own[0].peer_addresses))
-    guest = [_GUEST, host.port("peers").interface, own_addresses]
+    guest = [_GUEST, ",".join(port.interface for port in host.signaling_ports), own_addresses]
     launcher = ["env", "GUEST_MEMORY=1G", f"GUEST_WRITABLE={setting.folder}", "taskset", "-c", core]
     return [*launcher, *guest, *command, "--flush-ms", 20]

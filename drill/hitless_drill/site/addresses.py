@@ -23,19 +23,47 @@ def mate_of(machine):
     return "b" if machine == "a" else "a"
 
 
+class Signaling:
+    """One segment, shared by the peers and the service addresses of the `machines` that are on it."""
+
+    def __init__(self, name, ports, prefix, machines):
+        self.name = name  # As a workload calls it.
+        self.ports = ports  # As its ports, and its bridge, call it.
+        self.prefix = ipaddress.ip_network(prefix)
+        self.service = {machine: str(self.prefix[1 + MACHINES.index(machine)]) for machine in machines}
+
+    def peer(self, index, path=0):
+        return str(self.prefix[(1 + 128 * path) * 256 + index])
+
+    def has(self, address):
+        return ipaddress.ip_address(address) in self.prefix
+
+
 class PeersNetwork:
-    """One segment, shared by the peers and the machines' service addresses."""
+    """The signaling networks: one, or two with no route between them."""
 
     udp_port = 9899  # RFC 6951
 
-    def __init__(self, ipv6):
+    def __init__(self, ipv6, signaling="one"):
         self.ipv6 = ipv6
-        self.prefix = ipaddress.ip_network("fd00:1::/64" if ipv6 else "10.1.0.0/16")
-        self.service = {"a": str(self.prefix[1]), "b": str(self.prefix[2])}
-        self.visitor = str(self.prefix[3])
+        first, second = {"one": (MACHINES, ()), "two": (MACHINES, MACHINES), "one-each": (("a",), ("b",))}[signaling]
+        self.networks = [Signaling("first", "peers", "fd00:1::/64" if ipv6 else "10.1.0.0/16", first)]
+        if second:
+            self.networks.append(Signaling("second", "other", "fd00:6::/64" if ipv6 else "10.6.0.0/16", second))
+        self.service = {machine: self.addresses_of(machine)[0] for machine in MACHINES}  # The first of each.
+        self.visitor = str(self.networks[0].prefix[3])
+
+    def named(self, name):
+        """The network of that name; or all, for no name."""
+        return [network for network in self.networks if name in (None, network.name)]
+
+    def addresses_of(self, *machines):
+        return [network.service[each] for each in machines for network in self.networks if each in network.service]
 
     def peer(self, index, count):
-        return tuple(str(self.prefix[(1 + 128 * path) * 256 + index]) for path in range(count))
+        if len(self.networks) > 1:
+            return tuple(network.peer(index) for network in self.networks)
+        return tuple(self.networks[0].peer(index, path) for path in range(count))
 
     def peer_udp_port(self, peer):
         return self.udp_port
@@ -44,4 +72,4 @@ class PeersNetwork:
         return FIRST_PEER_PORT + association // peers
 
     def with_prefix(self, address):
-        return f"{address}/{self.prefix.prefixlen}"
+        return f"{address}/{self.networks[0].prefix.prefixlen}"

@@ -21,7 +21,7 @@ class Port:
     """A cable from the host's interface to the switch."""
 
     host: str
-    network: str  # peers, link or mgmt
+    network: str  # peers, other (the second signaling network), link or mgmt
     addresses: tuple = ()  # With prefix lengths. These come back at every boot; what a program adds does not.
     number: int = 0
 
@@ -47,6 +47,10 @@ class Host:
 
     def port(self, network):
         return next((port for port in self.ports if port.network == network), None)
+
+    @property
+    def signaling_ports(self):
+        return [port for port in self.ports if port.network in ("peers", "other")]
 
     @property
     def namespace_path(self):

@@ -19,9 +19,9 @@ class Capture(Instrument):
     FILE = "capture.bin"
 
     def __init__(self, setting, machines, vantage):
-        """`machines` has the port, or the address, by which each machine is known from that vantage."""
+        """`machines` pairs each machine with every port, or address, by which it is known from that vantage."""
         command = [setting.tool("hitless-capture"), "--out", setting.path(self.FILE), *vantage]
-        for name, mark in machines.items():
+        for name, mark in machines:
             command += ["--machine", f"{name}={mark}"]
         command += ["--ring-mib", _ring_mebibytes(setting.workload.traffic)]
         if setting.pcap:

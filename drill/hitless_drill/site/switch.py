@@ -103,6 +103,27 @@ def unplugged(*ports, ways=("outbound", "inbound")):
     return [rule for port in ports for way in ways for rule in (deaf if way == "inbound" else mute)(port)]
 
 
+def between(near, far, ways):
+    """Cuts IP between two sets of addresses; `ways` are as `near` sees them. For `far`, None is everybody else."""
+    family = "ip6" if ":" in near[0] else "ip"
+
+    def match(end, addresses):
+        return f"{family} {end} {{ {', '.join(addresses)} }}" if addresses else ""
+
+    ends = {"inbound": ("daddr", "saddr"), "outbound": ("saddr", "daddr")}
+    return [f"{match(ends[way][0], near)} {match(ends[way][1], far)} drop" for way in ways]
+
+
+def cut_off(port, far, ways):
+    """The port loses its way to those addresses, as if it had lost a route. ARP still passes."""
+    family = "ip6" if ":" in far[0] else "ip"
+    matches = {"inbound": ("oifname", "saddr"), "outbound": ("iifname", "daddr")}
+    return [
+        f'{side} "{port.switch_side}" {family} {end} {{ {", ".join(far)} }} drop'
+        for side, end in map(matches.get, ways)
+    ]
+
+
 class _Nftables:
     """The library and not the command, which would take 20 ms."""
 

@@ -1,4 +1,4 @@
-"""Builds the hosts and the three networks that a run needs. docs/drill.md has the picture."""
+"""Builds the hosts and the networks that a run needs. docs/drill.md has the picture."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -43,9 +43,10 @@ class Topology:
     def _machine(self, name):
         network = self._setting.network
         if self._setting.subject == "baseline":
-            return self._on_peers_network(name, network.service.values())
+            return self._on_peers_network(name, network.addresses_of(*addresses.MACHINES))
         ports = [
-            Port(name, "peers"),  # The gateway adds its service address itself.
+            # The gateway adds its service addresses itself.
+            *(Port(name, each.ports) for each in network.networks if name in each.service),
             Port(name, "link", (f"{addresses.LINK[name]}/24",)),
             self._management_port(name),
         ]
@@ -59,7 +60,11 @@ class Topology:
         )
 
     def _on_peers_network(self, name, own):
-        return Host(name, [Port(name, "peers", tuple(map(self._setting.network.with_prefix, own)))])
+        network = self._setting.network
+        ports = [
+            Port(name, each.ports, tuple(map(network.with_prefix, filter(each.has, own)))) for each in network.networks
+        ]
+        return Host(name, ports)
 
     def _management_port(self, name):
         return Port(name, "mgmt", (f"{self._setting.management(name)}/16",))
@@ -81,29 +86,33 @@ class Topology:
         impairments = {
             name: getattr(network, name) for name in ("loss_percent", "duplicate_percent", "delay_ms", "jitter_ms")
         }
-        outside, inside = self._lay("peers", any(impairments.values()) or workload.has("withhold"), impairments)
+        signaling = [each.ports for each in self._setting.network.networks]
+        outside, inside = self._lay(signaling, any(impairments.values()) or workload.has("withhold"), impairments)
         link = dict(
-            zip(addresses.MACHINES, self._lay("link", network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
+            zip(addresses.MACHINES, self._lay(["link"], network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
         )
         self.switch.add_bridge("mgmt")
         for host in self.hosts:
             is_machine = host.name in self.machines
-            bridges = {"peers": inside if is_machine else outside, "link": link.get(host.name), "mgmt": "mgmt"}
+            bridges = {**(inside if is_machine else outside), **link.get(host.name, {}), "mgmt": "mgmt"}
             for port in self._ports_of(host):
-                self.switch.plug(host, port, bridges[port.network], isolated=port.network == "peers" and not is_machine)
+                self.switch.plug(
+                    host, port, bridges[port.network], isolated=port.network in signaling and not is_machine
+                )
         self.switch.build()
         if network.link_loss_percent and self._setting.subject == "pair":
             self.switch.lose([host.port("link") for host in self.machines.values()], network.link_loss_percent)
 
-    def _lay(self, name, impaired, conditions):
-        """Returns the bridge for each side of a network. They are the same one, unless a wire must come between."""
-        self.switch.add_bridge(name)
-        if not impaired:
-            return name, name
-        far = f"{name}2"
-        self.switch.add_bridge(far)
-        self.wires[name] = Wire(self._setting, name, self.switch.add_wire(name, name, far), **conditions)
-        return name, far
+    def _lay(self, names, impaired, conditions):
+        """Returns each network's bridge, for each side. The sides are the same, unless a wire must come between."""
+        near = {name: name for name in names}
+        far = {name: f"{name}2" for name in names} if impaired else near
+        for bridge in sorted({*near.values(), *far.values()}):
+            self.switch.add_bridge(bridge)
+        if impaired:  # One program for all, which withholds a chunk on whichever network it is sent again.
+            ends = [end for name in names for end in self.switch.add_wire(name, name, far[name])]
+            self.wires[names[0]] = Wire(self._setting, names[0], ends, **conditions)
+        return near, far
 
     def _furnish(self, host):
         setting = self._setting
@@ -112,10 +121,12 @@ class Topology:
             host.disk = make_disk(setting, host.name)
         if host.name in self.machines:
             with host.entered():  # The capture must see packets as they would be on a cable.
-                linux.run("ethtool", "-K", host.port("peers").interface, "tx-udp-segmentation", "off")
+                for port in host.signaling_ports:
+                    linux.run("ethtool", "-K", port.interface, "tx-udp-segmentation", "off")
                 if host.port("link") and setting.workload.network.link_loss_percent:  # Frames are lost, not bursts.
                     linux.run("ethtool", "-K", host.port("link").interface, "tso", "off", "tx-udp-segmentation", "off")
             if host.port("link") and setting.workload.network.link_mbit_s:
                 self.switch.cap(host.port("link"), setting.workload.network.link_mbit_s)
         elif host in self.peers and setting.workload.peers.stack == "linux":
-            self.switch.finish_frames(host.port("peers").switch_side)
+            for port in host.signaling_ports:
+                self.switch.finish_frames(port.switch_side)

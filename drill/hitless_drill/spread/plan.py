@@ -65,6 +65,9 @@ class SharedAddresses:
         self._peers = plan.address("peers", pair)
         self._first_udp_port = _FIRST_PEER_UDP_PORT + pair * peer_count
 
+    def addresses_of(self, *machines):
+        return [self.service[machine] for machine in machines]
+
     def peer(self, index, count):
         return (self._peers,)
 

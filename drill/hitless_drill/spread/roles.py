@@ -111,7 +111,7 @@ async def _peers(plan, setting):
     notes.add(scheduled={"inbound": schedule.write_inbound(workload, paths)})
     players, descriptions = peers.install(setting, [Here(f"peer{index}") for index in range(workload.peers.count)])
     notes.add(peers=descriptions)
-    capture = Capture(setting, setting.network.service, ["--at-peers", setting.network.udp_port])
+    capture = Capture(setting, setting.network.service.items(), ["--at-peers", setting.network.udp_port])
     for program in (capture, *players):
         program.start()
     await require(lambda: capture.ready, [capture], "The capture was not ready")

@@ -1,8 +1,8 @@
-"""An unreplicated usrsctp endpoint in the pair's place, with both addresses and prompt SACKs."""
+"""An unreplicated usrsctp endpoint in the pair's place, with both machines' addresses and prompt SACKs."""
 
 from ..faults.blow import Blow
 from ..players import peers
-from ..site import linux
+from ..site import addresses, linux, switch
 from ..waiting import require
 from .subject import Subject
 
@@ -14,14 +14,17 @@ class Baseline(Subject):
         super().__init__(setting, topology, announce)
         workload, record = setting.workload, "baseline.record"
         verb = "listen" if workload.peers.initiator == "peer" else "dial"
+        own = setting.network.addresses_of(*addresses.MACHINES)
         command = [
             setting.tool("hitless-peer"),
-            *peers.stack_options(setting, "usrsctp", setting.network.service.values(), setting.network.udp_port),
+            *peers.stack_options(setting, "usrsctp", own, setting.network.udp_port),
         ]
         command += ["--associations", peers.write_gateway_table(setting, setting.path("baseline.table"), verb)]
         command += ["--schedule", peers.outbound_schedule(setting), "--record", setting.path(record)]
         command += ["--sack-delay-ms", 0, "--parallel"]  # Taking turns would cost it a third of its capacity or more.
         self._endpoint = peers.ReferencePeer("baseline", command, setting.log("baseline"))
+        self._lost = {}  # For each blow, the addresses that it cuts, and from which peers.
+        self._host_routes = set()
         self.servers["a"] = self.applications["a"] = self._endpoint
         self.application_records = [record]
         topology.machines["a"].programs.append(self._endpoint)
@@ -33,17 +36,26 @@ class Baseline(Subject):
 
     def aim(self, fault):
         if fault.target in _ADDRESS_OF and fault.do in ("power-off", "wipe", "isolate", "deaf", "mute", "cut-peers"):
-            return Blow(fault, self.topology.machines["a"], self._cut(_ADDRESS_OF[fault.target], fault.ways))
+            return self._cut(fault, _ADDRESS_OF[fault.target])
         return super().aim(fault)
 
-    def prepare_for(self, rules):
-        """usrsctp lets the kernel choose its source address, so the route must name one that is alive."""
-        network = self.setting.network
-        source = network.service["b" if set(self._cut("a")) & set(rules) else "a"]
-        with self.topology.machines["a"].entered():
-            linux.ip(f"route replace {network.prefix} dev peers0 src {source}" + " metric 1" * network.ipv6)
+    def _cut(self, fault, machine):
+        own = [each.service[machine] for each in self.setting.network.named(fault.network) if machine in each.service]
+        far = self.peers_cut_off(fault) if fault.share else None
+        blow = Blow(fault, self.topology.machines["a"], switch.between(own, far, fault.ways) if own else [])
+        self._lost[blow] = own, far
+        return blow
 
-    def _cut(self, name, ways=("inbound", "outbound")):
-        family = "ip6" if self.setting.network.ipv6 else "ip"
-        ends = {"inbound": "daddr", "outbound": "saddr"}
-        return [f"{family} {ends[way]} {self.setting.network.service[name]} drop" for way in ways]
+    def prepare_for(self, blows):
+        """usrsctp lets the kernel choose its source address, so each route must name one that is alive."""
+        lost = [self._lost[blow] for blow in blows if blow in self._lost]
+        self._host_routes.update(address for _, far in lost for address in far or ())
+        lines = []
+        for network in self.setting.network.networks:
+            for destination in (network.prefix, *filter(network.has, self._host_routes)):
+                dead = [address for own, far in lost if far is None or destination in far for address in own]
+                source = min(network.service.values(), key=lambda address: address in dead)
+                metric = " metric 1" * self.setting.network.ipv6
+                lines.append(f"route replace {destination} dev {network.ports}0 src {source}{metric}")
+        with self.topology.machines["a"].entered():
+            linux.ip(*lines)

@@ -32,7 +32,7 @@ def write(setting, machine, tables):
     }
     if "arbiter" in tables:
         document["link"] = {"fallback": network.link_fallback}
-        document["steering"] = {"adoption": network.adoption or network.shadowing, "shadowing": network.shadowing}
+        document["steering"] = _steering(setting)
     if not setting.sandbox.privileged:
         document |= {"kernel": {"fence": False}, "realtime_priority": 0}
         setting.note("Without root there is no eBPF and no real-time priority, so the gateway ran without both.")
@@ -42,6 +42,14 @@ def write(setting, machine, tables):
     path = setting.path(f"{machine}.toml")
     path.write_text(toml_text(document))
     return path
+
+
+def _steering(setting):
+    network = setting.workload.network
+    if network.signaling == "one-each" and (network.adoption or network.shadowing):
+        setting.note("The machines share no signaling network, so neither could take the other's address.")
+        return {}
+    return {"adoption": network.adoption or network.shadowing, "shadowing": network.shadowing}
 
 
 def associations_of(setting):
@@ -59,8 +67,8 @@ def associations_of(setting):
 
 def node_on(setting, host):
     node = {
-        "service": setting.network.with_prefix(setting.network.service[host.name]),
-        "interface": host.port("peers").interface,
+        "service": list(map(setting.network.with_prefix, setting.network.addresses_of(host.name))),
+        "interface": [port.interface for port in host.signaling_ports],
         "management": setting.management(host.name),
     }
     return node | {"link": addresses.LINK[host.name]} if setting.subject == "pair" else node

@@ -44,6 +44,11 @@ class Subject:
         """Returns the blow, or None if this subject has nothing that the fault could hit."""
         if fault.do in ("switchover", "cut-link", "cut-arbiter"):
             return None
+        if fault.do == "cut-network":
+            machines = self.topology.machines.values()  # The peers do not hear each other anyway.
+            return Blow(
+                fault, rules=switch.unplugged(*(port for host in machines for port in self._ports(host, fault)))
+            )
         if fault.target is None:
             return Blow(fault)
         host, programs = self.locate(fault.target)
@@ -59,16 +64,32 @@ class Subject:
                 blow.freezes = True
             case "isolate" | "deaf" | "mute":
                 blow.rules = switch.unplugged(*host.ports, ways=fault.ways)
+            case "cut-peers" if fault.share:
+                far = self.peers_cut_off(fault)
+                blow.rules = [
+                    rule for port in self._ports(host, fault) for rule in switch.cut_off(port, far, fault.ways)
+                ]
             case "cut-peers":
-                blow.rules = switch.unplugged(host.port("peers"), ways=fault.ways)
+                blow.rules = switch.unplugged(*self._ports(host, fault), ways=fault.ways)
             case "cut-management":
                 if not host.port("mgmt"):
                     return None
                 blow.rules = switch.unplugged(*(port for port in host.ports if port.network == "mgmt"))
         return blow
 
-    def prepare_for(self, rules):
-        """Is told of the switch's rules just before they take effect."""
+    def _ports(self, host, fault):
+        networks = [network.ports for network in self.setting.network.named(fault.network)]
+        return [port for port in host.ports if port.network in networks]
+
+    def peers_cut_off(self, fault):
+        """The addresses of the fault's share of the peers. Those of a smaller share are among those of a larger."""
+        peers = self.setting.workload.peers
+        order = random.Random(self.setting.workload.seed).sample(range(peers.count), peers.count)
+        chosen = order[: max(1, round(fault.share * peers.count))]
+        return [address for index in chosen for address in self.setting.network.peer(index, peers.addresses)]
+
+    def prepare_for(self, blows):
+        """Is told which blows will be in force, just before the switch's rules take effect."""
 
     def locate(self, target):
         """The target's host, and the programs that `kill` ends there."""

@@ -23,6 +23,7 @@ TARGETS = {
     "mute": ALL_TARGETS,
     "cut-link": (),
     "cut-peers": (*MACHINE_ROLES, "application", "peer"),
+    "cut-network": (),
     "cut-management": (*MACHINE_ROLES, "arbiter", "application"),
     "cut-arbiter": (*MACHINE_ROLES, "application"),
     "stop-reading": (),
@@ -79,6 +80,7 @@ class Application:
 
 @dataclass(frozen=True)
 class Network:
+    signaling: str = key("one", one_of("one", "two", "one-each"))
     adoption: bool = key(False, boolean)
     shadowing: bool = key(False, boolean)
     loss_percent: float = key(0.0, number(0, 100))
@@ -99,6 +101,8 @@ class Fault:
     target: str | None = key(None, one_of(*ALL_TARGETS))
     for_s: float | None = key(None, positive)
     one_way: str | None = key(None, one_of(*ONE_WAYS["cut-link"], *ONE_WAYS["cut-peers"]))
+    network: str | None = key(None, one_of("first", "second"))
+    share: float | None = key(None, number(0, 1))
 
     def __post_init__(self):
         targets = TARGETS[self.do]
@@ -111,6 +115,12 @@ class Fault:
             raise BadKey(["one_way"], f"only {' and '.join(ONE_WAYS)} can be one-way")
         if self.one_way is not None and self.one_way not in ONE_WAYS[self.do]:
             raise BadKey(["one_way"], f"half of {self.do} is {' or '.join(ONE_WAYS[self.do])}")
+        if self.network is not None and self.do not in ("cut-peers", "cut-network"):
+            raise BadKey(["network"], "only cut-peers and cut-network name a network")
+        if self.network is None and self.do == "cut-network":
+            object.__setattr__(self, "network", "first")
+        if self.share is not None and (self.do != "cut-peers" or self.target == "peer" or not self.share):
+            raise BadKey(["share"], "only cut-peers on a machine takes a share of the peers, and one above 0")
 
     @property
     def ways(self):
@@ -119,7 +129,8 @@ class Fault:
         return (half,) if half else ("inbound", "outbound")
 
     def __str__(self):
-        return " ".join(word for word in (self.do, self.target, self.one_way) if word)
+        share = self.share and f"{self.share:.0%}"
+        return " ".join(word for word in (self.do, self.target, self.one_way, self.network, share) if word)
 
 
 @dataclass(frozen=True)
@@ -178,6 +189,8 @@ def _check_combinations(workload):
     for index, fault in enumerate(workload.fault):
         if fault.at_s > workload.duration_s:
             raise BadKey(["fault", index, "at_s"], f"is after the load ends, at {workload.duration_s} s")
+        if fault.network == "second" and workload.network.signaling == "one":
+            raise BadKey(["fault", index, "network"], 'there is no second network; set network.signaling = "two"')
         remote = fault.target == "application" and workload.application.placement == "remote"
         if remote and fault.do == "cut-peers":
             raise BadKey(["fault", index, "target"], "a remote application is not on the peers' network")

@@ -159,7 +159,10 @@ Run ReadRun(const fs::path& folder) {
           .hot_association = Optional<uint32_t>(manifest, "hot_association"),
           .generator_cores_busy = Optional<double>(manifest, "generator_cores_busy")};
   if (run.end <= run.load_start) throw std::runtime_error("the run ends before it starts");
-  for (const Json& address : manifest.at("addresses")) run.addresses.push_back(ReadAddress(address));
+  for (const Json& one_or_several : manifest.at("addresses")) {
+    run.addresses.emplace_back();
+    for (const Json& address : one_or_several) run.addresses.back().push_back(ReadAddress(address));
+  }
   for (const Json& machine : manifest.at("machines")) {
     run.machines.push_back({.cpu_s = machine.at("cpu_s"), .peak_rss_mb = machine.at("peak_rss_mb")});
   }

@@ -99,7 +99,7 @@ struct Run {
   Time load_end;
   Time end;
 
-  std::vector<IpAddress> addresses;  // A, then B.
+  std::vector<std::vector<IpAddress>> addresses;  // A's, then B's.
   std::vector<std::string> profiles;
   std::vector<Peer> peers;
   std::vector<uint32_t> peer_of;  // For each association, an index into `peers`.

@@ -20,14 +20,14 @@ bool TakesMachineOut(const Fault& fault) {
          (fault.IsOnMachine() && fault.action != "cut-arbiter" && fault.action != "switchover");
 }
 
-// The latest fault to strike the old primary during its term, or else the latest to cut the link under it.
+// The latest fault to strike the old primary during its term, or else the latest to cut a network under it.
 const Fault* FindCause(const Run& run, const Term& before, const Term& term) {
   const Fault* on_primary = nullptr;
   const Fault* on_link = nullptr;
   for (const Fault& fault : run.faults) {
     if (fault.begin > term.seen || fault.end < term.seen - kSettled) continue;
     if (fault.host == kMachineNames.at(static_cast<size_t>(before.machine))) on_primary = &fault;
-    if (fault.action == "cut-link") on_link = &fault;
+    if (fault.action == "cut-link" || fault.action == "cut-network") on_link = &fault;
   }
   for (const Fault& fault : run.faults) {
     const bool is_switchover = fault.action == "switchover" && fault.begin > before.seen && fault.begin <= term.seen;

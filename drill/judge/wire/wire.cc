@@ -82,7 +82,8 @@ class WireReader {
       if (std::count(addresses.begin(), addresses.end(), address) != 0) host.peer = index;
     }
     for (size_t index = 0; index < run_.addresses.size(); ++index) {
-      if (run_.addresses[index] == address) host.gateway_address = index;
+      const std::vector<IpAddress>& addresses = run_.addresses[index];
+      if (std::count(addresses.begin(), addresses.end(), address) != 0) host.gateway_address = index;
     }
     return host;
   }

@@ -49,6 +49,7 @@ std::string Configuration(const InitOptions& options, std::string_view node) {
     text += fmt::format("link = {}\nmanagement = {}\n", Quoted(options.link[side]), Quoted(options.management[side]));
   }
   text += "\n[arbiter]\n" + ArbiterTable(options);
+  text += "\n[link]\nfallback = true  # The log may use the management network while the link fails it.\n";
   if (options.steering != "plain") text += fmt::format("\n[steering]\n{} = true\n", options.steering);
   text += fmt::format("\n[[application]]\nname = {}\nkey_file = {}\n", Quoted(options.application),
                       Quoted(options.application + ".key"));

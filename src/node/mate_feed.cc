@@ -68,7 +68,8 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released) const 
           .holds_released = follower_.Holds() >= released,
           .delay = follower_.feed().Delay(context_.watch.awake()),
           .backlog = follower_.feed().backlog(),
-          .snapshot_size = follower_.snapshot_size()};
+          .snapshot_size = follower_.snapshot_size(),
+          .network = session() ? std::optional(session_.network) : std::nullopt};
 }
 
 }  // namespace hitless::node

@@ -131,9 +131,9 @@ void Standby::TendSession() {
   if (linked()) session_worked_at_ = watch.awake();
 
   if (session_) {
+    const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =
-        best && best != session_->network &&
-        (!context_.mate.WorksBothWays(session_->network) || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
+        best && best != session_->network && (bad || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
     if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionPatience) return;
     HangUp();
   }

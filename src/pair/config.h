@@ -9,6 +9,8 @@ namespace hitless::pair {
 enum class Network : uint8_t { kLink, kManagement };
 inline constexpr std::array kNetworks = {Network::kLink, Network::kManagement};
 constexpr unsigned Index(Network network) { return static_cast<unsigned>(network); }
+constexpr Network Other(Network network) { return network == Network::kLink ? Network::kManagement : Network::kLink; }
+using hitless::Other;
 
 // Both machines must have the same, but for `side`.
 struct Config {

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/time.h"
+#include "pair/config.h"
 #include "pair/record.h"
 
 namespace hitless::pair {
@@ -42,15 +43,16 @@ struct Stance {
   bool holds_own_address = false;
   bool holds_mate_address = false;
   bool hears_segment = false;
-  uint32_t probe_answers = 0;  // HEARTBEAT ACKs that have reached the standby
-  Duration allowance{};        // so that what the pair has learnt of its network outlives either process
+  uint32_t probe_answers = 0;         // HEARTBEAT ACKs that have reached the standby
+  Duration allowance{};               // so that what the pair has learnt of its network outlives either process
+  std::optional<Network> log_avoids;  // from a primary: see Detour
 
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
     // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
           self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance);
+          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance, self.log_avoids);
   }
 };
 

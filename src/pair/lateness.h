@@ -2,30 +2,35 @@
 
 #include "pair/config.h"
 #include "pair/drag.h"
+#include "pair/progress.h"
+#include "pair/standstill.h"
 
 namespace hitless::pair {
 
-// Whether a standby that is heard holds up output for longer than peers should bear; see journal/late-standby.md.
+// Whether a standby that is heard holds up messages for longer than they should bear; see journal/back-pressure.md.
 //
-// A log that stands still is waited for as a late loop is, which outlasts one timeout of TCP's, though not always its
-// backed-off second. One that moves gets longer, for the backlog afterwards, because the peers hear from us meanwhile.
+// While the log stands still the peers hear nothing, so it is waited for only as a late loop is. While it moves, each
+// commit must still come within the peers' timeouts. Back-pressure sees to that, by making messages wait where they
+// come from, and that may go on for as long as the promise of 3 s allows.
 class Lateness {
  public:
+  // The rest of the 3 s is for the drop, and for working off what has waited.
+  static constexpr Duration kLongestBackPressure = 2400ms;
+
   Lateness(const Config& config, Instant awake) : config_(config), drag_(awake) {}
 
-  // `delay` is of the oldest batch that it has not acknowledged.
-  bool IsTooMuch(Instant awake, Duration delay) {
-    if (std::exchange(oldest_, awake - delay) != awake - delay) moved_at_ = awake;
+  bool IsTooMuch(Instant awake, const FollowerProgress& follower) {
+    const Duration patience = std::max(config_.patience, config_.slow_standby);
     const Duration longest = config_.slow_standby + config_.patience;
-    const bool drags = drag_.Note(awake, delay > config_.slow_standby, 2 * longest);
-    return drags || delay > longest || awake - moved_at_ > std::max(config_.patience, config_.slow_standby);
+    const bool stands_still = standstill_.Note(awake, follower.delay) > patience;
+    const bool drags = drag_.Note(awake, follower.delay > patience, 2 * longest);
+    return stands_still || drags || follower.delay > longest || follower.held_back > kLongestBackPressure;
   }
 
  private:
   const Config& config_;
+  Standstill standstill_;
   Drag drag_;
-  Instant oldest_ = kLongAgo;
-  Instant moved_at_ = kLongAgo;
 };
 
 }  // namespace hitless::pair

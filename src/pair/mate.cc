@@ -50,6 +50,7 @@ void Mate::ForgetProcess() {
 void Mate::Believe(const Heartbeat& heartbeat) {
   const Stance& said = heartbeat.stance;
   hung_up_ = false;
+  distance_.OnEcho(watch_.now() - heartbeat.echo.at);
   allowance_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
   allowance_.RaiseTo(watch_.now(), said.allowance);
   if (said.lease > 0s && said.reading.record) {
@@ -71,6 +72,7 @@ std::optional<ByteView> Mate::PollHeartbeat(Stance stance) {
   stance.allowance = allowance();
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && stance == ours_.stance) return std::nullopt;
   ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, stance};
+  distance_.OnHeartbeatSent();
   if (stance.lease > 0s) {
     // The mate counts from when it sent the echoed heartbeat, which was before that arrived; 1% covers drift.
     lease_granted_until_ = std::max(lease_granted_until_, latest_arrived_at_ + stance.lease + stance.lease / 100);
@@ -98,9 +100,9 @@ Duration Mate::UntilSilent(Network network) const {
 }
 
 std::optional<Network> Mate::LogNetwork() const {
-  if (WorksBothWays(Network::kLink)) return Network::kLink;
-  if (config_.link_fallback && WorksBothWays(Network::kManagement)) return Network::kManagement;
-  return std::nullopt;
+  const bool has_fallback = config_.link_fallback && WorksBothWays(Network::kManagement);
+  if (WorksBothWays(Network::kLink) && !(has_fallback && LogAvoids(Network::kLink))) return Network::kLink;
+  return has_fallback ? std::optional(Network::kManagement) : std::nullopt;
 }
 
 }  // namespace hitless::pair

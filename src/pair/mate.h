@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "pair/allowance.h"
 #include "pair/config.h"
+#include "pair/distance.h"
 #include "pair/heartbeat.h"
 #include "pair/watch.h"
 
@@ -34,6 +35,8 @@ class Mate {
   Duration suspected_after() const;
   // To be added to every limit on how long something may take to cross the network.
   Duration allowance() const { return allowance_.At(watch_.now()); }
+  // How long a lease should be, if we grant one.
+  Duration lease_to_grant() const { return config_.suspect_after + distance_.lease_margin(); }
   bool IsAliveAs(Incarnation incarnation) const { return alive() && stance().member.incarnation == incarnation; }
   // It has been heard under another name, so whatever `incarnation` held in memory is gone.
   bool HasOutlived(Incarnation incarnation) const { return alive() && stance().member.incarnation != incarnation; }
@@ -42,6 +45,8 @@ class Mate {
   bool WorksBothWays(Network network) const { return Hears(network) && stance().hears[Index(network)]; }
   // The network that can carry the log now, the link for choice.
   std::optional<Network> LogNetwork() const;
+  // The primary, whichever of us that is, has found that the log stands still there.
+  bool LogAvoids(Network network) const { return ours_.stance.log_avoids == network || stance().log_avoids == network; }
 
   struct Lease {
     Incarnation grantor;
@@ -70,6 +75,7 @@ class Mate {
   std::array<Instant, 2> heard_at_{kLongAgo, kLongAgo};
   std::array<Instant, 2> repeated_at_{kLongAgo, kLongAgo};
   Allowance allowance_;
+  Distance distance_{config_};
   bool hung_up_ = false;
   Lease lease_held_;
   Instant lease_granted_until_ = kLongAgo;

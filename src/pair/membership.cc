@@ -299,12 +299,13 @@ Stance Membership::stance() const {
           .role = role_,
           .reading = context_.arbiter.reading(),
           .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},
-          .lease = GrantsLease() ? context_.config.suspect_after : 0s,
+          .lease = GrantsLease() ? context_.mate.lease_to_grant() : 0s,
           .arbiter_lost = context_.arbiter.lost(),
           .arbiter_strayed = context_.arbiter.stray().has_value(),
           .promise = promise_,
           .stuck = primary_ && primary_->stuck(),
-          .speaks = fence() > context_.watch.now()};
+          .speaks = fence() > context_.watch.now(),
+          .log_avoids = primary_ ? primary_->log_avoids() : std::nullopt};
 }
 
 Instant Membership::deadline() const {

@@ -37,6 +37,7 @@ void PrimaryRules::Step(const Progress& progress) {
   if (promised()) promised_on_ = record().sequence;
   linked_ = progress.linked;
   if (context_.mate.LogNetwork()) link_worked_at_ = context_.watch.awake();
+  detour_.Step(progress.follower, gating_.has_value());
   if (!gating_) WatchCandidate(progress.follower);
   if (gating_) WatchGatingMate(progress.follower);
   WatchJournal(progress.journal);
@@ -88,7 +89,7 @@ void PrimaryRules::GiveUpOn(Incarnation candidate) {
 
 // Trouble makes Desired() leave the mate out. Gating ends only once the mate is sure never to promote.
 void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follower) {
-  too_late_ = lateness_.IsTooMuch(context_.watch.awake(), follower ? follower->delay : 0s);
+  too_late_ = lateness_.IsTooMuch(context_.watch.awake(), follower.value_or(FollowerProgress{}));
   const Trouble trouble = FindTrouble(follower);
   if (record().standby && !admitted_) {
     admitted_ = true;

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "pair/context.h"
+#include "pair/detour.h"
 #include "pair/drag.h"
 #include "pair/lateness.h"
 #include "pair/progress.h"
@@ -30,6 +31,7 @@ class PrimaryRules {
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return dismissed_ == follower; }
   bool accepts_follower() const { return !gating_ && context_.watch.awake() >= closed_until_; }
+  std::optional<Network> log_avoids() const { return detour_.avoided(); }
 
   // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
@@ -76,6 +78,7 @@ class PrimaryRules {
   bool linked_ = false;
   Instant link_worked_at_ = context_.watch.awake();
   Lateness lateness_{context_.config, context_.watch.awake()};
+  Detour detour_{context_};
   bool too_late_ = false;
   Trouble trouble_ = Trouble::kNone;
   Trouble last_trouble_ = Trouble::kNone;

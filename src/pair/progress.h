@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/time.h"
+#include "pair/config.h"
 #include "pair/record.h"
 
 // What the pair's rules need to know about the data, and nothing more.
@@ -15,7 +16,10 @@ struct FollowerProgress {
   bool holds_released = false;  // every fact that any output has revealed
   Duration delay{};             // of its oldest unacknowledged batch
   size_t backlog = 0;
-  size_t snapshot_size = 0;  // of one that began now, roughly
+  size_t snapshot_size = 0;        // of one that began now, roughly
+  std::optional<Network> network;  // of its connection, while it has one
+  Duration round_trip{};           // of that network
+  Duration held_back{};            // how long, at most, a message has waited for room in the log
 };
 
 struct JournalProgress {

@@ -74,7 +74,8 @@ def test_reload_adds_a_listener_and_an_application_and_keeps_live_associations(s
 
 def test_reload_changes_nothing_if_part_of_it_needs_a_restart(site):
     original = site.a.config.read_text()
-    site.a.append('[link]\nfallback = true\n[[listener]]\nport = 3868\napplication = "echo"')
+    site.a.config.write_text(original.replace("fallback = true", "fallback = false"))
+    site.a.append('[[listener]]\nport = 3868\napplication = "echo"')
     assert "link" in site.a.ask("reload", expect=1)["error"]
     site.a.append("nonsense = 1")
     assert "nonsense" in site.a.ask("reload", expect=2)["error"]

@@ -125,9 +125,58 @@ TEST_F(Pair, StandbyThatFallsEverFurtherBehindIsDroppedWellBeforeACarriersPeerAb
 }
 
 TEST_F(Pair, StandbyThatIsSteadilySomewhatSlowIsDroppedWithinASecond) {
-  b_->lag.delay = 160ms;
+  b_->lag.delay = 260ms;
   Run(1s);
   EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, StandbyWhoseLogAdvancesIsKeptForAsLongAsMessagesCanWait) {
+  b_->lag = {.delay = 160ms, .held_back = 2s};
+  Run(10s);
+  ASSERT_TRUE(AWaitsForB());
+  for (; AWaitsForB() && b_->lag.held_back < 5s; Run(1ms)) b_->lag.held_back += 1ms;
+  EXPECT_LT(b_->lag.held_back, 2500ms);
+}
+
+class PairWithFallback : public Pair {
+ protected:
+  PairWithFallback() { a_->config.link_fallback = b_->config.link_fallback = true; }
+  // Returns how long the log stood still before B was told to use `network`.
+  Duration StallUntilMovedTo(Network network) {
+    for (; b_->mate.LogNetwork() != network && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 1ms;
+    return std::exchange(b_->lag, {.network = network}).delay;
+  }
+};
+
+TEST_F(PairWithFallback, LogThatStandsStillMovesToTheOtherNetworkLongBeforeTheStandbyIsDropped) {
+  EXPECT_LT(StallUntilMovedTo(Network::kManagement), 60ms);
+  Run(100ms);
+  EXPECT_LT(StallUntilMovedTo(Network::kLink), 60ms);
+  EXPECT_TRUE(AWaitsForB());
+}
+
+TEST_F(PairWithFallback, LinkThatFailsTheLogAgainIsAvoidedForLonger) {
+  std::vector<Duration> detours;
+  while (detours.size() < 3) {
+    StallUntilMovedTo(Network::kManagement);
+    const Instant began = world_.now;
+    while (b_->mate.LogNetwork() != Network::kLink) Run(1ms);
+    detours.push_back(std::chrono::round<std::chrono::seconds>(world_.now - began));
+    b_->lag = {};
+  }
+  EXPECT_EQ(detours, std::vector<Duration>({1s, 2s, 4s}));
+}
+
+TEST_F(PairWithFallback, LogThatStandsStillOnBothNetworksCostsTheStandbyNoLater) {
+  for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 1ms;
+  EXPECT_LT(b_->lag.delay, 260ms);
+}
+
+TEST_F(PairWithFallback, LateLoopOfTheStandbyIsNotBlamedOnTheLink) {
+  b_->vouched_for = true;
+  b_->running = false;
+  for (; b_->lag.delay < 200ms; Run(1ms)) b_->lag.delay += 1ms;
+  EXPECT_FALSE(a_->mate.LogAvoids(Network::kLink));
 }
 
 }  // namespace

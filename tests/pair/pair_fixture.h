@@ -51,7 +51,7 @@ struct Machine {
   bool reaches_arbiter = true;
   bool disk_full = false;
   Duration disk_delay{};
-  FollowerProgress lag;  // only its delay, backlog and snapshot size
+  FollowerProgress lag;  // only its delays, backlog, snapshot size and network
   bool proven_stale = false;
   MailboxProgress mailbox;
   int requests = 0;
@@ -98,6 +98,8 @@ class Pair : public testing::Test {
                            other.lag.delay,
                            other.lag.backlog,
                            other.lag.snapshot_size};
+      progress.follower->network = other.lag.network.value_or(Network::kLink);
+      progress.follower->held_back = other.lag.held_back;
     }
     progress.proven_stale = self.proven_stale;
     progress.mailboxes = {self.mailbox};

@@ -96,7 +96,8 @@ void Faults::RollBack() {
 
 void Faults::HoldUpLog() {
   Announce("log held up");
-  const Duration length = dice_.Between(150ms, 240ms);
+  // With nowhere to move to, a log that stands still for longer must cost the standby.
+  const Duration length = dice_.Between(150ms, site_.plan.config.pair.link_fallback ? 350ms : 240ms);
   const uint64_t drops = run_.times("event: unprotected");
   site_.fabric.weather(Wire::kLink).streams_wait_until = run_.now() + length;
   run_.Until(run_.now() + length + dice_.Between(-100ms, 100ms));

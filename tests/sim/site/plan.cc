@@ -20,7 +20,7 @@ pair::Config DrawPair(Dice& dice, Class kind) {
   pair.arbiter_poll = dice.OneOf({300ms, 1000ms});
   pair.afresh_after = dice.OneOf({1500ms, 3000ms});
   pair.single = kind == Class::kMultiple && dice.Percent(5);
-  pair.link_fallback = dice.Percent(30);
+  pair.link_fallback = dice.Percent(60);
   pair.shadowing = !pair.single && dice.Percent(15);
   pair.adoption = !pair.single && (pair.shadowing || dice.Percent(25));
   pair.journal_always = dice.Percent(pair.single ? 80 : 25);

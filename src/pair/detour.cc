@@ -1,0 +1,61 @@
+#include "pair/detour.h"
+
+#include <fmt/core.h>
+
+namespace hitless::pair {
+namespace {
+
+constexpr int kShareOfPatience = 5;  // The rest is for dialling, and for what the log then lacks.
+constexpr int kRoundTripsToMendLosses = 3;
+constexpr Duration kStandstillWhileCatchingUp = 1s;  // Nothing waits, and a snapshot's batches are long.
+constexpr Duration kShortestDetour = 1s;
+constexpr Duration kLongestDetour = 60s;
+
+}  // namespace
+
+void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) {
+  const Config& config = context_.config;
+  const Duration still = StandsStillFor(follower);
+  const Duration since_move = context_.watch.AwakeSince(began_at_);
+  const std::optional<Network> in_use = follower && follower->network ? follower->network : context_.mate.LogNetwork();
+  const Duration bearable = gating && follower
+                                ? config.patience / kShareOfPatience + kRoundTripsToMendLosses * follower->round_trip
+                                : kStandstillWhileCatchingUp;
+  if (state_ == State::kMoving) {
+    const bool flows = follower && follower->delay < since_move;
+    if (!flows && since_move < config.patience) return;
+    state_ = State::kMoved;
+    excused_at_ = context_.watch.awake();
+  } else if (still > std::max(bearable, config.suspect_after) && config.link_fallback && in_use &&
+             context_.mate.WorksBothWays(Other(*in_use))) {
+    Avoid(*in_use);
+  } else if (since_move > length_) {
+    state_ = State::kDirect;
+  }
+}
+
+// It is the network's fault only while the mate's loop runs, and means to follow us.
+Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower) {
+  const Instant awake = context_.watch.awake();
+  const Role role = context_.mate.stance().role;
+  const bool follows = role == Role::kCatchingUp || role == Role::kStandby;
+  const bool runs = context_.mate.silence() <= context_.config.suspect_after;
+  const bool connected = follower && follower->network;
+  const Duration still = follower ? standstill_.Note(awake, follower->delay) : 0s;
+  if (!follows || !runs) excused_at_ = awake;
+  if (connected) excused_at_ = std::max(excused_at_, awake - still);
+  return awake - excused_at_;
+}
+
+void Detour::Avoid(Network network) {
+  const bool again = context_.watch.AwakeSince(began_at_) < length_ + kLongestDetour;
+  length_ = again ? std::min(2 * length_, kLongestDetour) : kShortestDetour;
+  began_at_ = context_.watch.awake();
+  stuck_on_ = network;
+  state_ = State::kMoving;
+  context_.log.Write(Severity::kWarning, "log_moved",
+                     fmt::format("The log stands still on the {}, though heartbeats pass. Moving it.",
+                                 network == Network::kLink ? "link" : "management network"));
+}
+
+}  // namespace hitless::pair

@@ -12,7 +12,7 @@ static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLES
               kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_RECOVERED, Recovered> && kIs<HITLESS_ACCEPTED, Accepted> &&
               kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused>);
-static_assert(static_cast<int>(CloseReason::kGatewayFailed) == HITLESS_GATEWAY_FAILED);
+static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
 

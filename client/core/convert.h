@@ -31,8 +31,9 @@ inline Up ToUp(const sctp::AssociationInfo& info) {
 
 // A reason from a later version is still a failure.
 inline CloseReason ToReason(sctp::CloseReason reason) {
-  static_assert(static_cast<int>(sctp::CloseReason::kGatewayFailed) == static_cast<int>(CloseReason::kGatewayFailed));
-  return std::min(static_cast<CloseReason>(reason), CloseReason::kGatewayFailed);
+  static_assert(static_cast<int>(sctp::CloseReason::kOperatorAborted) ==
+                static_cast<int>(CloseReason::kOperatorAborted));
+  return reason <= sctp::CloseReason::kOperatorAborted ? static_cast<CloseReason>(reason) : CloseReason::kGatewayFailed;
 }
 
 inline SendOutcome ToOutcome(sctp::SendOutcome outcome) {

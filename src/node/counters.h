@@ -40,6 +40,8 @@ struct Counters {
   uint64_t packets_relayed = 0;
   uint64_t packets_replayed = 0;
   uint64_t packets_shed = 0;
+  uint64_t packets_deferred = 0;
+  uint64_t packets_over_share = 0;
   uint64_t packets_rejected = 0;
   uint64_t heartbeats_answered = 0;
   uint64_t malformed_from_mate = 0;
@@ -58,6 +60,8 @@ struct Counters {
     visit("packets_relayed", "Peers' packets relayed to the primary", self.packets_relayed);
     visit("packets_replayed", "Peers' packets kept as standby and processed at takeover", self.packets_replayed);
     visit("packets_shed", "Peers' packets dropped because the link or a queue was full", self.packets_shed);
+    visit("packets_deferred", "Packets that waited because their sender had had its share", self.packets_deferred);
+    visit("packets_over_share", "Packets dropped because too many were waiting so", self.packets_over_share);
     visit("standby_packets_rejected", "Packets dropped as standby for their checksum or form", self.packets_rejected);
     visit("standby_heartbeats_answered", "Peers' heartbeats answered as standby", self.heartbeats_answered);
     visit("malformed_from_mate", "Heartbeats and link messages that made no sense", self.malformed_from_mate);

@@ -42,6 +42,11 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   }
 }
 
+void Node::OnProtocolUnreachable(Instant now, const sctp::Datagram& quoted) {
+  context_.watch.Advance(now);
+  if (primary_) primary_->engine().OnProtocolUnreachable(now, quoted);
+}
+
 void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
   const bool understood = context_.mate.OnHeartbeat(network, heartbeat);
@@ -190,9 +195,24 @@ std::optional<std::string> Node::Switchover(Instant now) {
 }
 
 void Node::Reconfigure(Instant now, sctp::Config config) {
+  config.clock_origin = context_.config.sctp.clock_origin;
   context_.config.sctp = std::move(config);
   if (primary_) primary_->engine().Reconfigure(now);
 }
+
+std::variant<Node::Receipt, std::string> Node::Give(Instant now, sctp::Directive directive,
+                                                    const sctp::Selector& whom) {
+  context_.watch.Advance(now);
+  if (!primary_) return "this node is not the primary";
+  if (auto refusal = primary_->engine().Give(now, directive, whom)) return *std::move(refusal);
+  return Receipt{primary_->epoch(), primary_->latest()};
+}
+
+bool Node::IsSafe(const Receipt& receipt) const {
+  return primary_ && primary_->epoch() == receipt.epoch && primary_->Committed() >= receipt.index;
+}
+
+const sctp::Store& Node::store() const { return replica_->associations; }
 
 Journal* Node::journal() const {
   if (primary_) return primary_->journal();

@@ -31,6 +31,8 @@ class Node final : private mailbox::Outbox {
   void OnSegmentUnreadable();
 
   void OnPackets(Instant now, std::span<const sctp::Datagram> datagrams);
+  // ICMP has quoted a packet of ours, and says that its destination does not speak SCTP.
+  void OnProtocolUnreachable(Instant now, const sctp::Datagram& quoted);
   void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);
   void OnSegmentAnswered(Instant now);
   void OnArbiterReply(Instant now, const pair::ArbiterReply& reply);
@@ -58,6 +60,19 @@ class Node final : private mailbox::Outbox {
   std::optional<std::string> Switchover(Instant now);
   // Listeners and dials may change; live associations are not touched.
   void Reconfigure(Instant now, sctp::Config config);
+
+  // What Unix time it was when the node's clock read zero.
+  void SetClockOrigin(Duration origin) { context_.config.sctp.clock_origin = origin; }
+
+  // An operator's directive, or why not. It will survive the failure of this machine once IsSafe says so.
+  struct Receipt {
+    Epoch epoch;
+    replication::LogIndex index;
+  };
+  std::variant<Receipt, std::string> Give(Instant now, sctp::Directive directive, const sctp::Selector& whom);
+  bool IsSafe(const Receipt& receipt) const;
+  // This node's copy of the associations, the peers' accounts and the directives.
+  const sctp::Store& store() const;
 
   Role role() const { return role_; }
   Status status() const;

@@ -29,6 +29,9 @@ Status Node::status() const {
       .kept_bytes = kept_.bytes(),
       .replication_lag_bytes = primary_ ? primary_->lag_bytes() : 0,
       .applications = server_.Describe(),
+      .offenders = primary_   ? primary_->offenders()
+                   : standby_ ? standby_->offenders()
+                              : std::vector<Offender>{},
   };
 }
 

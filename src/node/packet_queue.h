@@ -46,6 +46,7 @@ class PacketQueue {
 
   const Entry& front() const { return entries_.front(); }
   bool empty() const { return entries_.empty(); }
+  size_t bytes() const { return bytes_; }
   size_t size() const { return entries_.size(); }
 
  private:

@@ -33,6 +33,9 @@ constexpr size_t kGateLimit = 32 * kMiB;
 
 // Few, so that after a takeover the first commits do not wait for the whole replay.
 constexpr int kQueuedPacketsPerTurn = 256;
+constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
+// A peer that causes more than its share is slowed long before everybody's input has to wait.
+constexpr size_t kCongestedLag = 512 * kKiB;
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
@@ -43,7 +46,8 @@ sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, bool f
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .report_forgotten_for = from_journal ? kForgottenPeersShowWithin : 0s,
-          .expects_leftovers = reason == kAfresh};
+          .expects_leftovers = reason == kAfresh,
+          .from_journal = from_journal};
 }
 
 }  // namespace
@@ -92,16 +96,18 @@ void Primary::OnPacket(const sctp::Datagram& datagram) { Receive(datagram, sctp:
 
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
-  if (queued_.empty() && wants_input()) return Process(datagram, arrival);
+  if (queued_.empty() && wants_input()) return shares_.Offer(context_.watch.now(), datagram, arrival);
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
 }
 
-void Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+Duration Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  const Duration work_before = engine_->work();
   const sctp::Store& store = log_.replica().associations;
   const size_t held = store.held_bytes();
   const sctp::Evidence evidence = engine_->OnPacket(context_.watch.now(), datagram, arrival);
   if (arrival == sctp::Arrival::kDirect) Hear(evidence, datagram.route);
   assembled_this_turn_ += held - std::min(held, store.held_bytes());
+  return engine_->work() - work_before;
 }
 
 void Primary::Hear(sctp::Evidence evidence, const sctp::Route& route) {
@@ -171,12 +177,15 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
 Instant Primary::ProcessQueued() {
   ReceiveRelayed();
   took_queued_ = false;
+  while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
+  const uint64_t& processed = context_.counters.sctp.packets_received;
+  const uint64_t enough = processed + kQueuedPacketsPerTurn;
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
-    if (count == kQueuedPacketsPerTurn) return context_.watch.now();
+    if (processed >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
     if (count % sctp::kLookAhead == 0) engine_->Expect(queued_.Upcoming());
     const PacketQueue::Entry& entry = queued_.front();
     took_queued_ = true;
-    Process({entry.route, entry.packet}, entry.arrival);
+    shares_.Offer(context_.watch.now(), {entry.route, entry.packet}, entry.arrival);
   }
   return kNever;
 }
@@ -227,7 +236,8 @@ Instant Primary::EndTurn() {
 
   const bool more = (released && gate_.CanRelease(Committed())) || (mate_ && mate_->follower().wants_turn()) ||
                     (journal_ && journal_->follower().wants_turn()) || (!queued_.empty() && wants_input());
-  return more ? context_.watch.now() : kNever;
+  const Instant deferred_due = shares_.EndTurn(context_.watch.now(), IsCongested());
+  return more ? context_.watch.now() : wants_input() ? deferred_due : kNever;
 }
 
 void Primary::PassBarrier() {
@@ -328,6 +338,12 @@ bool Primary::IsBackedUp() const {
   const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
   const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
   return std::max(for_mate, for_journal) >= kBacklogLimit || gate_.bytes() >= kGateLimit;
+}
+
+bool Primary::IsCongested() const {
+  const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
+  const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
+  return context_.overload.backlogged || std::max(for_mate, for_journal) >= kCongestedLag;
 }
 
 bool Primary::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }

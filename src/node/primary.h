@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/server.h"
+#include "node/fair_queue.h"
 #include "node/journal.h"
 #include "node/mate_feed.h"
 #include "node/settlement.h"
@@ -48,6 +49,10 @@ class Primary final : private sctp::PacketSink {
   bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
+  std::vector<Offender> offenders() const { return shares_.offenders(); }
+  Epoch epoch() const { return term_.epoch; }
+  replication::LogIndex latest() const { return log_.latest(); }
+  replication::LogIndex Committed() const;
   sctp::Engine& engine() { return *engine_; }
   Journal* journal() { return journal_ ? &*journal_ : nullptr; }
 
@@ -56,7 +61,10 @@ class Primary final : private sctp::PacketSink {
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
-  void Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // Returns the work that it took.
+  Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // What the loop makes is queueing up on its way to the peers or to a follower.
+  bool IsCongested() const;
   void Hear(sctp::Evidence evidence, const sctp::Route& route);
   // Too much waits to be committed or released. It lasts until a follower has caught up.
   bool IsBackedUp() const;
@@ -69,7 +77,6 @@ class Primary final : private sctp::PacketSink {
   void PassBarrier();
   void MatchFollowersToRules();
   void StartJournal(uint64_t id, replication::Position after);
-  replication::LogIndex Committed() const;
   // Returns whether any output left.
   bool Release();
   void Transmit(sctp::Datagram datagram);
@@ -89,7 +96,9 @@ class Primary final : private sctp::PacketSink {
   replication::Barrier barrier_;
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
-  PacketQueue queued_;
+  PacketQueue queued_;  // while nobody's packets can be taken
+  FairQueue shares_{log_.replica().associations, context_.counters, context_.environment,
+                    std::bind_front(&Primary::Process, this)};
   Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them
   size_t relayed_count_ = 0;
   bool took_queued_ = false;  // in the last turn

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "sctp/standby.h"
+#include "sctp/work.h"
 #include "wire/packet.h"
 
 namespace hitless::node {
@@ -13,6 +14,8 @@ using pair::Network;
 constexpr Duration kTailMargin = 40ms;
 constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
 
+// So that one stranger takes no more than about 25 Mbit/s of the link.
+constexpr Duration kRelayedByte = 30ns;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionPatience = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
@@ -26,7 +29,12 @@ Standby::Standby(Context& context, Replica& replica, std::optional<Session> sess
       session_(session),
       session_worked_at_(context.watch.awake()),
       link_failed_at_(context.watch.awake()),
-      empty_(context.membership.role() == pair::Role::kCatchingUp) {}
+      empty_(context.membership.role() == pair::Role::kCatchingUp),
+      strangers_(replica.associations, context.counters, context.environment,
+                 [this](const sctp::Datagram& datagram, sctp::Arrival) {
+                   Take(datagram);
+                   return sctp::work::kPacket + sctp::work::kPacketSent + kRelayedByte * datagram.packet.size();
+                 }) {}
 
 void Standby::OnPacket(const sctp::Datagram& datagram) {
   const std::optional<sctp::Evidence> evidence = sctp::Examine(replica_.associations, term_.epoch, datagram);
@@ -35,6 +43,11 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
     return;
   }
   probe_answers_ += evidence == sctp::Evidence::kAnswer;
+  evidence == sctp::Evidence::kNone ? strangers_.Offer(context_.watch.now(), datagram, sctp::Arrival::kDirect)
+                                    : Take(datagram);
+}
+
+void Standby::Take(const sctp::Datagram& datagram) {
   Keep(datagram);
   if (context_.config.pair.shadowing || !linked()) return;  // With shadowing, the primary has heard it too.
 
@@ -112,6 +125,9 @@ bool Standby::Apply(const link::Facts& batch) {
 }
 
 void Standby::EndTurn() {
+  while (strangers_.ServeOne(context_.watch.now())) {
+  }
+  strangers_.EndTurn(context_.watch.now(), /*congested=*/true);  // Heartbeats make turns often enough.
   if (acknowledged_ != applied_ && session_ && context_.link.IsOpen(session_->connection) && !handed_over_) {
     context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_});
     acknowledged_ = applied_;

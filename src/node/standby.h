@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/context.h"
+#include "node/fair_queue.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
 
@@ -25,6 +26,7 @@ class Standby {
   bool linked() const;
   bool fed() const { return applied_ != replication::Position{}; }
   uint32_t probe_answers() const { return probe_answers_; }
+  std::vector<Offender> offenders() const { return strangers_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
@@ -36,6 +38,7 @@ class Standby {
 
  private:
   bool Apply(const link::Facts& batch);
+  void Take(const sctp::Datagram& datagram);
   void Keep(const sctp::Datagram& datagram);
   void TendSession();
   void HangUp();
@@ -56,6 +59,7 @@ class Standby {
   replication::Position acknowledged_;
 
   PacketQueue tail_;
+  FairQueue strangers_;  // A peer's packets all go on: only the primary can tell what they cost.
   uint32_t probe_answers_ = 0;
   Bytes answer_;
 };

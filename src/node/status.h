@@ -13,6 +13,14 @@ using Role = pair::Role;
 
 enum class JournalState { kOff, kFilling, kComplete, kFailed };
 
+// A sender that causes more than its share of work.
+struct Offender {
+  std::string name;  // or address
+  bool stranger = false;
+
+  friend auto operator<=>(const Offender&, const Offender&) = default;
+};
+
 struct Status {
   Role role = Role::kJoining;
   pair::Incarnation incarnation;
@@ -34,6 +42,7 @@ struct Status {
   size_t kept_bytes = 0;  // in earlier copies of the state, until a catch-up has replaced them
   size_t replication_lag_bytes = 0;
   std::vector<mailbox::ApplicationStatus> applications;
+  std::vector<Offender> offenders;
 };
 
 }  // namespace hitless::node

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -59,6 +60,22 @@ struct Dial {
   PeerGroup group;
 };
 
+// What one peer may take. Where none is given, it may take as much as it leaves free, which is half at the most.
+struct PeerLimits {
+  std::optional<size_t> max_associations;
+  std::optional<size_t> receive_memory;
+
+  friend bool operator==(const PeerLimits&, const PeerLimits&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.max_associations, self.receive_memory); }
+};
+
+// A switch, as the operator knows it. Any address that none of these has is a peer of its own.
+struct NamedPeer {
+  std::string name;
+  std::vector<IpNetwork> addresses;
+  PeerLimits limits;
+};
+
 struct Config {
   Side side = Side::kA;
   // The service addresses by Side. A single gateway has none for kB.
@@ -69,6 +86,9 @@ struct Config {
   size_t max_associations = 200'000;
   size_t receive_memory = 8192 * kMiB;  // over all associations
   size_t send_memory = 8192 * kMiB;
+  std::vector<NamedPeer> peers;
+  PeerLimits peer_limits;   // of those without a name
+  Duration clock_origin{};  // the Unix time at which the node's clock read zero; only to tell the operator
 };
 
 }  // namespace hitless::sctp

@@ -8,6 +8,7 @@
 #include "sctp/multihoming/addresses.h"
 #include "sctp/multihoming/invitation_sweep.h"
 #include "sctp/packets/dispatcher.h"
+#include "sctp/peers/peer_sweep.h"
 
 namespace hitless::sctp {
 
@@ -24,6 +25,7 @@ struct Engine::Parts {
   Dispatcher dispatcher{context, roster, initiator};
   TakeoverSweep sweep{context, roster, initiator};
   InvitationSweep invitation_sweep{context, roster};
+  PeerSweep peer_sweep{context, roster};
   AssociationId last_probed;
 };
 
@@ -58,6 +60,11 @@ Evidence Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival
   return std::exchange(parts_->context.evidence, Evidence::kNone);
 }
 
+void Engine::OnProtocolUnreachable(Instant now, const Datagram& quoted) {
+  parts_->context.now = now;
+  parts_->dispatcher.OnProtocolUnreachable(quoted);
+}
+
 void Engine::Send(AssociationId id, sctp::Send send) {
   const Tcb* const tcb = parts_->FindIfUp(id);
   HITLESS_ASSERT(tcb != nullptr);
@@ -87,7 +94,7 @@ void Engine::OnWindowOpened(AssociationId id) {
 Instant Engine::Flush(Instant now, Duration behind) {
   parts_->context.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
-  const Instant sweeps = std::min(parts_->sweep.Step(), parts_->invitation_sweep.Step());
+  const Instant sweeps = std::min({parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step()});
   const Instant associations = parts_->roster.Flush(behind);
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
@@ -97,7 +104,16 @@ Instant Engine::Flush(Instant now, Duration behind) {
 void Engine::Reconfigure(Instant now) {
   parts_->context.now = now;
   parts_->dialer.OnReconfigured();
+  parts_->peer_sweep.Begin();
 }
+
+std::optional<std::string> Engine::Give(Instant now, Directive directive, const Selector& whom) {
+  parts_->context.now = now;
+  if (directive == Directive::kUnblock) parts_->dialer.OnReconfigured();
+  return parts_->peer_sweep.Give(directive, whom);
+}
+
+Duration Engine::work() const { return parts_->context.work; }
 
 bool Engine::condemned() const { return parts_->context.condemned; }
 
@@ -138,13 +154,15 @@ std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limi
     described.push_back(
         {.id = tcb->id,
          .state = tcb->state,
+         .peer = tcb->peer,
+         .opened_at = tcb->opened_at,
          .application = tcb->application,
          .group = tcb->group.name,
          .transport = tcb->identity.transport,
          .local_port = tcb->identity.local_port,
          .peer_port = tcb->identity.peer_port,
          .paths = association ? association->paths().Describe() : Paths(parts_->context, *tcb).Describe(),
-         .unread_bytes = tcb->unread,
+         .unread_bytes = tcb->unread.bytes,
          .held_bytes = tcb->held.bytes(),
          .queued_bytes = tcb->outbound.bytes(),
          .offers_set_primary = steering.offered,

@@ -29,6 +29,8 @@ class Engine {
   void Expect(std::span<const AssociationId> ids) const;
 
   Evidence OnPacket(Instant now, const Datagram& datagram, Arrival arrival);
+  // ICMP says that the packet of ours that it quotes, perhaps in part, met a host without SCTP.
+  void OnProtocolUnreachable(Instant now, const Datagram& quoted);
 
   // The caller has checked with Store::SendingOf that the association is open and has that stream, and that the
   // message is of 1 byte to kMaxMessageSize.
@@ -45,6 +47,10 @@ class Engine {
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.
   void Reconfigure(Instant now);
+  // Carries out an operator's directive, or returns why not.
+  std::optional<std::string> Give(Instant now, Directive directive, const Selector& whom);
+  // All that it has done so far, by the prices in work.h.
+  Duration work() const;
 
   // Sends heartbeats to a few different peers from that side's address, to learn whether the answers get through.
   void ProbePeers(Instant now, Side from);

@@ -12,6 +12,7 @@ struct Startup {
   Duration report_forgotten_for{};
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
+  bool from_journal = false;
 };
 
 }  // namespace hitless::sctp

@@ -26,6 +26,8 @@ struct PathStatus {
 struct AssociationStatus {
   AssociationId id;
   State state = State::kEstablished;
+  Affiliation peer;
+  Duration opened_at{};  // in Unix time
   std::string application;
   std::string group;
   Transport transport = Transport::kUdp;

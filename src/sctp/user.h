@@ -60,7 +60,8 @@ enum class CloseReason : uint8_t {
   kPeerUnreachable,
   kProtocolViolation,
   kApplicationAborted,
-  kGatewayFailed,  // more failed than the pair can hide
+  kGatewayFailed,    // more failed than the pair can hide
+  kOperatorAborted,  // blocked or reset
 };
 
 // What an association's notices cannot account for.

@@ -51,6 +51,7 @@ enum class ParameterType : uint16_t {
 
 enum class CauseCode : uint16_t {
   kInvalidStream = 1,
+  kMissingParameter = 2,
   kStaleCookie = 3,
   kOutOfResource = 4,
   kUnresolvableAddress = 5,

@@ -176,6 +176,16 @@ void SmallPair::FromPeer(Side side, uint32_t tag, sim::Chunk chunk) {
   hosts_[Index(side)]->node->OnPackets(now_, {&datagram, 1});
 }
 
+void SmallPair::FromStranger(Side side, ByteView packet) {
+  const sctp::Datagram datagram{{AddressOf(side), *IpAddress::Parse("10.0.9.9"), 9899}, packet};
+  hosts_[Index(side)]->node->OnPackets(now_, {&datagram, 1});
+}
+
+std::variant<node::Node::Receipt, std::string> SmallPair::Give(Side side, sctp::Directive directive,
+                                                               const sctp::Selector& whom) {
+  return hosts_[Index(side)]->node->Give(now_, directive, whom);
+}
+
 void SmallPair::SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequence, uint8_t flags) {
   FromPeer(side, tag,
            {sim::ChunkType::kData, flags, sim::Writer{}.U32(tsn).U16(0).U16(sequence).U32(3).U32(tsn).bytes});

@@ -95,5 +95,32 @@ TEST(Primary, NeverAdmitsAMateOfAVersionWithoutProbation) {
   EXPECT_GT(pair.node(Side::kA).counters().malformed_from_mate, 0);
 }
 
+TEST(Primary, DirectiveIsSafeOnlyOnceTheStandbyHasIt) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  pair.connection_backlog = 16 * kMiB;
+  const auto receipt = std::get<Node::Receipt>(pair.Give(Side::kA, sctp::Directive::kBlock, {.name = "east"}));
+  pair.RunFor(10ms);
+  EXPECT_FALSE(pair.node(Side::kA).IsSafe(receipt));
+  pair.connection_backlog = 0;
+  pair.RunFor(30ms);
+  EXPECT_TRUE(pair.node(Side::kA).IsSafe(receipt));
+  EXPECT_EQ(pair.node(Side::kB).store().directives().blocks.size(), 1u);
+}
+
+TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const Counters& counters = pair.node(Side::kB).counters();
+  pair.FromStranger(Side::kB, AsBytes("0123456789ab\x05 is no SCTP packet"));
+  EXPECT_EQ(counters.packets_rejected, 1);
+  EXPECT_EQ(counters.packets_relayed, 0);
+  for (int turn = 0; turn < 100; ++turn, pair.RunFor(10ms)) {
+    for (int i = 0; i < 1000; ++i) pair.FromPeer(Side::kB, 7, fuzz::DataChunk(1, fuzz::kWholeMessage, 1));
+  }
+  EXPECT_LT(counters.packets_relayed, 30'000);
+  EXPECT_EQ(pair.node(Side::kB).status().offenders.size(), 1u);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -43,8 +43,67 @@ TEST_P(Dialing, UnansweredCookieEchoIsRepeatedFromEachSideInTurn) {
   EXPECT_EQ(sources[2], sources[0]);
 }
 
+TEST_P(Dialing, PeerGetsNoSackUnaskedIfItCanHaveNoEarlierAssociation) {
+  StartDialing();
+  for (int dials = 0; dials < 2; ++dials) {
+    peer.Take();
+    peer.Send(peer.Init(kInitAck));
+    peer.Send(peer.Plain(kCookieAck));
+    gateway.Advance(2s);
+    EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+    peer.Send(peer.Plain(kAbort));
+    gateway.Advance(1100ms);
+  }
+}
+
+TEST_P(Dialing, InvalidInitAckIsAborted) {
+  const auto answer_to = [&](ScriptedPeer& broken) {
+    gateway.Advance(1100ms);
+    broken.gateway_port = 3000;
+    broken.Take();
+    broken.Send(broken.Init(kInitAck));
+    EXPECT_EQ(gateway.store().table().size(), 0u);
+    const Lines lines = broken.Take();
+    const bool reflected = broken.Last(kAbort).tag_reflected();
+    EXPECT_EQ(wire::CommonHeader::Read(broken.taken[0].bytes).tag, reflected ? broken.gateway_tag : broken.tag);
+    return std::pair(lines, reflected);
+  };
+  MaybeHandOver();
+  StartDialing();
+  ScriptedPeer without_tag(gateway), without_streams(gateway);
+  without_tag.tag = {};
+  without_streams.streams = 0;
+  peer.extra_parameters = [](wire::Writer& writer) {
+    writer.PutParameter(wire::ParameterType::kHostName, AsBytes("a"));
+  };
+  EXPECT_EQ(answer_to(without_tag), std::pair(Lines{"ABORT cause 7"}, true));
+  EXPECT_EQ(answer_to(without_streams), std::pair(Lines{"ABORT cause 7"}, true));
+  EXPECT_EQ(answer_to(peer), std::pair(Lines{"ABORT cause 5"}, false));
+}
+
+TEST_P(Dialing, ProtocolUnreachableEndsTheAttemptOnlyIfItQuotesOurInit) {
+  StartDialing();
+  peer.Take();
+  const SentPacket init = peer.taken[0];
+  MaybeHandOver(0s);
+  Bytes forged = init.bytes;
+  forged[16] ^= 1;
+  for (const ByteView quoted : {ByteView(forged), ByteView(init.bytes).first(8)}) {
+    gateway.engine().OnProtocolUnreachable(gateway.now(), {init.route, quoted});
+  }
+  EXPECT_EQ(gateway.store().table().size(), 1u);
+  gateway.engine().OnProtocolUnreachable(gateway.now(), {init.route, init.bytes});
+  EXPECT_EQ(gateway.store().table().size(), 0u);
+}
+
 TEST_P(Dialing, PeerThatWeMayHaveRestartedGetsASackUnasked) {
   StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kCookieAck));
+  gateway.engine().Abort(inbox().ups.back().id);  // The ABORT may be lost.
+  MaybeHandOver(0s);
+  gateway.Advance(1100ms);
   peer.Take();
   peer.Send(peer.Init(kInitAck));
   peer.Send(peer.Plain(kCookieAck));

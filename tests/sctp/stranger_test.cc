@@ -1,3 +1,4 @@
+#include "sctp/association/recent_shutdowns.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {
@@ -78,6 +79,46 @@ TEST_P(Strangers, FloodIsCountedButLoggedOnce) {
   for (int i = 0; i < 1000; ++i) gateway.Receive(peer.route, AsBytes("this is not an SCTP packet"));
   EXPECT_EQ(gateway.counters.bad_checksums, 1000u);
   EXPECT_EQ(gateway.events, Lines{"bad_checksum"});
+}
+
+TEST_P(Strangers, CookieEchoBundledWithAbortOpensNothing) {
+  peer.SendWithTag({}, peer.Init());
+  peer.Take();
+  MaybeHandOver();
+  peer.Send(peer.CookieEcho() + peer.Plain(kAbort));
+  EXPECT_EQ(peer.Take(), Lines{});
+  EXPECT_TRUE(inbox().ups.empty());
+}
+
+TEST_P(Strangers, StrayPacketGoesUnansweredOnlyJustAfterAGracefulClose) {
+  Connect();
+  gateway.Advance(10s);
+  peer.Send(peer.Shutdown(0));
+  peer.Send(peer.Plain(kShutdownComplete));
+  MaybeHandOver(0s);
+  peer.Take();
+  gateway.Advance(RecentShutdowns::kLately - 1ms);
+  peer.Send(peer.Data(1, "late"));
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(1ms);
+  peer.Send(peer.Data(1, "stray"));
+  EXPECT_EQ(peer.Take(), Lines{"ABORT"});
+}
+
+TEST_P(Strangers, ProtocolUnreachableEndsAnAssociationOnlyIfItQuotesThePeersTag) {
+  Connect();
+  MaybeHandOver();
+  Send(1);
+  peer.Take();
+  const SentPacket data = peer.LastPacketWith(kData);
+  Bytes forged = data.bytes;
+  forged[4] ^= 1;
+  gateway.engine().OnProtocolUnreachable(gateway.now(), {data.route, forged});
+  EXPECT_TRUE(inbox().downs.empty());
+  gateway.engine().OnProtocolUnreachable(gateway.now(), {data.route, ByteView(data.bytes).first(8)});
+  gateway.Flush();
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerAborted));
+  EXPECT_EQ(peer.Take(), Lines{});
 }
 
 }  // namespace

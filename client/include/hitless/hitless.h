@@ -47,6 +47,7 @@ typedef enum {
   HITLESS_PROTOCOL_VIOLATION = 4,
   HITLESS_APPLICATION_ABORTED = 5,
   HITLESS_GATEWAY_FAILED = 6,
+  HITLESS_OPERATOR_ABORTED = 7,
 } hitless_close_reason;
 
 /* hitless_options.flags */

@@ -104,7 +104,8 @@ enum class CloseReason {
   kPeerUnreachable,
   kProtocolViolation,
   kApplicationAborted,
-  kGatewayFailed,  // more failed than the pair can hide
+  kGatewayFailed,    // more failed than the pair can hide
+  kOperatorAborted,  // by `hitless block` or `hitless reset`
 };
 
 // An association has ended. Sends that were already on their way to the gateway may fail after this.

@@ -15,6 +15,7 @@ class CloseReason(enum.Enum):
     PROTOCOL_VIOLATION = 4
     APPLICATION_ABORTED = 5
     GATEWAY_FAILED = 6
+    OPERATOR_ABORTED = 7
 
 
 @dataclass

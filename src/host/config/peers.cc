@@ -6,6 +6,9 @@
 namespace hitless::host {
 namespace {
 
+constexpr int64_t kMostAssociations = 10'000'000;
+constexpr int64_t kMostMemory = int64_t{1} << 44;
+
 using Groups = std::map<std::string, sctp::PeerGroup, std::less<>>;
 
 void ReadGroup(Section& section, sctp::PeerGroup& group) {
@@ -26,6 +29,58 @@ void ReadGroup(Section& section, sctp::PeerGroup& group) {
     section.Reject("rto_initial_ms", fmt::format("is {}, but must lie from rto_min_ms ({}) to rto_max_ms ({})",
                                                  Milliseconds(group.rto_initial), Milliseconds(group.rto_min),
                                                  Milliseconds(group.rto_max)));
+  }
+}
+
+void ReadPeerLimits(Section& section, std::string_view associations_key, std::string_view memory_key,
+                    sctp::PeerLimits& limits) {
+  if (size_t most; section.Read(associations_key, most, 1, kMostAssociations)) limits.max_associations = most;
+  if (size_t most; section.Read(memory_key, most, 64 * kKiB, kMostMemory)) limits.receive_memory = most;
+}
+
+void ReadLimits(Section& section, sctp::Config& config) {
+  section.Read("max_associations", config.max_associations, 1, kMostAssociations);
+  section.Read("receive_memory", config.receive_memory, kMiB, kMostMemory);
+  section.Read("send_memory", config.send_memory, kMiB, kMostMemory);
+  ReadPeerLimits(section, "peer_max_associations", "peer_receive_memory", config.peer_limits);
+}
+
+void ReadNamedPeer(Section& section, std::string_view name, sctp::Config& config) {
+  sctp::NamedPeer peer{.name = std::string(name), .limits = config.peer_limits};
+  section.Require("addresses", R"(["192.0.2.100", "198.51.100.0/28"])");
+  if (section.Read("addresses", peer.addresses) && peer.addresses.empty()) {
+    section.Reject("addresses", "must list at least one address or network");
+  }
+  ReadPeerLimits(section, "max_associations", "receive_memory", peer.limits);
+  for (const sctp::NamedPeer& other : config.peers) {
+    for (const IpNetwork& ours : peer.addresses) {
+      const auto overlaps = [&](const IpNetwork& theirs) {
+        return ours.Contains(theirs.address) || theirs.Contains(ours.address);
+      };
+      if (std::none_of(other.addresses.begin(), other.addresses.end(), overlaps)) continue;
+      section.Reject("addresses",
+                     fmt::format("has {}, which overlaps those of [peer.{}]", ours.ToString(), other.name));
+    }
+  }
+  config.peers.push_back(std::move(peer));
+}
+
+// Networks, and the names of peers, which stand for theirs.
+void ReadAllowed(Section& section, const std::vector<sctp::NamedPeer>& peers, std::vector<IpNetwork>& allowed) {
+  std::vector<std::string> words;
+  section.Read("allow", words);
+  for (const std::string& word : words) {
+    const auto named = std::find_if(peers.begin(), peers.end(), [&](const auto& peer) { return peer.name == word; });
+    if (const std::optional<IpNetwork> network = IpNetwork::Parse(word)) {
+      allowed.push_back(*network);
+    } else if (named != peers.end()) {
+      allowed.insert(allowed.end(), named->addresses.begin(), named->addresses.end());
+    } else {
+      section.Reject(
+          "allow",
+          fmt::format(R"(has "{}", which must be a network such as "192.0.2.0/24", or the name of a [peer.NAME])",
+                      word));
+    }
   }
 }
 
@@ -56,7 +111,7 @@ void ReadListeners(Section& file, const Groups& groups, Config& config) {
   file.Each("listener", [&](Section& section) {
     sctp::Listener& listener = config.node.sctp.listeners.emplace_back();
     ReadService(section, config, groups, listener);
-    section.Read("allow", listener.allow);
+    ReadAllowed(section, config.node.sctp.peers, listener.allow);
     if (open_to_all.contains({listener.port, listener.transport})) {
       section.Reject("port", "belongs to an earlier listener that allows every peer; give that one an `allow` list");
     }
@@ -101,14 +156,11 @@ void ReadPeers(Section& file, Config& config) {
     group.name = name;
     ReadGroup(section, group);
   });
+  file.Table("limits", [&](Section& section) { ReadLimits(section, config.node.sctp); });
+  file.EachNamed("peer",
+                 [&](std::string_view name, Section& section) { ReadNamedPeer(section, name, config.node.sctp); });
   ReadListeners(file, groups, config);
   ReadDials(file, groups, config);
-  file.Table("limits", [&](Section& section) {
-    constexpr int64_t kMaxMemory = int64_t{1} << 44;
-    section.Read("max_associations", config.node.sctp.max_associations, 1, 10'000'000);
-    section.Read("receive_memory", config.node.sctp.receive_memory, kMiB, kMaxMemory);
-    section.Read("send_memory", config.node.sctp.send_memory, kMiB, kMaxMemory);
-  });
 }
 
 }  // namespace hitless::host

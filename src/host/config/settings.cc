@@ -7,8 +7,8 @@
 namespace hitless::host {
 namespace {
 
-constexpr std::array<std::string_view, 5> kReloadable = {"application", "application_tls", "listener", "dial",
-                                                         "limits"};
+constexpr std::array<std::string_view, 6> kReloadable = {"peer",     "application", "application_tls",
+                                                         "listener", "dial",        "limits"};
 constexpr std::array<std::string_view, 3> kCredentials = {"key_file", "spare_key_file", "arbiter login"};
 constexpr std::array<std::string_view, 5> kOwn = {"process", "kernel", "journal", "application_tls", "arbiter login"};
 
@@ -27,6 +27,7 @@ class Digest {
   void Add(const Machine& machine) { (*this)(machine.name, machine.service, machine.link, machine.management); }
   void Add(const ApplicationConfig& application) { (*this)(application.name, application.key.value_or(Key{})); }
   void Add(const sctp::Listener& each) { (*this)(each.port, each.transport, each.application, each.allow, each.group); }
+  void Add(const sctp::NamedPeer& each) { (*this)(each.name, each.addresses, each.limits); }
   void Add(const sctp::Dial& each) {
     (*this)(each.addresses, each.port, each.local_port, each.udp_port, each.transport, each.application,
             each.redial_after, each.group);
@@ -77,7 +78,8 @@ Settings SettingsOf(const Config& config) {
       {"application_tls", DigestOf(config.application_tls)},
       {"listener", DigestOf(sctp.listeners)},
       {"dial", DigestOf(sctp.dials)},
-      {"limits", DigestOf(sctp.max_associations, sctp.receive_memory, sctp.send_memory)},
+      {"limits", DigestOf(sctp.max_associations, sctp.receive_memory, sctp.send_memory, sctp.peer_limits)},
+      {"peer", DigestOf(sctp.peers)},
   };
 }
 

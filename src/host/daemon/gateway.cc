@@ -92,6 +92,7 @@ Instant Gateway::RunNode(Instant now) {
   node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad,
                      .backlogged = backlogged,
                      .behind = std::max(packets_behind, connections_.Behind(Party::kApplication, now))});
+  node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }

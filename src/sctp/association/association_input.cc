@@ -39,6 +39,7 @@ bool Association::MayRead(ChunkType type, Reading& reading) {
 }
 
 Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
+  context_.work += work::kChunk;
   if (!MayRead(chunk.type(), reading)) return std::nullopt;
   const bool reflected = chunk.tag_reflected();  // Then our own tag is wrong (RFC 9260, 8.5.1).
   switch (chunk.type()) {
@@ -104,11 +105,12 @@ void Association::HearTestimony(wire::Tsn tsn) {
 }
 
 Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
-  // Each can cost a walk over all that is outstanding, and no honest packet holds many.
-  constexpr uint8_t kMaxSacksPerPacket = 4;
+  constexpr uint8_t kMaxSacksPerPacket = 4;  // No honest packet holds many.
   const auto sack = wire::Sack::Parse(chunk);
   if (!sack || ++reading.sacks > kMaxSacksPerPacket) return DropMalformed(reading);
-  return reading.incoming.replayed() ? sender_.OnCumulativeAck(sack->cumulative) : sender_.OnSack(*sack);
+  // Gap blocks can cost a walk over all that is outstanding, and a later SACK supersedes them.
+  const bool superseded = reading.rest.without_front().Find(ChunkType::kSack).has_value();
+  return reading.incoming.replayed() || superseded ? sender_.OnCumulativeAck(sack->cumulative) : sender_.OnSack(*sack);
 }
 
 Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
@@ -136,12 +138,14 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
 }
 
 void Association::OnHeartbeatAck(const wire::Chunk& chunk) {
+  context_.work += work::kSignature;
   const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk);
   if (sent_at && probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
 }
 
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {
   // One AUTH covers the rest of the packet. To verify more would let a packet buy many passes over itself.
+  context_.work += work::kSignature;
   const AuthVerdict verdict = reading.authenticated ? AuthVerdict::kForged : Verify(tcb_.authentication, reading.rest);
   reading.authenticated = verdict == AuthVerdict::kGenuine;
   if (reading.authenticated) return;

@@ -11,7 +11,9 @@ void Context::Complain(std::string_view event, std::string_view what, const Rout
   if (last == last_complaints.end()) last = last_complaints.emplace(last, event, kLongAgo);
   if (now - last->second < kQuietTime) return;
   last->second = now;
-  log.Write(Severity::kWarning, event, fmt::format("{} sent {}.", route.remote.ToString(), what));
+  const NamedPeer* const named = FindNamedPeer(config, route.remote);
+  log.Write(Severity::kWarning, event,
+            fmt::format("{}{} sent {}.", route.remote.ToString(), named ? " (" + named->name + ")" : "", what));
 }
 
 void Context::Condemn(const Tcb& witness, std::string_view testimony) {
@@ -22,8 +24,8 @@ void Context::Condemn(const Tcb& witness, std::string_view testimony) {
 }
 
 std::string NameOf(const Tcb& tcb) {
-  return fmt::format("association {} ({} port {})", tcb.id.value, tcb.addresses.list.front().ip.ToString(),
-                     tcb.identity.peer_port);
+  return fmt::format("association {} ({}{} port {})", tcb.id.value, tcb.peer.name.empty() ? "" : tcb.peer.name + ", ",
+                     tcb.addresses.list.front().ip.ToString(), tcb.identity.peer_port);
 }
 
 }  // namespace hitless::sctp

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "base/event_log.h"
+#include "sctp/association/recent_shutdowns.h"
 #include "sctp/counters.h"
 #include "sctp/evidence.h"
 #include "sctp/packet_sink.h"
 #include "sctp/startup.h"
 #include "sctp/state/store.h"
+#include "sctp/work.h"
 #include "wire/packet.h"
 
 namespace hitless::sctp {
@@ -40,6 +42,8 @@ struct Context {
   size_t narrow_windows = 0;           // receive windows last advertised as less than half open
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   bool condemned = false;
+  RecentShutdowns shutdowns{started};
+  Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read
 
   void Witness(Evidence shown) { evidence = std::max(evidence, shown); }
@@ -47,6 +51,7 @@ struct Context {
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false) {
     ++counters.packets_sent;
+    work += work::kPacketSent;
     sink.Send({route, sealed_packet, may_wait});
   }
 
@@ -56,6 +61,7 @@ struct Context {
   }
   void ReplyAfterBarrier(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
     ++counters.packets_sent;
+    work += work::kPacketSent;
     sink.SendAfterBarrier({incoming.route, BuildReply(incoming, tag, write_chunks)});
   }
   ByteView BuildReply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
@@ -74,7 +80,7 @@ struct Context {
   void Condemn(const Tcb& witness, std::string_view testimony);
 };
 
-// Such as "association 7 (192.0.2.1 port 2905)".
+// Such as "association 7 (192.0.2.1 port 2905)", with the peer's name before the address if it has one.
 std::string NameOf(const Tcb& tcb);
 
 }  // namespace hitless::sctp

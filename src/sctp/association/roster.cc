@@ -26,6 +26,8 @@ const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   image.control.state = State::kEstablished;
   image.control.cookie_stamp = cookie_stamp;
   image.control.peer_cookie = {};
+  image.control.opened_at = context_.config.clock_origin + context_.now.time_since_epoch();
+  context_.work += work::kOpeningOrClosing;
   context_.recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *context_.store.table().Find(id);
   Enqueue(Add(tcb));
@@ -88,6 +90,8 @@ void Roster::Close(const Tcb& tcb, const Ending& ending) {
         .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
   }
   Report(tcb, ending);
+  context_.work += work::kOpeningOrClosing;
+  if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
   RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt);
   on_closed_(id);

@@ -1,5 +1,6 @@
 #include "sctp/handshake/acceptor.h"
 #include "sctp/multihoming/addresses.h"
+#include "sctp/peers/admission.h"
 
 namespace hitless::sctp {
 
@@ -16,6 +17,9 @@ const Tcb* Acceptor::OnCookieEcho(const Incoming& incoming) {
   }
 
   const Tcb* tcb = context_.store.table().FindByKey(identity.key());
+  if (!tcb && incoming.chunks.Find(ChunkType::kAbort)) {  // RFC 9260, 8.4: rule 2 comes before rule 4.
+    return RefuseCookie(incoming, "a cookie together with an ABORT");
+  }
   if (!tcb || !tcb->is_up()) {
     tcb = Redeem(incoming, *cookie);
   } else if (tcb->identity.peer_tag != cookie->offer.tag || tcb->identity.transport != identity.transport) {
@@ -33,7 +37,11 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   }
   const Tcb* const existing = FindExisting(identity, cookie.offer);
   const auto owner = FindOwner(identity, cookie.offer, existing);
-  if (!owner || (!existing && !HasRoom())) return RefuseCookie(incoming, "a cookie that we can no longer honour");
+  if (!owner || (!existing && !HasRoom()) ||
+      Admit(context_, cookie.offer.addresses, identity.peer_port, identity.local_port, existing) !=
+          Admission::kGranted) {
+    return RefuseCookie(incoming, "a cookie that we can no longer honour");
+  }
   if (!IsFresh(incoming, cookie, owner->group)) return nullptr;
   if (existing && !MayReplace(incoming, cookie, *existing)) return nullptr;
 

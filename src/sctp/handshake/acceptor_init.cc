@@ -2,6 +2,7 @@
 
 #include "sctp/handshake/acceptor.h"
 #include "sctp/multihoming/addresses.h"
+#include "sctp/peers/admission.h"
 
 namespace hitless::sctp {
 
@@ -57,6 +58,16 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
   }
   if (!existing && !HasRoom()) {
     return Refuse(incoming, offer.tag, "an INIT when the gateway was full", Objection{CauseCode::kOutOfResource});
+  }
+  switch (Admit(context_, offer.addresses, incoming.header.source_port, incoming.header.destination_port, existing)) {
+    case Admission::kBlocked:
+      return Refuse(incoming, offer.tag, "an INIT while it is blocked",
+                    Objection{CauseCode::kUserInitiatedAbort, AsBytes("blocked by the operator")});
+    case Admission::kPeerIsFull:
+      return Refuse(incoming, offer.tag, "an INIT beyond its limit of associations",
+                    Objection{CauseCode::kOutOfResource});
+    case Admission::kGranted:
+      break;
   }
   if (existing && existing->state != State::kCookieWait) {
     if (existing->is_up() && incoming.replayed() && offer.tag == existing->identity.peer_tag) return nullptr;

@@ -1,4 +1,5 @@
 #include "sctp/handshake/dialer.h"
+#include "sctp/peers/admission.h"
 
 namespace hitless::sctp {
 namespace {
@@ -47,7 +48,8 @@ void Dialer::Visit(size_t index) {
       return;
     }
   }
-  if (table.size() < context_.config.max_associations) {
+  if (table.size() < context_.config.max_associations &&
+      Admit(context_, dial.addresses, dial.port, dial.local_port) == Admission::kGranted) {
     open_.emplace(initiator_.Open(dial), index);
   } else {
     redials_.emplace(context_.now + dial.redial_after + kRound, index);

@@ -46,6 +46,7 @@ Initiator::Initiator(Context& context, Roster& roster) : context_(context), rost
 AssociationId Initiator::Open(const Dial& dial) {
   Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
+  image.control.peer = Affiliation::Of(context_.config, dial.addresses.front());
   PeerAddresses& addresses = image.control.addresses;
   for (const IpAddress& ip : dial.addresses) {
     if (addresses.IndexOf(ip) || addresses.list.size() == kMaxPeerAddresses) continue;
@@ -119,8 +120,14 @@ bool Initiator::OnCookieAck(const Tcb& echoed) {
     return false;
   }
   // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
-  roster_.Attend(tcb).Resume(Association::kRepeatsIfBusy);
+  if (MayHaveRestartedPeer(tcb)) roster_.Attend(tcb).Resume(Association::kRepeatsIfBusy);
   return true;
+}
+
+// Otherwise RFC 9260, 6.2 allows no SACK unasked. A journal may have forgotten an association altogether.
+bool Initiator::MayHaveRestartedPeer(const Tcb& tcb) const {
+  return tcb.probation.inbound || context_.startup.from_journal ||
+         context_.store.tombstones().WasAbandoned(tcb.identity);
 }
 
 void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
@@ -128,21 +135,38 @@ void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
   if (!init || !incoming.chunks.has_just_one()) {
     return context_.NoteMalformed("a malformed INIT ACK", incoming.route);
   }
-  // The peer has no state yet, so there is nothing to abort (RFC 9260, 3.3.3).
   const auto read = Offer::Read(*init, incoming.route.remote, context_.config);
+  if (const auto* const objection = std::get_if<Objection>(&read)) return Reject(tcb, incoming, *init, *objection);
   const auto* const offer = std::get_if<Offer>(&read);
-  if (!offer || offer->state_cookie.empty() || offer->state_cookie.size() > kMaxKeptValue) {
-    return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the INIT ACK is invalid"});
+  if (offer->state_cookie.empty()) {
+    constexpr uint8_t kOneStateCookie[] = {0, 0, 0, 1, 0, static_cast<uint8_t>(wire::ParameterType::kStateCookie)};
+    return Reject(tcb, incoming, *init, {CauseCode::kMissingParameter, kOneStateCookie});
   }
+  if (offer->state_cookie.size() > kMaxKeptValue) return Reject(tcb, incoming, *init, {CauseCode::kOutOfResource});
   Image image = tcb.ToImage();
   Accept(image, context_, *offer, incoming.route.remote_udp_port, incoming.route.local);
-  if (!context_.store.table().IsFree(tcb.id, tcb.identity, image.control.addresses)) {
+  const auto is_anothers = [&](const IpAddress& address) {
+    const Tcb* const owner = context_.store.table().FindByEndpoint(PeerEndpoint::Of(tcb.identity, address));
+    return owner && owner != &tcb;
+  };
+  if (absl::c_any_of(offer->addresses, is_anothers)) {
     return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the peer names another association's address"});
   }
   image.control.state = State::kCookieEchoed;
   image.control.peer_cookie.assign(offer->state_cookie.begin(), offer->state_cookie.end());
   context_.recorder.Record(Opened{std::move(image)});
   Begin(tcb, offer->unrecognized);
+}
+
+// RFC 9260, 3.3.3 and 5.1.2 B. If the fixed fields are invalid we take no tag from them, and hand our own back.
+void Initiator::Reject(const Tcb& tcb, const Incoming& incoming, const wire::Init& init_ack,
+                       const Objection& objection) {
+  const bool reflects = objection.code == CauseCode::kInvalidParameter;
+  context_.Reply(incoming, reflects ? incoming.header.tag : init_ack.initiate_tag, [&](wire::Writer& writer) {
+    writer.NestChunk(ChunkType::kAbort, reflects ? wire::kTagReflected : 0,
+                     [&] { writer.PutCause(objection.code, objection.information); });
+  });
+  roster_.Close(tcb, {CloseReason::kProtocolViolation, "the INIT ACK is invalid"});
 }
 
 void Initiator::Flush() {

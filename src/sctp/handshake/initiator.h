@@ -31,6 +31,8 @@ class Initiator {
 
   bool OnCookieAck(const Tcb& tcb);
   void OnInitAck(const Tcb& tcb, const Incoming& incoming);
+  void Reject(const Tcb& tcb, const Incoming& incoming, const wire::Init& init_ack, const Objection& objection);
+  bool MayHaveRestartedPeer(const Tcb& tcb) const;
   void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
 

@@ -65,6 +65,7 @@ Image Propose(const Proposal& proposal, const std::string& application, const Pe
 void Accept(Image& image, const Context& context, const Offer& offer, uint16_t udp_port, const IpAddress& ours) {
   Control& control = image.control;
   control.identity.peer_tag = offer.tag;
+  if (control.addresses.list.empty()) control.peer = Affiliation::Of(context.config, offer.addresses.front());
   control.peer_window = offer.window;
   control.peer_asconf.serial = {offer.initial_tsn.value - 1};
   control.authentication = AgreeOnAuthentication(offer, context.store.secret(), control.identity.local_tag);

@@ -74,6 +74,7 @@ std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   if (!tcb_.addresses.list[*index].confirmed) {
     PeerAddresses addresses = tcb_.addresses;
     addresses.list[*index].confirmed = true;
+    if (!context_.store.table().IsFree(tcb_.id, tcb_.identity, addresses)) return std::nullopt;  // Another was first.
     context_.recorder.Record(AddressesChanged{tcb_.id, addresses});
   }
   Path& path = paths_[*index];

@@ -20,10 +20,21 @@ bool ShowsAddressInUse(const wire::Chunks& chunks) {
          chunks.Find(ChunkType::kCookieAck);
 }
 
+constexpr size_t kQuotedHeaderSize = 8;  // All that ICMP must quote (RFC 792): the ports and the tag.
+
+bool QuotesInit(ByteView packet, VerificationTag initiate_tag) {
+  constexpr size_t kInitiateTagAt = wire::CommonHeader::kSize + wire::kTlvHeaderSize;
+  return packet.size() >= kInitiateTagAt + sizeof initiate_tag &&
+         wire::CommonHeader::Read(packet).tag == VerificationTag{} &&
+         ChunkType{packet[wire::CommonHeader::kSize]} == ChunkType::kInit &&
+         wire::Load32(packet, kInitiateTagAt) == initiate_tag.value;
+}
+
 }  // namespace
 
 void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   ++context_.counters.packets_received;
+  context_.work += work::kPacket + work::kByte * datagram.packet.size();
   if (!wire::HasValidChecksum(datagram.packet)) {
     ++context_.counters.bad_checksums;
     return context_.Complain("bad_checksum", "a packet with a wrong checksum", datagram.route);
@@ -35,6 +46,7 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   }
   Incoming incoming{datagram.route, packet->header, packet->chunks, arrival};
   const ChunkType first = incoming.chunks.front().type();
+  if (first == ChunkType::kInit || first == ChunkType::kCookieEcho) context_.work += work::kSignature;
   if (first == ChunkType::kInit) {
     const Tcb* const closing = acceptor_.OnInit(incoming);
     if (closing && !incoming.replayed()) early_inits_.Keep(closing->id, datagram, context_.now);
@@ -42,6 +54,19 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   }
   Dispatch(incoming);
   if (first == ChunkType::kShutdownComplete) RetryEarlyInits();
+}
+
+// RFC 9260, 10: ICMP5, ICMP6 and ICMP8. Anybody can send ICMP, so what it quotes must bear the tag.
+void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
+  const ByteView packet = quoted.packet;
+  if (packet.size() < kQuotedHeaderSize) return;
+  const wire::CommonHeader header = wire::CommonHeader::Read(packet);
+  const Tcb* const tcb = context_.store.table().FindByEndpoint(
+      {quoted.route.remote, header.destination_port, header.source_port, quoted.route.transport});
+  if (!tcb) return;
+  const bool genuine = tcb->state == State::kCookieWait ? QuotesInit(packet, tcb->identity.local_tag)
+                                                        : header.tag == tcb->identity.peer_tag;
+  if (genuine) roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer's host does not speak SCTP"});
 }
 
 void Dispatcher::RetryEarlyInits() {

@@ -13,6 +13,7 @@ class Dispatcher {
       : context_(context), roster_(roster), initiator_(initiator), acceptor_(context, roster) {}
 
   void OnPacket(const Datagram& datagram, Arrival arrival);
+  void OnProtocolUnreachable(const Datagram& quoted);
 
  private:
   void Dispatch(Incoming& incoming);

@@ -18,7 +18,7 @@ void AnswerOutOfTheBlue(Context& context, const Incoming& incoming) {
   // A late copy of some packet must not turn a graceful close into an abort, for a peer that is still waiting for our
   // SHUTDOWN COMPLETE. And a replayed packet was sent while its association may well have existed.
   const Tombstone* const tombstone = context.store.tombstones().Find(incoming.identity().key());
-  if (incoming.replayed() || (tombstone && tombstone->graceful)) return;
+  if (incoming.replayed() || (tombstone && context.shutdowns.Contains(*tombstone, context.now))) return;
   context.Complain("out_of_the_blue", "a packet for an association that does not exist", incoming.route);
   answer(ChunkType::kAbort);
 }

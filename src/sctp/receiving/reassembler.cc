@@ -12,6 +12,7 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
   const bool its_turn = data.unordered || data.ssn == expected;
   if (its_turn && data.beginning && data.ending) {
     ++context_.counters.messages_received;
+    context_.work += work::kMessage;
     context_.recorder.Record(
         MessageReceived{tcb_.id, tsn, {Payload(data.payload), data.payload_protocol, data.stream, data.unordered}});
   } else {
@@ -40,6 +41,7 @@ Outcome Reassembler::TryToAssemble(Tsn tsn) {
                   Objection{wire::CauseCode::kOutOfResource}};
   }
   ++context_.counters.messages_received;
+  context_.work += work::kMessage;
   context_.recorder.Record(MessageAssembled{tcb_.id, *extent});
   return std::nullopt;
 }

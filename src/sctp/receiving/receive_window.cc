@@ -12,25 +12,40 @@ constexpr size_t kTypicalPacket = 1500;
 
 size_t Remainder(size_t total, size_t used) { return total - std::min(total, used); }
 
+// A budget has a reserve beyond it. Half of that is kept for filling holes, which is what frees memory.
+bool IsSpent(size_t budget, size_t used, bool fills_hole) {
+  const size_t half_reserve = std::max(budget / 8, kReassemblyAllowance);
+  return Remainder(used, budget) >= (fills_hole ? 2 : 1) * half_reserve;
+}
+
 }  // namespace
 
 size_t ReceiveWindow::Room() const {
-  const size_t used = tcb_.unread + tcb_.held.bytes() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance);
-  const size_t node_room = Remainder(context_.config.receive_memory, context_.store.inbound_bytes());
-  return std::min(Remainder(tcb_.group.receive_window, used), std::max(node_room, Remainder(kGuaranteedRoom, used)));
+  const size_t used =
+      tcb_.unread.bytes + tcb_.held.bytes() - std::min(tcb_.held.fragment_bytes(), kReassemblyAllowance);
+  return std::min(Remainder(tcb_.group.receive_window, used), std::max(SharedRoom(), Remainder(kGuaranteedRoom, used)));
+}
+
+// What the node's budget and the peer's leave. Unless it has a limit, a peer may hold as much as stays free.
+size_t ReceiveWindow::SharedRoom() const {
+  const size_t free = Remainder(context_.config.receive_memory, context_.store.inbound_bytes());
+  const size_t own = tcb_.account->inbound_bytes();
+  const std::optional<size_t>& limit = tcb_.peer.limits.receive_memory;
+  return limit ? std::min(free, Remainder(*limit, own)) : Remainder(free, own) / 2;
 }
 
 // Between the window and the ceiling lies the reserve, for chunks that fill holes and for window probes.
 size_t ReceiveWindow::Ceiling() const { return 2 * (tcb_.group.receive_window + kReassemblyAllowance); }
 
-// The node has a reserve beyond its budget too. Half of it is kept for filling holes, which is what frees memory.
+// The peer's budget here does not shrink as others fill the node, or it could be left unable to fill its holes.
 bool ReceiveWindow::IsAtCeiling(bool fills_hole) const {
-  const size_t holding = tcb_.unread + tcb_.held.bytes();
-  if (holding < kGuaranteedRoom) return false;
-  const size_t budget = context_.config.receive_memory;
-  const size_t over_budget = Remainder(context_.store.inbound_bytes(), budget);
-  const size_t half_reserve = std::max(budget / 8, kReassemblyAllowance);
-  return holding >= Ceiling() || over_budget >= (fills_hole ? 2 : 1) * half_reserve;
+  const size_t node_budget = context_.config.receive_memory;
+  const size_t peer_budget = tcb_.peer.limits.receive_memory.value_or(node_budget / 2);
+  const size_t holding = tcb_.unread.bytes + tcb_.held.bytes();
+  // The guarantee is for a peer whose messages wait to be read, not for one that opens associations to use it up.
+  if (holding < kGuaranteedRoom) return IsSpent(peer_budget, tcb_.account->held_bytes, fills_hole);
+  return holding >= Ceiling() || IsSpent(node_budget, context_.store.inbound_bytes(), fills_hole) ||
+         IsSpent(peer_budget, tcb_.account->inbound_bytes(), fills_hole);
 }
 
 bool ReceiveWindow::IsClogged() const {

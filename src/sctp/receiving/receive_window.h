@@ -28,6 +28,7 @@ class ReceiveWindow {
   static constexpr uint8_t kRefusalsPerProbe = 4;
 
   size_t Room() const;
+  size_t SharedRoom() const;
   size_t Ceiling() const;
   bool IsAtCeiling(bool fills_hole = false) const;
 

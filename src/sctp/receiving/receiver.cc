@@ -27,10 +27,12 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   if (received.Contains(tsn)) {
     if (incoming.replayed()) return std::nullopt;  // The peer sent it only once.
     ++context_.counters.duplicate_chunks;
+    ++tcb_.account->counters.duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
     return std::nullopt;
   }
   if (data.stream >= tcb_.inbound.next_ssn.size() && received.CanAdd(tsn)) {  // RFC 9260, 6.5
+    context_.work += work::kChunkTaken;
     context_.recorder.Record(ChunkDiscarded{tcb_.id, tsn});
     const uint8_t stream[] = {static_cast<uint8_t>(data.stream >> 8), static_cast<uint8_t>(data.stream), 0, 0};
     bundler.AddCause(paths_.RouteTo(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
@@ -43,12 +45,14 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
   const ReceivedTsns& received = tcb_.inbound.received;
   if (received.CanAdd(tsn) && window_.Admit(tsn, data.payload.size())) {
     bytes_since_sack_ += data.payload.size();
+    context_.work += work::kChunkTaken;
     if (Outcome outcome = Reassembler(context_, tcb_).Accept(tsn, data)) return outcome;
     if (!window_.IsClogged()) return std::nullopt;
     return Ending{CloseReason::kProtocolViolation, "too many chunks make no message",
                   Objection{wire::CauseCode::kOutOfResource}};
   }
   ++context_.counters.refused_chunks;
+  ++tcb_.account->counters.refused_chunks;
   if (tsn == received.cumulative().next() && data.payload.size() <= tcb_.group.path_mtu) {
     kept_probe_ = std::make_unique<KeptProbe>(KeptProbe{data, Payload(data.payload)});
     kept_probe_->data.payload = kept_probe_->bytes.view();

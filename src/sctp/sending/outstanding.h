@@ -28,6 +28,7 @@ class Outstanding {
   size_t flight(size_t path) const { return flight_[path]; }
   size_t flight() const { return total_flight_; }
   size_t chunks_in_flight() const { return Count(Status::kInFlight); }
+  size_t chunks_lost() const { return Count(Status::kLost); }
   bool has_lost() const { return Count(Status::kLost) != 0; }
   bool has_gaps() const { return Count(Status::kGapAcknowledged) != 0; }
   bool IsAcknowledged(Tsn tsn) const {

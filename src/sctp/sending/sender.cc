@@ -101,6 +101,7 @@ void Sender::NoteSent(Tsn tsn, size_t size, size_t index) {
     if (!timed_) timed_ = Timed{tsn, context_.now, index};
   } else {
     ++context_.counters.retransmitted_chunks;
+    ++tcb_.account->counters.retransmitted_chunks;
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.

@@ -57,6 +57,7 @@ class Sender {
 
   // sender_acknowledgements.cc
   Outcome Acknowledge(wire::Tsn wrapped, const wire::Sack* sack);
+  void NoteWork(bool walked, size_t newly_lost);
   void OnWindow(uint32_t window, bool progressed);
   void OnProgress(const Outstanding::Progress& progress);
   void OnLoss(uint8_t paths);

@@ -33,6 +33,8 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
     context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
   }
   Outstanding::Progress progress = outstanding_.OnCumulativeAck(cumulative);
+  const bool had_gaps = outstanding_.has_gaps();
+  const size_t lost_before = outstanding_.chunks_lost();
   if (fast_recovery_until_ && cumulative >= *fast_recovery_until_) fast_recovery_until_.reset();
   // Without news of the gaps, a chunk that the cumulative TSN stops just short of has still been reneged on.
   if (sack || (advanced && outstanding_.size() != 0 && outstanding_.IsAcknowledged(cumulative.next()))) {
@@ -44,7 +46,15 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   if (sack || advanced) paths_.OnPeerHeard();
   OnProgress(progress);
   if (progress.lost != 0) OnLoss(progress.lost);
+  NoteWork(had_gaps || (sack && !sack->gaps.empty()),
+           outstanding_.chunks_lost() - std::min(lost_before, outstanding_.chunks_lost()));
   return std::nullopt;
+}
+
+void Sender::NoteWork(bool walked, size_t newly_lost) {
+  constexpr size_t kMostResentAtOnce = 64;
+  if (walked || newly_lost > 0) context_.work += work::kOutstandingChunk * outstanding_.size();
+  context_.work += work::kRetransmission * std::min(newly_lost, kMostResentAtOnce);
 }
 
 void Sender::OnWindow(uint32_t window, bool progressed) {

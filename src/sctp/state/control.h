@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "sctp/config.h"
+#include "sctp/peers/affiliation.h"
 #include "sctp/state/tsn.h"
 
 // The part of an association's durable state that is not about messages.
@@ -122,7 +123,9 @@ struct Control {
   uint32_t peer_window = 0;  // as the handshake gave it
   AssociationId restart_of;
   CookieStamp cookie_stamp;  // no cookie that could open it is younger
-  Bytes peer_cookie;         // only in COOKIE-ECHOED
+  Affiliation peer;
+  Duration opened_at{};  // in Unix time
+  Bytes peer_cookie;     // only in COOKIE-ECHOED
 
   // Whether the application has been told of it.
   bool is_up() const { return state >= State::kEstablished; }
@@ -135,8 +138,8 @@ struct Control {
   friend bool operator==(const Control&, const Control&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.state, self.identity, self.addresses, self.steering, self.application, self.group,
-          self.authentication, self.peer_asconf, self.peer_window, self.restart_of, self.cookie_stamp,
-          self.peer_cookie);
+          self.authentication, self.peer_asconf, self.peer_window, self.restart_of, self.cookie_stamp, self.peer,
+          self.opened_at, self.peer_cookie);
   }
 };
 

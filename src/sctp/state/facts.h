@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "base/random.h"
+#include "sctp/peers/directives.h"
 #include "sctp/state/tcb.h"
 #include "sctp/state/tombstones.h"
 
@@ -123,6 +124,20 @@ struct AsconfAnswered {
   static void Fields(auto& self, auto&& visit) { visit(self.id, self.asconf); }
 };
 
+// The configuration has given the association's peer another name, or other limits.
+struct Reaffiliated {
+  static constexpr uint8_t kType = 26;
+  AssociationId id;
+  Affiliation peer;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.peer); }
+};
+
+struct DirectivesChanged {
+  static constexpr uint8_t kType = 27;
+  Directives directives;
+  static void Fields(auto& self, auto&& visit) { visit(self.directives); }
+};
+
 // The rest occur only in snapshots. They tell the application nothing, and leave a store that knows them unchanged.
 
 struct TombstonesRestated {
@@ -156,7 +171,8 @@ struct SendRestated {
 
 using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
                           ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
-                          AsconfAnswered, TombstonesRestated, ImageRestated, ChunkRestated, SendRestated>;
+                          AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated,
+                          ChunkRestated, SendRestated>;
 
 class Recorder {
  public:

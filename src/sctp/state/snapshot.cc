@@ -12,6 +12,7 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
   using Subject = std::optional<AssociationId>;
   return std::visit(Overloaded{[](const Founded&) -> Subject { return std::nullopt; },
                                [](const TombstonesRestated&) -> Subject { return std::nullopt; },
+                               [](const DirectivesChanged&) -> Subject { return std::nullopt; },
                                [](const Opened& opened) -> Subject { return opened.image.control.id; },
                                [](const ImageRestated& restated) -> Subject { return restated.image.control.id; },
                                [](const auto& other) -> Subject { return other.id; }},
@@ -23,6 +24,7 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
 Snapshot::Snapshot(const Store& store, Recorder& out) : store_(store), out_(out), first_unborn_(store.next_id()) {
   if (!store.founded()) return;
   out_.Record(Founded{store.secret(), store.next_id()});
+  if (!store.directives().empty()) out_.Record(DirectivesChanged{store.directives()});
   const auto& tombstones = store.tombstones().oldest_first();
   out_.Record(TombstonesRestated{store.tombstones().floor(), {tombstones.begin(), tombstones.end()}});
 }

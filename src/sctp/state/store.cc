@@ -32,8 +32,13 @@ const Tcb* Store::Put(const Image& image) {
   if (!founded() || !image.IsValid() || !table_.IsFree(control.id, control.identity, control.addresses)) return nullptr;
   next_id_ = std::max(next_id_, control.id.next());
   if (control.is_up()) ++associations_up_;
-  if (const Tcb* const earlier = table_.Find(control.id)) queues_lacking_ -= earlier->outbound.lacks_sends();
-  const Tcb& tcb = table_.Put(image);
+  AccountTie account = accounts_.Join(control.peer);
+  if (const Tcb* const earlier = table_.Find(control.id)) {
+    queues_lacking_ -= earlier->outbound.lacks_sends();
+    accounts_.Leave(earlier->account);
+  }
+  Tcb& tcb = table_.Put(image);
+  tcb.account = std::move(account);
   queues_lacking_ += tcb.outbound.lacks_sends();
   return &tcb;
 }
@@ -45,6 +50,7 @@ bool Store::On(const Opened& fact) {
   const Tcb* const tcb = Put(fact.image);
   if (!tcb) return false;
   table_.Touch(id);
+  tcb->account->counters.associations_opened += tcb->is_up();
   if (tcb->is_up()) user_.OnUp(tcb->application, InfoOf(id));
   return true;
 }
@@ -60,7 +66,7 @@ bool Store::On(const StateChanged& fact) {
 
 bool Store::On(const Closed& fact) {
   const Tcb* const tcb = table_.Find(fact.id);
-  if (!tcb || fact.reason > CloseReason::kGatewayFailed) return false;
+  if (!tcb || fact.reason > CloseReason::kOperatorAborted) return false;
   if (tcb->is_up()) {
     const Ring<QueuedSend>& sends = tcb->outbound.sends();
     for (size_t i = 0; i < sends.size(); ++i) {
@@ -70,9 +76,16 @@ bool Store::On(const Closed& fact) {
     }
     user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown});
     --associations_up_;
+    tcb->account->counters.associations_failed += fact.reason != CloseReason::kShutdown;
   }
-  tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, fact.reason == CloseReason::kShutdown});
+  const bool graceful = fact.reason == CloseReason::kShutdown;
+  const bool peer_knows =
+      graceful || fact.reason == CloseReason::kPeerAborted || fact.reason == CloseReason::kPeerRestarted;
+  tombstones_.Add({tcb->identity.key(), tcb->cookie_stamp, graceful, tcb->is_up() && !peer_knows});
   held_bytes_ -= tcb->held.bytes();
+  tcb->account->held_bytes -= tcb->held.bytes();
+  accounts_.Bequeath(fact.id, tcb->account, tcb->unread);
+  accounts_.Leave(tcb->account);
   outbound_bytes_ -= tcb->outbound.bytes();
   queues_lacking_ -= tcb->outbound.lacks_sends();
   table_.Erase(fact.id);
@@ -97,6 +110,26 @@ bool Store::On(const AsconfAnswered& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || fact.asconf.responses.size() > kMaxKeptValue) return false;
   tcb->peer_asconf = fact.asconf;
+  return true;
+}
+
+bool Store::On(const Reaffiliated& fact) {
+  Tcb* const tcb = table_.Find(fact.id);
+  if (!tcb) return false;
+  const AccountTie former = std::exchange(tcb->account, accounts_.Join(tcb->peer = fact.peer));
+  const auto transfer = [](size_t amount, size_t& from, size_t& to) {
+    from -= amount;
+    to += amount;
+  };
+  transfer(tcb->held.bytes(), former->held_bytes, tcb->account->held_bytes);
+  transfer(tcb->unread.bytes, former->unread.bytes, tcb->account->unread.bytes);
+  transfer(tcb->unread.messages, former->unread.messages, tcb->account->unread.messages);
+  accounts_.Leave(former);
+  return true;
+}
+
+bool Store::On(const DirectivesChanged& fact) {
+  directives_ = fact.directives;
   return true;
 }
 
@@ -154,15 +187,16 @@ const Tcb* AddresseeOf(const Store& store, const Datagram& incoming) {
 
 bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
   const wire::CommonHeader header = wire::Packet::Parse(outgoing.packet).value().header;
-  const Tcb* const tcb = store.table().FindByEndpoint(
-      {outgoing.route.remote, header.destination_port, header.source_port, outgoing.route.transport});
+  const Identity reflected{outgoing.route.transport, header.source_port, header.destination_port, header.tag};
+  const Tcb* tcb = store.table().FindByKey(reflected.key());
+  if (!tcb) tcb = store.table().FindByEndpoint(PeerEndpoint::Of(reflected, outgoing.route.remote));
   return tcb && tcb->is_up() && (tcb->identity.peer_tag == header.tag || tcb->identity.local_tag == header.tag);
 }
 
 bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
-    return std::tie(store.secret_, store.next_id_, store.tombstones_, store.associations_up_, store.unread_bytes_,
-                    store.held_bytes_, store.outbound_bytes_);
+    return std::tie(store.secret_, store.next_id_, store.tombstones_, store.directives_, store.associations_up_,
+                    store.unread_bytes_, store.held_bytes_, store.outbound_bytes_);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;
   for (const Tcb* tcb = a.table_.After({}); tcb; tcb = a.table_.After(tcb->id)) {

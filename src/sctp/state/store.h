@@ -48,6 +48,8 @@ class Store {
 
   const TcbTable& table() const { return table_; }
   const Tombstones& tombstones() const { return tombstones_; }
+  const PeerAccounts& accounts() const { return accounts_; }
+  const Directives& directives() const { return directives_; }
   bool founded() const { return next_id_ != AssociationId{}; }
   const Secret& secret() const { return secret_; }
   AssociationId next_id() const { return next_id_; }
@@ -63,6 +65,8 @@ class Store {
   bool On(const AddressesChanged& fact);
   bool On(const SteeringChanged& fact);
   bool On(const AsconfAnswered& fact);
+  bool On(const Reaffiliated& fact);
+  bool On(const DirectivesChanged& fact);
   bool On(const TombstonesRestated& fact);
   bool On(const ImageRestated& fact);
   const Tcb* Put(const Image& image);
@@ -87,6 +91,8 @@ class Store {
   AssociationId next_id_;
   TcbTable table_;
   Tombstones tombstones_;
+  PeerAccounts accounts_;
+  Directives directives_;
   size_t associations_up_ = 0;
   size_t unread_bytes_ = 0;
   size_t held_bytes_ = 0;

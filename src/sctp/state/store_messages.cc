@@ -26,13 +26,16 @@ void Store::Deliver(Tcb& tcb, Message message) {
     Ssn& next_ssn = tcb.inbound.next_ssn[message.stream];
     next_ssn = next_ssn.next();
   }
+  ++tcb.account->counters.messages_received;
+  tcb.account->counters.bytes_received += message.payload.size();
   user_.OnMessage(tcb.application, tcb.id, std::move(message));
 }
 
 void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk) {
-  held_bytes_ -= tcb.held.bytes();
+  const size_t before = tcb.held.bytes();
   tcb.held.Hold(tsn, chunk);
-  held_bytes_ += tcb.held.bytes();
+  held_bytes_ += tcb.held.bytes() - before;
+  tcb.account->held_bytes += tcb.held.bytes() - before;
 }
 
 bool Store::On(const MessageReceived& fact) {
@@ -62,9 +65,10 @@ bool Store::On(const MessageAssembled& fact) {
   if (!tcb) return false;
   const std::optional<size_t> size = tcb->held.MessageSize(fact.extent);
   if (!size || *size > kMaxMessageSize) return false;
-  held_bytes_ -= tcb->held.bytes();
+  const size_t before = tcb->held.bytes();
   Message message = tcb->held.Take(fact.extent);
-  held_bytes_ += tcb->held.bytes();
+  held_bytes_ -= before - tcb->held.bytes();
+  tcb->account->held_bytes -= before - tcb->held.bytes();
   Deliver(*tcb, std::move(message));
   return true;
 }
@@ -86,8 +90,11 @@ bool Store::ChangeSendQueue(Tcb* tcb, auto&& change) {
 
 bool Store::On(const SendQueued& fact) {
   Tcb* const tcb = table_.Touch(fact.id);
-  return ChangeSendQueue(tcb,
-                         [&](SendQueue& queue) { return tcb->state == State::kEstablished && queue.Push(fact.send); });
+  const auto push = [&](SendQueue& queue) { return tcb->state == State::kEstablished && queue.Push(fact.send); };
+  if (!ChangeSendQueue(tcb, push)) return false;
+  ++tcb->account->counters.messages_sent;
+  tcb->account->counters.bytes_sent += fact.send.message.payload.size();
+  return true;
 }
 
 bool Store::On(const SendRestated& fact) {
@@ -114,14 +121,19 @@ bool Store::On(const SendsAcknowledged& fact) {
 
 void Store::ChargeUnread(AssociationId id, size_t bytes) {
   unread_bytes_ += bytes;
-  if (Tcb* const tcb = table_.Find(id)) tcb->unread += bytes;
+  Tcb* const tcb = table_.Find(id);
+  if (!tcb) return;
+  for (Unread* unread : {&tcb->unread, &tcb->account->unread}) {
+    unread->bytes += bytes;
+    ++unread->messages;
+  }
 }
 
 void Store::RefundUnread(AssociationId id, size_t bytes) {
   HITLESS_ASSERT(bytes <= unread_bytes_);
   unread_bytes_ -= bytes;
-  // A snapshot may have restated the delivery before the association that it came from.
-  if (Tcb* const tcb = table_.Find(id)) tcb->unread -= std::min(bytes, tcb->unread);
+  Tcb* const tcb = table_.Find(id);
+  tcb ? PeerAccounts::Refund(tcb->unread, *tcb->account.account, bytes) : accounts_.RefundBequest(id, bytes);
 }
 
 }  // namespace hitless::sctp

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "sctp/peers/accounts.h"
 #include "sctp/state/control.h"
 #include "sctp/state/reassembly_queue.h"
 #include "sctp/state/received_tsns.h"
@@ -58,7 +59,8 @@ struct Tcb : Control {
   InboundPosition inbound;
   ReassemblyQueue held;
   SendQueue outbound;
-  size_t unread = 0;  // delivered and not yet consumed, in Charge() units
+  Unread unread;
+  AccountTie account;
 };
 
 }  // namespace hitless::sctp

@@ -46,7 +46,7 @@ void TcbTable::Expect(std::span<const AssociationId> ids) const {
 bool TcbTable::IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const {
   const auto is_another = [&](const Tcb* owner) { return owner != nullptr && owner->id != id; };
   for (const PeerAddress& address : addresses.list) {
-    if (is_another(FindByEndpoint(PeerEndpoint::Of(identity, address.ip)))) return false;
+    if (address.confirmed && is_another(FindByEndpoint(PeerEndpoint::Of(identity, address.ip)))) return false;
   }
   return !is_another(FindByKey(identity.key()));
 }
@@ -100,12 +100,16 @@ std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
 
 void TcbTable::Index(const Tcb& tcb) {
   by_key_[tcb.identity.key()] = &tcb;
-  for (const PeerAddress& address : tcb.addresses.list) by_endpoint_[PeerEndpoint::Of(tcb.identity, address.ip)] = &tcb;
+  for (const PeerAddress& address : tcb.addresses.list) {
+    if (address.confirmed) by_endpoint_[PeerEndpoint::Of(tcb.identity, address.ip)] = &tcb;
+  }
 }
 
 void TcbTable::Unindex(const Tcb& tcb) {
   by_key_.Erase(tcb.identity.key());
-  for (const PeerAddress& address : tcb.addresses.list) by_endpoint_.Erase(PeerEndpoint::Of(tcb.identity, address.ip));
+  for (const PeerAddress& address : tcb.addresses.list) {
+    if (address.confirmed) by_endpoint_.Erase(PeerEndpoint::Of(tcb.identity, address.ip));
+  }
 }
 
 }  // namespace hitless::sctp

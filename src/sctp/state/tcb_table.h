@@ -7,7 +7,8 @@
 
 namespace hitless::sctp {
 
-// One of a peer's transport addresses, and the port of ours that it talks to. At most one association has it.
+// One of a peer's transport addresses, and the port of ours that it talks to. At most one association has
+// confirmed it. Others may name it, and that gives them no claim: they could lock its owner out (RFC 5062, 2).
 struct PeerEndpoint {
   IpAddress address;
   uint16_t peer_port = 0;

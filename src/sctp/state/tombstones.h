@@ -12,9 +12,10 @@ struct Tombstone {
   uint64_t key = 0;  // Identity::key()
   CookieStamp cookie_stamp;
   bool graceful = false;
+  bool abandoned = false;  // It was up, and we ended it without word from the peer, which may still have it.
 
   friend bool operator==(const Tombstone&, const Tombstone&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.key, self.cookie_stamp, self.graceful); }
+  static void Fields(auto& self, auto&& visit) { visit(self.key, self.cookie_stamp, self.graceful, self.abandoned); }
 };
 
 // Remembers closed associations, so that a late copy of a COOKIE ECHO cannot open one again and deliver its DATA twice.
@@ -27,10 +28,13 @@ class Tombstones {
   void Add(const Tombstone& tombstone) {
     order_.push_back(tombstone);
     by_key_[tombstone.key] = tombstone;
+    if (tombstone.abandoned) ++abandoned_by_ports_[PortsOf(tombstone.key)];
     if (order_.size() <= kLimit) return;
     const Tombstone& oldest = order_.front();
     RaiseFloor(oldest.cookie_stamp);
     if (const Tombstone* latest = Find(oldest.key); latest && *latest == oldest) by_key_.erase(oldest.key);
+    if (oldest.abandoned && --abandoned_by_ports_[PortsOf(oldest.key)] == 0)
+      abandoned_by_ports_.erase(PortsOf(oldest.key));
     order_.pop_front();
   }
   void RaiseFloor(CookieStamp stamp) { floor_ = std::max(floor_, stamp); }
@@ -39,6 +43,8 @@ class Tombstones {
     const auto found = by_key_.find(key);
     return found == by_key_.end() ? nullptr : &found->second;
   }
+  // Whether one between the same two ports was.
+  bool WasAbandoned(const Identity& identity) const { return abandoned_by_ports_.contains(PortsOf(identity.key())); }
   // Cookies up to this stamp may have been used.
   CookieStamp floor() const { return floor_; }
   const std::deque<Tombstone>& oldest_first() const { return order_; }
@@ -48,7 +54,10 @@ class Tombstones {
   }
 
  private:
+  static uint32_t PortsOf(uint64_t key) { return static_cast<uint32_t>(key); }
+
   std::deque<Tombstone> order_;
+  absl::flat_hash_map<uint32_t, uint32_t> abandoned_by_ports_;
   absl::flat_hash_map<uint64_t, Tombstone> by_key_;
   CookieStamp floor_;
 };

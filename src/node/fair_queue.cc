@@ -1,0 +1,160 @@
+#include "node/fair_queue.h"
+
+#include <fmt/core.h>
+
+namespace hitless::node {
+namespace {
+
+// Half as much again as the rated load, so that no peer of a pair within its rating is ever held to it.
+constexpr Share::Rate kPeerRate = {.percent = 25, .saved_for = 50ms};
+// Some 4,000 handshakes a second, and as many at once.
+constexpr Share::Rate kSourceRate = {.percent = 10, .saved_for = 1s};
+constexpr Share::Rate kStrangersRate = {.percent = 25, .saved_for = 200ms};
+// An application reads all peers' messages in one order. With so many of one peer's unread, others wait behind them.
+constexpr size_t kCrowdingUnread = 4096;
+
+constexpr size_t kMostWaitingOfOne = 4 * kMiB;
+constexpr size_t kMostWaitingOfAKind = 64 * kMiB;  // an avalanche of 200,000 INITs
+constexpr size_t kMostSources = 1024;
+constexpr IpAddress kAllOtherSources{};
+
+constexpr Duration kOffenceAfter = 250ms;
+constexpr Duration kNameAgainAfter = 10s;
+constexpr Duration kOffenceRemembered = 1min;
+constexpr Duration kIdleAfter = kSourceRate.saved_for;
+constexpr Duration kRatePoll = 1ms;
+
+}  // namespace
+
+FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process)
+    : store_(store), counters_(counters), log_(log), process_(std::move(process)), all_strangers_(kStrangersRate) {}
+
+void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  Flow& flow = FlowOf(datagram);
+  flow.used_at = now;
+  const bool may_go = !flow.waiting && HasSlice(flow) && HasRate(flow, now);
+  may_go ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
+}
+
+FairQueue::Flow& FairQueue::FlowOf(const sctp::Datagram& datagram) {
+  if (const sctp::Tcb* const tcb = sctp::AddresseeOf(store_, datagram)) {
+    const std::shared_ptr<sctp::PeerAccount>& account = tcb->account.account;
+    if (const auto known = peers_.find(account.get()); known != peers_.end()) return known->second;
+    return peers_.emplace(account.get(), Flow{.share = Share(kPeerRate), .account = account}).first->second;
+  }
+  IpAddress source = datagram.route.remote;
+  if (strangers_.size() >= kMostSources && !strangers_.contains(source)) source = kAllOtherSources;
+  return strangers_.try_emplace(source, Flow{.share = Share(kSourceRate), .source = source}).first->second;
+}
+
+// The only peer has nobody to be fair to.
+bool FairQueue::IsAlone(const Flow& flow) const {
+  return flow.account && flow.account->associations > 0 && store_.accounts().peers_with_associations() == 1;
+}
+
+bool FairQueue::HasSlice(const Flow& flow) const {
+  return flow.share.HasSlice(turn_) && (flow.account || all_strangers_.HasSlice(turn_));
+}
+
+bool FairQueue::HasRate(const Flow& flow, Instant now) const {
+  if (!flow.account) return flow.share.HasRate(now) && (!congested_ || all_strangers_.HasRate(now));
+  const bool crowds_others = congested_ || flow.account->unread.messages > kCrowdingUnread;
+  return !crowds_others || flow.share.HasRate(now);
+}
+
+void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  const Duration work = process_(datagram, arrival);
+  if (!IsAlone(flow)) flow.share.Charge(work, turn_, now);
+  if (!flow.account) all_strangers_.Charge(work, turn_, now);
+}
+
+void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  size_t& of_its_kind = BytesWaitingLike(flow);
+  const size_t own = flow.waiting ? flow.waiting->bytes() : 0;
+  if (own >= kMostWaitingOfOne || of_its_kind >= kMostWaitingOfAKind) {
+    ++counters_.packets_over_share;
+    if (flow.account) ++flow.account->counters.dropped_packets;
+    return Report(flow, now);
+  }
+  if (!flow.waiting) {
+    flow.waiting = std::make_unique<PacketQueue>();
+    flow.waiting_since = now;
+    round_.push_back(&flow);
+  }
+  flow.waiting->Push(now, datagram, arrival);
+  of_its_kind += flow.waiting->bytes() - own;
+  ++counters_.packets_deferred;
+  if (flow.account) ++flow.account->counters.deferred_packets;
+  if (now - flow.waiting_since >= kOffenceAfter) Report(flow, now);
+}
+
+bool FairQueue::ServeOne(Instant now) {
+  for (size_t left = round_.size(); left > 0; --left) {
+    Flow& flow = *round_.front();
+    round_.pop_front();
+    if (!HasSlice(flow) || !HasRate(flow, now)) {
+      round_.push_back(&flow);
+      continue;
+    }
+    PacketQueue& waiting = *flow.waiting;
+    const PacketQueue::Entry& entry = waiting.front();
+    Run(flow, now, {entry.route, entry.packet}, entry.arrival);
+    BytesWaitingLike(flow) -= waiting.bytes();
+    waiting.Pop();
+    BytesWaitingLike(flow) += waiting.bytes();
+    waiting.empty() ? flow.waiting.reset() : round_.push_back(&flow);
+    return true;
+  }
+  return false;
+}
+
+Instant FairQueue::EndTurn(Instant now, bool congested) {
+  ++turn_;
+  congested_ = congested;
+  if (now - forgot_at_ >= kIdleAfter) ForgetIdle(now);
+  if (round_.empty()) return kNever;
+  const bool ready = std::any_of(round_.begin(), round_.end(), [&](const Flow* flow) { return HasRate(*flow, now); });
+  return ready ? now : now + kRatePoll;
+}
+
+void FairQueue::ForgetIdle(Instant now) {
+  forgot_at_ = now;
+  const auto is_idle = [&](const auto& entry) {
+    const Flow& flow = entry.second;
+    return !flow.waiting && now - flow.used_at >= kIdleAfter && now - flow.named_at >= kOffenceRemembered;
+  };
+  absl::erase_if(peers_, is_idle);
+  absl::erase_if(strangers_, is_idle);
+}
+
+Offender FairQueue::Flow::Name() const {
+  if (account) return {account->peer.ToString(), /*stranger=*/false};
+  return {source == kAllOtherSources ? "many addresses" : source.ToString(), /*stranger=*/true};
+}
+
+void FairQueue::Report(Flow& flow, Instant now) {
+  if (now - flow.named_at < kNameAgainAfter) return;
+  flow.named_at = now;
+  const Offender offender = flow.Name();
+  log_.Write(
+      Severity::kWarning, offender.stranger ? "stranger_throttled" : "peer_throttled",
+      offender.stranger
+          ? fmt::format("Packets of no association are pouring in from {}. They wait or are dropped.", offender.name)
+          : fmt::format("Peer {} causes more than its share of work. Its packets wait or are dropped.", offender.name));
+}
+
+std::vector<Offender> FairQueue::offenders() const {
+  std::vector<Offender> offenders;
+  const auto add = [&](const auto& flows) {
+    for (const auto& [key, flow] : flows) {
+      if (forgot_at_ - flow.named_at < kOffenceRemembered && flow.named_at != kLongAgo)
+        offenders.push_back(flow.Name());
+    }
+  };
+  add(peers_);
+  add(strangers_);
+  std::sort(offenders.begin(), offenders.end());
+  return offenders;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <functional>
+
+#include "base/event_log.h"
+#include "node/counters.h"
+#include "node/packet_queue.h"
+#include "node/share.h"
+#include "node/status.h"
+#include "sctp/state/store.h"
+
+namespace hitless::node {
+
+// Shares the loop between those who send packets. A packet is processed at once, unless its sender has had its share.
+// Then it waits behind that sender's others and nobody else's, and is dropped if there are too many.
+//
+// A packet counts against a peer only if it bears the tag of one of its associations. Any other, a handshake too, is
+// a stranger's, and counts against its source address and against all strangers together. So nobody can use up a
+// peer's share by forging its address.
+class FairQueue {
+ public:
+  using Process = std::function<Duration(const sctp::Datagram&, sctp::Arrival)>;  // returns the work
+
+  FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process);
+
+  void Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // Processes a waiting packet, of each sender in turn. Returns false if none may go now.
+  bool ServeOne(Instant now);
+  // `congested` says that work is queueing up behind the loop. Returns when a waiting packet may go.
+  Instant EndTurn(Instant now, bool congested);
+
+  // Those whose packets have been held back for long, or dropped, in the last minute.
+  std::vector<Offender> offenders() const;
+
+ private:
+  struct Flow {
+    Share share;
+    std::shared_ptr<sctp::PeerAccount> account;  // none for a stranger
+    IpAddress source;                            // of a stranger
+    std::unique_ptr<PacketQueue> waiting;
+    Instant waiting_since;
+    Instant used_at = kLongAgo;
+    Instant named_at = kLongAgo;
+
+    Offender Name() const;
+  };
+
+  Flow& FlowOf(const sctp::Datagram& datagram);
+  bool IsAlone(const Flow& flow) const;
+  bool HasSlice(const Flow& flow) const;
+  bool HasRate(const Flow& flow, Instant now) const;
+  void Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  void Report(Flow& flow, Instant now);
+  void ForgetIdle(Instant now);
+  size_t& BytesWaitingLike(const Flow& flow) { return flow.account ? peers_bytes_ : strangers_bytes_; }
+
+  const sctp::Store& store_;
+  Counters& counters_;
+  EventLog& log_;
+  const Process process_;
+  absl::node_hash_map<const sctp::PeerAccount*, Flow> peers_;
+  absl::node_hash_map<IpAddress, Flow> strangers_;
+  Share all_strangers_;
+  std::deque<Flow*> round_;  // those with packets waiting
+  size_t peers_bytes_ = 0;
+  size_t strangers_bytes_ = 0;
+  uint64_t turn_ = 1;
+  bool congested_ = false;
+  Instant forgot_at_ = kLongAgo;
+};
+
+}  // namespace hitless::node

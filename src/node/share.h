@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace hitless::node {
+
+// How much work one sender may cause, by the prices in sctp/work.h. Work is paid for after it is done, so a costly
+// packet leaves a debt that later ones wait out.
+//
+// There are two limits. A slice of each turn keeps turns short, and costs a fast sender nothing while the machine has
+// time to spare. A part of each second is for when its work queues up behind the loop, in front of others'.
+class Share {
+ public:
+  struct Rate {
+    int percent;
+    Duration saved_for;  // so long a pause is made up for
+  };
+  static constexpr Duration kSlice = 1ms;
+
+  explicit Share(Rate rate) : rate_(rate) {}
+
+  bool HasSlice(uint64_t turn) const { return slices_spent_ < kSlice * turn; }
+  bool HasRate(Instant now) const { return paid_until_ <= now; }
+
+  void Charge(Duration work, uint64_t turn, Instant now) {
+    slices_spent_ = std::max<Duration>(slices_spent_, kSlice * (turn - 1)) + work;
+    // Work that was done while the rate did not apply is not held against the sender.
+    paid_until_ = std::clamp(paid_until_, now - rate_.saved_for, now) + work * 100 / rate_.percent;
+  }
+
+ private:
+  Rate rate_;
+  Duration slices_spent_{};
+  Instant paid_until_ = kLongAgo;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "sctp/peers/affiliation.h"
+
+namespace hitless::sctp {
+
+// Since this copy of the state was begun. A standby counts what the facts show: the first six.
+struct PeerCounters {
+  uint64_t associations_opened = 0;
+  uint64_t associations_failed = 0;
+  uint64_t messages_received = 0;
+  uint64_t bytes_received = 0;
+  uint64_t messages_sent = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t retransmitted_chunks = 0;
+  uint64_t duplicate_chunks = 0;
+  uint64_t refused_chunks = 0;
+  uint64_t refused_handshakes = 0;
+  uint64_t deferred_packets = 0;
+  uint64_t dropped_packets = 0;
+
+  // Calls visit(name, help, value) for each.
+  static void Each(auto& self, auto&& visit) {
+    visit("associations_opened", "Associations established", self.associations_opened);
+    visit("associations_failed", "Associations that ended without a graceful shutdown", self.associations_failed);
+    visit("messages_received", "Messages passed to the application", self.messages_received);
+    visit("bytes_received", "Bytes of those messages", self.bytes_received);
+    visit("messages_sent", "Messages accepted from the application", self.messages_sent);
+    visit("bytes_sent", "Bytes of those messages", self.bytes_sent);
+    visit("retransmitted_chunks", "DATA chunks sent again", self.retransmitted_chunks);
+    visit("duplicate_chunks", "DATA chunks received more than once", self.duplicate_chunks);
+    visit("refused_chunks", "DATA chunks dropped for want of room", self.refused_chunks);
+    visit("refused_handshakes", "Handshakes refused for a limit or a block", self.refused_handshakes);
+    visit("deferred_packets", "Packets that waited because the peer had had its share", self.deferred_packets);
+    visit("dropped_packets", "Packets dropped because too many were waiting so", self.dropped_packets);
+  }
+};
+
+// Messages that were delivered and are not yet consumed.
+struct Unread {
+  size_t bytes = 0;     // in Charge() units
+  size_t messages = 0;  // only as a measure of the application's load, so it need not be the same in every copy
+
+  friend bool operator==(const Unread& a, const Unread& b) { return a.bytes == b.bytes; }
+};
+
+// What all of one peer's associations hold, and have done.
+struct PeerAccount {
+  size_t inbound_bytes() const { return held_bytes + unread.bytes; }
+
+  Affiliation peer;
+  size_t associations = 0;  // with those that we are still dialling
+  size_t held_bytes = 0;
+  Unread unread;
+  PeerCounters counters;
+};
+
+// An association's tie to its account. Ties are equal if they are to the same peer, in whichever copy of the state.
+struct AccountTie {
+  PeerAccount* operator->() const { return account.get(); }
+  friend bool operator==(const AccountTie& a, const AccountTie& b) { return a->peer.ToString() == b->peer.ToString(); }
+
+  std::shared_ptr<PeerAccount> account;
+};
+
+// The accounts of a store. They follow from its associations, so no fact or snapshot mentions them. That of a named
+// peer lasts, for its counters; any other only while it holds something.
+class PeerAccounts {
+ public:
+  PeerAccount* Find(std::string_view name) const;
+  PeerAccount* Find(const IpAddress& unnamed) const;
+  size_t peers_with_associations() const { return peers_with_associations_; }
+  const auto& unnamed() const { return by_address_; }
+
+  AccountTie Join(const Affiliation& peer);
+  void Leave(const AccountTie& tie);
+
+  // What a closed association left unread stays on the account, or a peer could clear its debt by reconnecting.
+  void Bequeath(AssociationId closed, const AccountTie& tie, Unread unread);
+  void RefundBequest(AssociationId closed, size_t bytes);
+
+  // Takes one message of `bytes` off `part`, and off the account that it is part of.
+  static void Refund(Unread& part, PeerAccount& account, size_t bytes);
+
+ private:
+  struct Bequest {
+    AccountTie tie;
+    Unread unread;
+  };
+
+  void CloseIfEmpty(const PeerAccount& account);
+
+  absl::btree_map<std::string, std::shared_ptr<PeerAccount>, std::less<>> by_name_;
+  absl::btree_map<IpAddress, std::shared_ptr<PeerAccount>> by_address_;
+  absl::flat_hash_map<AssociationId, Bequest> bequests_;
+  size_t peers_with_associations_ = 0;
+};
+
+}  // namespace hitless::sctp

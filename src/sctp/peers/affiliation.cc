@@ -1,0 +1,19 @@
+#include "sctp/peers/affiliation.h"
+
+namespace hitless::sctp {
+
+Affiliation Affiliation::Of(const Config& config, const IpAddress& origin) {
+  const NamedPeer* const named = FindNamedPeer(config, origin);
+  return named ? Affiliation{origin, named->name, named->limits} : Affiliation{origin, {}, config.peer_limits};
+}
+
+const NamedPeer* FindNamedPeer(const Config& config, const IpAddress& address) {
+  for (const NamedPeer& peer : config.peers) {
+    for (const IpNetwork& network : peer.addresses) {
+      if (network.Contains(address)) return &peer;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace hitless::sctp

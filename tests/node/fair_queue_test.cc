@@ -1,0 +1,142 @@
+#include "node/fair_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "support/scripted_peer.h"
+
+namespace hitless::node {
+namespace {
+
+using sctp::testing::Ip;
+using sctp::testing::ScriptedPeer;
+
+// Two peers, whose packets cost what the test says.
+class Sharing : public ::testing::Test, EventLog {
+ protected:
+  static constexpr Duration kTurn = 1ms;
+
+  Sharing() {
+    modest.route.remote = sctp::testing::kPeerSecond;
+    greedy_id = greedy.Connect();
+    modest_id = modest.Connect();
+  }
+
+  void Offer(const sctp::Route& route, const Bytes& packet, int count = 1) {
+    for (int i = 0; i < count; ++i) queue.Offer(now, {route, packet}, sctp::Arrival::kDirect);
+  }
+  void Offer(const ScriptedPeer& peer, int count = 1) {
+    Offer(peer.route, peer.Build(peer.gateway_tag, peer.Heartbeat()), count);
+  }
+  void Forge(const IpAddress& source, int count) {
+    sctp::Route route = greedy.route;
+    route.remote = source;
+    Offer(route, greedy.Build({7}, greedy.Heartbeat()), count);
+  }
+  void Turn(bool congested = false) {
+    while (queue.ServeOne(now)) {
+    }
+    queue.EndTurn(now, congested);
+    now += kTurn;
+  }
+  // The part of a second's work that a flood gets, once any savings are spent.
+  double ShareOfFlood(bool congested) {
+    for (int turn = 0; turn < 2000; ++turn, Turn(congested)) {
+      if (turn == 1000) processed.clear();
+      Offer(greedy, 200);
+    }
+    return processed[greedy.route.remote] * cost / 1.0s;
+  }
+  void Write(Severity, std::string_view, std::string_view message) override { log.emplace_back(message); }
+
+  sctp::testing::Gateway gateway{sctp::testing::ListeningConfig()};
+  ScriptedPeer greedy{gateway}, modest{gateway};
+  AssociationId greedy_id, modest_id;
+  Instant now{1h};
+  Duration cost = 10us;
+  std::map<IpAddress, int> processed;
+  std::vector<std::string> log;
+  Counters counters;
+  FairQueue queue{gateway.store(), counters, *this, [this](const sctp::Datagram& datagram, sctp::Arrival) {
+                    ++processed[datagram.route.remote];
+                    return cost;
+                  }};
+};
+
+TEST_F(Sharing, PacketOvertakesAnotherPeersFlood) {
+  Offer(greedy, 1000);
+  Offer(modest);
+  EXPECT_EQ(processed[greedy.route.remote], Share::kSlice / cost);
+  EXPECT_EQ(processed[modest.route.remote], 1);
+}
+
+TEST_F(Sharing, BurstIsDelayedAndNotLostOrReported) {
+  Offer(greedy, 1000);
+  EXPECT_EQ(queue.EndTurn(now, false), now);
+  for (int turn = 0; turn < 10; ++turn) Turn();
+  EXPECT_EQ(processed[greedy.route.remote], 1000);
+  EXPECT_EQ(queue.EndTurn(now, false), kNever);
+  EXPECT_TRUE(log.empty());
+}
+
+TEST_F(Sharing, CostlyPacketLeavesADebt) {
+  cost = 5 * Share::kSlice;
+  Offer(greedy, 2);
+  for (int turn = 0; turn < 5; ++turn) Turn();
+  EXPECT_EQ(processed[greedy.route.remote], 1);
+  Turn();
+  EXPECT_EQ(processed[greedy.route.remote], 2);
+}
+
+TEST_F(Sharing, FloodGetsWhatIsToSpareButOnlyAQuarterWhenWorkQueuesUp) {
+  EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 1, 0.01);
+  EXPECT_NEAR(ShareOfFlood(/*congested=*/true), 0.25, 0.01);
+}
+
+TEST_F(Sharing, PeerWhoseMessagesCrowdTheApplicationGetsOnlyAQuarter) {
+  gateway.StopReading();
+  for (uint32_t number = 1; number < 5000; ++number) greedy.Post(greedy.Data(number, "x"));
+  EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 0.25, 0.01);
+}
+
+TEST_F(Sharing, OnlyPeerIsNeverHeldBack) {
+  gateway.engine().Abort(modest_id);
+  EXPECT_NEAR(ShareOfFlood(/*congested=*/true), 2, 0.01);
+}
+
+TEST_F(Sharing, OffenderIsNamedAndItsQueueIsBounded) {
+  ShareOfFlood(/*congested=*/true);
+  EXPECT_GT(counters.packets_over_share, 0);
+  EXPECT_EQ(gateway.store().accounts().Find(greedy.route.remote)->counters.dropped_packets,
+            counters.packets_over_share);
+  ASSERT_EQ(log.size(), 1u);
+  EXPECT_NE(log[0].find("198.51.100.1"), std::string::npos);
+  EXPECT_EQ(queue.offenders(), (std::vector<Offender>{{"198.51.100.1", false}}));
+  for (int turn = 0; turn < 62'000; ++turn) Turn();
+  EXPECT_TRUE(queue.offenders().empty());
+}
+
+TEST_F(Sharing, ForgingAPeersAddressDoesNotUseUpItsShare) {
+  Forge(modest.route.remote, 100'000);
+  processed.clear();
+  Offer(modest);
+  EXPECT_EQ(processed[modest.route.remote], 1);
+  EXPECT_EQ(queue.offenders(), (std::vector<Offender>{{"198.51.100.2", true}}));
+}
+
+TEST_F(Sharing, HandshakeWaitsOneTurnBehindAStrangersFlood) {
+  Forge(Ip("203.0.113.1"), 100'000);
+  Forge(Ip("203.0.113.2"), 1);
+  Turn();
+  Turn();
+  EXPECT_EQ(processed[Ip("203.0.113.2")], 1);
+}
+
+TEST_F(Sharing, StrangersTogetherGetOneSliceHoweverManyAddressesTheyUse) {
+  for (uint8_t high = 0; high < 100; ++high) {
+    for (uint8_t low = 0; low < 100; ++low) Forge(*IpAddress::FromBytes(Bytes{10, 0, high, low}), 1);
+  }
+  EXPECT_EQ(processed.size(), Share::kSlice / cost);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -67,7 +67,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
         heading=_heading(options),
         subject=options.subject,
         arbiter=options.arbiter,
-        network=PeersNetwork(options.ipv6, chosen.network.signaling),
+        network=PeersNetwork(options.ipv6, chosen.network.signaling, chosen.network.routed),
         overrides=tuple(options.set),
         pcap=options.pcap,
         machine_cores=machine_cores,

@@ -21,6 +21,7 @@ using Outcome = absl::StatusOr<Exit>;
 
 Outcome Run(const host::Config& config);
 Outcome Check(const host::Config& config);
+Outcome Bird(const host::Config& config);
 Outcome Status(const host::Config& config, bool watch, Format format);
 Outcome Switchover(const host::Config& config, Format format);
 Outcome Drain(const host::Config& config, bool force, Format format);
@@ -54,7 +55,10 @@ struct InitOptions {
   std::vector<std::array<std::string, 2>> service;  // for each network, by Side
   std::array<std::string, 2> link;                  // these two by Side
   std::array<std::string, 2> management;
-  std::vector<std::string> interfaces;  // one for all networks, or one for each
+  std::vector<std::string> interfaces;             // one for all networks, or one for each
+  std::vector<std::array<std::string, 2>> router;  // like `service`; these three for a routed site
+  uint32_t local_as = 0;
+  uint32_t router_as = 0;
   std::string steering = "plain";
   std::string embedded;
   std::vector<std::string> etcd;

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/bird.h"
 #include "cli/settings.h"
 #include "host/arbiter/arbiter.h"
 #include "host/config/parts.h"
@@ -20,6 +21,7 @@ class Examination {
   explicit Examination(const host::Config& config) : config_(config), pair_(Pair::Around(config)) {
     CheckAddresses();
     config.self().interfaces.empty() ? CheckUnmanagedHost() : CheckKernel();
+    if (config.bgp) CheckRouting();
     CheckDisk();
     if (paired()) CheckArbiter();
     CheckSettings(self(), "gateway", "run `hitless reload`, or restart it");
@@ -69,10 +71,10 @@ class Examination {
     const std::string& name = interface.name;
     Expect("interface", interface.carrier, name + " is up", Verdict::kFailed,
            name + (interface.exists ? " is down, or has no carrier" : " does not exist; see `ip link`"));
-    if (config_.node.pair.adoption && config_.kernel.hook.empty()) {
+    if (config_.node.pair.adoption && config_.kernel.hook.empty() && !config_.bgp) {
       Expect("steering", interface.mate_on_segment, "both machines' addresses on " + name + " are in one subnet",
              Verdict::kFailed,
-             "the mate has no address in the subnet of " + name + ", so adopting needs a steering.hook");
+             "the mate has no address in the subnet of " + name + ", so adopting needs [bgp] or a hook");
     }
     if (!self().status.ok() || !interface.exists) return;  // A gateway sets up the rest when it starts.
     const bool expected = self().status->at("fence");
@@ -93,6 +95,35 @@ class Examination {
     Expect("sctp module", !kernel_.sctp_module || *kernel_.rules,
            kernel_.sctp_module ? "loaded, and silenced" : "not loaded", Verdict::kFailed,
            "it is loaded, and without the rules it aborts associations over plain IP");
+  }
+
+  void CheckRouting() {
+    std::vector<IpAddress> held;
+    if (self().status.ok()) {
+      for (const Json& each : self().status->at("addresses")) held.push_back(IpAddress::Parse(Text(each)).value());
+    }
+    const absl::StatusOr<BirdView> bird = AskBird(config_, held);
+    if (!bird.ok()) {
+      const bool forbidden = absl::IsPermissionDenied(bird.status());
+      return Note("bird", forbidden ? Verdict::kWarning : Verdict::kFailed,
+                  std::string(bird.status().message()) + (forbidden ? "; run this as root" : "; is it running?"));
+    }
+    if (self().status.ok()) {
+      Expect("bird", bird->gateway_connected, "has a session with the gateway", Verdict::kFailed,
+             "has no session with the gateway; give it the file from `hitless bird`");
+    }
+    for (const RouterView& each : bird->routers) {
+      const std::string router = each.router.ToString();
+      Expect("bgp", each.established, "the session with " + router + " is up", Verdict::kFailed,
+             "no session with " + router + "; check the AS numbers at both ends, and TCP port 179");
+      if (!each.established) continue;
+      Expect("bfd", each.bfd_up, "the session with " + router + " is up", Verdict::kFailed,
+             router + " does not answer, so it would take minutes to notice a dead uplink; turn BFD on there");
+      Expect("routes", each.unannounced.empty(), router + " is told of every address that this machine holds",
+             Verdict::kFailed,
+             fmt::format("{} is not told of {}; give bird the file from `hitless bird`", router,
+                         fmt::join(each.unannounced, ", ")));
+    }
   }
 
   void CheckDisk() {

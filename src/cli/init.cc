@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "cli/bird.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "host/arbiter/etcd_store.h"
@@ -42,15 +43,20 @@ std::string Configuration(const InitOptions& options, std::string_view node) {
       "pair = {}\nnode = \"{}\"\nkey_file = \"pair.key\"\n",
       Quoted(options.pair), node);
   for (size_t side = 0; side < kNodes.size(); ++side) {
-    std::vector<std::string> service;
+    std::vector<std::string> service, routers;
     for (const auto& network : options.service) service.push_back(network[side]);
+    for (const auto& network : options.router) routers.push_back(network[side]);
     text += fmt::format("\n[nodes.{}]\nservice = {}\n", kNodes[side], OneOrList(service));
     if (!options.interfaces.empty()) text += fmt::format("interface = {}\n", OneOrList(options.interfaces));
+    if (!routers.empty()) text += fmt::format("router = {}\n", OneOrList(routers));
     text += fmt::format("link = {}\nmanagement = {}\n", Quoted(options.link[side]), Quoted(options.management[side]));
   }
   text += "\n[arbiter]\n" + ArbiterTable(options);
   text += "\n[link]\nfallback = true  # The log may use the management network while the link fails it.\n";
   if (options.steering != "plain") text += fmt::format("\n[steering]\n{} = true\n", options.steering);
+  if (options.local_as != 0) {
+    text += fmt::format("\n[bgp]\nlocal_as = {}\nrouter_as = {}\n", options.local_as, options.router_as);
+  }
   text += fmt::format("\n[[application]]\nname = {}\nkey_file = {}\n", Quoted(options.application),
                       Quoted(options.application + ".key"));
   return text + fmt::format("\n[[listener]]\nport = {}\ntransport = {}\napplication = {}\n", options.port,
@@ -87,17 +93,29 @@ Files FilesFor(const InitOptions& options) {
   return files;
 }
 
-// The file is then read as the gateway would read it, which is the one test of what was given.
-absl::Status WriteAndCheck(const fs::path& folder, const Files& files) {
+absl::Status WriteFiles(const fs::path& folder, const Files& files) {
   for (const auto& [name, content] : files) {
     mkdir((folder / name).parent_path().c_str(), 0700);
     if (!(std::ofstream(folder / name) << content << std::flush)) {
       return host::SystemError("write " + (folder / name).string());
     }
   }
-  const absl::Status status = host::LoadConfig(folder / kNodes[0] / "hitless.toml").status();
-  if (status.ok()) return status;
-  return absl::InvalidArgumentError("Those options do not make a valid pair:\n" + std::string(status.message()));
+  return absl::OkStatus();
+}
+
+// The files are then read as the gateways would read them, which is the one test of what was given. Those that follow
+// from them are added.
+absl::Status WriteAndCheck(const fs::path& folder, Files& files) {
+  if (absl::Status status = WriteFiles(folder, files); !status.ok()) return status;
+  for (const fs::path node : kNodes) {
+    const absl::StatusOr<host::Config> config = host::LoadConfig(folder / node / "hitless.toml");
+    if (!config.ok()) {
+      return absl::InvalidArgumentError("Those options do not make a valid pair:\n" +
+                                        std::string(config.status().message()));
+    }
+    if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1});
+  }
+  return WriteFiles(folder, files);
 }
 
 void PrintNextSteps(const InitOptions& options, const std::string& folder) {
@@ -115,6 +133,9 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
       "3. On both, start `hitless run`, then try `hitless doctor` and `hitless status`.\n"
       "4. Give application/{}.key to your application, with both machines' endpoints.\n",
       options.management[0], options.management[1], options.application);
+  if (options.local_as != 0) {
+    fmt::print("Before step 3, install bird2 on both, move bird.conf to /etc/bird, and run `birdc configure`.\n");
+  }
 }
 
 }  // namespace
@@ -128,7 +149,7 @@ Outcome Init(const InitOptions& options, Format format) {
   umask(0077);
   // Never into an old folder: new keys over old ones would split a running pair.
   if (mkdir(folder.c_str(), 0700) != 0) return host::SystemError("make the new folder " + folder + " (see --out)");
-  const Files files = FilesFor(options);
+  Files files = FilesFor(options);
   if (absl::Status status = WriteAndCheck(folder, files); !status.ok()) {
     std::error_code ignored;
     fs::remove_all(folder, ignored);

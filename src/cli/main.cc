@@ -99,6 +99,12 @@ class CommandLine {
     Option(init, "--steering", "HOW", init_.steering, "What the peers' network allows")
         ->check(CLI::IsMember({"plain", "adoption", "shadowing"}))
         ->capture_default_str();
+    CLI::Option* router = Option(init, "--router", "A,B", init_.router,
+                                 "On a routed site, each machine's BGP neighbour; again for each further network")
+                              ->delimiter(',')
+                              ->allow_extra_args(false);
+    router->needs(Option(init, "--local-as", "N", init_.local_as, "The pair's AS number")->needs(router),
+                  Option(init, "--router-as", "N", init_.router_as, "The routers'")->needs(router));
     Option(init, "--application", "NAME", init_.application, "Who gets the associations")->capture_default_str();
     Option(init, "--port", "PORT", init_.port, "The SCTP port to listen on")->capture_default_str();
     Option(init, "--transport", "udp|ip", init_.transport, "What SCTP runs over")->capture_default_str();
@@ -110,6 +116,7 @@ class CommandLine {
     init->callback([this] { outcome_ = Init(init_, format()); });
 
     Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check);
+    Add("bird", "Print this machine's bird.conf, for a routed site.", Bird);
     Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over before it stops.", Run);
   }
 

@@ -38,7 +38,9 @@ async def run(setting, progress):
     for wire in topology.wires.values():
         topology.switch.host.start(wire)
     await arbiter.bring_up()
+    topology.start_routing()
     await pair.start_gateways()
+    await topology.require_routes()
     for host, echo in echoes.items():
         host.start(echo)
 

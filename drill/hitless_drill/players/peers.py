@@ -125,5 +125,7 @@ def _in_guest(setting, host, index, own, command):
     core = cores[(setting.sandbox.outer_pid + index) % len(cores)]  # Two drills at once choose differently.
     own_addresses = ",".join(map(setting.network.with_prefix, own[0].peer_addresses))
     guest = [_GUEST, ",".join(port.interface for port in host.signaling_ports), own_addresses]
-    launcher = ["env", "GUEST_MEMORY=1G", f"GUEST_WRITABLE={setting.folder}", "taskset", "-c", core]
+    routes = "".join(f"ip route add {route}\n" for each in setting.network.networks for route in each.routes_of_peers)
+    launcher = ["env", "GUEST_MEMORY=1G", f"GUEST_WRITABLE={setting.folder}", f"GUEST_SETUP={routes}"]
+    launcher += ["taskset", "-c", core]
     return [*launcher, *guest, *command, "--flush-ms", 20]

@@ -1,6 +1,7 @@
 """Who has which address and port."""
 
 import ipaddress
+from typing import NamedTuple
 
 MACHINES = ("a", "b")
 SCTP_PORT = 2905
@@ -23,14 +24,30 @@ def mate_of(machine):
     return "b" if machine == "a" else "a"
 
 
-class Signaling:
-    """One segment, shared by the peers and the service addresses of the `machines` that are on it."""
+class Uplink(NamedTuple):
+    """The two ends of a machine's own subnet, on a routed site."""
 
-    def __init__(self, name, ports, prefix, machines):
+    machine: str
+    router: str
+    prefix_length: int
+
+
+class Signaling:
+    """The peers' segment. The service addresses of the `machines` are on it too, unless they are `routed`."""
+
+    def __init__(self, name, ports, number, ipv6, machines, routed):
         self.name = name  # As a workload calls it.
         self.ports = ports  # As its ports, and its bridge, call it.
-        self.prefix = ipaddress.ip_network(prefix)
-        self.service = {machine: str(self.prefix[1 + MACHINES.index(machine)]) for machine in machines}
+        self.prefix = ipaddress.ip_network(f"fd00:{number}::/64" if ipv6 else f"10.{number}.0.0/16")
+        self._routed_subnet = f"fd01:{number}:{{}}::/64" if ipv6 else f"172.{16 + number}.{{}}.0/24"
+        self.services = ipaddress.ip_network(self._routed_subnet.format(0)) if routed else self.prefix
+        self.service = {machine: str(self.services[1 + MACHINES.index(machine)]) for machine in machines}
+        self.router = str(self.prefix[4])
+        self.routes_of_peers = (f"{self.services} via {self.router}",) if routed else ()
+
+    def uplink(self, machine):
+        subnet = ipaddress.ip_network(self._routed_subnet.format(1 + MACHINES.index(machine)))
+        return Uplink(str(subnet[1]), str(subnet[254]), subnet.prefixlen)
 
     def peer(self, index, path=0):
         return str(self.prefix[(1 + 128 * path) * 256 + index])
@@ -44,12 +61,13 @@ class PeersNetwork:
 
     udp_port = 9899  # RFC 6951
 
-    def __init__(self, ipv6, signaling="one"):
+    def __init__(self, ipv6, signaling="one", routed=False):
         self.ipv6 = ipv6
+        self.routed = routed
         first, second = {"one": (MACHINES, ()), "two": (MACHINES, MACHINES), "one-each": (("a",), ("b",))}[signaling]
-        self.networks = [Signaling("first", "peers", "fd00:1::/64" if ipv6 else "10.1.0.0/16", first)]
+        self.networks = [Signaling("first", "peers", 1, ipv6, first, routed)]
         if second:
-            self.networks.append(Signaling("second", "other", "fd00:6::/64" if ipv6 else "10.6.0.0/16", second))
+            self.networks.append(Signaling("second", "other", 6, ipv6, second, routed))
         self.service = {machine: self.addresses_of(machine)[0] for machine in MACHINES}  # The first of each.
         self.visitor = str(self.networks[0].prefix[3])
 
@@ -72,4 +90,6 @@ class PeersNetwork:
         return FIRST_PEER_PORT + association // peers
 
     def with_prefix(self, address):
+        if self.routed and address in self.addresses_of(*MACHINES):
+            return str(ipaddress.ip_network(address))
         return f"{address}/{self.networks[0].prefix.prefixlen}"

@@ -24,6 +24,7 @@ class Port:
     network: str  # peers, other (the second signaling network), link or mgmt
     addresses: tuple = ()  # With prefix lengths. These come back at every boot; what a program adds does not.
     number: int = 0
+    routes: tuple = ()  # As `ip route add` takes them.
 
     @property
     def interface(self):
@@ -42,6 +43,7 @@ class Host:
     programs: list = field(default_factory=list)
     namespace: int = field(default_factory=lambda: _new_namespace())
     cores: list | None = None  # Those that its programs are kept on.
+    bird: object = None  # Its routing daemon, on a routed site.
     frozen: bool = False
     _switching: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -65,6 +67,7 @@ class Host:
         for port in ports:
             lines += [f"address add {address} dev {port.interface}" for address in port.addresses]
             lines.append(f"link set {port.interface} up")
+            lines += [f"route add {route}" for route in port.routes]
         with self.entered():
             linux.ip(*lines)
 

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from . import addresses, linux, switch
+from . import addresses, linux, routing, switch
 from .disk import make_disk
 from .host import Host, Port
 from .instruments import Wire
@@ -23,6 +23,11 @@ class Topology:
                 setting.note(f"Each machine had {len(host.cores)} cores of its own.")
         self.peers = [self._peer(index) for index in range(peer_count)]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
+        self.routers = [
+            routing.Router(setting, each, self._uplinked(each))
+            for each in setting.network.networks
+            if setting.network.routed
+        ]
         self.arbiter = arbiter
         self.arbiter_port = arbiter and self._port_on(arbiter)
         remote = setting.subject != "baseline" and setting.workload.application.placement == "remote"
@@ -30,23 +35,45 @@ class Topology:
         self._cable()
         with ThreadPoolExecutor() as pool:
             list(pool.map(self._furnish, self.hosts))
+        for router in self.routers:
+            router.install()
 
     @property
     def hosts(self):
         others = (self.arbiter, self.application, self.visitor)
-        return [*self.machines.values(), *filter(None, others), *self.peers]
+        return [*self.machines.values(), *filter(None, others), *(each.host for each in self.routers), *self.peers]
 
     @property
     def programs(self):
         return [program for host in self.hosts for program in host.programs]
 
+    def start_routing(self):
+        for host in self.hosts:
+            if host.bird:
+                host.start(host.bird)
+
+    async def require_routes(self):
+        for router in self.routers:
+            await router.require_routes()
+
+    def _uplinked(self, network):
+        """The machines that have an uplink to that network. The baseline has both machines' uplinks."""
+        ports = (port for host in self.machines.values() for port in host.ports)
+        return [port.host for port in ports if port.network == network.ports]
+
     def _machine(self, name):
         network = self._setting.network
+        if self._setting.subject == "baseline" and network.routed:
+            return Host(name, routing.ports_of_baseline(network))
         if self._setting.subject == "baseline":
             return self._on_peers_network(name, network.addresses_of(*addresses.MACHINES))
         ports = [
             # The gateway adds its service addresses itself.
-            *(Port(name, each.ports) for each in network.networks if name in each.service),
+            *(
+                routing.uplink_port(each, name) if network.routed else Port(name, each.ports)
+                for each in network.networks
+                if name in each.service
+            ),
             Port(name, "link", (f"{addresses.LINK[name]}/24",)),
             self._management_port(name),
         ]
@@ -61,9 +88,10 @@ class Topology:
 
     def _on_peers_network(self, name, own):
         network = self._setting.network
-        ports = [
-            Port(name, each.ports, tuple(map(network.with_prefix, filter(each.has, own)))) for each in network.networks
-        ]
+        ports = []
+        for each in network.networks:
+            there = tuple(map(network.with_prefix, filter(each.has, own)))
+            ports.append(Port(name, each.ports, there, routes=each.routes_of_peers if there else ()))
         return Host(name, ports)
 
     def _management_port(self, name):
@@ -92,13 +120,15 @@ class Topology:
             zip(addresses.MACHINES, self._lay(["link"], network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
         )
         self.switch.add_bridge("mgmt")
+        uplinks = {side: bridge for router in self.routers for side, bridge in router.bridges.items()}
+        for bridge in set(uplinks.values()):
+            self.switch.add_bridge(bridge)
         for host in self.hosts:
-            is_machine = host.name in self.machines
-            bridges = {**(inside if is_machine else outside), **link.get(host.name, {}), "mgmt": "mgmt"}
+            is_inside = host.name in self.machines or any(host is router.host for router in self.routers)
+            bridges = {**(inside if is_inside else outside), **link.get(host.name, {}), "mgmt": "mgmt"}
             for port in self._ports_of(host):
-                self.switch.plug(
-                    host, port, bridges[port.network], isolated=port.network in signaling and not is_machine
-                )
+                bridge = uplinks.get(port.switch_side) or bridges[port.network]
+                self.switch.plug(host, port, bridge, isolated=port.network in signaling and not is_inside)
         self.switch.build()
         if network.link_loss_percent and self._setting.subject == "pair":
             self.switch.lose([host.port("link") for host in self.machines.values()], network.link_loss_percent)

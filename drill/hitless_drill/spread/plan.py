@@ -57,6 +57,8 @@ class Plan:
 class SharedAddresses:
     """Takes the place of addresses.PeersNetwork where a machine has one address for all that runs on it."""
 
+    routed = False
+
     def __init__(self, plan, pair, peer_count):
         self.service = {name: plan.address(name, pair) for name in addresses.MACHINES}
         first = _FIRST_GATEWAY_PORT + len(_GATEWAY_PORTS) * pair

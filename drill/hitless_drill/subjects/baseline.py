@@ -2,7 +2,7 @@
 
 from ..faults.blow import Blow
 from ..players import peers
-from ..site import addresses, linux, switch
+from ..site import addresses, linux, routing, switch
 from ..waiting import require
 from .subject import Subject
 
@@ -28,8 +28,12 @@ class Baseline(Subject):
         self.servers["a"] = self.applications["a"] = self._endpoint
         self.application_records = [record]
         topology.machines["a"].programs.append(self._endpoint)
+        if topology.routers:
+            routing.install_on_baseline(setting, topology.machines["a"])
 
     async def bring_up(self):
+        self.topology.start_routing()
+        await self.topology.require_routes()
         self.topology.machines["a"].start(self._endpoint)
         self._endpoint.order("open", "open")
         await require(lambda: self._endpoint.ready, [self._endpoint], "The baseline endpoint was not ready")
@@ -39,7 +43,16 @@ class Baseline(Subject):
             return self._cut(fault, _ADDRESS_OF[fault.target])
         return super().aim(fault)
 
+    def _cut_uplink(self, fault, machine):
+        host, far = self.topology.machines["a"], self.peers_cut_off(fault) if fault.share else None
+        ports = [port for port in self._ports(host, fault) if port.host == machine]
+        if not far:
+            return Blow(fault, host, switch.unplugged(*ports, ways=fault.ways))
+        return Blow(fault, host, [rule for port in ports for rule in switch.cut_off(port, far, fault.ways)])
+
     def _cut(self, fault, machine):
+        if self.topology.routers:
+            return self._cut_uplink(fault, machine)
         own = [each.service[machine] for each in self.setting.network.named(fault.network) if machine in each.service]
         far = self.peers_cut_off(fault) if fault.share else None
         blow = Blow(fault, self.topology.machines["a"], switch.between(own, far, fault.ways) if own else [])
@@ -48,6 +61,8 @@ class Baseline(Subject):
 
     def prepare_for(self, blows):
         """usrsctp lets the kernel choose its source address, so each route must name one that is alive."""
+        if self.topology.routers:
+            return  # bird sees to that.
         lost = [self._lost[blow] for blow in blows if blow in self._lost]
         self._host_routes.update(address for _, far in lost for address in far or ())
         lines = []

@@ -4,7 +4,7 @@ import json
 import secrets
 
 from ..players import peers
-from ..site import addresses
+from ..site import addresses, routing
 
 APPLICATION = "drill"
 APPLICATION_PORT = 7411
@@ -33,6 +33,9 @@ def write(setting, machine, tables):
     if "arbiter" in tables:
         document["link"] = {"fallback": network.link_fallback}
         document["steering"] = _steering(setting)
+    if network.routed:
+        document["bgp"] = {"local_as": routing.PAIR_AS, "router_as": routing.ROUTER_AS}
+        document["bgp"]["bird_socket"] = routing.control_socket(setting, machine)
     if not setting.sandbox.privileged:
         document |= {"kernel": {"fence": False}, "realtime_priority": 0}
         setting.note("Without root there is no eBPF and no real-time priority, so the gateway ran without both.")
@@ -49,6 +52,9 @@ def _steering(setting):
     if network.signaling == "one-each" and (network.adoption or network.shadowing):
         setting.note("The machines share no signaling network, so neither could take the other's address.")
         return {}
+    if network.routed and network.shadowing:
+        setting.note("A router sends each packet one way only, so the pair ran with adoption, not shadowing.")
+        return {"adoption": True}
     return {"adoption": network.adoption or network.shadowing, "shadowing": network.shadowing}
 
 
@@ -71,6 +77,8 @@ def node_on(setting, host):
         "interface": [port.interface for port in host.signaling_ports],
         "management": setting.management(host.name),
     }
+    if setting.network.routed:
+        node["router"] = [each.uplink(host.name).router for each in setting.network.networks if host.port(each.ports)]
     return node | {"link": addresses.LINK[host.name]} if setting.subject == "pair" else node
 
 

@@ -2,6 +2,7 @@
 
 from ..players import peers
 from ..players.player import Player
+from ..site import linux, routing
 from ..site.program import Program
 from ..waiting import require
 from . import configuration
@@ -39,6 +40,8 @@ class SingleGateway(Subject):
             self.configurations[name] = path
             self.servers[name] = Program(f"gateway on {name}", command, self.setting.log(name))
             host.programs.append(self.servers[name])
+            if self.topology.routers:
+                routing.install_bird(self.setting, host, linux.run(self.setting.hitless(), "bird", "--config", path))
 
     def application_hosts(self):
         return [self.topology.application] if self.topology.application else list(self.topology.machines.values())
@@ -63,7 +66,9 @@ class SingleGateway(Subject):
             host.programs.append(self.applications[host.name])
 
     async def bring_up(self):
+        self.topology.start_routing()
         await self.start_gateways()
+        await self.topology.require_routes()
         for host in self.application_hosts():
             host.start(self.applications[host.name])
         await require(lambda: self.owner().status["owner"], self.topology.programs, "The application did not attach")

@@ -81,6 +81,7 @@ class Application:
 @dataclass(frozen=True)
 class Network:
     signaling: str = key("one", one_of("one", "two", "one-each"))
+    routed: bool = key(False, boolean)
     adoption: bool = key(False, boolean)
     shadowing: bool = key(False, boolean)
     loss_percent: float = key(0.0, number(0, 100))

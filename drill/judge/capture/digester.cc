@@ -26,6 +26,8 @@ constexpr size_t kDataHeader = 16;
 constexpr size_t kSackHeader = 16;
 constexpr size_t kInitHeader = 20;
 constexpr size_t kShutdownSize = 8;
+constexpr uint16_t kBfdPort = 3784;  // RFC 5881, 4
+constexpr size_t kBfdSize = 24;
 constexpr uint8_t kLastingDataFlags = 0x07;  // A retransmission may differ in the I bit (RFC 9260, 3.3.1).
 
 uint16_t Read16(Bytes bytes, size_t at) { return static_cast<uint16_t>(bytes[at] << 8 | bytes[at + 1]); }
@@ -89,6 +91,7 @@ void Digester::DigestTransport(uint8_t protocol, Bytes payload, uint16_t segment
   if (protocol == IPPROTO_SCTP) return DigestSctp(payload);
   if (protocol == IPPROTO_UDP) {
     if (payload.size() <= kUdpHeader) return Add(Sighting::Kind::kUndecodable);
+    if (Read16(payload, 2) == kBfdPort && payload.size() == kUdpHeader + kBfdSize) return;  // on a routed site
     const size_t step = segment_size != 0 ? segment_size : payload.size();
     for (size_t at = kUdpHeader; at < payload.size(); at += step) {
       DigestSctp(payload.subspan(at, std::min(step, payload.size() - at)));

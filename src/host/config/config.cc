@@ -70,6 +70,15 @@ void ReadMachine(Section& section, Machine& machine) {
   if (IpAddress link; section.Read("link", link)) machine.link = link;
   section.Require("management", R"("203.0.113.1")");
   section.Read("management", machine.management);
+  if (section.Read("router", machine.routers)) {
+    if (machine.routers.size() == 1) machine.routers.resize(machine.service.size(), machine.routers.front());
+    const auto suits = [](const IpAddress& router, const IpNetwork& own) {
+      return router.family() == own.address.family();
+    };
+    if (!std::ranges::equal(machine.routers, machine.service, suits)) {
+      section.Reject("router", "must be one address, or one for each of `service`, and of the same family");
+    }
+  }
 }
 
 void CheckAgainstMate(Section& section, const Machine& machine, const Machine& mate) {
@@ -189,6 +198,48 @@ void ReadPair(Section& file, Config& config) {
   file.Table("kernel", [&](Section& section) { section.Read("fence", config.kernel.fence); });
 }
 
+void ReadBgp(Section& section, BgpConfig& bgp) {
+  constexpr int64_t kLastAs = UINT32_MAX - 1;
+  section.Require("local_as", "65010");
+  section.Read("local_as", bgp.local_as, 1, kLastAs);
+  section.Require("router_as", "65000");
+  if (section.Read("router_as", bgp.router_as, 1, kLastAs) && bgp.router_as == bgp.local_as) {
+    section.Reject("router_as", "must differ from local_as: the pair is an external neighbour");
+  }
+  section.Read("bfd_interval_ms", bgp.bfd_interval, 5ms, 1s);
+  section.Read("bfd_multiplier", bgp.bfd_multiplier, 2, 255);
+  section.ReadPort("port", bgp.port);
+  section.Read("bird_socket", bgp.bird_socket);
+  section.Read("all_the_time", bgp.all_the_time);
+}
+
+void CheckRoutedMachine(Section& file, const Machine& machine) {
+  const auto reject = [&](std::string_view needs) {
+    file.Reject("bgp", fmt::format("needs [nodes.{}] to have {}", machine.name, needs));
+  };
+  if (machine.interfaces.empty()) reject("an `interface`");
+  if (machine.routers.empty()) reject("a `router`");
+  for (const IpNetwork& service : machine.service) {
+    if (service.prefix_length != service.address.bytes().size() * 8) {
+      reject(
+          fmt::format("the service address {} without a prefix length, as a host route", service.address.ToString()));
+    }
+  }
+}
+
+void ReadRouting(Section& file, Config& config) {
+  if (!file.Has("bgp")) {
+    for (const Machine& machine : config.machines) {
+      if (!machine.routers.empty())
+        file.Reject("nodes", "names a `router` for " + machine.name + ", which needs [bgp]");
+    }
+    return;
+  }
+  file.Table("bgp", [&](Section& section) { ReadBgp(section, config.bgp.emplace()); });
+  if (config.node.pair.shadowing) file.Reject("bgp", "rules out shadowing, as a router sends a packet one way only");
+  for (const Machine& machine : config.machines) CheckRoutedMachine(file, machine);
+}
+
 void ReadApplications(Section& file, Config& config) {
   file.Each("application", [&](Section& section) {
     ApplicationConfig application;
@@ -224,6 +275,7 @@ absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
     ReadMachines(top, config);
     top.Table("ports", [&](Section& section) { ReadPorts(section, config.ports); });
     ReadPair(top, config);
+    ReadRouting(top, config);
     ReadApplications(top, config);
     ReadPeers(top, config);
   } catch (const toml::parse_error& error) {

@@ -15,6 +15,7 @@ struct Machine {
   std::vector<std::string> interfaces;  // of each service address; if none, the host is left as it is
   std::optional<IpAddress> link;        // absent only for a single gateway
   IpAddress management;
+  std::vector<IpAddress> routers;  // on a routed site, the BGP neighbour for each of `service`
 
   const IpAddress& On(pair::Network network) const { return network == pair::Network::kLink ? *link : management; }
 
@@ -56,6 +57,17 @@ struct KernelConfig {
   friend bool operator==(const KernelConfig&, const KernelConfig&) = default;
 };
 
+// For routed sites. Only `port` concerns the gateway itself; the rest is for bird's configuration.
+struct BgpConfig {
+  uint32_t local_as = 0;
+  uint32_t router_as = 0;
+  Duration bfd_interval = 50ms;
+  int bfd_multiplier = 3;
+  uint16_t port = 7414;
+  std::filesystem::path bird_socket = "/run/bird/bird.ctl";
+  bool all_the_time = true;
+};
+
 struct ApplicationConfig {
   std::string name;
   std::optional<Key> key;  // without one it attaches with a certificate, or over the Unix socket
@@ -78,6 +90,7 @@ struct Config {
   Ports ports;
   ArbiterConfig arbiter;
   KernelConfig kernel;
+  std::optional<BgpConfig> bgp;
   std::vector<ApplicationConfig> applications;
   Certificates application_tls;
   node::Config node;

@@ -72,6 +72,7 @@ Settings SettingsOf(const Config& config) {
       {"failover.patience_ms", DigestOf(pair.patience)},  // apart, as a mate of the first version has no such key
       {"link", DigestOf(pair.link_fallback)},
       {"steering", DigestOf(pair.adoption, pair.shadowing)},
+      {"bgp", DigestOf(config.bgp.has_value(), config.bgp.value_or(BgpConfig{}).port)},
       {"journal", DigestOf(pair.journal_always, pair.journal_optional, pair.slow_journal, config.node.journal_slack)},
       {"kernel", DigestOf(config.kernel.fence, config.kernel.hook)},
       {"application", DigestOf(config.applications)},

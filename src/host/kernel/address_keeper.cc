@@ -1,5 +1,7 @@
 #include "host/kernel/address_keeper.h"
 
+#include "host/kernel/announcer.h"
+
 namespace hitless::host::kernel {
 namespace {
 
@@ -29,7 +31,9 @@ void AddressKeeper::AnnounceAfresh() {
   announcements_ = 0;
 }
 
-Instant AddressKeeper::Step(Instant now) { return fence_.IsClaimed(side_) ? Keep(now) : LetGo(now); }
+Instant AddressKeeper::Step(Instant now) {
+  return fence_.IsClaimed(side_) || IsBackupFor(config_, fence_, side_) ? Keep(now) : LetGo(now);
+}
 
 Instant AddressKeeper::Keep(Instant now) {
   remove_at_.reset();
@@ -70,7 +74,7 @@ absl::Status AddressKeeper::Remove() {
 
 void AddressKeeper::Announce() {
   const std::optional<Mac> own = interface_.EthernetAddress();
-  if (!own) return;
+  if (!own || config_.bgp_port != 0) return;
   for (const IpNetwork& network : addresses_) {
     segment_.Send(Announcement(network.address, config_.shadowing ? ShadowMac(config_) : *own));
   }

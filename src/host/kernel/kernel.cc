@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "host/kernel/announcer.h"
 #include "host/kernel/attachment.h"
 #include "host/kernel/hook.h"
 #include "host/kernel/rules.h"
@@ -42,6 +43,7 @@ class Managed : public Kernel {
   ~Managed() override {
     if (!poller_) return;
     poller_->Stop();
+    announcer_.reset();
     for (const Side side : kSides) fence_.Claim(side, false);
     for (const auto& each : attachments_) each->RemoveAddresses().IgnoreError();  // the next start tries again
   }
@@ -57,6 +59,7 @@ class Managed : public Kernel {
     }
     if (!status.ok()) return status;
     if (!config_.hook.empty()) hook_.emplace(config_, fence_, log_);
+    if (config_.bgp_port != 0) announcer_.emplace(config_, fence_, log_);
     poller_.emplace("kernel", descriptors, [this](Instant now) { return Step(now); });
     return status;
   }
@@ -119,6 +122,7 @@ class Managed : public Kernel {
       attachment->ProbeSegment();
       if (attachment->PollSegmentAnswered()) on_answered_();
     }
+    if (announcer_) next = std::min(next, announcer_->Step(now));  // only now, when the addresses can receive
     return next;
   }
 
@@ -130,6 +134,7 @@ class Managed : public Kernel {
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
   std::optional<Hook> hook_;
+  std::optional<Announcer> announcer_;
   std::optional<Poller> poller_;
 };
 

@@ -5,9 +5,7 @@
 #include "base/assert.h"
 
 namespace hitless::host::kernel {
-namespace {
 
-// The index of our address that stands for the mate's address number `index`.
 size_t CounterpartOf(const Config& config, size_t index) {
   const std::vector<IpNetwork>& own = config.service[Index(config.side)];
   const std::vector<IpNetwork>& mate = config.service[Index(Other(config.side))];
@@ -22,8 +20,6 @@ size_t CounterpartOf(const Config& config, size_t index) {
   const auto place = static_cast<size_t>(std::count_if(mate.begin(), mate.begin() + index, is_alike));
   return alike[place % alike.size()];
 }
-
-}  // namespace
 
 std::vector<Layout> LayOut(const Config& config) {
   std::vector<Layout> layouts;

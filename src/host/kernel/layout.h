@@ -15,4 +15,7 @@ struct Layout {
 // routed, and it belongs with our address that has the same place among those of its family.
 std::vector<Layout> LayOut(const Config& config);
 
+// The index of our address that stands for the mate's address number `index`.
+size_t CounterpartOf(const Config& config, size_t index);
+
 }  // namespace hitless::host::kernel

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "host/kernel/bgp_messages.h"
 #include "host/kernel/fence_state.h"
 #include "host/kernel/identity.h"
 
@@ -17,6 +18,8 @@ constexpr char kUnreachable4[] = "ip saddr {} icmp type destination-unreachable 
 // IPv6 calls an unknown protocol a parameter problem (RFC 4443, 3.4).
 constexpr char kUnreachable6[] =
     "ip6 saddr {} icmpv6 type {{ destination-unreachable, parameter-problem }} counter drop\n";
+// Or any user of the machine could draw the addresses here while the gateway is down. Setting a mark takes a privilege.
+constexpr char kUnmarkedBgp[] = "ip daddr {} tcp dport {} tcp flags syn meta mark 0 counter drop\n";
 // Adding the table first lets the deletion succeed whether or not it was there.
 constexpr char kTable[] = R"(
   add table inet {0}
@@ -38,6 +41,7 @@ std::string Ruleset(const Config& config) {
       rules += ipv4 ? fmt::format(kUnreachable4, address) : fmt::format(kUnreachable6, address);
     }
   }
+  if (config.bgp_port != 0) rules += fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, config.bgp_port);
   return fmt::format(kTable, TableName(config), rules);
 }
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "base/event_log.h"
+#include "host/kernel/fence.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host::kernel {
+
+// How strongly a machine draws an address, as BGP's MULTI_EXIT_DISC.
+enum class Rank : uint32_t {
+  kAdopted = 50,  // beats the owner's route, so a takeover waits for no withdrawal and no BFD timer
+  kOwn = 100,
+  kBackup = 200,  // the router has it at hand when BFD takes the owner's away
+};
+
+// Whether the machine stands in for that side if the router loses the way there. It must then have the addresses.
+bool IsBackupFor(const Config& config, const Fence& fence, Side side);
+
+// Announces the addresses that this node serves to the machine's routing daemon, over a BGP session on loopback.
+// BFD only shows that the machine lives. This session is what makes the routes die with the gateway: at once if it
+// ends, and after the hold time if it is frozen.
+class Announcer {
+ public:
+  Announcer(const Config& config, const Fence& fence, EventLog& log) : config_(config), fence_(fence), log_(log) {}
+
+  Instant Step(Instant now);  // returns when the next is due
+
+ private:
+  using Routes = std::map<IpAddress, Rank>;
+
+  Routes Wanted(Instant now) const;
+  absl::Status Open(Bytes& out);
+  absl::Status Listen(Instant now);
+  absl::Status Converse(Instant now);
+
+  const Config& config_;
+  const Fence& fence_;
+  EventLog& log_;
+  FileDescriptor session_;
+  Routes announced_;
+  Instant heard_at_ = kLongAgo;
+  Instant keepalive_at_ = kLongAgo;
+  std::optional<Instant> failing_since_;
+  bool reported_ = false;
+};
+
+}  // namespace hitless::host::kernel

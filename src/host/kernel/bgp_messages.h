@@ -1,0 +1,22 @@
+#pragma once
+
+#include <chrono>
+
+#include "base/address.h"
+
+// The little of BGP (RFC 4271) that it takes to announce host routes to a routing daemon on the same machine.
+namespace hitless::host::kernel::bgp {
+
+// The session is internal, so this number never leaves the machine.
+inline constexpr uint16_t kLoopbackAs = 64512;
+inline constexpr char kDaemonAddress[] = "127.0.0.1";
+inline constexpr char kGatewayAddress[] = "127.0.0.2";
+inline constexpr std::chrono::seconds kHoldTime{3};  // the least that 4.2 allows
+
+// Each appends one message.
+void PutOpen(Bytes& out);
+void PutKeepalive(Bytes& out);
+void PutAnnouncement(Bytes& out, const IpAddress& address, uint32_t metric);  // as MULTI_EXIT_DISC: the lowest wins
+void PutWithdrawal(Bytes& out, const IpAddress& address);
+
+}  // namespace hitless::host::kernel::bgp

@@ -210,7 +210,6 @@ void ReadBgp(Section& section, BgpConfig& bgp) {
   section.Read("bfd_multiplier", bgp.bfd_multiplier, 2, 255);
   section.ReadPort("port", bgp.port);
   section.Read("bird_socket", bgp.bird_socket);
-  section.Read("all_the_time", bgp.all_the_time);
 }
 
 void CheckRoutedMachine(Section& file, const Machine& machine) {

@@ -65,7 +65,6 @@ struct BgpConfig {
   int bfd_multiplier = 3;
   uint16_t port = 7414;
   std::filesystem::path bird_socket = "/run/bird/bird.ctl";
-  bool all_the_time = true;
 };
 
 struct ApplicationConfig {

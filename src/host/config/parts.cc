@@ -40,7 +40,7 @@ kernel::Config KernelPart(const Config& config) {
                          .shadowing = config.node.pair.shadowing,
                          .hook = config.kernel.hook,
                          .bgp_port = config.bgp ? config.bgp->port : uint16_t{0},
-                         .bgp_backup = config.bgp && config.node.pair.adoption && config.bgp->all_the_time};
+                         .bgp_backup = config.bgp && config.node.pair.adoption};
   for (size_t side = 0; side < config.machines.size(); ++side) part.service[side] = config.machines[side].service;
   return part;
 }

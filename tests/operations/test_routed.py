@@ -1,0 +1,44 @@
+"""A routed site, from `hitless init` to the router's table."""
+
+import signal
+
+from rig import OFFICE, await_protection, eventually
+from test_setting_up import complaints
+
+ROUTED = f"--service 10.9.0.1,10.9.0.2 --router {OFFICE},{OFFICE} --local-as 65010 --router-as 65000"
+ROUTER = """
+router id 10.0.0.1; protocol device {} protocol kernel { ipv4 { export all; }; }
+protocol bfd { interface "*" { interval 300 ms; }; }
+protocol bgp { local as 65000; neighbor 203.0.113.1 as 65010; bfd; ipv4 { import all; export none; }; }
+protocol bgp { local as 65000; neighbor 203.0.113.2 as 65010; bfd; ipv4 { import all; export none; }; }
+"""
+
+
+def start_bird(host, folder):
+    return host.start("bird", "-f", "-c", folder / "bird.conf", "-s", f"{folder.relative_to(host.folder)}/bird.ctl")
+
+
+def test_routes_last_only_while_a_gateway_serves_and_doctor_knows_each_step(make_site):
+    site = make_site(steering="adoption", peers=ROUTED)
+    for gateway in (site.a, site.b):
+        gateway.config.write_text(gateway.config.read_text().replace("[bgp]", '[bgp]\nbird_socket = "bird.ctl"'))
+    site.start()
+    assert complaints(site.a, expect=1).keys() == {"bird"}
+    for gateway in (site.a, site.b):
+        start_bird(gateway.host, gateway.config.parent)
+    eventually(lambda: complaints(site.a, expect=1).keys() == {"bgp"})
+    (site.folder / "bird.conf").write_text(ROUTER)
+    start_bird(site.office, site.folder)
+    eventually(lambda: complaints(site.a, expect=None) == complaints(site.b, expect=None) == {})
+
+    def next_hops():
+        return {line.split()[0]: line.split()[2] for line in site.office.shell("ip route show proto bird").splitlines()}
+
+    eventually(lambda: next_hops() == {"10.9.0.1": "203.0.113.1", "10.9.0.2": "203.0.113.2"})
+    await_protection(site.a, site.b)
+    site.a.process.send_signal(signal.SIGSTOP)
+    eventually(lambda: next_hops() == {"10.9.0.1": "203.0.113.2", "10.9.0.2": "203.0.113.2"})
+    site.b.kill()  # Both birds live on, and so does BFD.
+    eventually(lambda: next_hops() == {})
+    stranger = site.b.host.run("curl", "--noproxy", "*", "-m", 0.3, "--interface", "127.0.0.2", "127.0.0.1:7414", "-v")
+    assert "Trying" in stranger.stderr and "Connected" not in stranger.stderr

@@ -20,5 +20,7 @@ inline ByteView AsBytes(std::string_view text) { return {reinterpret_cast<const 
 
 // The CRC of RFC 9260, appendix A. Pass an earlier result as `so_far` to continue it.
 uint32_t Crc32c(ByteView bytes, uint32_t so_far = 0);
+// The CRC of ECMA-182, likewise.
+uint64_t Crc64(ByteView bytes, uint64_t so_far = 0);
 
 }  // namespace hitless

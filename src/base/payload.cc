@@ -25,6 +25,9 @@ Payload Payload::CopyTogether() const {
 }
 
 Payload Payload::CopyInPieces(size_t piece_size) const {
+  const auto is_full = [&](const Payload& piece) { return piece.size() == piece_size; };
+  const std::span<const Payload> present = pieces();
+  if (present.back().size() <= piece_size && std::all_of(present.begin(), present.end() - 1, is_full)) return *this;
   const Payload flat = Flat();
   std::vector<Payload> cut;
   cut.reserve((size() + piece_size - 1) / piece_size);

@@ -53,6 +53,11 @@ struct Down {
 
 using Notice = std::variant<Up, SendFailed, Down>;
 
+// Roughly what it takes to restate.
+inline size_t SizeOf(const Received& received) { return sctp::Charge(received.message.payload.size()); }
+inline size_t SizeOf(const SendFailed& failed) { return sctp::Charge(failed.send.message.payload.size()); }
+size_t SizeOf(const auto&) { return sizeof(Notice); }
+
 // A message or a notice. Millions may wait, nearly all of them messages, so a notice is kept out of line.
 class Delivery {
  public:

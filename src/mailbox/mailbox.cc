@@ -103,6 +103,25 @@ bool Mailbox::Restate(DeliveryNumber number, Delivery delivery) {
   return true;
 }
 
+// What `earlier` has behind the range closes up. It may be the only trace here of a message that has another number
+// now.
+bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last) {
+  const bool is_there = earlier.before_first() < first && first <= last && last <= earlier.position_.last;
+  if (!is_there || last != before_first() || first <= position_.committed) return false;
+  const size_t count = last - first + 1;
+  const auto begin = earlier.deliveries_.begin() + static_cast<ptrdiff_t>(first - earlier.before_first() - 1);
+  const auto end = begin + static_cast<ptrdiff_t>(count);
+  for (auto delivery = end; delivery != begin;) {
+    earlier.Leave(*--delivery);
+    Enter(deliveries_.emplace_front(std::move(*delivery)));
+  }
+  earlier.deliveries_.erase(begin, end);
+  earlier.position_.last.value -= count;
+  earlier.position_.offered = std::min(earlier.position_.offered, earlier.position_.last);
+  earlier.position_.maybe_seen = std::min(earlier.position_.maybe_seen, earlier.position_.last);
+  return true;
+}
+
 const Delivery& Mailbox::at(DeliveryNumber number) const {
   HITLESS_ASSERT(before_first() < number && number <= position_.last);
   return deliveries_[number - before_first() - 1];

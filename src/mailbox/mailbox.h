@@ -31,6 +31,8 @@ class Mailbox {
   [[nodiscard]] bool CountRequests(RequestNumber through);
   [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
   [[nodiscard]] bool Restate(DeliveryNumber number, Delivery delivery);
+  // Restates the deliveries just before our oldest by moving them out of an earlier copy of this mailbox.
+  [[nodiscard]] bool MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
 
   const Position& position() const { return position_; }
   size_t size() const { return deliveries_.size(); }

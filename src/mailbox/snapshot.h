@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/store.h"
+#include "sctp/state/reuse.h"
 
 namespace hitless::mailbox {
 
@@ -9,19 +10,20 @@ namespace hitless::mailbox {
 class Snapshot {
  public:
   // Emits every mailbox's position.
-  Snapshot(const Store& store, Recorder& out);
+  Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser = nullptr);
 
   // Emits a few deliveries; false when none is left. The follower must already have every association.
   bool StepPayloads();
 
  private:
   struct Remainder {
-    std::string application;
+    sctp::QueueName queue;
     DeliveryNumber newest;  // that the follower lacks
   };
 
   const Store& store_;
   Recorder& out_;
+  sctp::Reuser* const reuser_;
   std::vector<Remainder> remainders_;
 };
 

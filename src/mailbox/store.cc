@@ -72,6 +72,10 @@ bool Store::Change(const Restated<Content>& fact) {
   return Find(fact.application) && Open(fact.application).Restate(fact.number, Delivery(fact.content));
 }
 
+bool Store::MoveDeliveries(Store& from, const std::string& application, DeliveryNumber first, DeliveryNumber last) {
+  return Find(application) && from.Find(application) && Open(application).MoveFrom(from.Open(application), first, last);
+}
+
 void Store::OnUp(const std::string& application, const sctp::AssociationInfo& info) {
   Open(application).Append(Delivery(Up{info}));
 }

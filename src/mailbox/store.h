@@ -18,6 +18,9 @@ class Store : public sctp::User {
   void Bind(sctp::Store& associations) { associations_ = &associations; }
   // Returns false, and changes nothing, if the fact does not fit.
   [[nodiscard]] bool Apply(const Fact& fact);
+  // Restates a range of deliveries by moving them out of an earlier copy. Returns false if it does not fit.
+  [[nodiscard]] bool MoveDeliveries(Store& from, const std::string& application, DeliveryNumber first,
+                                    DeliveryNumber last);
   // Confirmations change no mailbox; only the primary passes them on.
   void Watch(ConfirmationWatcher watcher) { watcher_ = std::move(watcher); }
 

@@ -31,6 +31,10 @@ struct Counters {
   uint64_t takeovers = 0;
   uint64_t lease_lapses = 0;
   uint64_t catch_ups = 0;
+  uint64_t deliveries_reused = 0;
+  uint64_t sends_reused = 0;
+  uint64_t chunks_reused = 0;
+  uint64_t ranges_differing = 0;
   uint64_t link_batches = 0;
   uint64_t link_bytes = 0;
   uint64_t link_resumptions = 0;
@@ -51,6 +55,10 @@ struct Counters {
     visit("takeovers", "Times that this node went from standby to primary", self.takeovers);
     visit("lease_lapses", "Times that the primary had to wait for its lease to be renewed", self.lease_lapses);
     visit("catch_ups", "Snapshots begun for the mate", self.catch_ups);
+    visit("deliveries_reused", "Deliveries that a rejoining mate already held", self.deliveries_reused);
+    visit("sends_reused", "Queued sends that a rejoining mate already held", self.sends_reused);
+    visit("chunks_reused", "Chunks in reassembly that a rejoining mate already held", self.chunks_reused);
+    visit("ranges_differing", "Ranges that a rejoining mate held with other content", self.ranges_differing);
     visit("link_batches", "Batches of facts sent to the mate", self.link_batches);
     visit("link_bytes", "Bytes of facts sent to the mate", self.link_bytes);
     visit("link_resumptions", "Times that the log went on over a new connection", self.link_resumptions);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/snapshot.h"
+#include "node/holdings.h"
 #include "node/log.h"
 #include "replication/feed.h"
 #include "sctp/state/snapshot.h"
@@ -11,14 +12,16 @@ namespace hitless::node {
 //
 // A snapshot is facts too, which restate what the follower lacks. Control state goes first, and held payloads behind
 // it. The live log is never filtered or held back: a fact about something not yet restated has that restated first.
-class Follower final : private sctp::Recorder, private mailbox::Recorder {
+class Follower final : private sctp::Recorder, private mailbox::Recorder, private sctp::Reuser {
  public:
   Follower(Log& log, replication::Position after);
   Follower(const Follower&) = delete;
   ~Follower() override;
 
   // Not needed for a follower that is known to hold the same state.
-  void BeginSnapshot();
+  // With `holdings`, payloads wait until those are complete, and any that they match are named in place of being sent.
+  void BeginSnapshot(std::unique_ptr<Holdings> holdings = nullptr);
+  Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   void Add(const sctp::Fact& fact);
   void Add(const mailbox::Fact& fact);
@@ -31,7 +34,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder {
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
-  bool wants_turn() const { return snapshot_ && feed_.snapshot_allowance() > 0; }
+  bool wants_turn() const { return snapshot_ && !awaits_holdings() && feed_.snapshot_allowance() > 0; }
   replication::Feed& feed() { return feed_; }
   const replication::Feed& feed() const { return feed_; }
 
@@ -46,11 +49,14 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder {
   // The snapshot's way in.
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
+  std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t last) override;
   void Restate(const auto& fact);
   void AdvanceSnapshot();
+  bool awaits_holdings() const { return holdings_ && !holdings_->complete(); }
 
   Log& log_;
   replication::Feed feed_;
+  std::unique_ptr<Holdings> holdings_;
   std::optional<Snapshot> snapshot_;
   replication::Position snapshot_end_;
   size_t restated_ = 0;                         // bytes, in this turn

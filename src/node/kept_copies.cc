@@ -1,11 +1,32 @@
 #include "node/kept_copies.h"
 
 namespace hitless::node {
+namespace {
+
+constexpr size_t kMostCopies = 32;
+
+size_t BytesIn(const Replica& copy) { return copy.associations.inbound_bytes() + copy.associations.outbound_bytes(); }
+
+}  // namespace
 
 void KeptCopies::Keep(std::unique_ptr<Replica> copy) {
   if (!copy->associations.founded()) return;  // It never had a fact.
   HITLESS_ASSERT(copies_.empty() || copies_.back()->lineage == copy->lineage);
   copies_.push_back(std::move(copy));
+  // Each catch-up that is abandoned leaves part of a copy. On a link that is too thin they never stop, and memory must.
+  // The first copy stays, as it alone may hold what the primary's journal lacks.
+  while (IsTooMuch()) {
+    environment_.Write(Severity::kAlarm, "partial_copy_dropped",
+                       "Catch-ups keep failing, and there is no room for all that they have left. Check the link.");
+    environment_.Dispose(std::move(copies_[1]));
+    copies_.erase(copies_.begin() + 1);
+  }
+}
+
+bool KeptCopies::IsTooMuch() const {
+  if (copies_.size() < 3) return false;
+  return copies_.size() > kMostCopies ||
+         bytes() - BytesIn(*copies_.front()) > config_.receive_memory + config_.send_memory;
 }
 
 void KeptCopies::ReplaceWith(const Replica& later) {
@@ -18,7 +39,7 @@ void KeptCopies::ReplaceWith(const Replica& later) {
 
 size_t KeptCopies::bytes() const {
   size_t total = 0;
-  for (const auto& copy : copies_) total += copy->associations.inbound_bytes() + copy->associations.outbound_bytes();
+  for (const auto& copy : copies_) total += BytesIn(*copy);
   return total;
 }
 

@@ -5,6 +5,7 @@
 
 #include "node/environment.h"
 #include "node/replica.h"
+#include "sctp/config.h"
 
 namespace hitless::node {
 
@@ -16,16 +17,20 @@ class KeptCopies {
  public:
   using Copies = std::vector<std::unique_ptr<Replica>>;  // the oldest first
 
-  explicit KeptCopies(Environment& environment) : environment_(environment) {}
+  KeptCopies(const sctp::Config& config, Environment& environment) : config_(config), environment_(environment) {}
 
   void Keep(std::unique_ptr<Replica> copy);
   void ReplaceWith(const Replica& later);
   Copies TakeAll() { return std::exchange(copies_, {}); }
 
+  EarlierCopies copies() const { return copies_; }
   bool empty() const { return copies_.empty(); }
   size_t bytes() const;
 
  private:
+  bool IsTooMuch() const;
+
+  const sctp::Config& config_;
   Environment& environment_;
   Copies copies_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/record_stream.h"
 #include "node/environment.h"
+#include "node/range.h"
 #include "replication/position.h"
 
 // The byte stream between the two machines. The follower dials, and speaks first.
@@ -12,7 +13,7 @@ namespace hitless::node {
 namespace link {
 
 // Raised only for a change that an older node cannot skip; see base/codec.h.
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
 
 // Asks for a snapshot if `empty`, and otherwise for the log after `position`.
 struct Hello {
@@ -74,7 +75,15 @@ struct Dismissal {
   static void Fields(auto& self, auto&& visit) { visit(self.reason); }
 };
 
-using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal>;
+// Follows the Hello of a follower that is not whole: a piece of the list of what its earlier copies hold.
+struct Holdings {
+  static constexpr uint8_t kType = 8;
+  std::vector<QueueRanges> queues;
+  bool last = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.queues, self.last); }
+};
+
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings>;
 
 }  // namespace link
 

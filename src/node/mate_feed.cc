@@ -16,7 +16,7 @@ MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Se
       epoch_(context.membership.term().epoch),
       session_(session) {
   if (in_sync) return;
-  follower_.BeginSnapshot();
+  follower_.BeginSnapshot(std::make_unique<Holdings>(log.replica(), context_.counters));
   ++context_.counters.catch_ups;
 }
 
@@ -31,6 +31,10 @@ bool MateFeed::Resume(Session session, replication::Position position) {
 
 bool MateFeed::OnAcknowledged(replication::Position position) {
   return follower_.feed().OnAcknowledged(position, context_.watch.awake());
+}
+
+void MateFeed::OnHoldings(const link::Holdings& piece) {
+  if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
 void MateFeed::EndTurn() {

@@ -14,6 +14,7 @@ class MateFeed {
   // Goes on over a new connection. Returns false if we no longer have what follows `position`.
   bool Resume(Session session, replication::Position position);
   bool OnAcknowledged(replication::Position position);
+  void OnHoldings(const link::Holdings& piece);
   void EndTurn();
   // Sends the last facts and the word that they are the last.
   void HandOver();

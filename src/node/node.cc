@@ -133,7 +133,7 @@ Instant Node::Turn(Instant now) {
     deadline = Flush();
   }
   Steer();
-  if (standby_) standby_->EndTurn();
+  if (standby_) deadline = std::min(deadline, standby_->EndTurn());
   if (primary_) deadline = std::min(deadline, primary_->EndTurn());
   if (retiree_) deadline = std::min(deadline, retiree_->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);

@@ -109,7 +109,7 @@ class Node final : private mailbox::Outbox {
 
   Role role_ = Role::kJoining;
   std::unique_ptr<Replica> replica_;  // the latest copy
-  KeptCopies kept_{context_.environment};
+  KeptCopies kept_{context_.config.sctp, context_.environment};
   // At most one of these, by role.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Primary> primary_;

@@ -89,7 +89,7 @@ void Node::StopWork() {
 void Node::BeginCatchingUp() {
   kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
   if (kept_.empty()) Journal::Erase(context_);  // Nothing could be read from it.
-  standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt);
+  standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
 }
 
 // The journal, if there is one, holds the same as one of the kept copies, or less.

@@ -128,6 +128,10 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
     if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
     return true;
   }
+  if (const auto* holdings = std::get_if<link::Holdings>(&message)) {
+    mate_->OnHoldings(*holdings);
+    return true;
+  }
   const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
   return acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
 }

@@ -1,6 +1,7 @@
 #include "node/replica.h"
 
 #include "base/codec.h"
+#include "node/range.h"
 #include "sctp/containers/prefetch.h"
 
 namespace hitless::node {
@@ -25,13 +26,17 @@ void ExpectNext(ByteView facts, const sctp::Store& store) {
 
 }  // namespace
 
-bool Replica::Apply(ByteView facts) {
+bool Replica::Apply(ByteView facts, EarlierCopies earlier) {
   for (size_t count = 0; !facts.empty(); ++count) {
     if (count % sctp::kLookAhead == 0) ExpectNext(facts, associations);
     const auto raw = TakeRecord(facts);
     if (!raw) return false;
     if (raw->type == SnapshotEnded::kType) {
       whole = true;
+    } else if (raw->type == RangeReused::kType) {
+      const auto reused = DecodeRecordAs<RangeReused>(*raw);
+      if (!reused || reused->range.copy >= earlier.size()) return false;
+      if (!MoveRange(*reused, *earlier[reused->range.copy], *this)) return false;
     } else if (!(raw->type < kFirstMailboxType ? DecodeAndApply<sctp::Fact>(*raw, associations)
                                                : DecodeAndApply<mailbox::Fact>(*raw, mailboxes))) {
       return false;

@@ -11,13 +11,17 @@ struct SnapshotEnded {
   static void Fields(auto&, auto&&) {}
 };
 
+struct Replica;
+using EarlierCopies = std::span<const std::unique_ptr<Replica>>;
+
 // All durable state. The primary's, the standby's and one recovered from the journal are the same thing.
 struct Replica {
   Replica() { mailboxes.Bind(associations); }
   Replica(const Replica&) = delete;
 
   // Applies a batch. False means that a fact was malformed or did not fit, and the replica can no longer be trusted.
-  [[nodiscard]] bool Apply(ByteView facts);
+  // Payloads that the facts name, and do not carry, are moved out of `earlier`.
+  [[nodiscard]] bool Apply(ByteView facts, EarlierCopies earlier = {});
 
   mailbox::Store mailboxes;
   sctp::Store associations{mailboxes};

@@ -22,13 +22,14 @@ constexpr Duration kReturnToLinkAfter = 2s;
 
 }  // namespace
 
-Standby::Standby(Context& context, Replica& replica, std::optional<Session> session)
+Standby::Standby(Context& context, Replica& replica, std::optional<Session> session, EarlierCopies earlier)
     : context_(context),
       replica_(replica),
       term_(context.membership.term()),
       session_(session),
       session_worked_at_(context.watch.awake()),
       link_failed_at_(context.watch.awake()),
+      earlier_(earlier),
       empty_(context.membership.role() == pair::Role::kCatchingUp),
       strangers_(replica.associations, context.counters, context.environment,
                  [this](const sctp::Datagram& datagram, sctp::Arrival) {
@@ -78,6 +79,7 @@ void Standby::OnLinkOpened(ConnectionId id) {
                                      .empty = empty_,
                                      .position = applied_});
   acknowledged_ = applied_;
+  owes_holdings_ = true;
 }
 
 void Standby::OnLinkClosed(ConnectionId id) {
@@ -104,6 +106,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
                  [&](const link::Relay& relay) { Keep(relay.datagram); },
                  [&](const link::Acknowledgement&) {},
                  [&](const link::Hello&) { sound = false; },
+                 [&](const link::Holdings&) { sound = false; },
              },
              message);
   return sound;
@@ -114,7 +117,7 @@ bool Standby::Apply(const link::Facts& batch) {
   empty_ = false;
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
-  if (!replica_.Apply(batch.facts)) {
+  if (!replica_.Apply(batch.facts, replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_)) {
     context_.environment.Write(Severity::kAlarm, "log_misfit", "A fact from the primary does not fit. Starting again.");
     replica_.whole = false;
     context_.membership.OnStateCorrupt();
@@ -124,7 +127,7 @@ bool Standby::Apply(const link::Facts& batch) {
   return true;
 }
 
-void Standby::EndTurn() {
+Instant Standby::EndTurn() {
   while (strangers_.ServeOne(context_.watch.now())) {
   }
   strangers_.EndTurn(context_.watch.now(), /*congested=*/true);  // Heartbeats make turns often enough.
@@ -137,6 +140,15 @@ void Standby::EndTurn() {
   const Instant awake = context_.watch.awake();
   const bool in_doubt = !linked() || !context_.mate.stance().keeps_up;
   tail_.DropBefore(in_doubt ? awake - kLongestTail : awake - context_.mate.silence() - kTailMargin);
+  return SendHoldings() ? context_.watch.now() : kNever;
+}
+
+// A piece that is lost with its connection only means that those payloads are sent again.
+bool Standby::SendHoldings() {
+  if (!owes_holdings_ || replica_.whole || !session_ || !context_.link.IsOpen(session_->connection)) return false;
+  std::vector<QueueRanges> piece = inventory_.TakePiece();
+  context_.link.Send(session_->connection, link::Holdings{std::move(piece), inventory_.done()});
+  return owes_holdings_ = !inventory_.done();
 }
 
 // Keeps the log flowing over the best network that works. A new connection resumes where the old one stopped.

@@ -2,6 +2,7 @@
 
 #include "node/context.h"
 #include "node/fair_queue.h"
+#include "node/inventory.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
 
@@ -12,7 +13,8 @@ namespace hitless::node {
 class Standby {
  public:
   // A former primary starts with its state, and with the session that it had if that is still open.
-  Standby(Context& context, Replica& replica, std::optional<Session> session);
+  // Any other starts empty, and takes what payloads it can from `earlier`, which must last until it is whole.
+  Standby(Context& context, Replica& replica, std::optional<Session> session, EarlierCopies earlier = {});
   Standby(const Standby&) = delete;
 
   void OnPacket(const sctp::Datagram& datagram);
@@ -20,7 +22,7 @@ class Standby {
   void OnLinkClosed(ConnectionId id);
   // Returns false for a message that breaks the protocol.
   bool OnLinkMessage(ConnectionId id, const link::Message& message);
-  void EndTurn();
+  Instant EndTurn();
 
   // Whether DATA that reaches this machine would be served.
   bool linked() const;
@@ -40,6 +42,8 @@ class Standby {
   bool Apply(const link::Facts& batch);
   void Take(const sctp::Datagram& datagram);
   void Keep(const sctp::Datagram& datagram);
+  // Returns whether there is more to send at once.
+  bool SendHoldings();
   void TendSession();
   void HangUp();
 
@@ -53,6 +57,10 @@ class Standby {
   Instant link_failed_at_;
   bool dismissed_ = false;
   bool handed_over_ = false;
+
+  EarlierCopies earlier_;
+  Inventory inventory_{earlier_};
+  bool owes_holdings_ = false;  // on this session
 
   bool empty_;
   replication::Position applied_;

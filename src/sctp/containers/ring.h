@@ -19,6 +19,7 @@ class Ring {
   T& operator[](size_t index) { return slots_[SlotOf(index)]; }
   const T& operator[](size_t index) const { return slots_[SlotOf(index)]; }
   const T& front() const { return (*this)[0]; }
+  const T& back() const { return (*this)[size_ - 1]; }
 
   void PrefetchEnds() const {
     if (slots_.empty()) return;
@@ -44,8 +45,13 @@ class Ring {
   T PopFront() {
     T value = std::move((*this)[0]);
     head_ = head_ + 1 == slots_.size() ? 0 : head_ + 1;
-    --size_;
-    if (slots_.size() > kKeptSlots && size_ < slots_.size() / 4) Resize(slots_.size() / 2);
+    Shrink();
+    return value;
+  }
+
+  T PopBack() {
+    T value = std::move((*this)[size_ - 1]);
+    Shrink();
     return value;
   }
 
@@ -69,6 +75,11 @@ class Ring {
   // Grows by a quarter, not by doubling: spare slots count against the memory that a full queue may take.
   void MakeRoom() {
     if (size_ == slots_.size()) Resize(size_ + size_ / 4 + 2);
+  }
+
+  void Shrink() {
+    --size_;
+    if (slots_.size() > kKeptSlots && size_ < slots_.size() / 4) Resize(slots_.size() / 2);
   }
 
   void Resize(size_t slot_count) {

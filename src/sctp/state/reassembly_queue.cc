@@ -73,9 +73,17 @@ Message ReassemblyQueue::Take(Extent extent) {
   const HeldChunk& first = begin->second;
   Message message{first.payload, first.payload_protocol, first.stream, first.unordered};
   if (!first.is_whole()) message.payload = JoinFragments(begin, end);
+  Erase(begin, end);
+  return message;
+}
+
+void ReassemblyQueue::Erase(Extent extent) {
+  Erase(chunks_.lower_bound(extent.first), chunks_.upper_bound(extent.last));
+}
+
+void ReassemblyQueue::Erase(Chunks::iterator begin, Chunks::iterator end) {
   for (auto held = begin; held != end; ++held) Unindex(held->first, held->second);
   chunks_.erase(begin, end);
-  return message;
 }
 
 }  // namespace hitless::sctp

@@ -49,6 +49,7 @@ class ReassemblyQueue {
   // The size of the message in `extent`, if its chunks are all here and agree that they make exactly one.
   std::optional<size_t> MessageSize(Extent extent) const;
   Message Take(Extent extent);
+  void Erase(Extent extent);
 
   const Chunks& chunks() const { return chunks_; }
   bool empty() const { return chunks_.empty(); }
@@ -60,6 +61,7 @@ class ReassemblyQueue {
 
  private:
   static uint32_t SequenceKey(uint16_t stream, Ssn ssn) { return uint32_t{stream} << 16 | ssn.value; }
+  void Erase(Chunks::iterator begin, Chunks::iterator end);
   void Unindex(Tsn tsn, const HeldChunk& chunk);
 
   Chunks chunks_;

@@ -66,6 +66,23 @@ bool SendQueue::Acknowledge(Tsn cumulative, RequestNumber last_confirmed) {
   return true;
 }
 
+QueuedSend SendQueue::TakeNewest() {
+  QueuedSend newest = sends_.PopBack();
+  bytes_ -= Charge(newest.send.message.payload.size());
+  position_.next = std::max(newest.first_tsn, position_.acknowledged.next());
+  position_.horizon = std::min(position_.horizon, position_.next);
+  return newest;
+}
+
+size_t SendQueue::CountBefore(Tsn tsn) const {
+  size_t low = 0;
+  for (size_t high = sends_.size(); low < high;) {
+    const size_t middle = low + (high - low) / 2;
+    sends_[middle].first_tsn < tsn ? low = middle + 1 : high = middle;
+  }
+  return low;
+}
+
 const QueuedSend* SendQueue::SendAt(Tsn tsn) const {
   if (sends_.empty() || tsn < sends_.front().first_tsn || tsn >= position_.next) return nullptr;
   // A send takes at least one TSN, so it lies no further in than this, and exactly here if none is fragmented.

@@ -48,7 +48,10 @@ class SendQueue {
   bool Restore(const QueuedSend& older);
   bool MoveHorizon(Tsn horizon);
   bool Acknowledge(Tsn cumulative, RequestNumber last_confirmed);
+  // Of a copy that is being taken apart. It leaves the queue as if that send had never come.
+  QueuedSend TakeNewest();
 
+  size_t CountBefore(Tsn tsn) const;  // the sends that begin before it
   wire::Data ChunkAt(Tsn tsn) const;
   const QueuedSend* SendAt(Tsn tsn) const;
   // The last send that would be confirmed if the peer acknowledged up to `cumulative`.

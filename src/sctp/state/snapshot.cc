@@ -21,7 +21,8 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
 
 }  // namespace
 
-Snapshot::Snapshot(const Store& store, Recorder& out) : store_(store), out_(out), first_unborn_(store.next_id()) {
+Snapshot::Snapshot(const Store& store, Recorder& out, Reuser* reuser)
+    : store_(store), out_(out), reuser_(reuser), first_unborn_(store.next_id()) {
   if (!store.founded()) return;
   out_.Record(Founded{store.secret(), store.next_id()});
   if (!store.directives().empty()) out_.Record(DirectivesChanged{store.directives()});
@@ -85,9 +86,10 @@ bool Snapshot::RestateSends(const Tcb& tcb, Owed& owed, size_t budget) {
   size_t spent = 0;
   while (const QueuedSend* const queued = tcb.outbound.SendAt(Previous(owed.sends_before))) {
     if (spent >= budget) return false;
-    out_.Record(SendRestated{tcb.id, *queued});
-    owed.sends_before = queued->first_tsn;
-    spent += Charge(queued->send.message.payload.size());
+    const std::optional<Tsn> reused_from = Reuse(QueueName::Kind::kSends, tcb, queued->first_tsn);
+    if (!reused_from) out_.Record(SendRestated{tcb.id, *queued});
+    owed.sends_before = reused_from.value_or(queued->first_tsn);
+    spent += reused_from ? kStepBytes : Charge(queued->send.message.payload.size());
   }
   return true;
 }
@@ -95,13 +97,22 @@ bool Snapshot::RestateSends(const Tcb& tcb, Owed& owed, size_t budget) {
 bool Snapshot::RestateChunks(const Tcb& tcb, Extent& extent, size_t budget) {
   const ReassemblyQueue::Chunks& chunks = tcb.held.chunks();
   size_t spent = 0;
-  for (auto held = chunks.lower_bound(extent.first); held != chunks.end() && held->first <= extent.last; ++held) {
+  for (auto after = chunks.upper_bound(extent.last); after != chunks.begin(); after = chunks.upper_bound(extent.last)) {
+    const auto& [tsn, chunk] = *std::prev(after);
+    if (tsn < extent.first) break;
     if (spent >= budget) return false;
-    out_.Record(ChunkRestated{tcb.id, held->first, held->second});
-    extent.first = held->first.next();
-    spent += Charge(held->second.payload.size());
+    // Out of turn, a range might be named twice.
+    const auto reused_from = budget == kUnlimited ? std::nullopt : Reuse(QueueName::Kind::kChunks, tcb, tsn);
+    if (!reused_from) out_.Record(ChunkRestated{tcb.id, tsn, chunk});
+    extent.last = Previous(reused_from.value_or(tsn));
+    spent += reused_from ? kStepBytes : Charge(chunk.payload.size());
   }
   return true;
+}
+
+std::optional<Tsn> Snapshot::Reuse(QueueName::Kind kind, const Tcb& tcb, Tsn last) {
+  const auto first = reuser_ ? reuser_->Reuse({.kind = kind, .association = tcb.id}, last.value) : std::nullopt;
+  return first ? std::optional(Tsn{*first}) : std::nullopt;
 }
 
 }  // namespace hitless::sctp

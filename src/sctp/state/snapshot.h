@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sctp/state/reuse.h"
 #include "sctp/state/store.h"
 
 namespace hitless::sctp {
@@ -9,7 +10,7 @@ namespace hitless::sctp {
 class Snapshot {
  public:
   // `out` only encodes; it does not apply.
-  Snapshot(const Store& store, Recorder& out);
+  Snapshot(const Store& store, Recorder& out, Reuser* reuser = nullptr);
 
   // Called before `live` is logged and applied.
   void Before(const Fact& live);
@@ -30,9 +31,12 @@ class Snapshot {
   // Each stops once it has restated `budget` bytes, and returns whether it got to the end.
   bool RestateSends(const Tcb& tcb, Owed& owed, size_t budget);
   bool RestateChunks(const Tcb& tcb, Extent& extent, size_t budget);
+  // Returns where the range begins, if the follower holds one that ends at `last`.
+  std::optional<Tsn> Reuse(QueueName::Kind kind, const Tcb& tcb, Tsn last);
 
   const Store& store_;
   Recorder& out_;
+  Reuser* const reuser_;
   const AssociationId first_unborn_;  // the follower sees this one and all later ones open
   AssociationId walked_;
   absl::btree_set<AssociationId> restated_early_;  // ahead of the walk

@@ -19,6 +19,10 @@ class Store {
   void PutOnProbation();
   void SkipForgottenIds(Random& random);
 
+  // These restate a range of payloads by moving them out of an earlier copy, and return false if it does not fit.
+  [[nodiscard]] bool MoveSends(Store& from, AssociationId id, Extent range);
+  [[nodiscard]] bool MoveChunks(Store& from, AssociationId id, Extent range);
+
   // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);
   void RefundUnread(AssociationId id, size_t bytes);

@@ -119,6 +119,35 @@ bool Store::On(const SendsAcknowledged& fact) {
   return true;
 }
 
+// What `from` has queued behind the range is dropped. This store has all that followed it in the lineage.
+bool Store::MoveSends(Store& from, AssociationId id, Extent range) {
+  std::vector<QueuedSend> newest_first;
+  const auto take = [&](SendQueue& queue) {
+    while (!queue.sends().empty() && queue.sends().back().first_tsn > range.last) queue.TakeNewest();
+    while (!queue.sends().empty() && queue.sends().back().first_tsn >= range.first) {
+      newest_first.push_back(queue.TakeNewest());
+    }
+    return !newest_first.empty();
+  };
+  const auto restore = [&](SendQueue& queue) {
+    return std::ranges::all_of(newest_first, [&](const QueuedSend& older) { return queue.Restore(older); });
+  };
+  return from.ChangeSendQueue(from.table_.Find(id), take) && ChangeSendQueue(table_.Touch(id), restore);
+}
+
+bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
+  Tcb* const earlier = from.table_.Find(id);
+  if (!earlier || range.first > range.last || !earlier->held.chunks().contains(range.last)) return false;
+  const ReassemblyQueue::Chunks& chunks = earlier->held.chunks();
+  for (auto held = chunks.lower_bound(range.first); held != chunks.end() && held->first <= range.last; ++held) {
+    if (!On(ChunkRestated{id, held->first, held->second})) return false;
+  }
+  from.held_bytes_ -= earlier->held.bytes();
+  earlier->held.Erase(range);
+  from.held_bytes_ += earlier->held.bytes();
+  return true;
+}
+
 void Store::ChargeUnread(AssociationId id, size_t bytes) {
   unread_bytes_ += bytes;
   Tcb* const tcb = table_.Find(id);

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "node/counters.h"
+#include "node/range.h"
+
+namespace hitless::node {
+
+// The ranges that the mate has said it holds, as the primary checks them against its own state.
+//
+// A range is used only if its digest is that of the same entries here. So it does not matter which epoch the mate's
+// copy is from, or where its history branched off: what the primary never had, or no longer has, is never named.
+class Holdings {
+ public:
+  Holdings(const Replica& replica, Counters& counters) : replica_(replica), counters_(counters) {}
+
+  void Add(const std::vector<QueueRanges>& piece, bool last);
+  // Until then the mate is still reading its copies, and nothing may be moved out of them.
+  bool complete() const { return complete_; }
+
+  // A range that ends with entry `last`, and is the same on both nodes.
+  std::optional<Range> Match(const QueueName& queue, uint64_t last);
+  // The work since the last call, as the bytes of a snapshot that would take as long.
+  size_t TakeEffort() { return std::exchange(effort_, 0); }
+
+ private:
+  void Count(QueueName::Kind kind, const Summary& reused);
+
+  const Replica& replica_;
+  Counters& counters_;
+  absl::btree_map<QueueName, std::vector<Range>> ranges_;  // in order of their last entry
+  size_t size_ = 0;
+  bool complete_ = false;
+  size_t effort_ = 0;
+};
+
+}  // namespace hitless::node

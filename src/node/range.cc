@@ -1,0 +1,99 @@
+#include "node/range.h"
+
+#include "base/digest.h"
+
+namespace hitless::node {
+namespace {
+
+using Kind = QueueName::Kind;
+
+class Summariser {
+ public:
+  explicit Summariser(const SummaryLimit& limit) : limit_(limit) {}
+
+  bool Wants(uint64_t number) const {
+    const bool has_enough = summary_.entries >= limit_.entries && summary_.bytes >= limit_.least_bytes;
+    return number <= limit_.last && !has_enough && summary_.bytes < limit_.most_bytes;
+  }
+
+  void Add(uint64_t number, size_t bytes, const auto&... content) {
+    if (summary_.entries++ == 0) summary_.range.first = number;
+    summary_.range.last = number;
+    summary_.bytes += bytes;
+    digest_.Add(number, content...);
+  }
+
+  Summary Finish() {
+    summary_.range.digest = digest_.Finish();
+    return summary_;
+  }
+
+ private:
+  const SummaryLimit limit_;
+  Summary summary_;
+  Digest digest_;
+};
+
+void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& summariser) {
+  const uint64_t last = mailbox.position().last.value;
+  for (uint64_t number = std::max(from, last - mailbox.size() + 1); number <= last && summariser.Wants(number);
+       ++number) {
+    mailbox.at({number}).Visit([&]<typename Content>(const Content& content) {
+      summariser.Add(number, mailbox::SizeOf(content), Content::kKind, content);
+    });
+  }
+}
+
+void AddSends(const sctp::SendQueue& queue, uint64_t from, Summariser& summariser) {
+  const sctp::Ring<sctp::QueuedSend>& sends = queue.sends();
+  for (size_t i = queue.CountBefore({from}); i < sends.size() && summariser.Wants(sends[i].first_tsn.value); ++i) {
+    summariser.Add(sends[i].first_tsn.value, sctp::Charge(sends[i].send.message.payload.size()), sends[i]);
+  }
+}
+
+void AddChunks(const sctp::ReassemblyQueue::Chunks& chunks, uint64_t from, Summariser& summariser) {
+  for (auto held = chunks.lower_bound({from}); held != chunks.end() && summariser.Wants(held->first.value); ++held) {
+    summariser.Add(held->first.value, sctp::Charge(held->second.payload.size()), held->second);
+  }
+}
+
+}  // namespace
+
+size_t CountEntries(const Replica& replica, const QueueName& queue) {
+  if (queue.kind == Kind::kDeliveries) {
+    const mailbox::Mailbox* const mailbox = replica.mailboxes.Find(queue.application);
+    return mailbox ? mailbox->size() : 0;
+  }
+  const sctp::Tcb* const tcb = replica.associations.table().Find(queue.association);
+  if (!tcb) return 0;
+  return queue.kind == Kind::kSends ? tcb->outbound.sends().size() : tcb->held.chunks().size();
+}
+
+Summary Summarise(const Replica& replica, const QueueName& queue, uint64_t from, const SummaryLimit& limit) {
+  if (CountEntries(replica, queue) == 0) return {};
+  Summariser summariser(limit);
+  if (queue.kind == Kind::kDeliveries) {
+    AddDeliveries(*replica.mailboxes.Find(queue.application), from, summariser);
+  } else if (const sctp::Tcb& tcb = *replica.associations.table().Find(queue.association); queue.kind == Kind::kSends) {
+    AddSends(tcb.outbound, from, summariser);
+  } else {
+    AddChunks(tcb.held.chunks(), from, summariser);
+  }
+  return summariser.Finish();
+}
+
+bool MoveRange(const RangeReused& reused, Replica& from, Replica& to) {
+  const auto& [queue, range] = reused;
+  from.whole = false;
+  switch (queue.kind) {
+    case Kind::kDeliveries:
+      return to.mailboxes.MoveDeliveries(from.mailboxes, queue.application, {range.first}, {range.last});
+    case Kind::kSends:
+      return to.associations.MoveSends(from.associations, queue.association, {{range.first}, {range.last}});
+    case Kind::kChunks:
+      return to.associations.MoveChunks(from.associations, queue.association, {{range.first}, {range.last}});
+  }
+  return false;
+}
+
+}  // namespace hitless::node

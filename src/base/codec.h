@@ -69,7 +69,11 @@ class FieldWalker {
   void Put(const Bytes& bytes) { Put(ByteView(bytes)); }
   void Put(const Payload& payload) {
     Put(static_cast<uint32_t>(payload.size()));
-    for (const Payload& piece : payload.pieces()) sink_(piece.view().data(), piece.size());
+    if constexpr (requires { std::remove_reference_t<Sink>::kTakesChecksums; }) {
+      Put(payload.checksum());
+    } else {
+      for (const Payload& piece : payload.pieces()) sink_(piece.view().data(), piece.size());
+    }
   }
   void Put(const std::string& text) { Put(AsBytes(text)); }
   void Put(Duration duration) { Put(duration.count()); }

@@ -14,6 +14,8 @@ class Digest {
   // Gathers small fields, as a checksum is only quick over many bytes at once.
   class Sink {
    public:
+    static constexpr bool kTakesChecksums = true;  // in place of the bytes of payloads
+
     void operator()(const void* from, size_t size) {
       if (size > gathered_.size() - size_) Flush();
       if (size > gathered_.size()) {

@@ -2,8 +2,8 @@
 
 namespace hitless {
 
-std::span<uint8_t> Payload::Allocate(size_t size) {
-  block_ = new (::operator new(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false};
+std::span<uint8_t> Payload::Allocate(size_t size, uint32_t checksum) {
+  block_ = new (::operator new(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false, checksum};
   return {block_->bytes(), size};
 }
 
@@ -11,9 +11,13 @@ void Payload::Free(Block* block) { block->joined ? delete static_cast<JoinedBloc
 
 Payload Payload::Join(std::vector<Payload> pieces) {
   size_t size = 0;
-  for (const Payload& piece : pieces) size += piece.view().size();
+  uint32_t checksum = 0;
+  for (const Payload& piece : pieces) {
+    size += piece.size();
+    checksum = Crc32c(piece.view(), checksum);
+  }
   Payload payload;
-  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true}, std::move(pieces)};
+  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true, checksum}, std::move(pieces)};
   return payload;
 }
 

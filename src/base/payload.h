@@ -16,7 +16,7 @@ class Payload {
  public:
   Payload() = default;
   explicit Payload(ByteView bytes) {
-    if (!bytes.empty()) std::copy(bytes.begin(), bytes.end(), Allocate(bytes.size()).begin());
+    if (!bytes.empty()) std::copy(bytes.begin(), bytes.end(), Allocate(bytes.size(), Crc32c(bytes)).begin());
   }
   Payload(const Payload& other) : block_(other.block_) {
     if (block_) ++block_->references;
@@ -33,7 +33,8 @@ class Payload {
   // Makes a payload in place: `fill` is handed the `size` bytes to write.
   static Payload Build(size_t size, auto&& fill) {
     Payload payload;
-    fill(payload.Allocate(size));
+    fill(payload.Allocate(size, 0));
+    payload.block_->checksum = Crc32c(payload.view());
     return payload;
   }
 
@@ -45,6 +46,9 @@ class Payload {
 
   size_t size() const { return block_ ? block_->size : 0; }
   bool empty() const { return size() == 0; }
+  // Of all its bytes, however they are cut. It is taken while they are in the cache, so that two nodes can compare
+  // gigabytes without reading them.
+  uint32_t checksum() const { return block_ ? block_->checksum : 0; }
   bool joined() const { return block_ && block_->joined; }
   ByteView view() const {
     HITLESS_ASSERT(!joined());
@@ -62,6 +66,9 @@ class Payload {
     }
   }
 
+  // What each piece takes beside its bytes.
+  static constexpr size_t kHeaderSize = 12;
+
   friend bool operator==(const Payload& a, const Payload& b);
 
  private:
@@ -69,13 +76,15 @@ class Payload {
     uint32_t references;
     uint32_t size : 31;
     uint32_t joined : 1;
+    uint32_t checksum;
     uint8_t* bytes() { return reinterpret_cast<uint8_t*>(this + 1); }
   };
+  static_assert(sizeof(Block) == kHeaderSize);
   struct JoinedBlock : Block {
     std::vector<Payload> pieces;
   };
 
-  std::span<uint8_t> Allocate(size_t size);
+  std::span<uint8_t> Allocate(size_t size, uint32_t checksum);
   Payload CopyTogether() const;
   Payload CopyInPieces(size_t piece_size) const;
   static void Free(Block* block);

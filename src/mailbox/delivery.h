@@ -79,7 +79,7 @@ class Delivery {
   // The allocator rounds a large size up by as much as a half. Pieces that fill the size class of a fragment waste
   // nothing, and fit wherever a fragment has been.
   static void Pack(Payload& payload) {
-    constexpr size_t kPieceSize = 1528;
+    constexpr size_t kPieceSize = 1536 - Payload::kHeaderSize;
     if (payload.size() > kPieceSize && !payload.joined()) payload = payload.Cut(kPieceSize);
   }
 

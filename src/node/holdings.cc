@@ -26,7 +26,7 @@ std::optional<Range> Holdings::Match(const QueueName& queue, uint64_t last) {
   if (found == ranges_.end()) return std::nullopt;
   for (const Range& theirs : std::ranges::equal_range(found->second, last, {}, &Range::last)) {
     const Summary ours = Summarise(replica_, queue, theirs.first, {.last = last});
-    effort_ += ours.entries * kEffortOfAnEntry + ours.bytes / 16;
+    effort_ += ours.entries * kEffortOfAnEntry;
     if (ours.range.first != theirs.first) continue;  // It has been consumed in part.
     if (ours.range.digest == theirs.digest) {
       Count(queue.kind, ours);

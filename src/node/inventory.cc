@@ -21,7 +21,7 @@ std::vector<QueueRanges> Inventory::TakePiece() {
       const Summary summary = CutRange();
       if (piece.empty() || piece.back().queue != *queue_) piece.push_back({*queue_});
       piece.back().ranges.push_back(summary.range);
-      effort += summary.entries + summary.bytes / 64;
+      effort += summary.entries;
     } else if (!OpenNextQueue()) {
       ++copy_;
       queue_.reset();

@@ -142,9 +142,10 @@ bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
   for (auto held = chunks.lower_bound(range.first); held != chunks.end() && held->first <= range.last; ++held) {
     if (!On(ChunkRestated{id, held->first, held->second})) return false;
   }
-  from.held_bytes_ -= earlier->held.bytes();
+  const size_t before = earlier->held.bytes();
   earlier->held.Erase(range);
-  from.held_bytes_ += earlier->held.bytes();
+  from.held_bytes_ -= before - earlier->held.bytes();
+  earlier->account->held_bytes -= before - earlier->held.bytes();
   return true;
 }
 

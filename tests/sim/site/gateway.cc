@@ -223,6 +223,7 @@ void Gateway::Close(ConnectionId connection) {
 void Gateway::Write(Severity, std::string_view event, std::string_view message) {
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
+  run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
   if (event == "role_changed") OnRoleChanged();
   if (event == "protected" || event == "unprotected") machine_.shares_state = event == "protected";
   if (event == "ahead_of_record") {

@@ -1,0 +1,220 @@
+// A node that rejoins with earlier copies of the state, fed by the real snapshot and nothing else.
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "base/overloaded.h"
+#include "node/follower.h"
+#include "node/inventory.h"
+
+namespace hitless::node {
+namespace {
+
+constexpr size_t kMessageSize = 2000;  // more than a fragment
+
+// A primary with three associations. Two with the same seed make the same history.
+class Story {
+ public:
+  explicit Story(uint64_t seed) : dice_(seed) {
+    log.Record(sctp::Founded{.next_id = {1}});
+    for (int i = 0; i < 3; ++i) Open();
+    replica->whole = true;
+  }
+
+  void Branch() { dice_.seed(~dice_()); }
+  void Fill(int steps) {
+    while (steps-- > 0) Add(Any());
+  }
+  void Churn(int steps) {
+    while (steps-- > 0) dice_() % 4 == 0 ? Remove(Any()) : Add(Any());
+  }
+  void CloseOneAndOpenAnother() {
+    sctp::RecordClose(Any(), log, sctp::CloseReason::kPeerAborted);
+    Open();
+  }
+  void Arrive(const sctp::Tcb& tcb, Payload payload) {
+    log.Record(sctp::MessageReceived{tcb.id, NextTsn(tcb), {.payload = std::move(payload), .unordered = true}});
+  }
+  const sctp::Tcb& Any() {
+    const sctp::TcbTable& table = replica->associations.table();
+    const sctp::Tcb* tcb = table.After({});
+    for (size_t skipped = dice_() % table.size(); skipped > 0; --skipped) tcb = table.After(tcb->id);
+    return *tcb;
+  }
+
+  std::unique_ptr<Replica> replica = std::make_unique<Replica>();
+  Log log{*replica};
+
+ private:
+  static sctp::Tsn NextTsn(const sctp::Tcb& tcb) { return tcb.inbound.received.highest().next(); }
+
+  void Open() {
+    const AssociationId id = replica->associations.next_id();
+    const sctp::Tsn first = sctp::FirstLap({1});
+    const std::vector<sctp::Ssn> streams(1);
+    const sctp::Control control{
+        .id = id,
+        .state = sctp::State::kEstablished,
+        .identity = {.local_port = 1, .peer_port = static_cast<uint16_t>(id.value), .local_tag = {1}, .peer_tag = {2}},
+        .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
+        .application = id.value % 2 == 0 ? "even" : "odd"};
+    log.Record(sctp::Opened{{control, {sctp::ReceivedTsns(first), streams}, {Previous(first), first, first, streams}}});
+  }
+
+  void Add(const sctp::Tcb& tcb) {
+    const Payload payload = Payload::Build(kMessageSize, [&](std::span<uint8_t> bytes) {
+      const uint64_t unique = dice_();
+      std::ranges::fill(bytes, 0);
+      std::memcpy(bytes.data(), &unique, sizeof unique);
+    });
+    const sctp::HeldChunk chunk{.payload = payload, .unordered = true, .beginning = true, .ending = true};
+    switch (dice_() % 3) {
+      case 0:
+        return Arrive(tcb, payload);
+      case 1:
+        return log.Record(sctp::ChunkHeld{tcb.id, NextTsn(tcb), chunk});
+      default:
+        return log.Record(sctp::SendQueued{tcb.id, {tcb.outbound.position().last_queued.next(), 0, {payload}}});
+    }
+  }
+
+  void Remove(const sctp::Tcb& tcb) {
+    const mailbox::Position& position = replica->mailboxes.PositionOf(tcb.application);
+    const sctp::Ring<sctp::QueuedSend>& sends = tcb.outbound.sends();
+    const uint64_t choice = dice_() % 3;
+    if (choice == 0 && position.committed < position.last) {
+      log.Record(mailbox::Offered{tcb.application, position.last});
+      log.Record(mailbox::Committed{tcb.application, position.committed.next()});
+    } else if (choice == 1 && !tcb.held.empty()) {
+      const sctp::Tsn tsn = tcb.held.chunks().begin()->first;
+      log.Record(sctp::MessageAssembled{tcb.id, {tsn, tsn}});
+    } else if (choice == 2 && sends.size() > 1) {
+      log.Record(sctp::HorizonMoved{tcb.id, sends[1].first_tsn});
+      log.Record(sctp::SendsAcknowledged{tcb.id, Previous(sends[1].first_tsn), sends[0].send.number});
+    }
+  }
+
+  std::mt19937_64 dice_;
+};
+
+using Checksums = std::set<uint32_t>;
+
+void CollectPayloads(const Replica& replica, Checksums& all) {
+  for (const auto& [name, mailbox] : replica.mailboxes.mailboxes()) {
+    for (uint64_t age = 0; age < mailbox.size(); ++age) {
+      mailbox.at({mailbox.position().last.value - age})
+          .Visit(
+              Overloaded{[&](const mailbox::Received& received) { all.insert(received.message.payload.checksum()); },
+                         [&](const mailbox::SendFailed& failed) { all.insert(failed.send.message.payload.checksum()); },
+                         [](const auto&) {}});
+    }
+  }
+  const sctp::TcbTable& table = replica.associations.table();
+  for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
+    for (const auto& [tsn, chunk] : tcb->held.chunks()) all.insert(chunk.payload.checksum());
+    const sctp::Ring<sctp::QueuedSend>& sends = tcb->outbound.sends();
+    for (size_t i = 0; i < sends.size(); ++i) all.insert(sends[i].send.message.payload.checksum());
+  }
+}
+
+class Rejoin : public testing::TestWithParam<uint64_t> {
+ protected:
+  // The successor has all of the predecessor's history up to here.
+  Rejoin() {
+    predecessor.Fill(kHeld);
+    successor.Fill(kHeld);
+  }
+
+  // One attempt, which is abandoned after `turns`. Returns the bytes of facts that it took.
+  size_t CatchUp(
+      int turns, const std::function<void()>& each_turn = [] {}) {
+    if (predecessor.replica) kept.push_back(std::move(predecessor.replica));
+    if (latest) kept.push_back(std::move(latest));
+    latest = std::make_unique<Replica>();
+    Inventory inventory(kept);
+    Follower follower(successor.log, {});
+    follower.BeginSnapshot(std::make_unique<Holdings>(*successor.replica, counters));
+    size_t bytes = 0;
+    for (; turns > 0 && !latest->whole; --turns) {
+      const std::vector<QueueRanges> piece = inventory.TakePiece();
+      follower.holdings()->Add(piece, inventory.done());
+      each_turn();
+      successor.log.EndTurn();
+      const replication::Batch* batch = follower.Seal(Instant{});
+      if (!batch) continue;
+      bytes += batch->facts.size();
+      EXPECT_TRUE(latest->Apply(batch->facts, kept));
+      EXPECT_TRUE(follower.feed().OnAcknowledged(batch->position, Instant{}));
+    }
+    return bytes;
+  }
+
+  bool IsLevel() const {
+    return latest->whole && latest->associations == successor.replica->associations &&
+           latest->mailboxes == successor.replica->mailboxes;
+  }
+
+  static constexpr int kHeld = 6000;
+  static constexpr int kNoLimit = 10'000;
+  Story predecessor{GetParam()};
+  Story successor{GetParam()};
+  std::vector<std::unique_ptr<Replica>> kept;
+  std::unique_ptr<Replica> latest;
+  Counters counters;
+};
+INSTANTIATE_TEST_SUITE_P(, Rejoin, testing::Range<uint64_t>(0, 8));
+
+TEST_P(Rejoin, CostsWhatHasChangedAndNotWhatIsHeld) {
+  constexpr int kChanges = 200;
+  predecessor.Branch();
+  predecessor.Churn(kChanges / 2);
+  successor.Churn(kChanges / 2);
+  EXPECT_LT(CatchUp(kNoLimit), 2 * kChanges * kMessageSize);
+  EXPECT_TRUE(IsLevel());
+  for (const uint64_t reused : {counters.deliveries_reused, counters.sends_reused, counters.chunks_reused}) {
+    EXPECT_GT(reused, kHeld / 4);
+  }
+}
+
+TEST_P(Rejoin, OneDifferentByteInTheMiddleOfAMessageIsFound) {
+  Bytes bytes(kMessageSize);
+  predecessor.Arrive(predecessor.Any(), Payload(bytes));
+  bytes[kMessageSize / 2] = 1;
+  successor.Arrive(successor.Any(), Payload(bytes));
+  predecessor.Fill(300);
+  successor.Fill(300);
+  CatchUp(kNoLimit);
+  EXPECT_TRUE(IsLevel());
+  EXPECT_EQ(counters.ranges_differing, 1);
+}
+
+TEST_P(Rejoin, AttemptsThatAreAbandonedAddUpAndGiveUpNothing) {
+  predecessor.Branch();
+  predecessor.Churn(200);
+  predecessor.CloseOneAndOpenAnother();
+  successor.Churn(1000);
+  successor.CloseOneAndOpenAnother();
+  Checksums had;
+  CollectPayloads(*predecessor.replica, had);
+
+  const auto check_nothing_is_given_up = [&] {
+    Checksums live, has;
+    CollectPayloads(*successor.replica, live);
+    CollectPayloads(*latest, has);
+    for (const auto& copy : kept) CollectPayloads(*copy, has);
+    for (const uint32_t payload : live) ASSERT_TRUE(has.contains(payload) || !had.contains(payload));
+    had.merge(has);
+  };
+  for (int attempts = 0; !latest || !latest->whole; ++attempts) {
+    ASSERT_LT(attempts, 20) << "each attempt alone is too short, and they do not add up";
+    CatchUp(8, [&] { successor.Churn(10); });
+    check_nothing_is_given_up();
+  }
+  EXPECT_GT(kept.size(), 1);
+  EXPECT_TRUE(IsLevel());
+}
+
+}  // namespace
+}  // namespace hitless::node

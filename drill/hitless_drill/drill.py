@@ -89,6 +89,7 @@ class Drill:
         return {
             "seed": self.setting.workload.seed,
             "subject": self.setting.subject,
+            "steering": self.setting.workload.network.steering,
             "load_start_ns": self.origin_ns,
             "load_end_ns": self.load_end_ns,
             "end_ns": self._end_ns,

@@ -5,6 +5,7 @@
 // makes it print how late it was, and how many frames it lost by accident.
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
@@ -77,6 +78,8 @@ class Carrier {
 
 void Run(const std::vector<std::string>& ends, const Conditions& conditions, std::uint64_t seed, unsigned threads) {
   prctl(PR_SET_TIMERSLACK, 1);
+  const sched_param lowest{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO, &lowest);  // If we may: a cable does not wait for a core.
   Withholder withholder;
   std::mutex withholding;  // An association's paths are different flows.
   std::atomic<unsigned> round = 0;

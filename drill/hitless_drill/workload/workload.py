@@ -93,6 +93,10 @@ class Network:
     link_loss_percent: float = key(0.0, number(0, 100))
     link_fallback: bool = key(False, boolean)
 
+    @property
+    def steering(self):
+        return "shadowing" if self.shadowing else "adoption" if self.adoption else "plain multihoming"
+
 
 @dataclass(frozen=True)
 class Fault:

@@ -144,6 +144,7 @@ Run ReadRun(const fs::path& folder) {
   Run run{.workload = manifest.at("workload"),
           .description = manifest.value("description", ""),
           .subject = manifest.at("subject"),
+          .steering = manifest.value("steering", "plain multihoming"),
           .seed = manifest.at("seed"),
           .scale = manifest.value("scale", 1.0),
           .notes = manifest.value("notes", std::vector<std::string>()),

@@ -90,6 +90,7 @@ struct Run {
   std::string workload;
   std::string description;
   std::string subject;
+  std::string steering;
   uint64_t seed;
   double scale;
   std::vector<std::string> notes;

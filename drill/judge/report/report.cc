@@ -126,6 +126,8 @@ Json Report(const Verdict& verdict) {
               {"workload", run.workload},
               {"description", run.description},
               {"subject", run.subject},
+              {"steering", run.steering},
+              {"profiles", run.profiles},
               {"seed", run.seed},
               {"scale", run.scale},
               {"peers", run.peers.size()},
@@ -135,6 +137,8 @@ Json Report(const Verdict& verdict) {
   report.update(ToJson(FiguresOf(verdict)));
   report["max_gap_ms"] =
       Ms(std::max(verdict.peers.waits().longest_gap().length, verdict.application.waits().longest_gap().length));
+  report["aborts"] = verdict.wire.aborts;
+  report["inits"] = verdict.wire.inits;
   AddCost(verdict, report);
   AddRecovery(verdict, report);
   report["generator_was_the_limit"] = verdict.generator_was_the_limit;

@@ -99,6 +99,8 @@ class WireReader {
     const Direction direction = chunk.origin == Origin::kPeers ? kInbound : kOutbound;
     const uint32_t ports = direction == kInbound ? uint32_t{chunk.source_port} << 16 | chunk.destination_port
                                                  : uint32_t{chunk.destination_port} << 16 | chunk.source_port;
+    wire_.aborts += time_ >= run_.load_start && chunk.type == ChunkType::kAbort;
+    wire_.inits += time_ >= run_.load_start && chunk.type == ChunkType::kInit;
     Flow& flow = flows_[uint64_t{peer} << 32 | ports];
     switch (flow.Follow(chunk, direction)) {
       case Flow::Event::kStray:

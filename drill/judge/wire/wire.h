@@ -21,6 +21,8 @@ struct Wire {
   std::vector<Time> first_output;                      // DATA or SACK, by term.
   std::vector<uint32_t> disowned_shutdowns;            // Completed out of the blue, by peer.
   uint64_t packets = 0;
+  uint64_t aborts = 0;  // These two: chunks from either end since the load began, whatever their cause.
+  uint64_t inits = 0;
 
   // Packets in each bin of time.
   std::array<std::vector<uint32_t>, 2> to_address;

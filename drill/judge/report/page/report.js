@@ -11,7 +11,8 @@ function showVerdict() {
   byId("workload").textContent = report.workload;
   byId("description").textContent = report.description;
   byId("facts").textContent = [
-    report.subject, `${count(report.associations)} associations`, `${report.peers} peers`,
+    report.subject, `${count(report.associations)} associations`,
+    `${report.peers} peers (${report.profiles.join(", ")})`, report.steering,
     `${count(report.messages)} messages in ${digits(report.duration_s)} s`, `seed ${report.seed}`,
     report.scale === 1 ? "full scale" : `${report.scale} of full scale`,
   ].join(" · ");
@@ -39,6 +40,8 @@ function showTiles() {
   limited("Worst stall", "max_stall_ms", duration);
   tile("Messages lost", count(report.lost), `${count(spoiled)} spoiled, ${count(report.restarts)} restarts`,
        report.lost + spoiled > 0);
+  tile("ABORTs on the wire", count(report.aborts), `${count(report.inits)} INITs since the load began`,
+       report.restarts > 0 && report.expect.restarts === "none");
   limited("Slowest takeover", "takeover_ms", duration);
   limited("Redundant again", "redundant_s", seconds);
   limited("Unprotected with no fault", "unprotected_s", seconds);

@@ -39,7 +39,8 @@ void PrintSwap(const std::string& line) {
 }  // namespace
 
 Outcome Arbiter(const ArbiterOptions& options) {
-  const host::FileDescriptor stop_signals = host::CatchStopSignals();
+  std::signal(SIGHUP, SIG_IGN);
+  const host::FileDescriptor stop_signals = host::CatchSignals({SIGTERM, SIGINT});
   host::arbiter::ServerConfig config = {
       .listen = options.listen, .data = options.data, .new_identity = options.new_identity, .on_swap = PrintSwap};
   if (const absl::Status status = ReadKeys(options, config); !status.ok()) {

@@ -82,7 +82,7 @@ absl::StatusOr<Handle> Open(const host::Config& config) {
 // Without `flows` it keeps every packet. Returns how many it kept.
 absl::StatusOr<size_t> Record(pcap_t* handle, pcap_dumper_t* file, const std::optional<std::set<Flow>>& flows,
                               const CaptureOptions& options) {
-  const host::FileDescriptor stop_signals = host::CatchStopSignals();
+  const host::FileDescriptor stop_signals = host::CatchSignals({SIGTERM, SIGINT});
   const int link = pcap_datalink(handle);
   const size_t link_header = link == DLT_EN10MB ? 14 : link == DLT_LINUX_SLL ? 16 : 0;
   const Instant end = options.seconds > 0 ? host::Now() + FromSeconds(options.seconds) : kNever;

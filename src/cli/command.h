@@ -12,6 +12,7 @@ enum class Exit {
   kFailed = 1,       // or refused
   kBadUsage = 2,     // in the command line or the configuration
   kUnprotected = 3,  // the two `status` commands: all answer, but some pair would not survive a failure
+  kUnserved = 4,     // `status`: messages wait for an application that is not attached
 };
 
 enum class Format { kText, kJson };
@@ -23,8 +24,11 @@ Outcome Run(const host::Config& config);
 Outcome Check(const host::Config& config);
 Outcome Bird(const host::Config& config);
 Outcome Status(const host::Config& config, bool watch, Format format);
-Outcome Switchover(const host::Config& config, Format format);
+Outcome Switchover(const host::Config& config, const std::string& to, Format format);
 Outcome Drain(const host::Config& config, bool force, Format format);
+// No reason ends it.
+Outcome Maintenance(const host::Config& config, const std::optional<std::string>& reason, bool force, Format format);
+Outcome LogLevel(const host::Config& config, const std::string& level, Format format);
 Outcome History(const host::Config& config, Format format);
 Outcome Reload(const host::Config& config, Format format);
 Outcome Doctor(const host::Config& config, Format format);
@@ -65,7 +69,7 @@ struct InitOptions {
   std::string etcd_ca_file;
   std::string application = "echo";
   uint16_t port = 2905;
-  std::string transport = "udp";
+  std::string transport = "ip";
 };
 Outcome Init(const InitOptions& options, Format format);
 

@@ -4,6 +4,7 @@
 #include "cli/settings.h"
 #include "host/arbiter/arbiter.h"
 #include "host/config/parts.h"
+#include "host/daemon/report.h"
 #include "host/kernel/inspection.h"
 #include "host/system/clock.h"
 
@@ -189,10 +190,15 @@ class Examination {
       Expect("application", connected, application.name + " is connected", Verdict::kWarning,
              application.name + " is not connected to this machine; give it both machines' endpoints");
     }
+    if (status.value("maintenance", Json()).is_string()) {
+      Note("maintenance", Verdict::kWarning, "this machine is in maintenance: " + Text(status.at("maintenance")));
+    }
     if (!paired()) return;
     for (const auto& [network, heard] : status.at("mate_heard").items()) {
       Expect(network.c_str(), heard, "the mate is heard", Verdict::kFailed,
-             fmt::format("the mate is not heard; check the cable, and UDP and TCP port {}", config_.ports.link));
+             status.value("mate_refused", false)
+                 ? host::kWhyMateIsRefused
+                 : fmt::format("the mate is not heard; check the cable, and UDP and TCP port {}", config_.ports.link));
     }
     Expect("pair", status.at("protected"), "protected", Verdict::kFailed,
            "unprotected: " + Text(status.at("why_unprotected")));

@@ -23,6 +23,9 @@ class PairRoll {
     if (!member_.record.ok()) return member_.record;
     member_.Refresh();
     if (absl::Status status = Protection(); !status.ok()) return Explain("it was not touched", status);
+    if (std::any_of(nodes().begin(), nodes().end(), std::mem_fn(&Node::in_maintenance))) {
+      return absl::FailedPreconditionError("it was not touched: a machine is in maintenance");
+    }
     const size_t standby = nodes()[0].Is("standby") ? 0 : 1;
     const absl::Status status = Restart(standby);
     return status.ok() ? Restart(1 - standby) : status;

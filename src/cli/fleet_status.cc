@@ -28,7 +28,10 @@ Summary Summarize(const FleetMember& member) {
   const Json cover = member.pair.Cover().value_or(Json());
   const Json exposed = cover.contains("exposed") ? cover["exposed"] : Json();
   if (!status.at("protected")) return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
-  if (exposed == 0) return {Health::kProtected, "", status, exposed};
+  const auto maintained =
+      std::find_if(member.pair.nodes.begin(), member.pair.nodes.end(), std::mem_fn(&Node::in_maintenance));
+  const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";
+  if (exposed == 0) return {Health::kProtected, remark, status, exposed};
   return {Health::kExposed, exposed.is_null() ? "its cover is unknown" : "see its `hitless status`", status, exposed};
 }
 

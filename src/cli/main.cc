@@ -1,5 +1,8 @@
+#include <fmt/core.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <numeric>
 
 #include "cli/command.h"
 #include "cli/output.h"
@@ -9,21 +12,54 @@ namespace {
 
 using Config = const host::Config&;
 
+size_t EditDistance(std::string_view from, std::string_view to) {
+  std::vector<size_t> row(to.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : from) {
+    size_t diagonal = row[0]++;
+    for (size_t index = 0; index < to.size(); ++index) {
+      const size_t replaced = diagonal + (letter == to[index] ? 0 : 1);
+      diagonal = row[index + 1];
+      row[index + 1] = std::min({replaced, row[index] + 1, diagonal + 1});
+    }
+  }
+  return row.back();
+}
+
+// Not CLI11's `envname`: every subcommand shares the variable, and one that was not chosen would overwrite --config.
+std::string DefaultConfigFile() {
+  const char* const named = std::getenv("HITLESS_CONFIG");
+  return named != nullptr && *named != '\0' ? named : "/etc/hitless/hitless.toml";
+}
+
 // Declares the subcommands, and runs the one that is chosen.
 class CommandLine {
  public:
   CommandLine() {
     app_.set_version_flag("--version", HITLESS_VERSION);
     app_.require_subcommand(1);
-    app_.footer("Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration, 3 (status only) unprotected.");
+    app_.footer(
+        "Exit status: 0 done, 1 failed or refused, 2 bad usage or configuration. From status: 3 unprotected, "
+        "4 messages wait for an application that is not attached.");
+    app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << HITLESS_VERSION << '\n'; });
     AddSettingUp();
     AddArbiter();
     AddLooking();
     AddChanging();
+    AddMaintaining();
     AddFleet();
   }
 
   Exit Execute(int count, char** arguments) {
+    const std::string first = count > 1 ? arguments[1] : "";
+    if (first.empty() || first == "help") {
+      (first.empty() ? std::cerr : std::cout) << app_.help();
+      return first.empty() ? Exit::kBadUsage : Exit::kDone;
+    }
+    if (const std::string nearest = NearestCommand(first); nearest != first && !first.starts_with('-')) {
+      return Fail(absl::InvalidArgumentError(
+          fmt::format("There is no command `{}`. Did you mean `{}`? `hitless help` lists them.", first, nearest)));
+    }
     try {
       app_.parse(count, arguments);
     } catch (const CLI::ParseError& error) {
@@ -36,6 +72,14 @@ class CommandLine {
   }
 
  private:
+  std::string NearestCommand(const std::string& word) const {
+    std::vector<std::pair<size_t, std::string>> ranked;
+    for (const CLI::App* command : app_.get_subcommands({})) {
+      ranked.emplace_back(EditDistance(word, command->get_name()), command->get_name());
+    }
+    return std::min_element(ranked.begin(), ranked.end())->second;
+  }
+
   Exit Fail(const absl::Status& status) const {
     const bool bad_usage = absl::IsInvalidArgument(status);
     const char* result = bad_usage ? "invalid" : absl::IsFailedPrecondition(status) ? "refused" : "failed";
@@ -48,9 +92,12 @@ class CommandLine {
 
   // A subcommand that needs the configuration.
   CLI::App* Add(const char* name, const char* help, std::function<Outcome(Config)> command) {
-    CLI::App* subcommand = app_.add_subcommand(name, help);
-    subcommand->add_option("-c,--config,file", config_file_, "The configuration file")
-        ->envname("HITLESS_CONFIG")
+    return AddTo(app_, name, help, std::move(command));
+  }
+
+  CLI::App* AddTo(CLI::App& parent, const char* name, const char* help, std::function<Outcome(Config)> command) {
+    CLI::App* subcommand = parent.add_subcommand(name, help);
+    subcommand->add_option("-c,--config,file", config_file_, "The configuration file, if not $HITLESS_CONFIG")
         ->type_name("FILE")
         ->capture_default_str();
     return subcommand->callback([this, command] {
@@ -117,7 +164,7 @@ class CommandLine {
 
     Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check);
     Add("bird", "Print this machine's bird.conf, for a routed site.", Bird);
-    Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over before it stops.", Run);
+    Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over first. SIGHUP reloads.", Run);
   }
 
   void AddArbiter() {
@@ -153,12 +200,31 @@ class CommandLine {
 
   void AddChanging() {
     WithJson(Add("switchover", "Swap the roles without losing anything, or say why that cannot be done.",
-                 [this](Config config) { return Switchover(config, format()); }));
+                 [this](Config config) { return Switchover(config, to_, format()); }))
+        ->add_option("--to", to_, "The node that is to be primary; nothing happens if it is")
+        ->type_name("NODE");
     WithJson(Add("drain", "Prepare this machine for shutdown, or say why that would break the 3 s promise.",
                  [this](Config config) { return Drain(config, force_, format()); }))
         ->add_flag("--force", force_, "Go on even then");
     WithJson(Add("reload", "Have this machine's gateway read its listeners, dials, applications and keys again.",
                  [this](Config config) { return Reload(config, format()); }));
+  }
+
+  void AddMaintaining() {
+    CLI::App* maintenance = app_.add_subcommand("maintenance", "Keep this machine from being primary, across restarts.")
+                                ->require_subcommand(1);
+    CLI::App* on =
+        WithJson(AddTo(*maintenance, "on", "From now on this machine is primary only while its mate cannot be.",
+                       [this](Config config) { return Maintenance(config, reason_, force_, format()); }));
+    Option(on, "--reason", "TEXT", reason_, "Shown to whoever looks");
+    on->add_flag("--force", force_, "Even if the mate cannot relieve it now");
+    WithJson(AddTo(*maintenance, "off", "End it. The roles stay as they are.",
+                   [this](Config config) { return Maintenance(config, std::nullopt, false, format()); }));
+    CLI::App* log = WithJson(Add("log", "Change what this machine's gateway logs, until it stops.",
+                                 [this](Config config) { return LogLevel(config, level_, format()); }));
+    Option(log, "--level", "LEVEL", level_, "The least that is logged")
+        ->check(CLI::IsMember(std::vector<std::string>(host::kLogLevelNames.begin(), host::kLogLevelNames.end())))
+        ->required();
   }
 
   CLI::App* WithEtcd(CLI::App* command) {
@@ -200,7 +266,10 @@ class CommandLine {
   }
 
   CLI::App app_{"Hitless keeps SCTP associations alive through the failure of either of two machines.", "hitless"};
-  std::string config_file_ = "/etc/hitless/hitless.toml";
+  std::string config_file_ = DefaultConfigFile();
+  std::string to_;
+  std::string reason_ = "no reason was given";
+  std::string level_;
   bool json_ = false;
   bool watch_ = false;
   bool force_ = false;

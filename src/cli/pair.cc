@@ -102,6 +102,9 @@ absl::StatusOr<Json> Pair::SwitchOver() {
   if (!primary.ok()) return primary.status();
   Node& predecessor = nodes[*primary == &nodes[0] ? 0 : 1];
   Node& successor = nodes[*primary == &nodes[0] ? 1 : 0];
+  if (successor.in_maintenance()) {
+    return absl::FailedPreconditionError(successor.name + " is in maintenance; run `hitless maintenance off` there");
+  }
   const Json old_epoch = predecessor.status->at("epoch");
   if (const auto begun = predecessor.client.Command("/switchover"); !begun.ok()) return begun.status();
 

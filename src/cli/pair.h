@@ -16,6 +16,7 @@ struct Node {
 
   void Refresh();
   bool Is(std::string_view role) const { return status.ok() && status->at("role") == role; }
+  bool in_maintenance() const { return status.ok() && status->value("maintenance", Json()).is_string(); }
   bool protected_pair() const { return status.ok() && status->at("protected"); }
 };
 

@@ -7,7 +7,7 @@
 namespace hitless::cli {
 
 Outcome Run(const host::Config& config) {
-  const host::FileDescriptor stop_signals = host::CatchStopSignals();
+  const host::FileDescriptor signals = host::CatchSignals({SIGTERM, SIGINT, SIGHUP});
   const absl::StatusOr<host::FileDescriptor> state_lock = host::LockFolder(config.state_dir);
   if (!state_lock.ok()) return state_lock.status();
   std::error_code not_there_yet;
@@ -19,7 +19,7 @@ Outcome Run(const host::Config& config) {
   if (config.realtime_priority > 0) host::FavourThreads();
   host::TuneAllocator();
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
-  const absl::Status status = host::Daemon(config, log).Run(stop_signals.get());
+  const absl::Status status = host::Daemon(config, log).Run(signals.get());
   return status.ok() ? Outcome(Exit::kDone) : status;
 }
 

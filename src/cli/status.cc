@@ -27,7 +27,7 @@ std::vector<std::string> NodeRow(const Node& node) {
   const bool single = status.at("single");
   const char* const arbiter = status.at("arbiter_reachable") ? "reachable" : "UNREACHABLE";
   return {node.name,
-          Text(status.at("role")),
+          Text(status.at("role")) + (node.in_maintenance() ? ", in maintenance" : ""),
           list(status.at("addresses").get<std::vector<std::string>>(), "-"),
           list(heard, single ? "-" : "NOWHERE"),
           single ? "-" : arbiter,
@@ -54,6 +54,7 @@ void PrintCover(const Json& cover) {
   for (const auto& [name, count] : cover.at("covered").items()) {
     if (count != 0) PrintRow("covered", fmt::format("{} by {}", Text(count), name));
   }
+  if (cover.value("opening", 0) != 0) PrintRow("NOT UP", Text(cover.at("opening")) + " dials have had no answer yet");
   if (cover.at("unprobed") != 0) PrintRow("unprobed", Text(cover.at("unprobed")) + " have not reached both addresses");
   if (cover.at("exposed") == 0) PrintRow("exposed", "0");
   for (const Json& each : cover.at("remedies")) {
@@ -93,6 +94,14 @@ absl::StatusOr<Json> Combine(const Pair& pair) {
   return self;
 }
 
+bool MessagesWaitForNobody(const Pair& pair) {
+  const absl::StatusOr<const Node*> primary = pair.Primary();
+  if (!primary.ok()) return false;
+  const Json& applications = (*primary)->status->at("applications");
+  return std::any_of(applications.begin(), applications.end(),
+                     [](const Json& each) { return !each.at("attached") && each.at("uncommitted") != 0; });
+}
+
 [[noreturn]] void Watch(const host::Config& config, Format format) {
   std::signal(SIGPIPE, SIG_DFL);  // Unlike a gateway, this should end with its reader.
   for (;; std::this_thread::sleep_for(kWatchInterval)) {
@@ -117,7 +126,8 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   const absl::StatusOr<Json> self = Combine(pair);
   if (!self.ok()) return self.status();
   format == Format::kJson ? PrintJson(*self) : Print(pair, *self);
-  return self->at("protected") || self->at("single") ? Exit::kDone : Exit::kUnprotected;
+  if (!self->at("protected") && !self->at("single")) return Exit::kUnprotected;
+  return MessagesWaitForNobody(pair) ? Exit::kUnserved : Exit::kDone;
 }
 
 }  // namespace hitless::cli

@@ -4,8 +4,18 @@
 
 namespace hitless::cli {
 
-Outcome Switchover(const host::Config& config, Format format) {
-  const absl::StatusOr<Json> after = Pair::Around(config).SwitchOver();
+Outcome Switchover(const host::Config& config, const std::string& to, Format format) {
+  if (!to.empty() && to != config.machines.front().name && to != config.machines.back().name) {
+    return absl::InvalidArgumentError(fmt::format("This pair has no node called {}.", to));
+  }
+  Pair pair = Pair::Around(config);
+  if (const auto primary = pair.Primary(); primary.ok() && (*primary)->name == to) {
+    format == Format::kJson
+        ? PrintJson({{"result", "unchanged"}, {"primary", to}, {"epoch", (*primary)->status->at("epoch")}})
+        : fmt::print("Node {} is the primary already.\n", to);
+    return Exit::kDone;
+  }
+  const absl::StatusOr<Json> after = pair.SwitchOver();
   if (!after.ok()) {
     const char* verdict = absl::IsFailedPrecondition(after.status()) ? "was refused" : "is not confirmed";
     return absl::Status(after.status().code(),

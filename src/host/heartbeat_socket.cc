@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "host/system/clock.h"
+
 namespace hitless::host {
 namespace {
 
@@ -60,6 +62,11 @@ void HeartbeatSocket::Send(ByteView heartbeat) {
   Transmit(datagram_);
 }
 
+bool HeartbeatSocket::refuses_mate() const {
+  const Instant of_late = Now() - 2s;
+  return refused_mate_at_ > of_late && accepted_at_ < of_late;
+}
+
 void HeartbeatSocket::Repeat() const {
   std::array<uint8_t, kMaxDatagramSize> buffer;
   if (const ByteView datagram = latest_.Read(buffer); !datagram.empty()) Transmit(datagram);
@@ -83,8 +90,10 @@ void HeartbeatSocket::Receive() {
       return key.Verify(heartbeat, datagram.subspan(heartbeat.size()));
     };
     if (std::any_of(inbound_.begin(), inbound_.end(), signed_it)) {
+      accepted_at_ = Now();
       handler_(heartbeat);
     } else {
+      if (sender == mate_) refused_mate_at_ = Now();
       log_.Write(Severity::kWarning, "heartbeat_refused",
                  fmt::format("Refused a heartbeat from {}: it is a stranger's or another pair's, or the two machines "
                              "differ in `pair`, `key_file` or the names of [nodes].",

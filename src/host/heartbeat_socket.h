@@ -22,6 +22,8 @@ class HeartbeatSocket {
   void Send(ByteView heartbeat);
   // Hands over what has arrived, up to a limit. The loop calls it too.
   void Receive();
+  // Whether of late the mate's address has sent only heartbeats that our keys do not verify.
+  bool refuses_mate() const;
 
   // These two are for any thread, and neither waits for the loop's.
   void Repeat() const;  // sends the latest heartbeat again
@@ -42,6 +44,8 @@ class HeartbeatSocket {
   Bytes datagram_;
   Bulletin<kMaxDatagramSize> latest_;
   std::atomic<Instant> sent_at_ = kLongAgo;
+  Instant accepted_at_ = kLongAgo;
+  Instant refused_mate_at_ = kLongAgo;
   EventLog& log_;
   Handler handler_;
   Watch watch_;

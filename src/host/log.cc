@@ -42,6 +42,7 @@ Log::Log(LogFormat format, std::string source)
 }
 
 void Log::Write(Severity severity, std::string_view event, std::string_view message) {
+  if (severity < level_) return;
   const Instant now = Now();
   const std::lock_guard lock(mutex_);
   Allowance& allowance = allowances_[std::string(event)];

@@ -24,6 +24,10 @@ class Log : public EventLog {
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
 
+  // Events of a lower severity are left out.
+  void set_level(Severity level) { level_ = level; }
+  Severity level() const { return level_; }
+
  private:
   struct Allowance {
     Instant spent_until = kLongAgo;
@@ -42,6 +46,7 @@ class Log : public EventLog {
   const LogFormat format_;
   const std::string source_;
   const std::shared_ptr<spdlog::logger> logger_;
+  std::atomic<Severity> level_ = Severity::kInfo;
   Mutex mutex_;
   absl::flat_hash_map<std::string, Allowance> allowances_;  // by event, of which there is a fixed set
   Worker<Line> printer_;

@@ -175,12 +175,14 @@ void Node::Steer() {
 }
 
 void Node::SpeakToMateAndArbiter() {
+  if (in_maintenance_ && !context_.mate.stance().in_maintenance) Switchover(context_.watch.now());
   while (const auto request = context_.arbiter.PollRequest()) context_.environment.AskArbiter(*request);
 
   pair::Stance stance = context_.membership.stance();
   context_.steering.FillIn(stance);
   stance.keeps_up = primary_ && primary_->keeps_up();
   stance.probe_answers = standby_ ? standby_->probe_answers() : 0;
+  stance.in_maintenance = in_maintenance_;
   const auto heartbeat = context_.mate.PollHeartbeat(stance);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

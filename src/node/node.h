@@ -58,6 +58,8 @@ class Node final : private mailbox::Outbox {
 
   // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
   std::optional<std::string> Switchover(Instant now);
+  // The node then switches over whenever it is the primary of a protected pair, unless its mate is in maintenance too.
+  void SetMaintenance(bool in_maintenance) { in_maintenance_ = in_maintenance; }
   // Listeners and dials may change; live associations are not touched.
   void Reconfigure(Instant now, sctp::Config config);
 
@@ -117,6 +119,7 @@ class Node final : private mailbox::Outbox {
 
   mailbox::Server server_;
   bool mate_understood_ = true;
+  bool in_maintenance_ = false;
   Instant fence_ = kLongAgo;
 };
 

@@ -47,12 +47,14 @@ struct Stance {
   Duration allowance{};               // so that what the pair has learnt of its network outlives either process
   std::optional<Network> log_avoids;  // from a primary: see Detour
 
+  bool in_maintenance = false;
+
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
     // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
           self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance, self.log_avoids);
+          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance, self.log_avoids, self.in_maintenance);
   }
 };
 

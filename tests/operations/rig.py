@@ -84,7 +84,7 @@ class Gateway:
         self.process.wait()
 
     def ask(self, command, *arguments, expect=0):
-        return self.host.ask(command, self.config, *arguments, expect=expect)
+        return self.host.ask(*command.split(), self.config, *arguments, expect=expect)
 
     def text(self, command, *arguments):
         return self.host.run("hitless", command, self.config, *arguments).stdout
@@ -112,7 +112,7 @@ class Site:
         self.hosts = [self.office]
         self.office.shell(f"ip link add switch up type bridge; ip address add {OFFICE}/24 dev switch")
         self.office.ask(
-            *f"""init site {peers} --interface eth0 --link 198.51.100.1,198.51.100.2
+            *f"""init site {peers} --interface eth0 --transport udp --link 198.51.100.1,198.51.100.2
                 --management 203.0.113.1,203.0.113.2 --arbiter {OFFICE}:7413 --steering {steering}""".split()
         )
         self.a, self.b = (self._add_gateway(name, number, settings) for number, name in enumerate("ab", 1))

@@ -39,4 +39,5 @@ def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site)
     site.arbiter.kill()
     site.b.host.shell("ip address delete 198.51.100.2/24 dev eth0")
     eventually(lambda: not site.b.status()["mate_heard"]["link"])
+    eventually(lambda: not site.b.status()["arbiter_reachable"])  # The log has only moved to the other network.
     assert complaints(site.b, expect=1).keys() >= {"addresses", "arbiter", "link", "pair"}

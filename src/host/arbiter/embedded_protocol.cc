@@ -52,4 +52,10 @@ absl::StatusOr<UdpAddress> UdpAddress::Resolve(const std::string& host_and_port)
   return address;
 }
 
+std::string UdpAddress::ToString() const {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(reinterpret_cast<const sockaddr*>(&storage), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
 }  // namespace hitless::host::arbiter

@@ -54,6 +54,7 @@ struct UdpAddress {
   socklen_t size = sizeof storage;
 
   static absl::StatusOr<UdpAddress> Resolve(const std::string& host_and_port);
+  std::string ToString() const;
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
 };
 

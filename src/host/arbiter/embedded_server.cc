@@ -43,7 +43,8 @@ class Server : public EmbeddedServer {
       UdpAddress from;
       const ssize_t size = recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, from.get(), &from.size);
       if (size < 0) break;
-      if (const auto question = Authenticate(ByteView(buffer.data(), size))) replies.push_back(Serve(*question, from));
+      if (const auto question = Authenticate(ByteView(buffer.data(), size), from))
+        replies.push_back(Serve(*question, from));
     }
     if (absl::Status status = database_.Commit(); !status.ok()) return status;
     for (Reply& reply : replies) {
@@ -60,10 +61,15 @@ class Server : public EmbeddedServer {
     return own == config_.keys.end() ? config_.shared_key : own->second;
   }
 
-  std::optional<Question> Authenticate(ByteView datagram) {
+  std::optional<Question> Authenticate(ByteView datagram, const UdpAddress& from) {
     auto question = Peek<Question>(datagram);
     if (question && IsSignedWith(datagram, KeyOf(question->pair))) return question;
-    log_.Write(Severity::kWarning, "arbiter_refused", "Ignored a request that is not signed with its pair's key.");
+    const std::string why = !question ? "it is no request, or one of another version"
+                            : KeyOf(question->pair).empty()
+                                ? fmt::format("there is no key for the pair \"{:.64}\"", question->pair)
+                                : fmt::format("it is not signed with the key of the pair \"{:.64}\"", question->pair);
+    log_.Write(Severity::kWarning, "arbiter_refused",
+               fmt::format("Ignored a datagram from {}: {}.", from.ToString(), why));
     return std::nullopt;
   }
 

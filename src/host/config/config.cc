@@ -33,9 +33,11 @@ void ReadProcess(Section& file, Config& config) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
   config.shards = DefaultShards();
-  file.Read("shards", config.shards, 1, kMaxShards);
+  config.shards_given = file.Read("shards", config.shards, 1, kMaxShards);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
+  file.ReadChoice("log_level", config.log_level, {kLogLevelNames[0], kLogLevelNames[1], kLogLevelNames[2]});
+  file.Read("on_role_change", config.on_role_change);
 }
 
 void ReadServiceAddresses(Section& section, Machine& machine) {

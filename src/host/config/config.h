@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/event_log.h"
 #include "host/arbiter/config.h"
 #include "host/key.h"
 #include "node/config.h"
@@ -73,6 +74,7 @@ struct ApplicationConfig {
 };
 
 enum class LogFormat { kText, kJson };
+inline constexpr std::array kLogLevelNames = {"info", "warning", "error"};  // by Severity
 
 struct Config {
   std::filesystem::path file;  // where it was read from
@@ -82,8 +84,11 @@ struct Config {
   std::filesystem::path state_dir = "/var/lib/hitless";
   std::filesystem::path run_dir = "/run/hitless";
   unsigned shards = 1;
+  bool shards_given = false;
   int realtime_priority = 10;
   LogFormat log_format = LogFormat::kText;
+  Severity log_level = Severity::kInfo;
+  std::vector<std::string> on_role_change;  // a command
 
   std::vector<Machine> machines;  // by Side; a single gateway has one
   Ports ports;

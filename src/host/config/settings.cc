@@ -7,10 +7,35 @@
 namespace hitless::host {
 namespace {
 
-constexpr std::array<std::string_view, 6> kReloadable = {"peer",     "application", "application_tls",
-                                                         "listener", "dial",        "limits"};
-constexpr std::array<std::string_view, 3> kCredentials = {"key_file", "spare_key_file", "arbiter login"};
-constexpr std::array<std::string_view, 5> kOwn = {"process", "kernel", "journal", "application_tls", "arbiter login"};
+// Each of these stands for a key, or for all the keys of a table.
+constexpr std::array kReloadable = {"application", "application_tls", "listener",  "dial",          "permit",
+                                    "peer",        "limits",          "log_level", "on_role_change"};
+constexpr std::array kCredentials = {
+    "key_file",     "spare_key_file",       "arbiter.ca_file", "arbiter.certificate_file", "arbiter.private_key_file",
+    "arbiter.user", "arbiter.password_file"};
+constexpr std::array kOwn = {"node",
+                             "nodes.interface",
+                             "state_dir",
+                             "run_dir",
+                             "shards",
+                             "realtime_priority",
+                             "log_format",
+                             "log_level",
+                             "on_role_change",
+                             "kernel",
+                             "steering.hook",
+                             "journal",
+                             "application_tls",
+                             "arbiter.ca_file",
+                             "arbiter.certificate_file",
+                             "arbiter.private_key_file",
+                             "arbiter.user",
+                             "arbiter.password_file"};
+
+bool IsAmong(std::string_view key, std::span<const char* const> names) {
+  const std::string_view table = key.substr(0, key.find('.'));
+  return std::any_of(names.begin(), names.end(), [&](const char* name) { return name == key || name == table; });
+}
 
 // A digest of whatever it is given, in order.
 class Digest {
@@ -20,7 +45,10 @@ class Digest {
 
  private:
   void Add(const auto& value) { Encoder{bytes_}(value); }
-  void Add(const std::filesystem::path& path) { Add(path.string()); }
+  void Add(const std::filesystem::path& path) {
+    std::error_code ignored;  // The same file may have been reached by another way.
+    Add(path.empty() ? "" : weakly_canonical(absolute(path, ignored), ignored).string());
+  }
   void Add(const Key& key) { Add(key.Derive("digest").bytes); }
   void Add(const IpNetwork& network) { (*this)(network.address, network.prefix_length); }
   void Add(const Certificates& files) { (*this)(files.ca_file, files.certificate_file, files.private_key_file); }
@@ -62,19 +90,44 @@ Settings SettingsOf(const Config& config) {
       {"pair", DigestOf(config.pair)},
       {"key_file", DigestOfKey(config.key)},
       {"spare_key_file", DigestOfKey(config.spare_key.value_or(Key{}))},
-      {"process", DigestOf(pair.side, config.self().interfaces, config.state_dir, config.run_dir, config.shards,
-                           config.realtime_priority, config.log_format)},
+      {"node", DigestOf(pair.side)},
+      {"state_dir", DigestOf(config.state_dir)},
+      {"run_dir", DigestOf(config.run_dir)},
+      {"shards", DigestOf(config.shards_given ? config.shards : 0)},  // The default depends on who reads the file.
+      {"realtime_priority", DigestOf(config.realtime_priority)},
+      {"log_format", DigestOf(config.log_format)},
+      {"log_level", DigestOf(config.log_level)},
+      {"on_role_change", DigestOf(config.on_role_change)},
       {"nodes", DigestOf(config.machines)},
-      {"ports", DigestOf(ports.sctp_udp, ports.link, ports.application, ports.admin)},
-      {"arbiter", DigestOf(arbiter.kind, endpoints, pair.arbiter_poll, pair.arbiter_timeout)},
-      {"arbiter login", DigestOf(arbiter.certificates, arbiter.user, arbiter.password_file)},
-      {"failover", DigestOf(pair.heartbeat_interval, pair.suspect_after, pair.slow_standby, pair.afresh_after)},
-      {"failover.patience_ms", DigestOf(pair.patience)},  // apart, as a mate of the first version has no such key
-      {"link", DigestOf(pair.link_fallback)},
-      {"steering", DigestOf(pair.adoption, pair.shadowing)},
+      {"nodes.interface", DigestOf(config.self().interfaces)},
+      {"ports.sctp_udp", DigestOf(ports.sctp_udp)},
+      {"ports.link", DigestOf(ports.link)},
+      {"ports.application", DigestOf(ports.application)},
+      {"ports.admin", DigestOf(ports.admin)},
+      {"arbiter.kind", DigestOf(arbiter.kind)},
+      {"arbiter.endpoints", DigestOf(endpoints)},
+      {"arbiter.poll_ms", DigestOf(pair.arbiter_poll)},
+      {"arbiter.timeout_ms", DigestOf(pair.arbiter_timeout)},
+      {"arbiter.ca_file", DigestOf(arbiter.certificates.ca_file)},
+      {"arbiter.certificate_file", DigestOf(arbiter.certificates.certificate_file)},
+      {"arbiter.private_key_file", DigestOf(arbiter.certificates.private_key_file)},
+      {"arbiter.user", DigestOf(arbiter.user)},
+      {"arbiter.password_file", DigestOf(arbiter.password_file)},
+      {"failover.heartbeat_interval_ms", DigestOf(pair.heartbeat_interval)},
+      {"failover.suspect_after_ms", DigestOf(pair.suspect_after)},
+      {"failover.slow_standby_ms", DigestOf(pair.slow_standby)},
+      {"failover.afresh_after_ms", DigestOf(pair.afresh_after)},
+      {"failover.patience_ms", DigestOf(pair.patience)},
+      {"link.fallback", DigestOf(pair.link_fallback)},
+      {"steering.adoption", DigestOf(pair.adoption)},
+      {"steering.shadowing", DigestOf(pair.shadowing)},
+      {"steering.hook", DigestOf(config.kernel.hook)},
       {"bgp", DigestOf(config.bgp.has_value(), config.bgp.value_or(BgpConfig{}).port)},
-      {"journal", DigestOf(pair.journal_always, pair.journal_optional, pair.slow_journal, config.node.journal_slack)},
-      {"kernel", DigestOf(config.kernel.fence, config.kernel.hook)},
+      {"journal.always", DigestOf(pair.journal_always)},
+      {"journal.optional", DigestOf(pair.journal_optional)},
+      {"journal.slow_ms", DigestOf(pair.slow_journal)},
+      {"journal.slack", DigestOf(config.node.journal_slack)},
+      {"kernel.fence", DigestOf(config.kernel.fence)},
       {"application", DigestOf(config.applications)},
       {"application_tls", DigestOf(config.application_tls)},
       {"listener", DigestOf(sctp.listeners)},
@@ -92,12 +145,10 @@ std::vector<std::string> Differences(const Settings& one, const Settings& other)
   return parts;
 }
 
-bool IsCredential(const std::string& part) { return std::count(kCredentials.begin(), kCredentials.end(), part) != 0; }
+bool IsCredential(const std::string& part) { return IsAmong(part, kCredentials); }
 
-bool IsReloadable(const std::string& part) {
-  return IsCredential(part) || std::count(kReloadable.begin(), kReloadable.end(), part) != 0;
-}
+bool IsReloadable(const std::string& part) { return IsCredential(part) || IsAmong(part, kReloadable); }
 
-bool MustMatchMate(const std::string& part) { return std::count(kOwn.begin(), kOwn.end(), part) == 0; }
+bool MustMatchMate(const std::string& part) { return !IsAmong(part, kOwn); }
 
 }  // namespace hitless::host

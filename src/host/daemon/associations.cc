@@ -85,7 +85,10 @@ std::optional<Census> Associations::TakeCensus(const Report& report) {
 }
 
 std::string Associations::ToJson(const Report& report, const Census& census) {
-  Json json = {{"exposed", census.exposed()}, {"unprobed", census.unprobed}, {"remedies", Json::array()}};
+  Json json = {{"exposed", census.exposed()},
+               {"unprobed", census.unprobed},
+               {"opening", census.opening},
+               {"remedies", Json::array()}};
   for (size_t cover = 0; cover < static_cast<size_t>(Cover::kNone); ++cover) {
     json["covered"][kCoverNames[cover]] = census.covered[cover];
   }

@@ -54,6 +54,10 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
 }
 
 void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  if (association.state < sctp::State::kEstablished) {
+    ++opening;
+    return;
+  }
   const Outlook outlook = OutlookOf(association, pair);
   ++covered[static_cast<size_t>(outlook.cover)];
   unprobed += !outlook.probed && !pair.single;

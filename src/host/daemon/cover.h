@@ -27,6 +27,7 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
 // The outlooks of all associations, added up.
 struct Census {
   std::array<size_t, kCoverNames.size()> covered{};  // by Cover; the exposed count as kNone
+  size_t opening = 0;                                // dials that have not come up, which count as nothing else
   size_t unprobed = 0;
   std::array<size_t, 2> exposed_to{};  // by Side: those that its failure would stall beyond the promise
   std::array<Duration, 2> worst_stall{};

@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <sys/signalfd.h>
 
+#include "host/daemon/maintenance.h"
+#include "host/daemon/reload.h"
 #include "host/daemon/routes.h"
 #include "host/sentinels.h"
 #include "host/system/clock.h"
+#include "host/system/command.h"
 #include "host/system/process.h"
 
 namespace hitless::host {
@@ -21,20 +24,23 @@ constexpr Duration kStopPatience = 8s;
 // The successor needs us while it takes up its role: we relay for it, and it gates on us. If it is stopping too, we
 // must stay long enough to notice, and take the state back.
 constexpr Duration kLingerAfterSwitchover = 200ms;
+constexpr Duration kRoleHookPatience = 10s;
 
 }  // namespace
 
-Daemon::Daemon(Config config, EventLog& log)
+Daemon::Daemon(Config config, Log& log)
     : config_(std::move(config)), log_(log), gateway_(config_, loop_, log), admin_(config_.key, log) {
   admin_.SetKeys(config_.accepted_keys());
   AddRoutes(admin_, *this);
+  log_.set_level(config_.log_level);
+  SetMaintenance(ReadMaintenance(config_.state_dir));
 }
 
-absl::Status Daemon::Run(int stop_signals) {
+absl::Status Daemon::Run(int signals) {
   if (absl::Status status = gateway_.Start(); !status.ok()) return status;
   if (absl::Status status = admin_.Start(config_); !status.ok()) return status;
   PinCode();
-  const Watch signals(loop_, stop_signals, Urgency::kControl, [&] { OnStopSignal(stop_signals); });
+  const Watch signalled(loop_, signals, Urgency::kControl, [&] { OnSignal(signals); });
   const Sentinels sentinels(gateway_.heartbeats(), config_.node.pair.heartbeat_interval, config_.realtime_priority);
   duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after, log_);
   log_.Write(Severity::kInfo, "started",
@@ -49,15 +55,20 @@ absl::Status Daemon::Run(int stop_signals) {
     // What the standby has just acknowledged should not wait behind more load.
     if (loop_.Dispatch(input_per_turn, [this] { gateway_.Turn(); })) loaded_at = woke;
     deadline = gateway_.Turn();
+    ReportRole(ToString(gateway_.node().role()));
     duty_cycle_->EndTurn(due, woke);
   }
   duty_cycle_.reset();  // Freeing everything is no work for a real-time thread.
+  ReportRole("stopped");
   log_.Write(Severity::kInfo, "stopped", "Stopping, as asked.");
   return absl::OkStatus();
 }
 
 void Daemon::Adopt(const Config& reloaded) {
+  if (reloaded.log_level != config_.log_level) log_.set_level(reloaded.log_level);
+  const unsigned shards = config_.shards;  // Its default follows the cores of whichever thread read the file.
   config_ = reloaded;
+  config_.shards = shards;
   admin_.SetKeys(config_.accepted_keys());
   gateway_.OnReconfigured();
   log_.Write(Severity::kInfo, "reloaded", "Read the configuration again.");
@@ -69,13 +80,41 @@ void Daemon::Wait(Instant due, Instant load_due) {
   loop_.Wait(due, gateway_.heed());
 }
 
-void Daemon::OnStopSignal(int stop_signals) {
+void Daemon::SetMaintenance(std::optional<std::string> reason) {
+  if (reason == maintenance_) return;
+  maintenance_ = std::move(reason);
+  gateway_.node().SetMaintenance(maintenance_.has_value());
+  log_.Write(Severity::kWarning, "maintenance",
+             maintenance_ ? "This machine is in maintenance: " + *maintenance_ : "This machine's maintenance is over.");
+}
+
+void Daemon::ReportRole(std::string_view role) {
+  const std::string_view former = std::exchange(reported_role_, role);
+  if (role == former || config_.on_role_change.empty()) return;
+  std::vector<std::string> command = config_.on_role_change;
+  command.insert(command.end(), {std::string(role), std::string(former), config_.pair, config_.self().name});
+  chores_.Push([this, command] {
+    const absl::Status status = RunCommand(command, kRoleHookPatience);
+    if (!status.ok()) log_.Write(Severity::kWarning, "role_hook_failed", std::string(status.message()));
+  });
+}
+
+void Daemon::OnSignal(int signals) {
   signalfd_siginfo signal;
-  if (read(stop_signals, &signal, sizeof signal) <= 0) return;
+  if (read(signals, &signal, sizeof signal) <= 0) return;
+  if (signal.ssi_signo != SIGHUP) return BeginStopping();
+  chores_.Push([this] {
+    const absl::Status status = Reload(*this).status();
+    if (!status.ok()) log_.Write(Severity::kAlarm, "reload_refused", std::string(status.message()));
+  });
+}
+
+void Daemon::BeginStopping() {
   const Instant now = Now();
   const bool first_signal = std::exchange(stop_at_, now) == kNever;
   if (!first_signal || config_.node.pair.single || gateway_.node().role() != node::Role::kPrimary) return;
   stop_at_ = now + kStopPatience;
+  gateway_.node().SetMaintenance(true);  // Or a mate in maintenance would hand the role straight back.
   if (const std::optional<std::string> refusal = gateway_.node().Switchover(now)) {
     log_.Write(Severity::kAlarm, "stopping_as_primary", "Stopping without a switchover: " + *refusal + ".");
   }

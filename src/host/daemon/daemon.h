@@ -4,6 +4,7 @@
 
 #include "host/admin/server.h"
 #include "host/daemon/gateway.h"
+#include "host/log.h"
 #include "host/loop/duty_cycle.h"
 
 namespace hitless::host {
@@ -12,11 +13,11 @@ namespace hitless::host {
 class Daemon {
  public:
   // The configuration's folders must be ours.
-  Daemon(Config config, EventLog& log);
+  Daemon(Config config, Log& log);
 
-  // Serves until the descriptor from CatchStopSignals has a signal. A primary first switches over, or else
-  // completes its journal.
-  absl::Status Run(int stop_signals);
+  // Serves until the descriptor from CatchSignals has one other than SIGHUP, which reloads. A primary first
+  // switches over, or else completes its journal.
+  absl::Status Run(int signals);
 
   // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
   // does not get to it soon, in which case it still may.
@@ -29,8 +30,12 @@ class Daemon {
     return result.get();
   }
 
+  Log& log() { return log_; }  // for any thread
+
   // These are for the loop's thread.
   void Adopt(const Config& reloaded);  // it may differ only in what IsReloadable
+  void SetMaintenance(std::optional<std::string> reason);
+  const std::optional<std::string>& maintenance() const { return maintenance_; }
   std::chrono::system_clock::time_point started() const { return started_; }
   const Config& config() const { return config_; }
   Gateway& gateway() { return gateway_; }
@@ -40,18 +45,26 @@ class Daemon {
   static constexpr Duration kLoopPatience = 2s;
 
   void Wait(Instant due, Instant load_due);
-  void OnStopSignal(int stop_signals);
+  void OnSignal(int signals);
+  void BeginStopping();
+  void ReportRole(std::string_view role);
   bool MayStop(Instant now);
 
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Config config_;
-  EventLog& log_;
+  Log& log_;
   EventLoop loop_;
   Gateway gateway_;
   std::optional<DutyCycle> duty_cycle_;
-  Instant stop_at_ = kNever;      // at the latest
-  Instant relieved_at_ = kNever;  // while stopping: since when we have not been primary
+  Instant stop_at_ = kNever;                // at the latest
+  Instant relieved_at_ = kNever;            // while stopping: since when we have not been primary
+  std::optional<std::string> maintenance_;  // its reason
+  std::string_view reported_role_ = "stopped";
   AdminServer admin_;
+  // What must not hold up the loop, in order: the operator's hook, and reloads.
+  Worker<std::function<void()>> chores_{"chores", [](std::span<std::function<void()>> chores) {
+                                          for (const auto& chore : chores) chore();
+                                        }};
 };
 
 }  // namespace hitless::host

@@ -65,6 +65,7 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.OneOf("role", "This node's role", "role", pair::kRoleNames, status.role);
   scrape.OneOf("journal_state", "The state of the journal", "state", kJournalStateNames, status.journal);
   scrape.Gauge("fenced", "Whether the kernel's fence is in place", report.fenced);
+  scrape.Gauge("maintenance", "Whether this machine is in maintenance", report.maintenance.has_value());
   if (report.machines.size() == 1) return;  // A single gateway must not look like a pair in trouble.
 
   const std::optional<pair::Record>& record = status.reading.record;

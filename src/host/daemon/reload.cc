@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
+#include "host/admin/client.h"
 #include "host/config/parts.h"
 #include "host/config/settings.h"
 
@@ -22,9 +25,24 @@ absl::StatusOr<std::shared_ptr<arbiter::Arbiter>> LogInAgain(const Config& confi
       std::string(status.message()));
 }
 
+// Whether the new keys would leave each machine accepting the other's. A mate that does not answer cannot be split off.
+bool KeysKeepThePairTogether(const Config& config, const std::vector<std::string>& changed) {
+  if (config.node.pair.single || std::none_of(changed.begin(), changed.end(), IsCredential)) return true;
+  const AdminClient mate = AdminClient::Remote(config.mate().management, config.ports.admin, config.key);
+  if (!mate.Query("/status").ok()) return true;
+  const std::string reply = mate.Command("/settings").value_or("{}");  // fails unless it accepts our key
+  const auto settings = nlohmann::json::parse(reply, nullptr, /*allow_exceptions=*/false);
+  const std::vector<Key> accepted = config.accepted_keys();
+  return settings.contains("key_file") && std::any_of(accepted.begin(), accepted.end(), [&](const Key& key) {
+           return settings["key_file"] == DigestOfKey(key);
+         });
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
+  static std::mutex one_at_a_time;
+  const std::lock_guard lock(one_at_a_time);
   const absl::Status unresponsive = absl::UnavailableError("the gateway's loop does not respond");
   const std::optional<Config> running = daemon.OnLoop([&daemon] { return daemon.config(); });
   if (!running) return unresponsive;
@@ -38,6 +56,12 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
     return absl::FailedPreconditionError(fmt::format(
         "nothing was changed, because only a restart can change this: {}. Undo that, or restart one machine at a time",
         fmt::join(fixed, ", ")));
+  }
+
+  if (!KeysKeepThePairTogether(*loaded, changed)) {
+    return absl::FailedPreconditionError(
+        "nothing was changed, because those keys would split the pair. Take each step on both machines before the "
+        "next: add the new key as spare_key_file, exchange the two, and remove the spare");
   }
 
   // What can fail comes first. A socket that was opened for nothing does no harm.

@@ -54,18 +54,24 @@ Json CountersOf(const auto& counters) {
 
 Report Report::Of(Daemon& daemon) {
   Gateway& gateway = daemon.gateway();
-  return {.pair = daemon.config().pair,
-          .machines = daemon.config().machines,
-          .side = daemon.config().node.pair.side,
-          .started = daemon.started(),
-          .status = gateway.node().status(),
-          .counters = gateway.node().counters(),
-          .loop = daemon.duty_cycle().counters(),
-          .realtime = daemon.duty_cycle().may_run_realtime(),
-          .fenced = gateway.kernel().fenced(),
-          .packets_received = gateway.peers().packets_received(),
-          .packets_sent = gateway.peers().sender().packets_queued(),
-          .packets_not_sent = gateway.peers().sender().packets_lost()};
+  const auto refuses_mate = [](const auto& socket) { return socket->refuses_mate(); };
+  Report report{.pair = daemon.config().pair,
+                .machines = daemon.config().machines,
+                .side = daemon.config().node.pair.side,
+                .started = daemon.started(),
+                .status = gateway.node().status(),
+                .counters = gateway.node().counters(),
+                .loop = daemon.duty_cycle().counters(),
+                .realtime = daemon.duty_cycle().may_run_realtime(),
+                .fenced = gateway.kernel().fenced(),
+                .maintenance = daemon.maintenance(),
+                .log_level = daemon.log().level(),
+                .mate_refused = std::any_of(gateway.heartbeats().begin(), gateway.heartbeats().end(), refuses_mate),
+                .packets_received = gateway.peers().packets_received(),
+                .packets_sent = gateway.peers().sender().packets_queued(),
+                .packets_not_sent = gateway.peers().sender().packets_lost()};
+  if (report.mate_refused && !report.status.is_protected) report.status.why_unprotected = kWhyMateIsRefused;
+  return report;
 }
 
 std::string Report::ToJson() const {
@@ -80,6 +86,9 @@ std::string Report::ToJson() const {
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
       {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
+      {"mate_refused", mate_refused},
+      {"maintenance", maintenance ? Json(*maintenance) : Json()},
+      {"log_level", Name(kLogLevelNames, log_level)},
       {"suspects_after_ms", Milliseconds(status.suspects_after)},
       {"log_network", status.log_network ? Json(Name(kNetworkNames, *status.log_network)) : Json()},
       {"arbiter_reachable", status.arbiter_reachable},

@@ -6,6 +6,8 @@ namespace hitless::host {
 
 inline constexpr std::array kJournalStateNames = {"off", "filling", "complete", "failed"};
 inline constexpr std::array kNetworkNames = {"link", "management"};
+inline constexpr char kWhyMateIsRefused[] =
+    "the mate's heartbeats arrive, but the two machines differ in `key_file`, `pair` or the names of [nodes]";
 
 // A daemon's state at one moment. It is copied on the loop's thread, and put into words on another.
 struct Report {
@@ -18,6 +20,9 @@ struct Report {
   DutyCycle::Counters loop;
   bool realtime = false;
   bool fenced = false;
+  std::optional<std::string> maintenance;
+  Severity log_level = Severity::kInfo;
+  bool mate_refused = false;  // heartbeats come from the mate's address, but not with our key
   uint64_t packets_received = 0;
   uint64_t packets_sent = 0;
   uint64_t packets_not_sent = 0;

@@ -6,6 +6,7 @@
 
 #include "host/config/settings.h"
 #include "host/daemon/associations.h"
+#include "host/daemon/maintenance.h"
 #include "host/daemon/metrics.h"
 #include "host/daemon/reload.h"
 #include "host/system/clock.h"
@@ -19,6 +20,11 @@ AdminReply Unresponsive() {
   return AdminReply::Error(503, "the gateway's loop does not respond, or is changing roles");
 }
 AdminReply NotPrimary() { return AdminReply::Error(409, "only the primary knows that, and this node is not it"); }
+
+std::optional<std::string> TextIn(const AdminRequest& request, const char* key) {
+  const Json body = Json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+  return body.contains(key) && body[key].is_string() ? std::optional(body[key].get<std::string>()) : std::nullopt;
+}
 
 class Routes {
  public:
@@ -53,21 +59,42 @@ class Routes {
   }
 
   // Only begins it. The status shows how it ends.
-  AdminReply PostSwitchover() {
+  AdminReply PostSwitchover(const AdminRequest&) {
     const auto refusal = daemon_.OnLoop([&daemon = daemon_] { return daemon.gateway().node().Switchover(Now()); });
     if (!refusal) return Unresponsive();
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }
 
-  AdminReply PostReload() {
-    const std::lock_guard lock(reloading_);
+  AdminReply PostReload(const AdminRequest&) {
     const absl::StatusOr<std::vector<std::string>> changed = Reload(daemon_);
     if (!changed.ok()) return AdminReply::Error(409, std::string(changed.status().message()));
     return {.body = Json{{"changed", *changed}}.dump()};
   }
 
+  // The body is {"reason": TEXT}, or {} to end it.
+  AdminReply PostMaintenance(const AdminRequest& request) {
+    const std::lock_guard lock(maintaining_);
+    const std::optional<std::string> reason = TextIn(request, "reason");
+    const auto state_dir = daemon_.OnLoop([&daemon = daemon_] { return daemon.config().state_dir; });
+    if (!state_dir) return Unresponsive();
+    const absl::Status written = WriteMaintenance(*state_dir, reason);
+    if (!written.ok()) return AdminReply::Error(409, std::string(written.message()));
+    const auto done = daemon_.OnLoop([&daemon = daemon_, reason] {
+      daemon.SetMaintenance(reason);
+      return true;
+    });
+    return done ? AdminReply{.body = "{}"} : Unresponsive();
+  }
+
+  AdminReply PostLogLevel(const AdminRequest& request) {
+    const auto name = std::find(kLogLevelNames.begin(), kLogLevelNames.end(), TextIn(request, "level").value_or(""));
+    if (name == kLogLevelNames.end()) return AdminReply::Error(400, "there is no such level");
+    daemon_.log().set_level(static_cast<Severity>(name - kLogLevelNames.begin()));
+    return {.body = "{}"};
+  }
+
   // It changes nothing, but digests of keys are not for strangers.
-  AdminReply PostSettings() {
+  AdminReply PostSettings(const AdminRequest&) {
     const std::optional<Config> config = daemon_.OnLoop([&daemon = daemon_] { return daemon.config(); });
     return config ? AdminReply{.body = Json(SettingsOf(*config)).dump()} : Unresponsive();
   }
@@ -80,7 +107,7 @@ class Routes {
 
   Daemon& daemon_;
   Associations associations_;
-  std::mutex reloading_;
+  std::mutex maintaining_;
 };
 
 }  // namespace
@@ -94,7 +121,8 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
     });
   };
   const auto command = [&](const char* path, auto method) {
-    server.AddCommand(path, [routes, method](const AdminRequest&) { return std::invoke(method, *routes); });
+    server.AddCommand(path,
+                      [routes, method](const AdminRequest& request) { return std::invoke(method, *routes, request); });
   };
   query("/status", &Routes::GetStatus);
   query("/health", &Routes::GetHealth);
@@ -105,6 +133,8 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   query("/associations", &Routes::GetAssociations);
   command("/switchover", &Routes::PostSwitchover);
   command("/reload", &Routes::PostReload);
+  command("/maintenance", &Routes::PostMaintenance);
+  command("/log-level", &Routes::PostLogLevel);
   command("/settings", &Routes::PostSettings);
 }
 

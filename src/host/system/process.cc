@@ -23,11 +23,10 @@ constexpr Duration kLockPatience = 2s;
 
 }  // namespace
 
-FileDescriptor CatchStopSignals() {
+FileDescriptor CatchSignals(std::initializer_list<int> numbers) {
   sigset_t signals;
   sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
+  for (const int number : numbers) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   FileDescriptor caught(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   HITLESS_ASSERT(caught.valid());

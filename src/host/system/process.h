@@ -3,14 +3,15 @@
 #include <absl/status/statusor.h>
 #include <pthread.h>
 
+#include <csignal>
 #include <filesystem>
 
 #include "host/system/file_descriptor.h"
 
 namespace hitless::host {
 
-// Makes SIGTERM and SIGINT readable from the result instead of fatal. Call it before any thread is started.
-FileDescriptor CatchStopSignals();
+// Makes those signals readable from the result instead of fatal. Call it before any thread is started.
+FileDescriptor CatchSignals(std::initializer_list<int> numbers);
 
 // Creates the folder if need be, and keeps every other gateway out of it while the result lives.
 absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder);

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <absl/algorithm/container.h>
 
 #include "sctp/handshake/acceptor.h"
@@ -122,7 +124,11 @@ std::nullptr_t Acceptor::Refuse(const Incoming& incoming, VerificationTag peer_t
                                 std::optional<Objection> objection) {
   if (incoming.replayed()) return nullptr;  // The old primary may have accepted it.
   ++context_.counters.inits_refused;
-  context_.Complain("init_refused", what, incoming.route);
+  const char* const transport = incoming.route.transport == Transport::kUdp ? "UDP" : "IP";
+  fmt::memory_buffer text;  // A flood must not make us allocate.
+  fmt::format_to(std::back_inserter(text), "{} (from port {} to port {}, over {})", what, incoming.header.source_port,
+                 incoming.header.destination_port, transport);
+  context_.Complain("init_refused", {text.data(), text.size()}, incoming.route);
   context_.ReplyAfterBarrier(incoming, peer_tag, [&](wire::Writer& writer) {
     writer.NestChunk(ChunkType::kAbort, 0, [&] {
       if (objection) writer.PutCause(objection->code, objection->information);

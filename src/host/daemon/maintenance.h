@@ -1,0 +1,17 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+// A machine in maintenance is primary only while its mate cannot be. The state is a file in state_dir that holds the
+// operator's reason, so it outlasts the process and a reboot.
+namespace hitless::host {
+
+std::optional<std::string> ReadMaintenance(const std::filesystem::path& state_dir);
+// Returns once the change is durable. No reason ends the maintenance.
+absl::Status WriteMaintenance(const std::filesystem::path& state_dir, const std::optional<std::string>& reason);
+
+}  // namespace hitless::host

@@ -1,0 +1,92 @@
+"""What operators bring from other systems: SIGHUP, a role hook, maintenance, and messages that name the mistake."""
+
+import signal
+
+from rig import await_protection, eventually
+
+
+def log_of(site):
+    return (site.folder / "log").read_text()
+
+
+def put_first(gateway, line):
+    gateway.config.write_text(f"{line}\n{gateway.config.read_text()}")
+
+
+def test_sighup_reloads_or_names_the_key_that_needs_a_restart_and_the_log_level_follows(site):
+    put_first(site.a, 'log_level = "warning"')
+    site.a.process.send_signal(signal.SIGHUP)
+    eventually(lambda: site.a.status()["log_level"] == "warning")
+    assert "site/a reloaded" not in log_of(site)
+    site.a.ask("log", "--level", "info")
+    site.a.process.send_signal(signal.SIGHUP)
+    eventually(lambda: "site/a reloaded" in log_of(site))
+
+    site.a.config.write_text(site.a.config.read_text().replace("suspect_after_ms = 400", "suspect_after_ms = 500"))
+    site.a.process.send_signal(signal.SIGHUP)
+    eventually(lambda: "only a restart can change this: failover.suspect_after_ms." in log_of(site))
+    assert site.a.status()["epoch"] == 1
+
+
+def test_machine_in_maintenance_serves_only_while_it_must_and_the_hook_hears_each_role(make_site):
+    site = make_site()
+    put_first(site.a, """on_role_change = ["sh", "-c", 'echo "$@" >> roles', "hook"]""")
+    site.start()
+    assert site.b.ask("switchover", "--to", "a")["result"] == "unchanged"
+    site.a.ask("maintenance on", "--reason", "new card")
+    eventually(lambda: site.b.status()["role"] == "primary")
+    assert "its mate is in maintenance" in site.b.ask("maintenance on", expect=1)["error"]
+
+    site.a.process.terminate()
+    site.a.process.wait()
+    roles = (site.folder / "roles").read_text().splitlines()
+    assert roles[-3:] == ["primary joining site a", "standby primary site a", "stopped standby site a"]
+    site.a.start()
+    await_protection(site.a, site.b)
+    assert site.a.status()["maintenance"] == "new card"
+    assert "maintenance" in site.b.ask("switchover", "--to", "a", expect=1)["error"]
+
+    site.b.kill()
+    eventually(lambda: site.a.status()["role"] == "primary")
+    site.b.start()
+    eventually(lambda: site.b.status().get("role") == "primary")
+    site.a.ask("maintenance off")
+    await_protection(site.a, site.b)
+    assert site.b.ask("switchover", "--to", "a")["primary"] == "a"
+
+
+def test_status_and_the_log_name_what_is_missing(make_site):
+    site = make_site(
+        settings='[[dial]]\naddresses = "192.0.2.77"\nport = 5000\nlocal_port = 6000\napplication = "echo"'
+    )
+    key = site.b.config.parent / "pair.key"
+    right = key.read_text()
+    key.write_text("this is not the pair's key")
+    site.start_arbiter()
+    site.a.start()
+    site.b.start()
+    eventually(lambda: "key_file" in site.a.status().get("why_unprotected", ""))
+    assert "cable" not in site.a.text("doctor")
+    eventually(lambda: 'from 203.0.113.2: it is not signed with the key of the pair "site"' in log_of(site))
+
+    site.b.kill()
+    key.write_text(right)
+    site.b.start()
+    await_protection(site.a, site.b)
+    site.start_peer([2905, 2906])
+    eventually(lambda: "(from port 10001 to port 2906, over UDP)" in log_of(site))
+    eventually(lambda: site.a.host.run("hitless", "status", site.a.config).returncode == 4)
+    cover = eventually(lambda: (cover := site.a.status()["cover"])["opening"] == 1 and cover)
+    assert sum(cover["covered"].values()) + cover["exposed"] == 1
+
+
+def test_commands_find_the_file_that_was_named_however_it_was_named(site):
+    def run(*command):
+        return site.a.host.run(*command)
+
+    assert run("env", "HITLESS_CONFIG=/nowhere", "hitless", "check", "--config", site.a.config).returncode == 0
+    assert run("env", f"HITLESS_CONFIG={site.a.config}", "hitless", "check").returncode == 0
+    assert "differs" not in run("taskset", "1", "hitless", "doctor", "site/b/../a/hitless.toml").stdout
+    assert "switchover" in run("hitless").stderr
+    assert run("hitless", "version").stdout == run("hitless", "--version").stdout
+    assert "Did you mean `status`?" in run("hitless", "stauts").stderr

@@ -9,11 +9,11 @@ namespace {
 
 std::vector<std::string> PathCells(const Json& path) {
   const double round_trip = path.at("rtt_ms");
-  return {Text(path.at("address")), Text(path.at("state")),
+  return {Text(path.at("local")), Text(path.at("address")), Text(path.at("state")) + (path.at("in_use") ? " *" : ""),
           round_trip > 0 ? fmt::format("{:.1f} ms", round_trip) : "-"};
 }
 
-// One row, and one more for each further address of a multihomed peer.
+// One row, and one more for each further path. A star marks the one that carries our DATA.
 void AddRows(const Json& association, Table& table) {
   const auto cell = [&](const char* key) { return Text(association.at(key)); };
   const uint64_t inbound =
@@ -35,8 +35,8 @@ void AddRows(const Json& association, Table& table) {
 }
 
 void Print(const Json& associations) {
-  Table table = {{"ID", "APPLICATION", "STATE", "PORTS", "PEER", "PATH", "RTT", "INBOUND", "OUTBOUND", "SENDS TO",
-                  "PROBED", "COVER", "STALL"}};
+  Table table = {{"ID", "APPLICATION", "STATE", "PORTS", "LOCAL", "PEER", "PATH", "RTT", "INBOUND", "OUTBOUND",
+                  "SENDS TO", "PROBED", "COVER", "STALL"}};
   std::set<std::string> remedies;
   for (const Json& association : associations) {
     AddRows(association, table);

@@ -42,6 +42,7 @@ struct Counters {
   uint64_t journal_segments = 0;
   uint64_t journal_failures = 0;
   uint64_t packets_relayed = 0;
+  uint64_t packets_sent_through_mate = 0;
   uint64_t packets_replayed = 0;
   uint64_t packets_shed = 0;
   uint64_t packets_deferred = 0;
@@ -65,6 +66,7 @@ struct Counters {
     visit("journal_bytes", "Bytes written to the journal", self.journal_bytes);
     visit("journal_segments", "Journal segments begun", self.journal_segments);
     visit("journal_failures", "Journal writes that failed", self.journal_failures);
+    visit("packets_sent_through_mate", "Packets that the primary had the standby send", self.packets_sent_through_mate);
     visit("packets_relayed", "Peers' packets relayed to the primary", self.packets_relayed);
     visit("packets_replayed", "Peers' packets kept as standby and processed at takeover", self.packets_replayed);
     visit("packets_shed", "Peers' packets dropped because the link or a queue was full", self.packets_shed);

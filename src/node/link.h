@@ -56,8 +56,9 @@ struct Relay {
 // A packet that has passed the gate, and should leave from the follower's address.
 struct Emit {
   static constexpr uint8_t kType = 5;
+  Epoch epoch;
   sctp::Datagram datagram;
-  static void Fields(auto& self, auto&& visit) { visit(self.datagram); }
+  static void Fields(auto& self, auto&& visit) { visit(self.epoch, self.datagram); }
 };
 
 // The primary's last word in a switchover. After it the connection runs the other way, from position zero.

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "node/spent.h"
 #include "sctp/multihoming/addresses.h"
+#include "sctp/standby.h"
 #include "wire/packet.h"
 
 namespace hitless::node {
@@ -92,7 +93,12 @@ mailbox::Service Primary::service() {
           .deposed = DeposedIn(term_)};
 }
 
-void Primary::OnPacket(const sctp::Datagram& datagram) { Receive(datagram, sctp::Arrival::kDirect); }
+// With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
+void Primary::OnPacket(const sctp::Datagram& datagram) {
+  const bool answered =
+      context_.config.pair.shadowing && sctp::IsLoneHeartbeat(datagram) && !IsOwn(datagram.route.local) && MateServes();
+  Receive(datagram, answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kDirect);
+}
 
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
@@ -139,11 +145,12 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
 void Primary::ReceiveRelayed() {
   absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
   absl::InlinedVector<sctp::Arrival, sctp::kLookAhead> arrivals;
+  const auto relayed = context_.config.pair.shadowing ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
   for (Decoder decoder(relayed_); relayed_count_ > 0; --relayed_count_) {
     link::Relay relay;
     decoder(relay);
     datagrams.push_back(relay.datagram);
-    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kRelayed);
+    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby : relayed);
   }
   engine_->Expect(datagrams);
   for (size_t i = 0; i < datagrams.size(); ++i) Receive(datagrams[i], arrivals[i]);
@@ -300,13 +307,20 @@ bool Primary::Release() {
   return true;
 }
 
-// An answer should leave from the address that the peer wrote to, which may be on the other machine.
+// A packet leaves by the machine that has its source address. If the mate cannot take it after all, an address of ours
+// will do, but only if there is just one: the association may not have named another, and its peer would abort.
 void Primary::Transmit(sctp::Datagram datagram) {
   const Side side = context_.config.pair.side;
   if (!IsOwn(datagram.route.local)) {
-    if (MateServes() && context_.link.Offer(session()->connection, link::Emit{datagram})) return;
-    const IpAddress* const own = sctp::ServiceAddress(context_.config.sctp, side, datagram.route.remote.family());
-    if (own && !context_.steering.Holds(Other(side))) datagram.route.local = *own;
+    if (MateServes() && context_.link.Offer(session()->connection, link::Emit{term_.epoch, datagram})) {
+      ++context_.counters.packets_sent_through_mate;
+      return;
+    }
+    if (!context_.steering.Holds(Other(side))) {
+      const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
+      if (!own) return;
+      datagram.route.local = *own;
+    }
   }
   context_.environment.SendPacket(datagram);
 }

@@ -1,6 +1,7 @@
 #include "node/standby.h"
 
 #include "base/overloaded.h"
+#include "sctp/multihoming/addresses.h"
 #include "sctp/standby.h"
 #include "sctp/work.h"
 #include "wire/packet.h"
@@ -19,6 +20,10 @@ constexpr Duration kRelayedByte = 30ns;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionPatience = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
+
+// On the wire, this tells what a follower sends for its primary from what a stale primary would send by the same port,
+// and in which epoch it was made. It can still be read after seven routers.
+uint8_t HopLimitOfForwarded(Epoch epoch) { return static_cast<uint8_t>(255 - 8 * (epoch.value % 16)); }
 
 }  // namespace
 
@@ -50,16 +55,41 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
 
 void Standby::Take(const sctp::Datagram& datagram) {
   Keep(datagram);
-  if (context_.config.pair.shadowing || !linked()) return;  // With shadowing, the primary has heard it too.
-
-  const bool may_speak = context_.membership.fence() > context_.watch.now();
+  if (!linked()) return;
+  const bool shadowing = context_.config.pair.shadowing;
+  const bool to_us =
+      !shadowing || sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
+  const bool may_speak = to_us && context_.membership.fence() > context_.watch.now();
   const auto answer = may_speak ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
   if (answer) {
     context_.environment.SendPacket(*answer);
     ++context_.counters.heartbeats_answered;
   }
-  const bool relayed = context_.link.Offer(session_->connection, link::Relay{datagram, answer.has_value()});
+  if (!shadowing || (!answer && overhearing_.Relays(datagram, to_us))) Relay(datagram, answer.has_value());
+}
+
+void Standby::Relay(const sctp::Datagram& datagram, bool answered) {
+  const bool relayed = context_.link.Offer(session_->connection, link::Relay{datagram, answered});
   ++(relayed ? context_.counters.packets_relayed : context_.counters.packets_shed);
+}
+
+// The packet has passed the primary's gate, and must still pass our fence.
+void Standby::Forward(const link::Emit& emit) {
+  if (emit.epoch != term_.epoch || handed_over_) return;
+  sctp::Datagram datagram = emit.datagram;
+  datagram.hop_limit = HopLimitOfForwarded(emit.epoch);
+  context_.environment.SendPacket(datagram);
+  if (context_.config.pair.shadowing) overhearing_.OnForwarded(context_.watch.now(), datagram);
+}
+
+void Standby::TrimTail() {
+  const Instant awake = context_.watch.awake();
+  if (!linked() || !context_.mate.stance().keeps_up) return tail_.DropBefore(awake - kLongestTail);
+  const bool shadowing = context_.config.pair.shadowing;
+  for (; !tail_.empty() && tail_.front().arrived_at < awake - context_.mate.silence() - kTailMargin; tail_.Pop()) {
+    const sctp::Datagram datagram{tail_.front().route, tail_.front().packet};
+    if (shadowing && sctp::HasNewData(replica_.associations, datagram)) Relay(datagram, /*answered=*/false);
+  }
 }
 
 void Standby::Keep(const sctp::Datagram& datagram) {
@@ -91,7 +121,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
   bool sound = true;
   std::visit(Overloaded{
                  [&](const link::Facts& batch) { sound = Apply(batch); },
-                 [&](const link::Emit& emit) { context_.environment.SendPacket(emit.datagram); },
+                 [&](const link::Emit& emit) { Forward(emit); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
                    if (sound) context_.membership.OnHandedOver(hand_over.reading);
@@ -137,9 +167,8 @@ Instant Standby::EndTurn() {
   }
   if (!handed_over_) TendSession();
 
-  const Instant awake = context_.watch.awake();
-  const bool in_doubt = !linked() || !context_.mate.stance().keeps_up;
-  tail_.DropBefore(in_doubt ? awake - kLongestTail : awake - context_.mate.silence() - kTailMargin);
+  TrimTail();
+  overhearing_.Expire(context_.watch.now());
   return SendHoldings() ? context_.watch.now() : kNever;
 }
 

@@ -3,13 +3,15 @@
 #include "node/context.h"
 #include "node/fair_queue.h"
 #include "node/inventory.h"
+#include "node/overhearing.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
 
 namespace hitless::node {
 
 // The work of a node that follows the primary, from its first batch on: it applies the log, answers the peers'
-// heartbeats, relays their other packets, and keeps the latest of those in case the primary never logs them.
+// heartbeats, relays their other packets, and keeps the latest of those in case the primary never logs them. It also
+// sends what the primary wants to leave from this machine's addresses.
 class Standby {
  public:
   // A former primary starts with its state, and with the session that it had if that is still open.
@@ -41,6 +43,9 @@ class Standby {
  private:
   bool Apply(const link::Facts& batch);
   void Take(const sctp::Datagram& datagram);
+  void Relay(const sctp::Datagram& datagram, bool answered);
+  void Forward(const link::Emit& emit);
+  void TrimTail();
   void Keep(const sctp::Datagram& datagram);
   // Returns whether there is more to send at once.
   bool SendHoldings();
@@ -67,6 +72,7 @@ class Standby {
   replication::Position acknowledged_;
 
   PacketQueue tail_;
+  Overhearing overhearing_;
   FairQueue strangers_;  // A peer's packets all go on: only the primary can tell what they cost.
   uint32_t probe_answers_ = 0;
   Bytes answer_;

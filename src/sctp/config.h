@@ -30,12 +30,13 @@ struct PeerGroup {
   uint32_t send_buffer = 2 * kMiB;
   // The operator's word for how long these peers' own timers take to leave a dead address; zero if not known.
   Duration peer_failover = 0s;
+  uint8_t dscp = 0;  // RFC 2474
 
   friend bool operator==(const PeerGroup&, const PeerGroup&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.name, self.rto_initial, self.rto_min, self.rto_max, self.heartbeat_interval, self.cookie_lifetime,
           self.path_max_retransmissions, self.association_max_retransmissions, self.init_max_retransmissions,
-          self.streams, self.path_mtu, self.receive_window, self.send_buffer, self.peer_failover);
+          self.streams, self.path_mtu, self.receive_window, self.send_buffer, self.peer_failover, self.dscp);
   }
 };
 
@@ -46,6 +47,7 @@ struct Listener {
   std::string application;
   std::vector<IpNetwork> allow;  // empty allows all
   PeerGroup group;
+  std::vector<IpAddress> local_addresses;  // of the service addresses; empty for all
 };
 
 // An association that we open, and open again whenever it ends.
@@ -58,6 +60,7 @@ struct Dial {
   std::string application;
   Duration redial_after = 1s;
   PeerGroup group;
+  std::vector<IpAddress> local_addresses;  // of the service addresses; empty for all
 };
 
 // What one peer may take. Where none is given, it may take as much as it leaves free, which is half at the most.
@@ -80,7 +83,7 @@ struct Config {
   Side side = Side::kA;
   // The service addresses by Side. A single gateway has none for kB.
   std::array<std::vector<IpAddress>, 2> addresses;
-  std::vector<IpNetwork> subnets;  // in which they lie, as far as that is known
+  std::vector<IpNetwork> subnets;  // the same addresses with their prefix lengths, as far as those are known
   std::vector<Listener> listeners;
   std::vector<Dial> dials;
   size_t max_associations = 200'000;

@@ -22,8 +22,10 @@ struct Datagram {
   ByteView packet;
   // Only a routine SACK: nobody is held up if it waits a few milliseconds for company. The link does not carry this.
   bool may_wait = false;
+  uint8_t dscp = 0;
+  uint8_t hop_limit = 0;  // zero for the host's own. The link does not carry this either.
 
-  static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet); }
+  static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet, self.dscp); }
 };
 
 }  // namespace hitless::sctp

@@ -139,7 +139,7 @@ void Engine::ProbePeers(Instant now, Side from) {
     const IpAddress& peer = tcb->addresses.list.front().ip;
     // RFC 9260, 8.3: none after our SHUTDOWN or SHUTDOWN ACK. The peer may have forgotten us, and would abort.
     if (!tcb->is_up() || tcb->has_said_goodbye() || absl::c_linear_search(probed, peer)) continue;
-    if (!ServiceAddress(context.config, from, peer.family())) continue;
+    if (RoutesFrom(context.config, from, *tcb).empty()) continue;
     probed.push_back(peer);
     parts_->roster.Attend(*tcb).Probe(from);
   }
@@ -150,25 +150,26 @@ std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limi
   std::vector<AssociationStatus> described;
   for (const Tcb* tcb = table.After(after); tcb && described.size() < limit; tcb = table.After(tcb->id)) {
     const Association* const association = parts_->roster.Find(tcb->id);
+    const Paths paths = association ? association->paths() : Paths(parts_->context, *tcb);
     const Steering& steering = tcb->steering;
-    described.push_back(
-        {.id = tcb->id,
-         .state = tcb->state,
-         .peer = tcb->peer,
-         .opened_at = tcb->opened_at,
-         .application = tcb->application,
-         .group = tcb->group.name,
-         .transport = tcb->identity.transport,
-         .local_port = tcb->identity.local_port,
-         .peer_port = tcb->identity.peer_port,
-         .paths = association ? association->paths().Describe() : Paths(parts_->context, *tcb).Describe(),
-         .unread_bytes = tcb->unread.bytes,
-         .held_bytes = tcb->held.bytes(),
-         .queued_bytes = tcb->outbound.bytes(),
-         .offers_set_primary = steering.offered,
-         .peer_primary = steering.peer_primary,
-         .reached = {steering.HasReached(Side::kA), steering.HasReached(Side::kB)},
-         .peer_failover = tcb->group.peer_failover});
+    described.push_back({.id = tcb->id,
+                         .state = tcb->state,
+                         .peer = tcb->peer,
+                         .opened_at = tcb->opened_at,
+                         .application = tcb->application,
+                         .group = tcb->group.name,
+                         .transport = tcb->identity.transport,
+                         .local_port = tcb->identity.local_port,
+                         .peer_port = tcb->identity.peer_port,
+                         .paths = paths.Describe(),
+                         .unread_bytes = tcb->unread.bytes,
+                         .held_bytes = tcb->held.bytes(),
+                         .queued_bytes = tcb->outbound.bytes(),
+                         .offers_set_primary = steering.offered,
+                         .peer_primary = steering.peer_primary,
+                         .reached = {steering.HasReached(Side::kA), steering.HasReached(Side::kB)},
+                         .reaches = {paths.WorkFrom(Side::kA), paths.WorkFrom(Side::kB)},
+                         .peer_failover = tcb->group.peer_failover});
   }
   return described;
 }

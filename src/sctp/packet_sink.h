@@ -8,6 +8,7 @@ namespace hitless::sctp {
 enum class Arrival {
   kDirect,
   kRelayed,
+  kOverheard,          // with shadowing: relayed in case we did not hear it ourselves
   kAnsweredByStandby,  // a HEARTBEAT: it only shows that the peer has probed that address
   kReplayed,           // kept by the standby; the old primary may have seen it already
 };

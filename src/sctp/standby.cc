@@ -2,6 +2,7 @@
 
 #include "sctp/multihoming/heartbeat_info.h"
 #include "sctp/packets/bundler.h"
+#include "wire/data.h"
 
 namespace hitless::sctp {
 
@@ -13,6 +14,19 @@ std::optional<Evidence> Examine(const Store& store, Epoch epoch, const Datagram&
   const auto answer = packet->chunks.Find(wire::ChunkType::kHeartbeatAck);
   const auto info = answer ? HeartbeatInfo::Read(*answer, store.secret(), tcb->identity) : std::nullopt;
   return info && info->epoch == epoch ? Evidence::kAnswer : Evidence::kPeer;
+}
+
+bool IsLoneHeartbeat(const Datagram& datagram) {
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  return packet && packet->chunks.front().type() == wire::ChunkType::kHeartbeat && packet->chunks.has_just_one();
+}
+
+bool HasNewData(const Store& store, const Datagram& datagram) {
+  const Tcb* const tcb = AddresseeOf(store, datagram);
+  const auto packet = tcb && tcb->is_up() ? wire::Packet::Parse(datagram.packet) : std::nullopt;
+  const auto chunk = packet ? packet->chunks.Find(wire::ChunkType::kData) : std::nullopt;
+  const auto data = chunk ? wire::Data::Parse(*chunk) : std::nullopt;
+  return data && !tcb->inbound.received.Contains(Unwrap(data->tsn, tcb->inbound.received.cumulative()));
 }
 
 std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& datagram, Bytes& buffer) {
@@ -27,7 +41,7 @@ std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& data
 
   PacketBuilder answer(*tcb, buffer);
   answer.WriterFor(wire::ChunkType::kHeartbeatAck).PutChunk(wire::ChunkType::kHeartbeatAck, heartbeat.value());
-  return Datagram{datagram.route, answer.Seal()};
+  return Datagram{.route = datagram.route, .packet = answer.Seal(), .dscp = tcb->group.dscp};
 }
 
 }  // namespace hitless::sctp

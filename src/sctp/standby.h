@@ -8,6 +8,12 @@ namespace hitless::sctp {
 // What the packet proves, to a standby of `epoch`; nothing if it is not even SCTP.
 std::optional<Evidence> Examine(const Store& store, Epoch epoch, const Datagram& datagram);
 
+// The only kind of packet that a standby can answer.
+bool IsLoneHeartbeat(const Datagram& datagram);
+
+// Whether the packet's first DATA chunk is one that the store lacks.
+bool HasNewData(const Store& store, const Datagram& datagram);
+
 // All that a standby says for itself. If the packet is a valid, lone HEARTBEAT of an association in `store`, builds
 // the answer in `buffer`.
 std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& datagram, Bytes& buffer);

@@ -5,19 +5,23 @@
 // What the operator may ask about an association.
 namespace hitless::sctp {
 
-// RFC 9260, 5.4 and 8.2; RFC 7829, 3.
-enum class PathState : uint8_t { kActive, kPotentiallyFailed, kInactive, kUnconfirmed };
+// RFC 9260, 5.4 and 8.2; RFC 7829, 3. A path is unavailable while the machine that has its local address does not
+// serve.
+enum class PathState : uint8_t { kActive, kPotentiallyFailed, kInactive, kUnconfirmed, kUnavailable };
 
 constexpr std::string_view ToString(PathState state) {
-  constexpr std::string_view kNames[] = {"active", "potentially-failed", "inactive", "unconfirmed"};
+  constexpr std::string_view kNames[] = {"active", "potentially-failed", "inactive", "unconfirmed", "unavailable"};
   return kNames[static_cast<size_t>(state)];
 }
 
 struct PathStatus {
+  IpAddress local;
+  std::optional<Side> side;  // whose that is
   IpAddress address;
   uint16_t udp_port = 0;
   PathState state = PathState::kActive;
-  bool primary = false;
+  bool primary = false;  // the peer's address is
+  bool in_use = false;
   Duration round_trip{};  // smoothed; zero until this primary has measured it
   Duration rto{};
   size_t congestion_window = 0;
@@ -38,9 +42,10 @@ struct AssociationStatus {
   size_t held_bytes = 0;
   size_t queued_bytes = 0;
   bool offers_set_primary = false;
-  std::optional<Side> peer_primary;  // whose address the peer prefers, if known
-  std::array<bool, 2> reached{};     // by Side: the peer has probed or used that address
-  Duration peer_failover{};          // from the peer group
+  std::optional<Side> peer_primary;         // whose address the peer prefers, if known
+  std::array<bool, 2> reached{};            // by Side: the peer has probed or used that address
+  std::array<bool, 2> reaches{true, true};  // by Side: that machine has a path to the peer that works
+  Duration peer_failover{};                 // from the peer group
 };
 
 }  // namespace hitless::sctp

@@ -1,7 +1,7 @@
 """Defects planted in a run of the pair with twin applications: machine a loses power, and later b is paused."""
 
 import pytest
-from recorded_run import MS, Chunk, Flag, Kind, Origin
+from recorded_run import MS, Chunk, Flag, Kind, Origin, Seen
 
 
 def records_after(pair, at_ns):
@@ -36,6 +36,45 @@ def test_the_port_says_who_spoke_and_the_address_does_not(pair):
     from_a = pair.capture[pair.capture.where(type=Chunk.DATA, origin=Origin.A)[0]]["source"]
     pair.capture.rows["source"][pair.capture.where(origin=Origin.B)] = from_a
     pair.assert_passes()
+
+
+def forward(pair, chunk, after, origin, epoch):
+    """Adds a copy of the chunk after another, as a follower would send it for the primary of that epoch."""
+    time_ns = pair.capture[after]["time_ns"]
+    pair.capture.copy(chunk, after, kind=Seen.FIRST_CHUNK, origin=origin, time_ns=time_ns)
+    pair.capture.copy(after + 1, after, kind=Seen.FORWARDED, flags=epoch % 16)
+
+
+def first_epochs(pair):
+    """Of A's first term, and of B's."""
+    records = [change["record"] for change in pair.manifest["arbiter"]]
+    return [next(each["epoch"] for each in records if each["primary"]["node"] == node) for node in "ab"]
+
+
+def test_the_standby_may_forward_data_but_only_of_an_epoch_that_its_mate_has_begun(pair):
+    data = pair.capture.where(type=Chunk.DATA, origin=Origin.A)[0]
+    of_a, of_b = first_epochs(pair)
+    forward(pair, data, data, Origin.B, of_a)
+    pair.assert_passes()
+    for wrong in (of_b, pair.manifest["arbiter"][-1]["record"]["epoch"], of_a + 8):
+        pair.capture[data + 1]["flags"] = wrong % 16
+        pair.assert_finds(stale_output=1)
+
+
+@pytest.mark.parametrize("origin", [Origin.A, Origin.B])
+def test_naming_its_old_epoch_does_not_excuse_a_stale_packet(pair, origin):
+    first = pair.capture.where(type=Chunk.DATA, origin=Origin.B)[0]
+    old = pair.capture.where(type=Chunk.SACK, origin=Origin.A, tag=pair.capture[first]["tag"])
+    forward(pair, old[old < first][-1], first, origin, first_epochs(pair)[0])
+    pair.assert_finds(stale_output=1)
+
+
+def test_a_forwarded_packet_does_not_excuse_the_next(pair):
+    first = pair.capture.where(type=Chunk.DATA, origin=Origin.B)[0]
+    forward(pair, first, first, Origin.A, first_epochs(pair)[1])
+    pair.assert_passes()
+    pair.capture.copy(first + 2)
+    pair.assert_finds(stale_output=1)
 
 
 def test_the_standby_may_answer_heartbeats_but_not_send_data(pair):

@@ -24,6 +24,14 @@ TEST(Cover, ByTheOtherAddressCountsOnlyOnceThePeerHasReachedIt) {
   EXPECT_FALSE(OutlookOf(fresh, {.adoption = true}).exposed());
 }
 
+TEST(Cover, NothingCoversAnAssociationWhosePathsAllRunThroughOneMachine) {
+  const AssociationStatus lame = {.peer_primary = Side::kB, .reached = {true, true}, .reaches = {true, false}};
+  EXPECT_THAT(OutlookOf(lame, {.adoption = true, .shadowing = true}).remedy, HasSubstr("no working path"));
+  Census census;
+  census.Add(lame, {.adoption = true, .shadowing = true});
+  EXPECT_EQ(census.exposed_to[Index(Side::kA)], 1);
+}
+
 TEST(Cover, TimersThatMissThePromiseAreNoCover) {
   const Outlook outlook = OutlookOf({.reached = {true, true}, .peer_failover = 2990ms}, {});
   EXPECT_EQ(outlook.cover, Cover::kNone);

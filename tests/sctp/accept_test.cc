@@ -31,7 +31,7 @@ TEST_P(Accept, InitAckNamesBothSidesAndLeavesFromTheAddressWrittenTo) {
   for (const wire::Parameter parameter : init.parameters) {
     if (const auto address = wire::ParseAddress(parameter)) named.push_back(*address);
   }
-  EXPECT_EQ(named, (std::vector{kSideA, kSideB}));
+  EXPECT_EQ(named, (std::vector{kSideB, kSideA}));
   EXPECT_EQ(peer.taken[0].route, peer.route);
 }
 

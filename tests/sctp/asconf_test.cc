@@ -266,7 +266,8 @@ TEST_P(Asconf, PeerMovesToANewAddressWithDataInFlight) {
   peer.SendAuthenticated(Request(2, {{kDeleteAddress, kPeer}}));
   EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
   EXPECT_EQ(peer.LastPacketWith(kData).route.remote, kPeerSecond);
-  EXPECT_EQ(Status().paths.size(), 1u);
+  EXPECT_EQ(gateway.store().table().Find(id)->addresses.list.size(), 1u);
+  for (const PathStatus& path : Status().paths) EXPECT_EQ(path.address, kPeerSecond);
 }
 
 TEST_P(Asconf, RetransmissionGetsTheSameAnswerAndOtherSerialsNone) {

@@ -9,6 +9,11 @@ class Paths : public EngineTest {
     peer.other_addresses = {kPeerSecond};
     Connect();
     peer.AnswerHeartbeat();
+    // The paths from the other side are proved too, so that a successor knows them.
+    gateway.engine().SetMateServes(gateway.now(), true);
+    gateway.Flush();
+    peer.AnswerEveryHeartbeat();
+    gateway.engine().SetMateServes(gateway.now(), false);
   }
   const IpAddress& DestinationOf(wire::ChunkType type) {
     peer.Take();
@@ -32,8 +37,9 @@ TEST_P(Paths, SecondAddressGetsNoDataUntilItReturnsOurNonce) {
   EXPECT_EQ(DestinationOf(kData), kPeer);
   peer.Send(peer.Sack(1));
   peer.AnswerHeartbeat();
-  MaybeHandOver();
   EXPECT_EQ(Status().paths[1].state, PathState::kActive);
+  MaybeHandOver();
+  EXPECT_TRUE(gateway.store().table().Find(id)->addresses.list[1].confirmed);
 }
 
 TEST_P(Paths, FirstTimeoutMovesAllDataAndAnAnsweredHeartbeatMovesItBack) {

@@ -75,6 +75,7 @@ void Digester::DigestIpv4(Bytes packet, uint16_t segment_size) {
   const size_t length = Read16(packet, 2);
   const bool fragment = (Read16(packet, 6) & (IP_MF | IP_OFFMASK)) != 0;
   if (fragment || length < header || length > packet.size()) return Add(Sighting::Kind::kUndecodable);
+  hop_limit_ = packet[8];
   DigestTransport(packet[9], packet.subspan(header, length - header), segment_size);
 }
 
@@ -84,6 +85,7 @@ void Digester::DigestIpv6(Bytes packet, uint16_t segment_size) {
   frame_.destination = NumberOf(ToAddress(packet.subspan(24, 16)));
   const size_t length = Read16(packet, 4);
   if (packet[6] == IPPROTO_FRAGMENT || kIpv6Header + length > packet.size()) return Add(Sighting::Kind::kUndecodable);
+  hop_limit_ = packet[7];
   DigestTransport(packet[6], packet.subspan(kIpv6Header, length), segment_size);
 }
 
@@ -107,6 +109,10 @@ void Digester::DigestTransport(uint8_t protocol, Bytes payload, uint16_t segment
 
 void Digester::DigestSctp(Bytes packet) {
   if (packet.size() < kCommonHeader + kChunkHeader) return Add(Sighting::Kind::kUndecodable);
+  if (hop_limit_ >= 128 && frame_.origin != Origin::kPeers) {
+    Add(Sighting::Kind::kForwarded);
+    sightings_.back().flags = (255 - hop_limit_) / 8;
+  }
   Sighting sighting = frame_;
   sighting.source_port = Read16(packet, 0);
   sighting.destination_port = Read16(packet, 2);

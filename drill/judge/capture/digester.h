@@ -36,6 +36,7 @@ class Digester {
   void Add(Sighting::Kind kind);
 
   Sighting frame_{};  // What all sightings of the present frame have in common.
+  uint8_t hop_limit_ = 0;
   absl::flat_hash_map<IpAddress, uint16_t> numbers_;
   std::vector<Sighting> sightings_;
 };

@@ -27,6 +27,9 @@ inline constexpr uint8_t kLastFragment = 1;   // RFC 9260, 3.3.1.
 inline constexpr uint8_t kFirstFragment = 2;  // RFC 9260, 3.3.1.
 inline constexpr uint8_t kTagReflected = 1;   // RFC 9260, 3.3.7 and 3.3.13.
 
+// A follower sends its primary's packets with a hop limit of 255 - 8 * (epoch mod 16). All others have less than 128.
+inline constexpr unsigned kEpochResidues = 16;
+
 using IpAddress = std::array<uint8_t, 16>;  // IPv4 is mapped, as in RFC 4291, 2.5.5.2.
 
 struct Sighting {
@@ -38,6 +41,7 @@ struct Sighting {
     kUndecodable = 5,  // A fragment, or UDP or SCTP that is not a well-formed SCTP packet.
     kDropped = 6,      // The ring was full for `dropped` frames.
     kEnd = 7,          // The capture ended in order.
+    kForwarded = 8,    // The next packet says that it was sent for the mate, in an epoch with the residue `flags`.
   };
   struct Data {
     uint32_t tsn;

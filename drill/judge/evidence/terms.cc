@@ -20,8 +20,18 @@ std::vector<Term> TermsOf(const Run& run) {
                                 : record.seen - std::min(kLongestObservationLag, (record.seen - terms.back().seen) / 2);
       terms.push_back({machine, record.seen, earliest});
     }
+    terms.back().epochs.push_back(record.epoch);
   }
   return terms;
+}
+
+std::optional<size_t> FindTermOfForwarded(const std::vector<Term>& terms, Origin machine, unsigned residue, Time time) {
+  const auto fits = [&](uint64_t epoch) { return epoch % kEpochResidues == residue; };
+  for (size_t index = terms.size(); index-- > 0;) {
+    const Term& term = terms[index];
+    if (term.earliest <= time && term.machine != machine && std::ranges::any_of(term.epochs, fits)) return index;
+  }
+  return std::nullopt;
 }
 
 std::optional<size_t> FindTerm(const std::vector<Term>& terms, Origin machine, Time time) {

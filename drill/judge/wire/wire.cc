@@ -34,6 +34,8 @@ struct Capture {
   const Sighting* next = nullptr;
   std::vector<Host> hosts = std::vector<Host>(UINT16_MAX + 1);
   bool complete = false;
+  std::optional<unsigned> next_forwarded_in;  // The residue of an epoch, for the next packet and for the one in hand.
+  std::optional<unsigned> forwarded_in;
 };
 
 class WireReader {
@@ -63,12 +65,16 @@ class WireReader {
         return;
       case Sighting::Kind::kUndecodable:
         return Find(Defect::kUndecodable, sighting);
+      case Sighting::Kind::kForwarded:
+        capture.next_forwarded_in = sighting.flags;
+        return;
       case Sighting::Kind::kFirstChunk:
+        capture.forwarded_in = std::exchange(capture.next_forwarded_in, std::nullopt);
         CountPacket(sighting, capture.hosts[sighting.destination]);
         [[fallthrough]];
       case Sighting::Kind::kNextChunk:
         const Host& far_end = capture.hosts[sighting.origin == Origin::kPeers ? sighting.source : sighting.destination];
-        if (far_end.peer && time_ <= run_.end) ReadChunk(sighting, *far_end.peer);
+        if (far_end.peer && time_ <= run_.end) ReadChunk(sighting, *far_end.peer, capture.forwarded_in);
     }
   }
 
@@ -95,7 +101,7 @@ class WireReader {
     if (destination.gateway_address) ++wire_.to_address.at(*destination.gateway_address)[bins_.Of(time_)];
   }
 
-  void ReadChunk(const Sighting& chunk, size_t peer) {
+  void ReadChunk(const Sighting& chunk, size_t peer, std::optional<unsigned> forwarded_in) {
     const Direction direction = chunk.origin == Origin::kPeers ? kInbound : kOutbound;
     const uint32_t ports = direction == kInbound ? uint32_t{chunk.source_port} << 16 | chunk.destination_port
                                                  : uint32_t{chunk.destination_port} << 16 | chunk.source_port;
@@ -124,7 +130,7 @@ class WireReader {
           ReadAcknowledgement(chunk, Opposite(direction), flow.latest());
         }
         if (direction == kOutbound && (chunk.type == ChunkType::kData || chunk.type == ChunkType::kSack)) {
-          CheckTerm(chunk, flow.latest(), peer);
+          CheckTerm(chunk, flow.latest(), peer, forwarded_in);
         }
     }
   }
@@ -152,10 +158,13 @@ class WireReader {
     });
   }
 
-  // Only DATA and SACK are the primary's alone: a standby answers heartbeats and handshakes on its behalf.
-  void CheckTerm(const Sighting& chunk, Flow::Association& association, size_t peer) {
+  // Every DATA and SACK belongs to a term, and an association never goes back to an earlier one. A packet belongs to
+  // the machine that sent it, unless it names an epoch of the mate's. Heartbeats and handshakes may come from either.
+  void CheckTerm(const Sighting& chunk, Flow::Association& association, size_t peer,
+                 std::optional<unsigned> forwarded_in) {
     if (terms_.empty()) return;
-    const std::optional<size_t> term = FindTerm(terms_, chunk.origin, time_);
+    const std::optional<size_t> term = forwarded_in ? FindTermOfForwarded(terms_, chunk.origin, *forwarded_in, time_)
+                                                    : FindTerm(terms_, chunk.origin, time_);
     if (!term || *term < association.term) return Find(Defect::kStaleOutput, chunk, peer);
     association.term = *term;
     wire_.first_output[*term] = std::min(wire_.first_output[*term], time_);

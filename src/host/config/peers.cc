@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include "sctp/multihoming/addresses.h"
+
 namespace hitless::host {
 namespace {
 
@@ -25,6 +27,7 @@ void ReadGroup(Section& section, sctp::PeerGroup& group) {
   section.Read("receive_window", group.receive_window, 1500, 1024 * kMiB);  // RFC 9260, 3.3.2
   section.Read("send_buffer", group.send_buffer, 1500, 1024 * kMiB);
   section.Read("peer_failover_ms", group.peer_failover, 0ms, 1h);
+  section.Read("dscp", group.dscp, 0, 63);
   if (group.rto_initial < group.rto_min || group.rto_initial > group.rto_max) {
     section.Reject("rto_initial_ms", fmt::format("is {}, but must lie from rto_min_ms ({}) to rto_max_ms ({})",
                                                  Milliseconds(group.rto_initial), Milliseconds(group.rto_min),
@@ -84,6 +87,21 @@ void ReadAllowed(Section& section, const std::vector<sctp::NamedPeer>& peers, st
   }
 }
 
+// Each machine must be left with an address of every family that the other has, or it could not take over.
+void ReadLocalAddresses(Section& section, const sctp::Config& sctp, std::vector<IpAddress>& chosen) {
+  if (!section.Read("local_addresses", chosen)) return;
+  std::array<std::set<Family>, 2> families;
+  for (const IpAddress& address : chosen) {
+    const std::optional<Side> side = sctp::SideOf(sctp, address);
+    if (!side)
+      return section.Reject("local_addresses", fmt::format("has {}, which is no node's `service`", address.ToString()));
+    families[Index(*side)].insert(address.family());
+  }
+  if (chosen.empty() || (!sctp.addresses[1].empty() && families[0] != families[1])) {
+    section.Reject("local_addresses", "must have an address of each node, and the same families for both");
+  }
+}
+
 // What listeners and dials have in common.
 void ReadService(Section& section, const Config& config, const Groups& groups, auto& service) {
   section.Require("port", "2905");
@@ -107,24 +125,30 @@ void ReadService(Section& section, const Config& config, const Groups& groups, a
 }
 
 void ReadListeners(Section& file, const Groups& groups, Config& config) {
-  std::set<std::pair<uint16_t, sctp::Transport>> open_to_all;
+  std::set<std::tuple<uint16_t, sctp::Transport, IpAddress>> open_to_all;
   file.Each("listener", [&](Section& section) {
     sctp::Listener& listener = config.node.sctp.listeners.emplace_back();
     ReadService(section, config, groups, listener);
     ReadAllowed(section, config.node.sctp.peers, listener.allow);
-    if (open_to_all.contains({listener.port, listener.transport})) {
+    ReadLocalAddresses(section, config.node.sctp, listener.local_addresses);
+    bool is_reachable = false;
+    for (const IpAddress& local : sctp::Arrange(config.node.sctp, listener.local_addresses, {})) {
+      is_reachable |= !open_to_all.contains({listener.port, listener.transport, local});
+      if (listener.allow.empty() && listener.port != 0) open_to_all.emplace(listener.port, listener.transport, local);
+    }
+    if (!is_reachable && !open_to_all.empty()) {
       section.Reject("port", "belongs to an earlier listener that allows every peer; give that one an `allow` list");
     }
-    if (listener.allow.empty() && listener.port != 0) open_to_all.emplace(listener.port, listener.transport);
   });
 }
 
 void ReadDials(Section& file, const Groups& groups, Config& config) {
-  const std::vector<IpAddress>& ours = config.node.sctp.addresses[0];
   std::set<std::tuple<IpAddress, uint16_t, uint16_t>> dialled;
   file.Each("dial", [&](Section& section) {
     sctp::Dial& dial = config.node.sctp.dials.emplace_back();
     ReadService(section, config, groups, dial);
+    ReadLocalAddresses(section, config.node.sctp, dial.local_addresses);
+    const sctp::LocalAddresses ours = sctp::Arrange(config.node.sctp, dial.local_addresses, {});
     dial.local_port = dial.port;
     section.ReadPort("local_port", dial.local_port);
     section.ReadPort("udp_port", dial.udp_port);

@@ -54,11 +54,13 @@ class Digest {
   void Add(const Certificates& files) { (*this)(files.ca_file, files.certificate_file, files.private_key_file); }
   void Add(const Machine& machine) { (*this)(machine.name, machine.service, machine.link, machine.management); }
   void Add(const ApplicationConfig& application) { (*this)(application.name, application.key.value_or(Key{})); }
-  void Add(const sctp::Listener& each) { (*this)(each.port, each.transport, each.application, each.allow, each.group); }
+  void Add(const sctp::Listener& each) {
+    (*this)(each.port, each.transport, each.application, each.allow, each.group, each.local_addresses);
+  }
   void Add(const sctp::NamedPeer& each) { (*this)(each.name, each.addresses, each.limits); }
   void Add(const sctp::Dial& each) {
     (*this)(each.addresses, each.port, each.local_port, each.udp_port, each.transport, each.application,
-            each.redial_after, each.group);
+            each.redial_after, each.group, each.local_addresses);
   }
   template <typename T>
   void Add(const std::vector<T>& list) {

@@ -12,13 +12,20 @@ using Json = nlohmann::ordered_json;
 constexpr size_t kPageSize = 128;
 constexpr Duration kCensusLife = 1s;
 
-Json PathsOf(const sctp::AssociationStatus& association) {
+Json NameOf(const Report& report, std::optional<Side> side) {
+  return side && Index(*side) < report.machines.size() ? Json(report.machines[Index(*side)].name) : Json();
+}
+
+Json PathsOf(const Report& report, const sctp::AssociationStatus& association) {
   Json paths = Json::array();
   for (const sctp::PathStatus& path : association.paths) {
-    paths.push_back({{"address", path.address.ToString()},
+    paths.push_back({{"local", path.local.ToString()},
+                     {"machine", NameOf(report, path.side)},
+                     {"address", path.address.ToString()},
                      {"udp_port", path.udp_port},
                      {"state", ToString(path.state)},
                      {"primary", path.primary},
+                     {"in_use", path.in_use},
                      {"rtt_ms", Milliseconds(path.round_trip)},
                      {"rto_ms", Milliseconds(path.rto)},
                      {"congestion_window", path.congestion_window}});
@@ -27,25 +34,23 @@ Json PathsOf(const sctp::AssociationStatus& association) {
 }
 
 Json Describe(const Report& report, const sctp::AssociationStatus& association, const Outlook& outlook) {
-  const std::optional<Side> side = association.peer_primary;
-  return {
-      {"id", association.id.value},
-      {"state", ToString(association.state)},
-      {"application", association.application},
-      {"group", association.group},
-      {"transport", association.transport == sctp::Transport::kUdp ? "udp" : "ip"},
-      {"local_port", association.local_port},
-      {"peer_port", association.peer_port},
-      {"paths", PathsOf(association)},
-      {"unread_bytes", association.unread_bytes},
-      {"held_bytes", association.held_bytes},
-      {"queued_bytes", association.queued_bytes},
-      {"sends_to", side && Index(*side) < report.machines.size() ? Json(report.machines[Index(*side)].name) : Json()},
-      {"probed", outlook.probed},
-      {"cover", kCoverNames.at(static_cast<size_t>(outlook.cover))},
-      {"stall_ms", outlook.stall / 1ms},
-      {"exposed", outlook.exposed()},
-      {"remedy", outlook.remedy}};
+  return {{"id", association.id.value},
+          {"state", ToString(association.state)},
+          {"application", association.application},
+          {"group", association.group},
+          {"transport", association.transport == sctp::Transport::kUdp ? "udp" : "ip"},
+          {"local_port", association.local_port},
+          {"peer_port", association.peer_port},
+          {"paths", PathsOf(report, association)},
+          {"unread_bytes", association.unread_bytes},
+          {"held_bytes", association.held_bytes},
+          {"queued_bytes", association.queued_bytes},
+          {"sends_to", NameOf(report, association.peer_primary)},
+          {"probed", outlook.probed},
+          {"cover", kCoverNames.at(static_cast<size_t>(outlook.cover))},
+          {"stall_ms", outlook.stall / 1ms},
+          {"exposed", outlook.exposed()},
+          {"remedy", outlook.remedy}};
 }
 
 }  // namespace

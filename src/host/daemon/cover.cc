@@ -12,6 +12,8 @@ constexpr Duration kFactoryStall = 63s;
 constexpr std::string_view kAddMachine = "add a second machine";
 constexpr std::string_view kAwaitProbe =
     "the peer has not reached both addresses: wait for its next heartbeat, or check that it is multihomed to both";
+constexpr std::string_view kMendPath =
+    "one machine has no working path to the peer: see that it runs, and `hitless associations --exposed` for the paths";
 constexpr std::string_view kShortenTimers =
     "the peer's declared failover is too slow: shorten its timers, or turn on steering.adoption";
 constexpr std::string_view kSteer =
@@ -45,7 +47,10 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
   consider(outlook.probed && association.peer_failover > 0s, Cover::kPeerTimers, association.peer_failover);
 
   if (outlook.cover == Cover::kNone) outlook.stall = kFactoryStall;
-  if (outlook.exposed()) {
+  // Two paths from one machine would be lost together.
+  if (!pair.single && !(association.reaches[0] && association.reaches[1])) {
+    outlook = {.probed = outlook.probed, .stall = kFactoryStall, .remedy = kMendPath};
+  } else if (outlook.exposed()) {
     outlook.cover = Cover::kNone;
     outlook.remedy = takeover > kPromisedStall - kSetPrimaryStall ? "shorten failover.suspect_after_ms"
                                                                   : RemedyFor(association, pair);
@@ -63,7 +68,8 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   unprobed += !outlook.probed && !pair.single;
   if (outlook.exposed()) ++remedies[outlook.remedy];
   for (const Side side : kSides) {
-    if (association.peer_primary.value_or(side) != side) continue;  // the peer does not send there
+    // A peer that does not send there would still miss our own packets, if that machine has the only path.
+    if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
     exposed_to[Index(side)] += outlook.exposed();
     worst_stall[Index(side)] = std::max(worst_stall[Index(side)], outlook.stall);
   }

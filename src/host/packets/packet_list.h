@@ -9,6 +9,8 @@ struct Envelope {
   int socket;
   uint32_t mark;  // SO_MARK; zero for none
   SocketAddress destination;
+  uint8_t dscp = 0;
+  uint8_t hop_limit = 0;  // zero for the host's own
 
   friend bool operator==(const Envelope&, const Envelope&) = default;
 };

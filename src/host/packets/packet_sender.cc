@@ -87,6 +87,8 @@ Instant PacketSender::SubmitWhatIsDue(Instant now) {
 
 void PacketSender::Note(const SendOutcome& outcome) {
   if (outcome.lost == 0) return;
+  // With two networks that is how we learn which of our addresses reach a peer. A path that worked is reported as down.
+  if (outcome.error == ENETUNREACH) return;
   lost_ += outcome.lost;
   log_.Write(Severity::kWarning, "packet_not_sent",
              fmt::format("The kernel refused a packet to a peer: {}.", std::strerror(outcome.error)));

@@ -73,6 +73,10 @@ class Waybill {
                      .msg_iovlen = packets.size(),
                      .msg_control = control_.data()};
     if (envelope.mark != 0) Add(header, SOL_SOCKET, SO_MARK, envelope.mark);
+    const bool ipv4 = destination_.address().family() == Family::kIpv4;
+    const int ip = ipv4 ? SOL_IP : SOL_IPV6;
+    if (envelope.dscp != 0) Add(header, ip, ipv4 ? IP_TOS : IPV6_TCLASS, envelope.dscp << 2);
+    if (envelope.hop_limit != 0) Add(header, ip, ipv4 ? IP_TTL : IPV6_HOPLIMIT, int{envelope.hop_limit});
     if (packets.size() > 1) Add(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(packets.front().iov_len));
     return header;
   }
@@ -86,7 +90,7 @@ class Waybill {
   }
 
   SocketAddress destination_;
-  alignas(cmsghdr) std::array<uint8_t, 2 * CMSG_SPACE(sizeof(uint32_t))> control_;
+  alignas(cmsghdr) std::array<uint8_t, 4 * CMSG_SPACE(sizeof(uint32_t))> control_;
 };
 
 // One system call. Returns how many packets the kernel took; if none, errno says why.

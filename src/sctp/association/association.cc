@@ -35,8 +35,9 @@ void Association::RepeatResumption() {
 // A peer that is still in its handshake would not answer the heartbeat.
 void Association::Probe(Side from) {
   if (MayLackCookieAck(from)) {
-    const Route route = RouteBetween(context_.config, from, tcb_.identity, tcb_.addresses.list[paths_.Best()]);
-    Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+    for (const Route& route : RoutesFrom(context_.config, from, tcb_)) {
+      Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+    }
   }
   heartbeats_.Probe(from);
 }
@@ -69,7 +70,7 @@ Outcome Association::Flush() {
     // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
     Bundler bundler(context_, tcb_);
     if (resuming && takes_data() && MayLackCookieAck(context_.config.side)) {
-      bundler.AddChunk(paths_.RouteTo(paths_.Best()), wire::ChunkType::kCookieAck);
+      bundler.AddChunk(paths_.RouteOf(paths_.Best()), wire::ChunkType::kCookieAck);
     }
     if (steers()) steerer_.Flush(bundler);
     if (takes_data()) FlushReceiver(bundler);

@@ -27,6 +27,7 @@ class Association {
   void Shutdown() { closer_.Begin(); }
   void RepeatShutdownAck() { closer_.Remind(); }
   void Probe(Side from);
+  bool HasQuestionsForMate() const { return sends_heartbeats() && heartbeats_.HasQuestionsForMate(); }
   bool window_update_due() const { return receiver_.window_update_due(); }
 
   // Acts on the timers, and sends all that is due.

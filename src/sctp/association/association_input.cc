@@ -135,11 +135,14 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   }
   reading.replies.AddChunk(reading.incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   sender_.OnPeerHeartbeat();
+  Path* const path = paths_.Find(reading.incoming.route.local, reading.incoming.route.remote);
+  if (path && path->errors > 0) paths_.Suspect(*path, Path::Suspicion::kWorthAsking);
 }
 
 void Association::OnHeartbeatAck(const wire::Chunk& chunk) {
   context_.work += work::kSignature;
   const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk);
+  if (sent_at) sender_.OnPathAnswered();
   if (sent_at && probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
 }
 
@@ -205,7 +208,14 @@ Outcome Association::DropMalformed(Reading& reading) {
 }
 
 Route Association::ReplyRoute(const Reading& reading) const {
-  return paths_.RouteTo(paths_.Towards(reading.incoming.route.remote));
+  const Route& came = reading.incoming.route;
+  const auto source = tcb_.addresses.IndexOf(came.remote);
+  const Path* const back = paths_.BestOf([&](const Path& path) {
+    return path.destination == source && paths_.IsUsable(path) && paths_.IsConfirmed(path) &&
+           paths_.IsOwn(path) != reading.incoming.through_mate();
+  });
+  const Path* const other = source && tcb_.addresses.list[*source].confirmed ? paths_.BestTo(*source) : nullptr;
+  return paths_.RouteOf(back ? *back : other ? *other : paths_.Best());
 }
 
 }  // namespace hitless::sctp

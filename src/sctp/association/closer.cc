@@ -59,14 +59,14 @@ void Closer::Flush(Bundler& bundler) {
   if (tcb_.state == State::kShutdownReceived) Enter(State::kShutdownAckSent);
   if (retransmit_at_ != kNever) return;
 
-  const size_t path = paths_.Best();
+  const Path& path = paths_.Best();
   if (tcb_.state == State::kShutdownSent) {
     const wire::Shutdown shutdown{Wrap(tcb_.inbound.received.cumulative())};
-    shutdown.Write(bundler.Add(paths_.RouteTo(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
+    shutdown.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kShutdown, wire::Shutdown::kSize));
   } else {
-    bundler.AddChunk(paths_.RouteTo(path), wire::ChunkType::kShutdownAck);
+    bundler.AddChunk(paths_.RouteOf(path), wire::ChunkType::kShutdownAck);
   }
-  retransmit_at_ = context_.now + paths_[path].rto.value();
+  retransmit_at_ = context_.now + paths_.DestinationOf(path).rto.value();
 }
 
 }  // namespace hitless::sctp

@@ -20,6 +20,9 @@ struct Incoming {
   Arrival arrival = Arrival::kDirect;
 
   bool replayed() const { return arrival == Arrival::kReplayed; }
+  // We may have had this very packet already.
+  bool may_be_a_copy() const { return replayed() || arrival == Arrival::kOverheard; }
+  bool through_mate() const { return arrival == Arrival::kRelayed || arrival == Arrival::kOverheard; }
   PeerEndpoint endpoint() const { return {route.remote, header.source_port, header.destination_port, route.transport}; }
   Identity identity() const { return {route.transport, header.destination_port, header.source_port, header.tag}; }
 };
@@ -49,15 +52,15 @@ struct Context {
   void Witness(Evidence shown) { evidence = std::max(evidence, shown); }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
-  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false) {
+  void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0) {
     ++counters.packets_sent;
     work += work::kPacketSent;
-    sink.Send({route, sealed_packet, may_wait});
+    sink.Send({route, sealed_packet, may_wait, dscp});
   }
 
   // Answers from the address that was written to. `write_chunks` is handed a wire::Writer.
-  void Reply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
-    Send(incoming.route, BuildReply(incoming, tag, write_chunks));
+  void Reply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks, uint8_t dscp = 0) {
+    Send(incoming.route, BuildReply(incoming, tag, write_chunks), /*may_wait=*/false, dscp);
   }
   void ReplyAfterBarrier(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
     ++counters.packets_sent;

@@ -83,9 +83,7 @@ void Roster::Close(const Tcb& tcb, const Ending& ending) {
   const AssociationId id = tcb.id;
   if (ending.objection && tcb.state != State::kCookieWait) {
     const Association* const association = Find(id);
-    const Route route = association ? association->paths().RouteTo(association->paths().Best())
-                                    : RouteBetween(context_.config, context_.config.side, tcb.identity,
-                                                   tcb.addresses.list[tcb.addresses.primary]);
+    const Route route = RouteOf(tcb, association ? association->paths().Best() : Paths(context_, tcb).Best());
     Bundler(context_, tcb)
         .AddCause(route, wire::ChunkType::kAbort, ending.objection->code, ending.objection->information);
   }

@@ -32,14 +32,16 @@ class Acceptor {
   struct Owner {
     const std::string& application;
     const PeerGroup& group;
+    std::span<const IpAddress> local_addresses;  // empty for all
   };
 
   const Tcb* FindExisting(const Identity& identity, const Offer& offer) const;
-  std::optional<Owner> FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing) const;
+  std::optional<Owner> FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing,
+                                 const IpAddress& written_to) const;
   bool HasRoom() const;
 
   // acceptor_init.cc
-  void Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const PeerGroup& group);
+  void Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const Owner& owner);
   std::nullptr_t Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,
                         std::optional<Objection> objection = std::nullopt);
   bool RefuseIfAddressesAreNew(const Incoming& incoming, const Offer& offer, const Tcb& existing);

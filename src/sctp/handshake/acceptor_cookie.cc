@@ -36,7 +36,7 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
     return incoming.replayed() ? nullptr : RefuseCookie(incoming, "a cookie that has been used");
   }
   const Tcb* const existing = FindExisting(identity, cookie.offer);
-  const auto owner = FindOwner(identity, cookie.offer, existing);
+  const auto owner = FindOwner(identity, cookie.offer, existing, cookie.written_to);
   if (!owner || (!existing && !HasRoom()) ||
       Admit(context_, cookie.offer.addresses, identity.peer_port, identity.local_port, existing) !=
           Admission::kGranted) {
@@ -100,11 +100,10 @@ void Acceptor::Acknowledge(const Incoming& incoming, const Tcb& tcb) {
   Bundler bundler(context_, tcb);
   bundler.AddChunk(incoming.route, ChunkType::kCookieAck);
   // That one may go by way of the standby. Our first DATA must not overtake it, so a copy takes the direct path.
-  Route direct = incoming.route;
-  const IpAddress* const own = ServiceAddress(context_.config, context_.config.side, direct.remote.family());
-  if (!own || *own == direct.local) return;
-  direct.local = *own;
-  bundler.AddChunk(direct, ChunkType::kCookieAck);
+  if (SideOf(context_.config, incoming.route.local) == context_.config.side) return;
+  for (const Route& direct : RoutesFrom(context_.config, context_.config.side, tcb)) {
+    if (direct.remote == incoming.route.remote) return bundler.AddChunk(direct, ChunkType::kCookieAck);
+  }
 }
 
 std::nullptr_t Acceptor::RefuseCookie(const Incoming& incoming, std::string_view what) {

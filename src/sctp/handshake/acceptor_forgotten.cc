@@ -27,11 +27,12 @@ void Acceptor::ReportIfForgotten(const Incoming& incoming) {
   if (!ComesFromEstablishedPeer(incoming) || context_.store.tombstones().Find(identity.key())) return;
   const Offer offer{
       .tag = identity.local_tag, .outbound_streams = 1, .inbound_streams = 1, .addresses = {incoming.route.remote}};
-  const auto owner = FindOwner(identity, offer, nullptr);
+  const auto owner = FindOwner(identity, offer, nullptr, incoming.route.local);
   if (!owner || !forgotten_.insert(identity.key()).second) return;
 
   // It opens and ends in one turn, and sends nothing. Its tag is a fresh one, whose tombstone can refuse no cookie.
-  Image image = Propose(Proposal::Draw(context_, incoming.endpoint(), owner->group), owner->application, owner->group);
+  Image image = Propose(Proposal::Draw(context_, incoming.endpoint(), owner->group, {incoming.route.local}),
+                        owner->application, owner->group);
   Accept(image, context_, offer, incoming.route.remote_udp_port, incoming.route.local);
   image.control.id = context_.store.next_id();
   roster_.Close(roster_.Establish(std::move(image), CookieStamp{}),

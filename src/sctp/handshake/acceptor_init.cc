@@ -18,20 +18,21 @@ const Tcb* Acceptor::FindExisting(const Identity& identity, const Offer& offer) 
   return nullptr;
 }
 
-std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, const Offer& offer,
-                                                   const Tcb* existing) const {
+std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, const Offer& offer, const Tcb* existing,
+                                                   const IpAddress& written_to) const {
   if (existing && !existing->is_up()) return Owner{existing->application, existing->group};
   const auto has_peer = [&](const IpNetwork& network) { return network.Contains(offer.addresses.front()); };
   bool port_is_served = false;
   for (const Listener& listener : context_.config.listeners) {
     if (listener.port != identity.local_port || listener.transport != identity.transport) continue;
+    if (!listener.local_addresses.empty() && !absl::c_linear_search(listener.local_addresses, written_to)) continue;
     if (listener.allow.empty() || absl::c_any_of(listener.allow, has_peer)) {
-      return Owner{listener.application, listener.group};
+      return Owner{listener.application, listener.group, listener.local_addresses};
     }
     port_is_served = true;
   }
   // A peer that we dialled may restart, although nobody listens on that port.
-  if (existing && !port_is_served) return Owner{existing->application, existing->group};
+  if (existing && !port_is_served) return Owner{existing->application, existing->group, existing->local_addresses};
   return std::nullopt;
 }
 
@@ -54,9 +55,13 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
   }
   const Offer& offer = std::get<Offer>(read);
   const Tcb* const existing = FindExisting(incoming.identity(), offer);
-  const auto owner = FindOwner(incoming.identity(), offer, existing);
-  if (!owner || !ServiceAddress(context_.config, context_.config.side, incoming.route.remote.family())) {
+  const auto owner = FindOwner(incoming.identity(), offer, existing, incoming.route.local);
+  if (!owner || !SideOf(context_.config, incoming.route.local)) {
     return Refuse(incoming, offer.tag, "an INIT that no listener allows");
+  }
+  // We know an association by the peer's addresses and the ports alone, so a second one would end the first.
+  if (existing && !absl::c_linear_search(existing->local_addresses, incoming.route.local)) {
+    return Refuse(incoming, offer.tag, "an INIT to an address that its association does not have");
   }
   if (!existing && !HasRoom()) {
     return Refuse(incoming, offer.tag, "an INIT when the gateway was full", Objection{CauseCode::kOutOfResource});
@@ -79,7 +84,7 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
     }
     if (RefuseIfAddressesAreNew(incoming, offer, *existing)) return nullptr;
   }
-  Answer(incoming, offer, existing, owner->group);
+  Answer(incoming, offer, existing, *owner);
   return nullptr;
 }
 
@@ -96,7 +101,8 @@ bool Acceptor::RefuseIfAddressesAreNew(const Incoming& incoming, const Offer& of
   return true;
 }
 
-void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const PeerGroup& group) {
+void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* existing, const Owner& owner) {
+  const PeerGroup& group = owner.group;
   // RFC 9260, 5.2.1: in a collision we repeat what our own INIT said.
   const bool collision = existing && !existing->is_up();
   if (collision && !existing->addresses.IndexOf(incoming.route.remote)) return;  // Our tag goes only where we dialled.
@@ -104,20 +110,25 @@ void Acceptor::Answer(const Incoming& incoming, const Offer& offer, const Tcb* e
       .stamp = context_.stamp(),
       .tie = existing ? existing->id : AssociationId{},
       .written_to = incoming.route.local,
-      .proposal = collision ? Proposal::Of(*existing) : Proposal::Draw(context_, incoming.endpoint(), group),
+      .proposal = collision ? Proposal::Of(*existing)
+                            : Proposal::Draw(context_, incoming.endpoint(), group,
+                                             Arrange(context_.config, owner.local_addresses, incoming.route.local)),
       .offer = offer};
   cookie.Seal(context_.store.secret(), scratch_);
   offered_.Add(cookie.proposal.identity.local_tag, context_.now);
   ++context_.counters.inits_answered;
-  context_.Reply(incoming, offer.tag, [&](wire::Writer& writer) {
-    writer.NestChunk(ChunkType::kInitAck, 0, [&] {
-      WriteProposal(writer, context_, cookie.proposal, group, &offer);
-      for (const ByteView parameter : offer.unrecognized) {
-        writer.PutParameter(wire::ParameterType::kUnrecognized, parameter);
-      }
-      writer.PutParameter(wire::ParameterType::kStateCookie, scratch_);
-    });
-  });
+  context_.Reply(
+      incoming, offer.tag,
+      [&](wire::Writer& writer) {
+        writer.NestChunk(ChunkType::kInitAck, 0, [&] {
+          WriteProposal(writer, context_, cookie.proposal, group, &offer);
+          for (const ByteView parameter : offer.unrecognized) {
+            writer.PutParameter(wire::ParameterType::kUnrecognized, parameter);
+          }
+          writer.PutParameter(wire::ParameterType::kStateCookie, scratch_);
+        });
+      },
+      group.dscp);
 }
 
 std::nullptr_t Acceptor::Refuse(const Incoming& incoming, VerificationTag peer_tag, std::string_view what,

@@ -19,21 +19,17 @@ PeerEndpoint EndpointOf(const Dial& dial) {
   return {dial.addresses.front(), dial.port, dial.local_port, dial.transport};
 }
 
-// Each retransmission tries the next address that may be written to. The peer answers where it was written from, so a
-// COOKIE ECHO then tries them all from the mate's address: the peer may be established, and we may be unable to hear
-// it.
-Route RouteOfAttempt(const Context& context, const Tcb& tcb, size_t transmissions) {
-  const Config& config = context.config;
-  absl::InlinedVector<const PeerAddress*, kMaxPeerAddresses> candidates;
-  for (const PeerAddress& address : tcb.addresses.list) {
-    if (address.confirmed && ServiceAddress(config, config.side, address.ip.family())) candidates.push_back(&address);
+// Each retransmission tries the next path, the mate's too: the peer answers where it was written from, and we may be
+// unable to hear it.
+Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
+  const Paths paths(context, tcb);
+  absl::InlinedVector<const Path*, kMaxPeerAddresses> candidates;
+  for (const Path& path : paths.all()) {
+    if (paths.IsUsable(path) && paths.IsConfirmed(path)) candidates.push_back(&path);
   }
-  if (candidates.empty()) candidates.push_back(&tcb.addresses.list.front());
-  const PeerAddress& destination = *candidates[transmissions % candidates.size()];
-  const bool through_mate = tcb.state == State::kCookieEchoed && transmissions / candidates.size() % 2 == 1 &&
-                            context.mate_serves_since != kNever &&
-                            ServiceAddress(config, Other(config.side), destination.ip.family());
-  return RouteBetween(config, through_mate ? Other(config.side) : config.side, tcb.identity, destination);
+  std::stable_sort(candidates.begin(), candidates.end(),
+                   [&](const Path* a, const Path* b) { return paths.RankOf(*a) < paths.RankOf(*b); });
+  return paths.RouteOf(candidates.empty() ? paths.Best() : *candidates[transmissions % candidates.size()]);
 }
 
 }  // namespace
@@ -44,7 +40,8 @@ Initiator::Initiator(Context& context, Roster& roster) : context_(context), rost
 }
 
 AssociationId Initiator::Open(const Dial& dial) {
-  Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group), dial.application, dial.group);
+  const LocalAddresses ours = Arrange(context_.config, dial.local_addresses, {});
+  Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group, ours), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
   image.control.peer = Affiliation::Of(context_.config, dial.addresses.front());
   PeerAddresses& addresses = image.control.addresses;

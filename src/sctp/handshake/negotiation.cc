@@ -11,20 +11,20 @@ constexpr uint8_t kExtensions[] = {static_cast<uint8_t>(wire::ChunkType::kAuth),
                                    static_cast<uint8_t>(wire::ChunkType::kAsconf)};
 
 // Both sides' addresses, even while one machine is down: this is the only chance to name them to most peers.
-void WriteAddresses(wire::Writer& writer, const Config& config, const Offer* offer) {
-  if (config.addresses[0].size() + config.addresses[1].size() == 1) return;  // The source says it, even through a NAT.
-  for (const auto& side : config.addresses) {
-    for (const IpAddress& address : side) {
-      if (!offer || offer->Supports(address.family())) wire::WriteAddress(writer, address);
-    }
+void WriteAddresses(wire::Writer& writer, const LocalAddresses& addresses, const Offer* offer) {
+  if (addresses.size() == 1) return;  // The source says it, even through a NAT.
+  for (const IpAddress& address : addresses) {
+    if (!offer || offer->Supports(address.family())) wire::WriteAddress(writer, address);
   }
 }
 
 }  // namespace
 
-Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group) {
+Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group,
+                        LocalAddresses addresses) {
   Proposal proposal{.identity = {endpoint.transport, endpoint.local_port, endpoint.peer_port},
                     .streams = group.streams};
+  proposal.addresses = std::move(addresses);
   const auto is_taken = [&](uint64_t key) {
     return context.store.table().FindByKey(key) || context.store.tombstones().Find(key);
   };
@@ -36,7 +36,12 @@ Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const Pe
   return proposal;
 }
 
-Proposal Proposal::Of(const Tcb& tcb) { return {tcb.identity, Wrap(tcb.outbound.position().next), tcb.group.streams}; }
+Proposal Proposal::Of(const Tcb& tcb) {
+  return {tcb.identity,
+          Wrap(tcb.outbound.position().next),
+          tcb.group.streams,
+          {tcb.local_addresses.begin(), tcb.local_addresses.end()}};
+}
 
 void WriteProposal(wire::Writer& writer, const Context& context, const Proposal& proposal, const PeerGroup& group,
                    const Offer* offer) {
@@ -46,7 +51,7 @@ void WriteProposal(wire::Writer& writer, const Context& context, const Proposal&
              .inbound_streams = proposal.streams,
              .initial_tsn = proposal.initial_tsn}
       .WriteFixedFields(writer);
-  WriteAddresses(writer, context.config, offer);
+  WriteAddresses(writer, proposal.addresses, offer);
   if (offer && offer->random.empty()) return;
   writer.PutParameter(wire::ParameterType::kSupportedExtensions, kExtensions);
   WriteAuthenticationOffer(writer, context.store.secret(), proposal.identity.local_tag);
@@ -55,6 +60,7 @@ void WriteProposal(wire::Writer& writer, const Context& context, const Proposal&
 Image Propose(const Proposal& proposal, const std::string& application, const PeerGroup& group) {
   const Tsn first = FirstLap(proposal.initial_tsn);
   return {.control = {.identity = proposal.identity,
+                      .local_addresses = {proposal.addresses.begin(), proposal.addresses.end()},
                       .steering = {.serial = {proposal.initial_tsn.value}},  // RFC 5061, 5.1 A2
                       .application = application,
                       .group = group},
@@ -79,6 +85,11 @@ void Accept(Image& image, const Context& context, const Offer& offer, uint16_t u
     control.addresses.list.push_back({ip, udp_port, ip == offer.addresses.front() || dialled.IndexOf(ip)});
   }
 
+  auto& local = control.local_addresses;
+  if (const auto used = std::find(local.begin(), local.end(), ours); used != local.end()) {
+    std::rotate(local.begin(), used, used + 1);
+    control.addresses.list.front().reached_from = 1;
+  }
   // RFC 9260, 5.1.1.
   image.inbound.received = ReceivedTsns(FirstLap(offer.initial_tsn));
   image.inbound.next_ssn.resize(std::min<size_t>(image.inbound.next_ssn.size(), offer.outbound_streams));

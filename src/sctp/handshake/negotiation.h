@@ -2,6 +2,7 @@
 
 #include "sctp/association/context.h"
 #include "sctp/handshake/offer.h"
+#include "sctp/multihoming/addresses.h"
 
 // What is the same for both roles in the handshake (RFC 9260, 5.1).
 namespace hitless::sctp {
@@ -11,13 +12,15 @@ struct Proposal {
   Identity identity;
   wire::Tsn initial_tsn;
   uint16_t streams = 0;
+  LocalAddresses addresses;
 
   // With a fresh tag and TSN.
-  static Proposal Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group);
+  static Proposal Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group,
+                       LocalAddresses addresses);
   // The one that a dialled association has made.
   static Proposal Of(const Tcb& tcb);
 
-  static void Fields(auto& self, auto&& visit) { visit(self.identity, self.initial_tsn, self.streams); }
+  static void Fields(auto& self, auto&& visit) { visit(self.identity, self.initial_tsn, self.streams, self.addresses); }
 };
 
 // Writes the value of an INIT, or the start of that of an INIT ACK which answers `offer`.

@@ -1,6 +1,9 @@
 #include "sctp/multihoming/addresses.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
+#include <bit>
 
 namespace hitless::sctp {
 namespace {
@@ -15,11 +18,41 @@ bool IsIpv6LinkLocal(const IpAddress& address) { return address.octets[0] == 0xf
 
 }  // namespace
 
-const IpAddress* ServiceAddress(const Config& config, Side side, Family family) {
-  for (const IpAddress& address : config.addresses[Index(side)]) {
-    if (address.family() == family) return &address;
+LocalAddresses Arrange(const Config& config, std::span<const IpAddress> chosen, const IpAddress& first) {
+  LocalAddresses addresses;
+  for (const Side side : {config.side, Other(config.side)}) {
+    for (const IpAddress& address : config.addresses[Index(side)]) {
+      if (chosen.empty() || absl::c_linear_search(chosen, address)) addresses.push_back(address);
+    }
   }
-  return nullptr;
+  if (const auto found = absl::c_find(addresses, first); found != addresses.end())
+    std::iter_swap(addresses.begin(), found);
+  for (size_t next = 1; next < addresses.size(); ++next) {
+    const IpAddress& last = addresses[next - 1];
+    const auto likeness = [&](const IpAddress& address) {
+      return std::pair(SideOf(config, address) == SideOf(config, last), CommonPrefixLength(address, last));
+    };
+    const auto less_alike = [&](const IpAddress& a, const IpAddress& b) { return likeness(a) < likeness(b); };
+    std::iter_swap(addresses.begin() + next, std::min_element(addresses.begin() + next, addresses.end(), less_alike));
+  }
+  return addresses;
+}
+
+const IpAddress* OnlyAddress(const Config& config, Side side, Family family) {
+  const std::vector<IpAddress>& addresses = config.addresses[Index(side)];
+  const auto fits = [&](const IpAddress& address) { return address.family() == family; };
+  return absl::c_count_if(addresses, fits) == 1 ? &*absl::c_find_if(addresses, fits) : nullptr;
+}
+
+bool ShareSubnet(const Config& config, const IpAddress& ours, const IpAddress& other) {
+  return absl::c_any_of(config.subnets,
+                        [&](const IpNetwork& subnet) { return subnet.address == ours && subnet.Contains(other); });
+}
+
+int CommonPrefixLength(const IpAddress& one, const IpAddress& other) {
+  const auto [a, b] = std::mismatch(one.octets.begin(), one.octets.end(), other.octets.begin());
+  const auto whole_octets = static_cast<int>(a - one.octets.begin());
+  return 8 * whole_octets + (a == one.octets.end() ? 0 : std::countl_zero(static_cast<uint8_t>(*a ^ *b)));
 }
 
 std::optional<Side> SideOf(const Config& config, const IpAddress& address) {

@@ -1,11 +1,23 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "sctp/config.h"
 
 namespace hitless::sctp {
 
-// That side's service address of the given family, if it has one.
-const IpAddress* ServiceAddress(const Config& config, Side side, Family family);
+using LocalAddresses = absl::InlinedVector<IpAddress, 2 * kMaxAddressesOfSide>;
+
+// The service addresses that an association names: those of `chosen`, or all if it is empty. `first` leads, if it is
+// among them. A peer tries them in about this order, so each differs from the one before in machine and network if it
+// can.
+LocalAddresses Arrange(const Config& config, std::span<const IpAddress> chosen, const IpAddress& first);
+
+// That side's service address of the given family, if it has exactly one.
+const IpAddress* OnlyAddress(const Config& config, Side side, Family family);
+
+bool ShareSubnet(const Config& config, const IpAddress& ours, const IpAddress& other);
+int CommonPrefixLength(const IpAddress& one, const IpAddress& other);
 
 // The side whose service address this is.
 std::optional<Side> SideOf(const Config& config, const IpAddress& address);

@@ -1,58 +1,89 @@
 #include "sctp/multihoming/heartbeats.h"
 
+#include <absl/algorithm/container.h>
+
 #include "sctp/multihoming/heartbeat_info.h"
 
 namespace hitless::sctp {
 
-bool Heartbeats::IsInDoubt(size_t index) const {
-  return paths_.StateOf(index) != PathState::kActive && paths_[index].errors <= tcb_.group.path_max_retransmissions;
+// An address that the peer has merely named may be a victim's, so it is probed by one path at a time (RFC 9260, 5.4).
+bool Heartbeats::MayProbe(const Path& path) const {
+  return paths_.IsUsable(path) && (paths_.IsConfirmed(path) || &path == paths_.BestTo(path.destination));
 }
 
-void Heartbeats::PlanNext(size_t index) {
-  Path& path = paths_[index];
-  const Duration rto = path.rto.value();
+// Such a path is probed once in each timeout.
+bool Heartbeats::IsInDoubt(const Path& path) const {
+  // Where there are two networks, half of the pairs of addresses may lead nowhere.
+  constexpr uint32_t kTriesOfUntriedPath = 3;
+  const uint32_t limit = tcb_.group.path_max_retransmissions;
+  if (!paths_.IsConfirmed(path)) return paths_.DestinationOf(path).errors <= limit;
+  if (paths_.NeedsProof(path) && &path != &paths_.Best()) return path.errors < kTriesOfUntriedPath;
+  return paths_.NeedsProof(path) ? path.errors <= limit : path.errors > 0 && path.errors <= limit;
+}
+
+bool Heartbeats::HasQuestionsForMate() const {
+  return absl::c_any_of(paths_.all(), [&](const Path& path) {
+    return paths_.IsUsable(path) && paths_.StateOf(path) != PathState::kActive;
+  });
+}
+
+void Heartbeats::PlanNext(Path& path) {
+  const Duration rto = paths_.DestinationOf(path).rto.value();
   const Duration jitter(context_.random.Next() % static_cast<uint64_t>(rto.count()));
   path.heartbeat_at = context_.now + std::clamp<Duration>(tcb_.group.heartbeat_interval, 0s, 24h) + rto / 2 + jitter;
 }
 
-void Heartbeats::OnLost(size_t index) {
-  paths_[index].heartbeat_lost_at = kNever;
-  // RFC 9260, 8.1: only the path in use speaks for the association.
-  if (index == paths_.Best()) paths_.OnPeerSilent();
-  paths_.OnTimeout(index);
-  if (IsInDoubt(index)) paths_[index].heartbeat_at = context_.now;
+bool Heartbeats::IsDue(Path& path) {
+  using enum Path::Suspicion;
+  const bool its_turn = path.heartbeat_at <= context_.now;
+  if (its_turn || path.heartbeat_at == kNever) PlanNext(path);
+  if (!its_turn && path.suspicion == kNone && path.errors == 0 && HasWorked(tcb_, path)) return false;
+  const Path::Suspicion suspicion = path.suspicion;
+  if (suspicion == kWorthAsking || !MayProbe(path)) path.suspicion = kNone;
+  if (!MayProbe(path)) return false;
+  if (suspicion == kDoubted) return true;
+  // DATA in flight probes a path just as well.
+  const Destination& destination = paths_.DestinationOf(path);
+  const bool carried_data = destination.data_from == path.local;
+  if (carried_data && destination.retransmit_at != kNever) return false;
+  if (suspicion == kWorthAsking) return true;
+  if (path.heartbeat_lost_at != kNever) return false;
+  const bool idle = !carried_data || context_.now - destination.last_data_at >= tcb_.group.heartbeat_interval;
+  return IsInDoubt(path) || (its_turn && (idle || paths_.StateOf(path) != PathState::kActive));
 }
 
 void Heartbeats::Flush(Bundler& bundler) {
-  const Instant now = context_.now;
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    Path& path = paths_[index];
-    if (path.heartbeat_lost_at <= now) OnLost(index);
-    if (path.heartbeat_at > now && path.heartbeat_at != kNever) continue;
-    const bool first_look = path.heartbeat_at == kNever;
-    const bool idle = !first_look && now - path.last_data_at >= tcb_.group.heartbeat_interval;
-    PlanNext(index);
-    // DATA in flight probes a path just as well, and to do both would count each silence twice.
-    const bool probed = path.retransmit_at != kNever || path.heartbeat_lost_at != kNever;
-    const bool needs_probe = idle || paths_.StateOf(index) != PathState::kActive;
-    if (probed || !needs_probe || !paths_.IsUsable(index)) continue;
-    Write(bundler, paths_.RouteTo(index));
-    path.heartbeat_lost_at = now + path.rto.value();
+  for (Path& path : paths_.all()) {
+    if (path.heartbeat_lost_at > context_.now) continue;
+    path.heartbeat_lost_at = kNever;
+    if (path.doubted()) path.suspicion = Path::Suspicion::kNone;
+    if (paths_.IsUsable(path)) paths_.OnHeartbeatLost(path);
   }
+  for (Path& path : paths_.all()) {
+    if (IsDue(path)) Send(bundler, path);
+  }
+}
+
+// One that is sent out of turn does not put off the timeout of another.
+void Heartbeats::Send(Bundler& bundler, Path& path) {
+  Write(bundler, paths_.RouteOf(path));
+  PlanNext(path);
+  const RetransmissionTimeout& rto = paths_.DestinationOf(path).rto;
+  path.heartbeat_sent_at = context_.now;
+  path.heartbeat_lost_at =
+      std::min(path.heartbeat_lost_at, context_.now + std::max(rto.value(), rto.After(path.errors)));
+  if (path.doubted()) path.suspicion = Path::Suspicion::kAsked;
 }
 
 Instant Heartbeats::deadline() const {
   Instant deadline = kNever;
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    deadline = std::min({deadline, paths_[index].heartbeat_at, paths_[index].heartbeat_lost_at});
-  }
+  for (const Path& path : paths_.all()) deadline = std::min({deadline, path.heartbeat_at, path.heartbeat_lost_at});
   return deadline;
 }
 
 void Heartbeats::Probe(Side from) {
-  const size_t index = paths_.Best();
   Bundler bundler(context_, tcb_);
-  Write(bundler, RouteBetween(context_.config, from, tcb_.identity, tcb_.addresses.list[index]));
+  for (const Route& route : RoutesFrom(context_.config, from, tcb_)) Write(bundler, route);
 }
 
 void Heartbeats::Write(Bundler& bundler, const Route& route) {
@@ -61,26 +92,33 @@ void Heartbeats::Write(Bundler& bundler, const Route& route) {
       tcb_.identity);
 }
 
+// A fact, so that a successor need not guess which of its addresses reach the peer. Returns false if another
+// association has confirmed that address first.
+bool Heartbeats::RecordProof(const Path& path) {
+  if (paths_.IsConfirmed(path) && HasWorked(tcb_, path)) return true;
+  PeerAddresses addresses = tcb_.addresses;
+  addresses.list[path.destination].confirmed = true;
+  addresses.list[path.destination].reached_from |= 1 << path.local;
+  if (!context_.store.table().IsFree(tcb_.id, tcb_.identity, addresses)) return false;
+  context_.recorder.Record(AddressesChanged{tcb_.id, addresses});
+  return true;
+}
+
 std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
-  const auto index = info ? tcb_.addresses.IndexOf(info->remote) : std::nullopt;
-  if (!index || info->epoch != context_.epoch) return std::nullopt;
+  Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
+  if (!path || info->epoch != context_.epoch) return std::nullopt;
 
   // A copy of an earlier answer says nothing of the present, nor one to the mate's address of our own way out.
-  if (SideOf(context_.config, info->local) == context_.config.side && info->sent_at > latest_answered_) {
+  if (paths_.IsOwn(*path) && info->sent_at > latest_answered_) {
     latest_answered_ = info->sent_at;
     context_.Witness(Evidence::kAnswer);
   }
-  if (!tcb_.addresses.list[*index].confirmed) {
-    PeerAddresses addresses = tcb_.addresses;
-    addresses.list[*index].confirmed = true;
-    if (!context_.store.table().IsFree(tcb_.id, tcb_.identity, addresses)) return std::nullopt;  // Another was first.
-    context_.recorder.Record(AddressesChanged{tcb_.id, addresses});
-  }
-  Path& path = paths_[*index];
-  path.heartbeat_lost_at = kNever;
-  path.rto.Measure(context_.now - info->sent_at);
-  paths_.OnAnswer(*index);
+  if (!RecordProof(*path)) return std::nullopt;
+  path->heartbeat_lost_at = kNever;
+  path->suspicion = Path::Suspicion::kNone;
+  paths_.OnAnswer(*path);
+  if (path == paths_.BestTo(path->destination)) paths_.DestinationOf(*path).rto.Measure(context_.now - info->sent_at);
   // RFC 9260, 8.3: a peer that answers heartbeats but never DATA must still fail in the end.
   if (tcb_.outbound.all_acknowledged()) paths_.OnPeerHeard();
   return info->sent_at;

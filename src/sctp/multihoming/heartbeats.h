@@ -15,16 +15,22 @@ class Heartbeats {
   // Returns when the heartbeat was sent, if it is ours.
   std::optional<Instant> OnAck(const wire::Chunk& chunk);
 
-  // Sends one on the best path from either side's address. Nothing follows if it goes unanswered.
+  // Sends one on each way from that side's addresses. Nothing follows if they go unanswered.
   void Probe(Side from);
   // Sends one behind whatever the bundler holds for that path.
-  void Accompany(Bundler& bundler, size_t path) { Write(bundler, paths_.RouteTo(path)); }
+  void Accompany(Bundler& bundler, const Path& path) { Write(bundler, paths_.RouteOf(path)); }
+
+  // Whether the mate's return calls for any.
+  bool HasQuestionsForMate() const;
 
  private:
-  bool IsInDoubt(size_t index) const;
-  void PlanNext(size_t index);
-  void OnLost(size_t index);
+  bool MayProbe(const Path& path) const;
+  bool IsInDoubt(const Path& path) const;
+  bool IsDue(Path& path);
+  void PlanNext(Path& path);
+  void Send(Bundler& bundler, Path& path);
   void Write(Bundler& bundler, const Route& route);
+  bool RecordProof(const Path& path);
 
   Context& context_;
   const Tcb& tcb_;

@@ -4,7 +4,8 @@
 
 namespace hitless::sctp {
 
-// When the mate returns, wakes the associations whose peers must be invited to its address (see invitations.h).
+// When the mate returns, wakes the associations whose peers must be invited to its address (see invitations.h), and
+// those whose paths through it must be probed.
 class InvitationSweep {
  public:
   InvitationSweep(Context& context, Roster& roster) : context_(context), roster_(roster) {}
@@ -21,7 +22,10 @@ class InvitationSweep {
       const Tcb* const tcb = context_.store.table().After(walked_);
       if (!tcb) return next_step_ = kNever;
       walked_ = tcb->id;
-      if (Invitations::AreNeeded(*tcb, Other(context_.config.side))) roster_.Attend(*tcb);
+      const Association* const living = roster_.Find(tcb->id);
+      if (Invitations::AreNeeded(*tcb, Other(context_.config.side)) || (living && living->HasQuestionsForMate())) {
+        roster_.Attend(*tcb);
+      }
     }
     return next_step_ = context_.now + kStep;
   }

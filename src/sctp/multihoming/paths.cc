@@ -1,99 +1,215 @@
 #include "sctp/multihoming/paths.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/core.h>
 
-#include "sctp/multihoming/addresses.h"
-
 namespace hitless::sctp {
+namespace {
+
+// Returns whether that made them more than the limit.
+bool CountError(uint16_t& errors, uint16_t limit) { return errors < UINT16_MAX && errors++ == limit; }
+
+// Zero unless the latest that the path has heard is the answer to its latest heartbeat.
+Duration RoundTripOfHeartbeat(const Path& path) {
+  const bool answered = path.heartbeat_sent_at != kLongAgo && path.answered_at >= path.heartbeat_sent_at;
+  return answered && path.answered_at < path.heartbeat_sent_at + 1s ? path.answered_at - path.heartbeat_sent_at
+                                                                    : Duration{};
+}
+
+}  // namespace
+
+Destination::Destination(const Tcb& tcb, const PeerAddress& peer)
+    : address(peer.ip),
+      rto(tcb.group),
+      congestion(tcb.max_packet_size()),
+      errors(peer.unreachable ? tcb.group.path_max_retransmissions + 1 : 0) {}
 
 bool Paths::FollowAddresses() {
-  decltype(paths_) followed;
-  for (const PeerAddress& address : tcb_.addresses.list) {
+  const auto old_destinations = destinations_;
+  const auto old_paths = paths_;
+  destinations_.clear();
+  paths_.clear();
+  for (const PeerAddress& peer : tcb_.addresses.list) {
     const auto known =
-        std::find_if(paths_.begin(), paths_.end(), [&](const Path& path) { return path.address == address.ip; });
-    followed.push_back(known == paths_.end() ? Path(tcb_, address.ip) : *known);
+        absl::c_find_if(old_destinations, [&](const Destination& old) { return old.address == peer.ip; });
+    destinations_.push_back(known == old_destinations.end() ? Destination(tcb_, peer) : *known);
   }
-  const auto same_address = [](const Path& a, const Path& b) { return a.address == b.address; };
-  const bool only_added =
-      followed.size() >= size() && std::equal(paths_.begin(), paths_.end(), followed.begin(), same_address);
-  paths_ = std::move(followed);
-  return !only_added;
+  for (const PathEnds& ends : PathsOf(context_.config, tcb_)) {
+    const Destination& destination = destinations_[ends.destination];
+    const auto known = absl::c_find_if(old_paths, [&](const Path& old) {
+      return old.local == ends.local && old_destinations[old.destination].address == destination.address;
+    });
+    // What a predecessor could not reach, we may.
+    const auto suspicion = destination.errors > 0 ? Path::Suspicion::kWorthAsking : Path::Suspicion::kNone;
+    Path& path = paths_.emplace_back(known == old_paths.end() ? Path{ends, suspicion, destination.errors} : *known);
+    path.destination = ends.destination;
+  }
+  const auto same_address = [](const Destination& a, const Destination& b) { return a.address == b.address; };
+  return destinations_.size() < old_destinations.size() ||
+         !std::equal(old_destinations.begin(), old_destinations.end(), destinations_.begin(), same_address);
 }
 
-PathState Paths::StateOf(size_t index) const {
-  if (!tcb_.addresses.list[index].confirmed) return PathState::kUnconfirmed;
-  if (paths_[index].errors > tcb_.group.path_max_retransmissions) return PathState::kInactive;
+Path* Paths::Find(const IpAddress& local, const IpAddress& remote) {
+  const auto found = absl::c_find_if(paths_, [&](const Path& path) {
+    return tcb_.local_addresses[path.local] == local && DestinationOf(path).address == remote;
+  });
+  return found == paths_.end() ? nullptr : &*found;
+}
+
+Path& Paths::DataPathTo(size_t destination) {
+  const auto found = absl::c_find_if(paths_, [&](const Path& path) {
+    return path.destination == destination && path.local == destinations_[destination].data_from;
+  });
+  HITLESS_ASSERT(found != paths_.end());
+  return *found;
+}
+
+bool Paths::HasChoice() const {
+  return absl::c_count_if(paths_, [&](const Path& path) { return IsUsable(path); }) > 1;
+}
+
+bool Paths::NeedsProof(const Path& path) const { return !IsConfirmed(path) || (!HasWorked(tcb_, path) && HasChoice()); }
+
+PathState Paths::StateOf(const Path& path) const {
+  if (!IsUsable(path)) return PathState::kUnavailable;
+  if (NeedsProof(path)) return PathState::kUnconfirmed;
+  if (path.errors > tcb_.group.path_max_retransmissions) return PathState::kInactive;
   // One timeout is enough to prefer another path, as RFC 7829, 6 recommends.
-  return paths_[index].errors > 0 ? PathState::kPotentiallyFailed : PathState::kActive;
+  return path.errors > 0 ? PathState::kPotentiallyFailed : PathState::kActive;
 }
 
-bool Paths::IsUsable(size_t index) const {
-  return ServiceAddress(context_.config, context_.config.side, paths_[index].address.family()) != nullptr;
+size_t Paths::working() const {
+  return absl::c_count_if(paths_, [&](const Path& path) { return StateOf(path) == PathState::kActive; });
 }
 
-// RFC 7829, 3.2 and 4: the primary if it is active, or else the path with the fewest errors.
-size_t Paths::Best() const {
-  if (size() == 1) return 0;
-  const auto rank = [&](size_t index) {
-    return std::tuple(!IsUsable(index), !tcb_.addresses.list[index].confirmed, paths_[index].errors,
-                      index != tcb_.addresses.primary);
+// One timeout may be one lost packet.
+bool Paths::Works(const Path& path) const { return IsUsable(path) && !NeedsProof(path) && path.errors <= 1; }
+
+bool Paths::WorkFrom(Side side) const {
+  return absl::c_any_of(paths_, [&](const Path& path) { return path.side == side && Works(path); });
+}
+
+// RFC 7829, 3.2 and 4: the fewest errors, and between equals the order of preference. A path that has never worked
+// counts as having failed once. The destination's errors make the next choice differ at both ends (RFC 9260, 6.4.1).
+uint64_t Paths::RankOf(const Path& path) const {
+  const bool untried = !HasWorked(tcb_, path);
+  uint64_t rank = 0;
+  const auto then = [&](uint64_t value, unsigned bits) {
+    rank = rank << bits | std::min(value, (uint64_t{1} << bits) - 1);
   };
-  size_t best = 0;
-  for (size_t index = 1; index < size(); ++index) {
-    if (rank(index) < rank(best)) best = index;
-  }
-  return best;
+  then(!IsUsable(path), 1);
+  then(!IsConfirmed(path), 1);
+  then(path.errors + untried, 24);
+  then(DestinationOf(path).errors, 24);
+  then(untried, 1);
+  then(untried && !path.on_link, 1);
+  return rank;
 }
 
-size_t Paths::Towards(const IpAddress& source) const {
-  if (size() == 1) return 0;
-  const auto index = tcb_.addresses.IndexOf(source);
-  return index && tcb_.addresses.list[*index].confirmed && IsUsable(*index) ? *index : Best();
+const Path& Paths::Best() const {
+  if (RankOf(paths_.front()) == 0) return paths_.front();
+  return *BestOf([](const Path&) { return true; });
 }
 
-Route Paths::RouteTo(size_t index) const {
-  return RouteBetween(context_.config, context_.config.side, tcb_.identity, tcb_.addresses.list[index]);
+void Paths::OnTimeout(Path& path) {
+  CountAgainst(path);
+  CountAgainstDestination(path.destination);
+  AskTheOthers(path);
 }
 
-void Paths::OnTimeout(size_t index) {
-  Path& path = paths_[index];
-  path.rto.BackOff();
-  const PathState before = StateOf(index);
-  ++path.errors;
-  if (before == PathState::kActive) path.heartbeat_at = context_.now;  // RFC 7829, 3.2: probe it at once.
-  if (before == PathState::kInactive || StateOf(index) != PathState::kInactive) return;
+// Several paths are probed at once, so one silence would be counted many times. It counts once, and only if it is on
+// the path that would be used (RFC 9260, 8.1) and no DATA is testing the same.
+void Paths::OnHeartbeatLost(Path& path) {
+  const Destination& destination = DestinationOf(path);
+  const auto awaits_sack = [](const Destination& each) { return each.retransmit_at != kNever; };
+  const bool speaks_for_destination = &path == BestTo(path.destination) && !awaits_sack(destination) &&
+                                      path.heartbeat_sent_at >= destination.timed_out_at;
+  const bool speaks_for_peer =
+      &path == &Best() && absl::c_none_of(destinations_, awaits_sack) && path.heartbeat_sent_at >= silent_at_;
+  CountAgainst(path);
+  if (speaks_for_destination) CountAgainstDestination(path.destination);
+  if (!speaks_for_peer) return;
+  OnPeerSilent();
+  AskTheOthers(path);
+}
+
+void Paths::OnPeerSilent() {
+  ++errors_;
+  silent_at_ = context_.now;
+}
+
+void Paths::CountAgainst(Path& path) {
+  if (!CountError(path.errors, tcb_.group.path_max_retransmissions) || NeedsProof(path)) return;
   ++context_.counters.path_failures;
-  context_.log.Write(Severity::kWarning, "path_down",
-                     fmt::format("{} does not answer for {}.", path.address.ToString(), NameOf(tcb_)));
+  context_.log.Write(Severity::kWarning, "path_down", fmt::format("{} does not answer.", NameOf(path)));
 }
 
-void Paths::OnAnswer(size_t index) {
-  Path& path = paths_[index];
-  if (StateOf(index) == PathState::kInactive) {
-    context_.log.Write(Severity::kInfo, "path_up",
-                       fmt::format("{} answers again for {}.", path.address.ToString(), NameOf(tcb_)));
+void Paths::CountAgainstDestination(size_t index) {
+  Destination& destination = destinations_[index];
+  destination.rto.BackOff();
+  destination.timed_out_at = context_.now;
+  if (CountError(destination.errors, tcb_.group.path_max_retransmissions) && tcb_.addresses.list[index].confirmed) {
+    RecordReachability(index, /*unreachable=*/true);
   }
-  path.errors = 0;
+}
+
+// What broke one path may have broken others, or be over for one that had failed. By the next timeout we shall know.
+void Paths::AskTheOthers(const Path& failed) {
+  for (Path& path : paths_) {
+    if (&path != &failed) Suspect(path, Path::Suspicion::kWorthAsking);
+  }
+}
+
+void Paths::Suspect(Path& path, Path::Suspicion suspicion) {
+  if (!IsUsable(path) || !IsConfirmed(path) || !HasChoice() || path.doubted()) return;
+  if (context_.now - path.heartbeat_sent_at >= tcb_.group.rto_min) {
+    path.suspicion = suspicion;
+  } else if (suspicion == Path::Suspicion::kDoubted && path.heartbeat_lost_at != kNever) {
+    path.suspicion = Path::Suspicion::kAsked;
+  }
+}
+
+void Paths::OnAnswer(Path& path) {
+  if (path.errors > tcb_.group.path_max_retransmissions && !NeedsProof(path)) {
+    context_.log.Write(Severity::kInfo, "path_up", fmt::format("{} answers again.", NameOf(path)));
+  }
+  path.errors = DestinationOf(path).errors = 0;
+  path.answered_at = context_.now;
+  RecordReachability(path.destination, /*unreachable=*/false);
+}
+
+void Paths::RecordReachability(size_t destination, bool unreachable) {
+  if (tcb_.addresses.list[destination].unreachable == unreachable) return;
+  PeerAddresses addresses = tcb_.addresses;
+  addresses.list[destination].unreachable = unreachable;
+  context_.recorder.Record(AddressesChanged{tcb_.id, addresses});
+}
+
+std::string Paths::NameOf(const Path& path) const {
+  const Route route = RouteOf(path);
+  return fmt::format("The path from {} to {} of {}", route.local.ToString(), route.remote.ToString(),
+                     sctp::NameOf(tcb_));
 }
 
 std::vector<PathStatus> Paths::Describe() const {
   std::vector<PathStatus> described;
-  for (size_t index = 0; index < size(); ++index) {
-    const Path& path = paths_[index];
-    described.push_back({.address = path.address,
-                         .udp_port = tcb_.addresses.list[index].udp_port,
-                         .state = StateOf(index),
-                         .primary = index == tcb_.addresses.primary,
-                         .round_trip = path.rto.smoothed_round_trip(),
-                         .rto = path.rto.value(),
-                         .congestion_window = path.congestion.size()});
+  for (const Path& path : paths_) {
+    const Destination& destination = DestinationOf(path);
+    const Route route = RouteOf(path);
+    const bool measured_by_data = &path == BestTo(path.destination) && IsUsable(path);
+    described.push_back(
+        {.local = route.local,
+         .side = path.side,
+         .address = route.remote,
+         .udp_port = route.remote_udp_port,
+         .state = StateOf(path),
+         .primary = path.destination == tcb_.addresses.primary,
+         .in_use = &path == &Best(),
+         .round_trip = measured_by_data ? destination.rto.smoothed_round_trip() : RoundTripOfHeartbeat(path),
+         .rto = destination.rto.value(),
+         .congestion_window = destination.congestion.size()});
   }
   return described;
-}
-
-Route RouteBetween(const Config& config, Side from, const Identity& identity, const PeerAddress& to) {
-  const IpAddress* const local = ServiceAddress(config, from, to.ip.family());
-  return {local ? *local : IpAddress{}, to.ip, to.udp_port, identity.transport};
 }
 
 }  // namespace hitless::sctp

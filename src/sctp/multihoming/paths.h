@@ -2,68 +2,128 @@
 
 #include "sctp/association/context.h"
 #include "sctp/multihoming/retransmission_timeout.h"
+#include "sctp/multihoming/routes.h"
 #include "sctp/sending/congestion_window.h"
 #include "sctp/status.h"
 
 namespace hitless::sctp {
 
-// What this primary has measured of one of the peer's addresses.
-struct Path {
-  Path(const Tcb& tcb, const IpAddress& ip) : address(ip), rto(tcb.group), congestion(tcb.max_packet_size()) {}
+// What this primary has measured of one of the peer's addresses, whichever of ours it sent from. The peer can see these
+// timers and this window at work, so there is one of each, as RFC 9260 has it.
+struct Destination {
+  Destination(const Tcb& tcb, const PeerAddress& peer);
 
   IpAddress address;
   RetransmissionTimeout rto;
   CongestionWindow congestion;
-  uint32_t errors = 0;
+  uint16_t errors = 0;
+  uint8_t data_from = 0;  // the local end of the path that its latest DATA took
 
   Instant retransmit_at = kNever;  // T3-rtx
   Instant last_data_at = kLongAgo;
+  Instant timed_out_at = kLongAgo;
+};
 
-  Instant heartbeat_at = kNever;       // when the next is considered; kNever until it has been planned
+// The health of one way to a destination. One from the mate's address runs through the mate.
+struct Path : PathEnds {
+  enum class Suspicion : uint8_t {
+    kNone,
+    kWorthAsking,  // it is due a heartbeat out of turn
+    kDoubted,      // the same, and it carries no SACK meanwhile
+    kAsked,        // it was doubted, and its heartbeat is on the way
+  };
+
+  bool doubted() const { return suspicion >= Suspicion::kDoubted; }
+
+  Suspicion suspicion = Suspicion::kNone;
+  uint16_t errors = 0;
+  Instant answered_at = kLongAgo;
+  Instant heartbeat_at = kNever;  // when the next regular one is considered; kNever until it has been planned
+  Instant heartbeat_sent_at = kLongAgo;
   Instant heartbeat_lost_at = kNever;  // while one is unanswered
 };
 
 // The state of each path, and the choice between them (RFC 9260, 6.4 and 8.1 to 8.2; RFC 7829).
-// A path has the same index as its address has in the TCB.
+// A destination has the same index as its address has in the TCB.
 class Paths {
  public:
   Paths(Context& context, const Tcb& tcb) : context_(context), tcb_(tcb) { FollowAddresses(); }
 
-  // Called when addresses were added to the TCB or deleted from it. Returns whether any index lost its meaning.
+  // Called when the peer has changed its addresses in the TCB. Returns whether any destination's index lost its
+  // meaning. No reference to a path survives it.
   bool FollowAddresses();
 
-  size_t size() const { return paths_.size(); }
-  Path& operator[](size_t index) { return paths_[index]; }
-  const Path& operator[](size_t index) const { return paths_[index]; }
+  const Tcb& tcb() const { return tcb_; }
+  std::span<Path> all() { return paths_; }
+  std::span<const Path> all() const { return paths_; }
+  std::span<Destination> destinations() { return destinations_; }
+  std::span<const Destination> destinations() const { return destinations_; }
+  Destination& DestinationOf(const Path& path) { return destinations_[path.destination]; }
+  const Destination& DestinationOf(const Path& path) const { return destinations_[path.destination]; }
+  Route RouteOf(const Path& path) const { return sctp::RouteOf(tcb_, path); }
+  Path* Find(const IpAddress& local, const IpAddress& remote);
+  // The path that the destination's latest DATA took. There must have been some.
+  Path& DataPathTo(size_t destination);
 
-  PathState StateOf(size_t index) const;
-  // Whether we have an address of its family to send from.
-  bool IsUsable(size_t index) const;
+  bool IsOwn(const Path& path) const { return path.side == context_.config.side; }
+  // Whether a packet could leave by it now.
+  bool IsUsable(const Path& path) const { return IsOwn(path) || (path.side && context_.mate_serves_since != kNever); }
+  bool IsConfirmed(const Path& path) const { return tcb_.addresses.list[path.destination].confirmed; }
+  // Whether it must still show that it works. Where there is no choice, that can be left to the traffic.
+  bool NeedsProof(const Path& path) const;
+  bool HasChoice() const;
+  PathState StateOf(const Path& path) const;
+  bool WorkFrom(Side side) const;
+  // How many are active. One means that the association is on its last path.
+  size_t working() const;
+
+  // Lower is better.
+  uint64_t RankOf(const Path& path) const;
   // Where DATA goes now.
-  size_t Best() const;
-  // The path back to `source` if that is confirmed, or else the best.
-  size_t Towards(const IpAddress& source) const;
-  Route RouteTo(size_t index) const;
+  const Path& Best() const;
+  Path& Best() { return const_cast<Path&>(std::as_const(*this).Best()); }
+  const Path* BestOf(auto&& is_eligible) const {
+    const Path* best = nullptr;
+    for (const Path& path : paths_) {
+      if (is_eligible(path) && (!best || RankOf(path) < RankOf(*best))) best = &path;
+    }
+    return best;
+  }
+  const Path* BestFrom(Side side) const {
+    return BestOf([&](const Path& path) { return path.side == side; });
+  }
+  const Path* BestTo(size_t destination) const {
+    return BestOf([&](const Path& path) { return path.destination == destination; });
+  }
 
-  // Something sent on the path has timed out, or been answered.
-  void OnTimeout(size_t index);
-  void OnAnswer(size_t index);
+  // A chunk that was sent on the path has timed out, or a heartbeat has; or either has been answered.
+  void OnTimeout(Path& path);
+  void OnHeartbeatLost(Path& path);
+  void OnAnswer(Path& path);
+  // Something hints that the path is not as we think. It gets a heartbeat, unless it has just had one.
+  void Suspect(Path& path, Path::Suspicion suspicion);
 
   // The association's own error counter.
-  void OnPeerSilent() { ++errors_; }
+  void OnPeerSilent();
   void OnPeerHeard() { errors_ = 0; }
   bool peer_unreachable() const { return errors_ > tcb_.group.association_max_retransmissions; }
 
   std::vector<PathStatus> Describe() const;
 
  private:
+  bool Works(const Path& path) const;
+  void CountAgainst(Path& path);
+  void CountAgainstDestination(size_t index);
+  void AskTheOthers(const Path& failed);
+  void RecordReachability(size_t destination, bool unreachable);
+  std::string NameOf(const Path& path) const;
+
   Context& context_;
   const Tcb& tcb_;
-  absl::InlinedVector<Path, 1> paths_;
+  absl::InlinedVector<Destination, 1> destinations_;
+  absl::InlinedVector<Path, 2> paths_;  // in the order of PathsOf
   uint32_t errors_ = 0;
+  Instant silent_at_ = kLongAgo;  // when they were last counted
 };
-
-// From the service address of side `from`. The local address is the wildcard if that side has none of the family.
-Route RouteBetween(const Config& config, Side from, const Identity& identity, const PeerAddress& to);
 
 }  // namespace hitless::sctp

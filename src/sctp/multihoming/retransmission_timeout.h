@@ -12,6 +12,12 @@ class RetransmissionTimeout {
   explicit RetransmissionTimeout(const PeerGroup& group) : group_(&group) { Set(group.rto_initial); }
 
   Duration value() const { return value_; }
+  // What it would be after so many timeouts in a row.
+  Duration After(uint32_t timeouts) const {
+    constexpr uint32_t kEnoughDoublings = 20;
+    const Duration first = Bounded(smoothed_ == Duration{} ? group_->rto_initial : Estimate());
+    return Bounded(first * (1 << std::min(timeouts, kEnoughDoublings)));
+  }
   Duration smoothed_round_trip() const { return smoothed_; }
 
   void Measure(Duration round_trip) {
@@ -35,8 +41,9 @@ class RetransmissionTimeout {
   static constexpr Duration kLongest = 1h;
 
   Duration Estimate() const { return smoothed_ + 4 * std::max(variation_, kGranularity); }
-  void Set(Duration value) {
-    value_ = std::clamp(std::min(std::max(value, group_->rto_min), group_->rto_max), kGranularity, kLongest);
+  void Set(Duration value) { value_ = Bounded(value); }
+  Duration Bounded(Duration value) const {
+    return std::clamp(std::min(std::max(value, group_->rto_min), group_->rto_max), kGranularity, kLongest);
   }
 
   const PeerGroup* group_;

@@ -33,22 +33,36 @@ Refusals RefusalsIn(const wire::Asconf& ack) {
 
 }  // namespace
 
-const IpAddress* Steerer::AddressOf(Side side) const {
-  return ServiceAddress(context_.config, side, tcb_.addresses.list.front().ip.family());
+Steerer::Steerer(Context& context, const Tcb& tcb, Paths& paths)
+    : context_(context), tcb_(tcb), paths_(paths), invitations_(context.now) {
+  const Side side = tcb.steering.requested.value_or(tcb.steering.peer_primary.value_or(context.config.side));
+  const Path* const path = paths.BestFrom(side);
+  if (path && SideOf(context.config, tcb.local_addresses.front()) != side) target_ = path->local;
+}
+
+// A path from the address that the peer should write to. One timeout may be one lost packet, and does not move it.
+const Path* Steerer::Wanted() const {
+  const auto works = [&](const Path* path) { return path && paths_.IsUsable(*path) && path->errors < 2; };
+  const Path* const current = paths_.BestOf([&](const Path& path) { return path.local == target_; });
+  if (works(current) && paths_.IsOwn(*current)) return current;
+  const Path* const own = paths_.BestFrom(context_.config.side);
+  if (works(own)) return own;
+  if (works(current)) return current;
+  if (paths_.StateOf(paths_.Best()) == PathState::kActive) return &paths_.Best();
+  return current && paths_.IsUsable(*current) ? current : own;
 }
 
 Instant Steerer::NextInvitationAt() const {
   const Side mate = Other(context_.config.side);
-  return Invitations::AreNeeded(tcb_, mate) && AddressOf(mate) ? invitations_.due_at(context_.mate_serves_since)
-                                                               : kNever;
+  return Invitations::AreNeeded(tcb_, mate) && paths_.BestFrom(mate) ? invitations_.due_at(context_.mate_serves_since)
+                                                                     : kNever;
 }
 
 Instant Steerer::NextRequestAt() const {
-  const Side our_side = context_.config.side;
-  if (!tcb_.steering.offered) return kNever;
-  const Instant earliest = context_.started + context_.startup.steer_after;
-  const Instant at = tcb_.steering.peer_primary == our_side ? NextInvitationAt() : earliest;
-  return at == kNever || AddressOf(our_side) ? at : kNever;
+  const Path* const wanted = tcb_.steering.offered ? Wanted() : nullptr;
+  if (!wanted) return kNever;
+  const bool is_there = tcb_.steering.peer_primary == wanted->side && target_ == wanted->local;
+  return is_there ? NextInvitationAt() : context_.started + context_.startup.steer_after;
 }
 
 void Steerer::Flush(Bundler& bundler) {
@@ -64,14 +78,13 @@ void Steerer::Flush(Bundler& bundler) {
     timeouts_ = std::min<uint8_t>(timeouts_ + 1, kMostDoublings);
     retransmit_at_ = kNever;
   }
-  const IpAddress* const primary = AddressOf(*steering.requested);
-  if (retransmit_at_ != kNever || !primary) return;
-  WriteRequest(bundler, *primary);
+  if (retransmit_at_ != kNever) return;
+  WriteRequest(bundler);
   // The peer may be rejecting our AUTH chunk, and with it the rest of the packet (RFC 4895, 6.3). After a restart,
   // usrsctp always does.
   if (std::exchange(unanswered_, true)) bundler.EndPacket();
   // A heartbeat's answer undoes the path's backing off, so a peer that ignores only ASCONF needs its own.
-  const Duration rto = paths_[paths_.Best()].rto.value();
+  const Duration rto = paths_.DestinationOf(paths_.Best()).rto.value();
   retransmit_at_ = context_.now + std::max(rto, std::min(rto * (1 << timeouts_) / 2, tcb_.group.rto_max));
 }
 
@@ -81,29 +94,35 @@ void Steerer::BeginRequest() {
     ++context_.counters.invitations;
   }
   Steering requesting = tcb_.steering;
-  context_.counters.set_primary_requests += requesting.peer_primary != context_.config.side;
-  requesting.requested = context_.config.side;
+  const Path& wanted = *Wanted();
+  context_.counters.set_primary_requests += requesting.peer_primary != wanted.side || target_ != wanted.local;
+  target_ = wanted.local;
+  requesting.requested = wanted.side;
   requesting.peer_primary.reset();
   context_.recorder.Record(SteeringChanged{tcb_.id, requesting});
 }
 
-void Steerer::WriteRequest(Bundler& bundler, const IpAddress& primary) {
+void Steerer::WriteRequest(Bundler& bundler) {
   using enum wire::ParameterType;
   using enum Invitations::Kind;
-  wire::Writer& writer = bundler.Add(paths_.RouteTo(paths_.Best()), wire::ChunkType::kAsconf, kLargestRequest);
+  const IpAddress& primary = tcb_.local_addresses[target_];
+  const Path& path = paths_.Best();
+  wire::Writer& writer = bundler.Add(paths_.RouteOf(path), wire::ChunkType::kAsconf, kLargestRequest);
   const auto ask = [&](wire::ParameterType type, const IpAddress& address) {
     writer.NestParameter(type, [&] {
       writer.Put32(CorrelationOf(type));
       wire::WriteAddress(writer, address);
     });
   };
-  const IpAddress* const mate = AddressOf(Other(context_.config.side));
+  // Nobody may delete the address that the request comes from, nor should we the one that we ask for.
+  const bool may_invite = paths_.IsOwn(path) && tcb_.steering.requested == context_.config.side;
+  const Path* const mate = may_invite ? paths_.BestFrom(Other(context_.config.side)) : nullptr;
   writer.NestChunk(wire::ChunkType::kAsconf, 0, [&] {
     writer.Put32(tcb_.steering.serial.value);
     wire::WriteAddress(writer, primary);
     ask(kSetPrimary, primary);  // First, since nothing may be done after a refusal.
-    if (invitation_ == kDeleteAndAdd) ask(kDeleteAddress, *mate);
-    if (invitation_ != kNone) ask(kAddAddress, *mate);
+    if (mate && invitation_ == kDeleteAndAdd) ask(kDeleteAddress, tcb_.local_addresses[mate->local]);
+    if (mate && invitation_ != kNone) ask(kAddAddress, tcb_.local_addresses[mate->local]);
   });
 }
 

@@ -8,14 +8,13 @@
 
 namespace hitless::sctp {
 
-// Asks the peer to make our side's address its primary whenever it is not known to be (RFC 5061, 5.1 and 5.4).
-// The same request carries any invitation to the mate's address. That part is no fact: a successor repeats the request
-// without it, and the peer carries out whichever version it sees first.
-// An address that the peer has used is never deleted: that strands messages in Linux, and the mate will want it back.
+// Asks the peer to make an address of our side its primary, or one of the mate's while none of ours reaches it (RFC
+// 5061, 5.1 and 5.4). The same request carries any invitation to the mate's address. That part is no fact: a successor
+// repeats the request without it, and the peer carries out whichever version it sees first. An address that the peer
+// has used is never deleted: that strands messages in Linux, and the mate will want it back.
 class Steerer {
  public:
-  Steerer(Context& context, const Tcb& tcb, Paths& paths)
-      : context_(context), tcb_(tcb), paths_(paths), invitations_(context.now) {}
+  Steerer(Context& context, const Tcb& tcb, Paths& paths);
 
   Outcome OnAck(const wire::Asconf& ack);
   // The peer has reported that it does not know the chunk after all.
@@ -33,9 +32,9 @@ class Steerer {
   Instant NextInvitationAt() const;
   Instant NextRequestAt() const;
   void BeginRequest();
-  void WriteRequest(Bundler& bundler, const IpAddress& primary);
+  void WriteRequest(Bundler& bundler);
   void Conclude(bool obeyed);
-  const IpAddress* AddressOf(Side side) const;
+  const Path* Wanted() const;
 
   Context& context_;
   const Tcb& tcb_;
@@ -43,6 +42,7 @@ class Steerer {
   Invitations invitations_;
   Instant retransmit_at_ = kNever;                           // T-4
   Invitations::Kind invitation_ = Invitations::Kind::kNone;  // in the request that is unanswered
+  uint8_t target_ = 0;  // the local address that the peer was last asked to use, or probably uses
   uint8_t timeouts_ = 0;
   bool unanswered_ = false;  // we have sent the request at least once
   bool greeting_due_ = false;

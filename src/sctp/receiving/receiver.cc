@@ -16,7 +16,6 @@ constexpr size_t kBytesPerSack = 2000;
 Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler) {
   sack_due_ = true;
   peer_waits_ = peer_waits_ || data.immediate || incoming.replayed();
-  last_source_ = incoming.route.remote;
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
   if (tsn <= received.highest()) {
@@ -24,8 +23,10 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     peer_waits_ = true;
   }
 
-  if (received.Contains(tsn)) {
-    if (incoming.replayed()) return std::nullopt;  // The peer sent it only once.
+  const bool duplicate = received.Contains(tsn);
+  reply_path_.OnData(paths_, incoming, duplicate, context_.now);
+  if (duplicate) {
+    if (incoming.may_be_a_copy()) return std::nullopt;  // The peer sent it only once.
     ++context_.counters.duplicate_chunks;
     ++tcb_.account->counters.duplicate_chunks;
     if (duplicates_.size() < kMaxDuplicatesReported) duplicates_.push_back(data.tsn);
@@ -35,7 +36,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     context_.work += work::kChunkTaken;
     context_.recorder.Record(ChunkDiscarded{tcb_.id, tsn});
     const uint8_t stream[] = {static_cast<uint8_t>(data.stream >> 8), static_cast<uint8_t>(data.stream), 0, 0};
-    bundler.AddCause(paths_.RouteTo(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
+    bundler.AddCause(paths_.RouteOf(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
     return std::nullopt;
   }
   return Take(tsn, data);
@@ -101,7 +102,7 @@ void Receiver::WriteSack(Bundler& bundler) {
   for (const wire::Tsn duplicate : duplicates_) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
-  const Route route = paths_.RouteTo(reply_path());
+  const Route route = paths_.RouteOf(reply_path_.Take(paths_, context_.now));
   sack.Write(bundler.Add(route, wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
   delay_.OnSackSent();
   duplicates_.clear();

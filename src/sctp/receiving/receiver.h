@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sctp/association/ending.h"
-#include "sctp/multihoming/paths.h"
+#include "sctp/multihoming/reply_path.h"
 #include "sctp/packets/bundler.h"
 #include "sctp/receiving/hole_watch.h"
 #include "sctp/receiving/receive_window.h"
@@ -14,7 +14,7 @@ namespace hitless::sctp {
 // SackDelay holds it. The host may keep a routine one for a moment more.
 class Receiver {
  public:
-  Receiver(Context& context, const Tcb& tcb, const Paths& paths)
+  Receiver(Context& context, const Tcb& tcb, Paths& paths)
       : context_(context), tcb_(tcb), paths_(paths), window_(context, tcb) {}
 
   Outcome OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler);
@@ -27,8 +27,7 @@ class Receiver {
   Outcome TakeKeptProbe();
   // `data_follows` in the same packet, probably.
   void Flush(Bundler& bundler, bool data_follows);
-  // RFC 9260, 6.4: back to where the DATA came from.
-  size_t reply_path() const { return paths_.Towards(last_source_); }
+  const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
   Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.deadline()); }
 
  private:
@@ -43,11 +42,11 @@ class Receiver {
 
   Context& context_;
   const Tcb& tcb_;
-  const Paths& paths_;
+  Paths& paths_;
+  ReplyPath reply_path_;
   ReceiveWindow window_;
   HoleWatch hole_watch_;
   SackDelay delay_;
-  IpAddress last_source_;
   std::vector<wire::Tsn> duplicates_;
   std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
   size_t bytes_since_sack_ = 0;

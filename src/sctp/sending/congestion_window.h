@@ -18,13 +18,13 @@ class CongestionWindow {
   // Judging that at each SACK instead would credit just the first of those that arrive in one turn.
   void set_limiting(bool limiting) { limiting_ = limiting; }
 
-  void OnAcknowledged(size_t bytes) {
+  void OnAcknowledged(uint32_t bytes) {
     if (size_ <= threshold_) {
       // L is 2, so that the window doubles in a round trip although the peer acknowledges every second packet.
       if (limiting_) size_ += std::min(bytes, 2 * packet_size_);
       return;
     }
-    partial_bytes_acknowledged_ = std::min(partial_bytes_acknowledged_ + bytes, limiting_ ? SIZE_MAX : size_);
+    partial_bytes_acknowledged_ = std::min(partial_bytes_acknowledged_ + bytes, limiting_ ? UINT32_MAX : size_);
     if (!limiting_ || partial_bytes_acknowledged_ < size_) return;
     partial_bytes_acknowledged_ -= size_;
     size_ += packet_size_;
@@ -47,12 +47,13 @@ class CongestionWindow {
   }
 
  private:
-  size_t Halved() const { return std::max(size_ / 2, 4 * packet_size_); }
+  uint32_t Halved() const { return std::max(size_ / 2, 4 * packet_size_); }
 
-  size_t packet_size_;
-  size_t size_;
-  size_t threshold_ = SIZE_MAX;
-  size_t partial_bytes_acknowledged_ = 0;
+  // A window grows only while it is filled, so it stays under what may be outstanding.
+  uint32_t packet_size_;
+  uint32_t size_;
+  uint32_t threshold_ = UINT32_MAX;
+  uint32_t partial_bytes_acknowledged_ = 0;
   bool limiting_ = false;
 };
 

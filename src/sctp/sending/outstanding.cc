@@ -5,7 +5,7 @@ namespace {
 
 constexpr uint8_t kMissesForFastRetransmit = 3;
 
-static_assert(kMaxPeerAddresses <= 8, "Progress has one bit for each path");
+static_assert(kMaxPeerAddresses <= 8, "Progress has one bit for each destination");
 
 }  // namespace
 
@@ -21,14 +21,14 @@ void Outstanding::AppendLost() {
 void Outstanding::SetStatus(size_t index, Status status) {
   Chunk& chunk = chunks_[index];
   if (chunk.status == Status::kInFlight) {
-    flight_[chunk.path] -= chunk.size;
+    flight_[chunk.destination] -= chunk.size;
     total_flight_ -= chunk.size;
   }
   --counts_[static_cast<size_t>(chunk.status)];
   chunk.status = status;
   ++counts_[static_cast<size_t>(status)];
   if (status == Status::kInFlight) {
-    flight_[chunk.path] += chunk.size;
+    flight_[chunk.destination] += chunk.size;
     total_flight_ += chunk.size;
   }
   if (status == Status::kLost) none_lost_before_ = std::min(none_lost_before_, first_ + index);
@@ -41,12 +41,12 @@ Tsn Outstanding::NextToSend() {
   return none_lost_before_;
 }
 
-void Outstanding::OnSent(Tsn tsn, size_t size, size_t path) {
+void Outstanding::OnSent(Tsn tsn, size_t size, size_t destination) {
   if (tsn == horizon()) AppendLost();
   Chunk& chunk = chunks_[tsn - first_];
   HITLESS_ASSERT(chunk.status == Status::kLost);
   chunk.size = static_cast<uint16_t>(size);
-  chunk.path = static_cast<uint8_t>(path);
+  chunk.destination = static_cast<uint8_t>(destination);
   chunk.misses = 0;
   SetStatus(tsn - first_, Status::kInFlight);
 }
@@ -54,7 +54,7 @@ void Outstanding::OnSent(Tsn tsn, size_t size, size_t path) {
 void Outstanding::Acknowledge(size_t index, Progress& progress) {
   const Chunk& chunk = chunks_[index];
   if (chunk.status == Status::kGapAcknowledged) return;
-  if (chunk.status == Status::kInFlight) progress.bytes[chunk.path] += chunk.size;
+  if (chunk.status == Status::kInFlight) progress.bytes[chunk.destination] += chunk.size;
   progress.highest = first_ + index;
   SetStatus(index, Status::kGapAcknowledged);
 }
@@ -62,7 +62,7 @@ void Outstanding::Acknowledge(size_t index, Progress& progress) {
 Outstanding::Progress Outstanding::OnCumulativeAck(Tsn cumulative) {
   Progress progress;
   for (; first_ <= cumulative; first_ = first_.next()) {
-    if (chunks_.front().status == Status::kInFlight) progress.earliest_acknowledged |= 1 << chunks_.front().path;
+    if (chunks_.front().status == Status::kInFlight) progress.earliest_acknowledged |= 1 << chunks_.front().destination;
     Acknowledge(0, progress);
     chunks_.PopFront();
     --counts_[static_cast<size_t>(Status::kGapAcknowledged)];
@@ -98,21 +98,22 @@ void Outstanding::CountMisses(size_t end, Progress& progress) {
     if (chunk.status != Status::kInFlight || chunk.fast_retransmitted) continue;
     if (++chunk.misses < kMissesForFastRetransmit) continue;
     chunk.fast_retransmitted = true;
-    progress.lost |= 1 << chunk.path;
+    progress.lost |= 1 << chunk.destination;
     SetStatus(index, Status::kLost);
   }
 }
 
-void Outstanding::MarkLost(std::optional<size_t> path) {
+void Outstanding::MarkLost(std::optional<size_t> destination) {
   for (size_t index = 0; index < chunks_.size(); ++index) {
     const Chunk& chunk = chunks_[index];
-    if (chunk.status == Status::kInFlight && (!path || chunk.path == *path)) SetStatus(index, Status::kLost);
+    if (chunk.status == Status::kInFlight && (!destination || chunk.destination == *destination))
+      SetStatus(index, Status::kLost);
   }
 }
 
-void Outstanding::ForgetPaths() {
+void Outstanding::ForgetDestinations() {
   MarkLost();
-  for (size_t index = 0; index < chunks_.size(); ++index) chunks_[index].path = 0;
+  for (size_t index = 0; index < chunks_.size(); ++index) chunks_[index].destination = 0;
 }
 
 }  // namespace hitless::sctp

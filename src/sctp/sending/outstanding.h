@@ -14,9 +14,9 @@ class Outstanding {
  public:
   // What one SACK changed.
   struct Progress {
-    std::array<uint32_t, kMaxPeerAddresses> bytes{};  // newly acknowledged out of each path's flight
-    uint8_t earliest_acknowledged = 0;                // a bit for each path whose earliest chunk was among them
-    uint8_t lost = 0;                                 // a bit for each path on which a chunk is now found lost
+    std::array<uint32_t, kMaxPeerAddresses> bytes{};  // newly acknowledged out of each destination's flight
+    uint8_t earliest_acknowledged = 0;                // a bit for each destination whose earliest chunk was among them
+    uint8_t lost = 0;                                 // a bit for each destination on which a chunk is now found lost
     std::optional<Tsn> highest;                       // newly acknowledged
   };
 
@@ -25,7 +25,7 @@ class Outstanding {
 
   Tsn horizon() const { return first_ + chunks_.size(); }
   size_t size() const { return chunks_.size(); }
-  size_t flight(size_t path) const { return flight_[path]; }
+  size_t flight(size_t destination) const { return flight_[destination]; }
   size_t flight() const { return total_flight_; }
   size_t chunks_in_flight() const { return Count(Status::kInFlight); }
   size_t chunks_lost() const { return Count(Status::kLost); }
@@ -39,22 +39,22 @@ class Outstanding {
 
   // The earliest lost TSN, or else the horizon.
   Tsn NextToSend();
-  void OnSent(Tsn tsn, size_t size, size_t path);
+  void OnSent(Tsn tsn, size_t size, size_t destination);
 
   Progress OnCumulativeAck(Tsn cumulative);
   // `count_every_miss` counts a miss for each hole, and not only for those below something newly acknowledged.
   void OnGapBlocks(std::span<const wire::GapBlock> gaps, bool count_every_miss, Progress& progress);
-  // Gives up on what is in flight on one path, or on all.
-  void MarkLost(std::optional<size_t> path = std::nullopt);
-  // The paths have been renumbered.
-  void ForgetPaths();
+  // Gives up on what is in flight on one destination, or on all.
+  void MarkLost(std::optional<size_t> destination = std::nullopt);
+  // The destinations have been renumbered.
+  void ForgetDestinations();
 
  private:
   enum class Status : uint8_t { kInFlight, kLost, kGapAcknowledged };
 
   struct Chunk {
     uint16_t size = 0;
-    uint8_t path = 0;
+    uint8_t destination = 0;
     Status status = Status::kLost;
     uint8_t misses = 0;
     bool fast_retransmitted = false;

@@ -28,7 +28,7 @@ size_t Sender::PeerRoom() const {
   return peer_window_ - std::min<size_t>(peer_window_, taken);
 }
 
-Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t path, size_t burst) const {
+Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t burst) const {
   const size_t packet_size = tcb_.max_packet_size();
   if (tsn == outstanding_.horizon()) {
     const size_t limit = outstanding_.has_gaps() ? kMaxOutstandingBehindHole : kMaxOutstandingTsns;
@@ -38,7 +38,7 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t path, size_t bu
   }
   if (outstanding_.flight() == 0) return Obstacle::kNone;  // RFC 9260, 6.1 A: one chunk may always probe.
   if (position_unknown_ || size > PeerRoom()) return Obstacle::kPeer;
-  if (outstanding_.flight(path) + size > paths_[path].congestion.size()) return Obstacle::kCongestion;
+  if (outstanding_.flight(index) + size > paths_.destinations()[index].congestion.size()) return Obstacle::kCongestion;
   return burst + size > kMaxBurstPackets * packet_size ? Obstacle::kBurst : Obstacle::kNone;
 }
 
@@ -48,16 +48,19 @@ bool Sender::Flush(Bundler& bundler) {
     return false;
   }
   if (tcb_.outbound.all_acknowledged()) return false;
-  const size_t index = paths_.Best();
-  if (paths_.StateOf(index) == PathState::kUnconfirmed) return false;
-  Path& path = paths_[index];
-  if (outstanding_.flight(index) == 0) path.congestion.OnIdle((context_.now - path.last_data_at) / path.rto.value());
-  return SendBurst(bundler, index) == Obstacle::kBurst;
+  const Path& path = paths_.Best();
+  if (!paths_.IsConfirmed(path)) return false;
+  Destination& destination = paths_.DestinationOf(path);
+  if (outstanding_.flight(path.destination) == 0) {
+    destination.congestion.OnIdle((context_.now - destination.last_data_at) / destination.rto.value());
+  }
+  return SendBurst(bundler, path) == Obstacle::kBurst;
 }
 
 // Returns what ended the burst.
-Sender::Obstacle Sender::SendBurst(Bundler& bundler, size_t index) {
-  const Route route = paths_.RouteTo(index);
+Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
+  const size_t index = path.destination;
+  const Route route = paths_.RouteOf(path);
   const auto write = [&](const wire::Data& data) {
     data.Write(bundler.Add(route, wire::ChunkType::kData, SizeOf(data)));
   };
@@ -74,10 +77,10 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, size_t index) {
     if (last) write(*last);
     last = data;
     burst += SizeOf(data);
-    NoteSent(tsn, SizeOf(data), index);
+    NoteSent(tsn, SizeOf(data), path);
   }
   fast_retransmit_due_ = false;
-  paths_[index].congestion.set_limiting(obstacle == Obstacle::kCongestion || obstacle == Obstacle::kBurst);
+  paths_.DestinationOf(path).congestion.set_limiting(obstacle == Obstacle::kCongestion || obstacle == Obstacle::kBurst);
   if (!last) return obstacle;
 
   // RFC 9260, 6.1: if we may have to wait for the SACK, the peer must not sit on it for 200 ms.
@@ -90,13 +93,15 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, size_t index) {
   return obstacle;
 }
 
-bool Sender::HasRoomForPacket(size_t path) const {
+bool Sender::HasRoomForPacket(size_t index) const {
   const size_t packet_size = tcb_.max_packet_size();
-  return PeerRoom() >= packet_size && outstanding_.flight(path) + packet_size <= paths_[path].congestion.size();
+  return PeerRoom() >= packet_size &&
+         outstanding_.flight(index) + packet_size <= paths_.destinations()[index].congestion.size();
 }
 
-void Sender::NoteSent(Tsn tsn, size_t size, size_t index) {
-  Path& path = paths_[index];
+void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
+  const size_t index = path.destination;
+  Destination& destination = paths_.DestinationOf(path);
   if (tsn == outstanding_.horizon()) {
     if (!timed_) timed_ = Timed{tsn, context_.now, index};
   } else {
@@ -105,40 +110,41 @@ void Sender::NoteSent(Tsn tsn, size_t size, size_t index) {
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
-  if (path.retransmit_at == kNever || Previous(tsn) == tcb_.outbound.position().acknowledged) {
-    path.retransmit_at = context_.now + path.rto.value();
+  if (destination.retransmit_at == kNever || Previous(tsn) == tcb_.outbound.position().acknowledged) {
+    destination.retransmit_at = context_.now + destination.rto.value();
   }
-  path.last_data_at = context_.now;
+  destination.last_data_at = context_.now;
+  destination.data_from = path.local;
   outstanding_.OnSent(tsn, size, index);
 }
 
 void Sender::ExpireTimers() {
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    if (paths_[index].retransmit_at <= context_.now) OnTimeout(index);
+  for (size_t index = 0; index < paths_.destinations().size(); ++index) {
+    if (paths_.destinations()[index].retransmit_at <= context_.now) OnTimeout(index);
   }
 }
 
 // RFC 9260, 6.3.3.
 void Sender::OnTimeout(size_t index) {
-  Path& path = paths_[index];
-  path.retransmit_at = kNever;
+  Destination& destination = paths_.destinations()[index];
+  destination.retransmit_at = kNever;
   outstanding_.MarkLost(index);
   timed_out_ = true;
   if (std::exchange(refused_, false)) {  // RFC 9260, 6.1 A: this is neither congestion nor a failure.
-    path.rto.BackOff();
+    destination.rto.BackOff();
     return;
   }
   ++context_.counters.retransmission_timeouts;
   resend_on_heartbeat_ = true;
   fast_recovery_until_.reset();
-  path.congestion.OnTimeout();
-  paths_.OnTimeout(index);
+  destination.congestion.OnTimeout();
+  paths_.OnTimeout(paths_.DataPathTo(index));
   paths_.OnPeerSilent();
 }
 
 Instant Sender::deadline() const {
   Instant deadline = kNever;
-  for (size_t index = 0; index < paths_.size(); ++index) deadline = std::min(deadline, paths_[index].retransmit_at);
+  for (const Destination& each : paths_.destinations()) deadline = std::min(deadline, each.retransmit_at);
   return deadline;
 }
 
@@ -151,10 +157,19 @@ void Sender::OnPeerHeartbeat() {
   if (std::exchange(resend_on_heartbeat_, false) || position_unknown_) outstanding_.MarkLost();
 }
 
+void Sender::OnPathAnswered() {
+  if (paths_.StateOf(paths_.Best()) != PathState::kActive) return;
+  for (size_t index = 0; index < paths_.destinations().size(); ++index) {
+    if (outstanding_.flight(index) == 0 || paths_.DataPathTo(index).errors == 0) continue;
+    outstanding_.MarkLost(index);
+    paths_.destinations()[index].retransmit_at = kNever;
+  }
+}
+
 void Sender::OnPathsRenumbered() {
-  outstanding_.ForgetPaths();
+  outstanding_.ForgetDestinations();
   timed_.reset();
-  for (size_t index = 0; index < paths_.size(); ++index) paths_[index].retransmit_at = kNever;
+  for (Destination& each : paths_.destinations()) each.retransmit_at = kNever;
 }
 
 }  // namespace hitless::sctp

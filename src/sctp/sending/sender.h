@@ -35,6 +35,8 @@ class Sender {
   void RepeatProbe();
   // The peer may have been SACKing to the dead address because it thought ours dead too. Our answer will revive it.
   void OnPeerHeartbeat();
+  // What was sent into a failing path need not wait for its timer, once another is known to work.
+  void OnPathAnswered();
   void OnPathsRenumbered();
 
  private:
@@ -43,24 +45,24 @@ class Sender {
   struct Timed {
     Tsn tsn;
     Instant sent_at;
-    size_t path = 0;
+    size_t destination = 0;
   };
 
   // sender.cc
-  Obstacle ObstacleTo(Tsn tsn, size_t size, size_t path, size_t burst) const;
+  Obstacle ObstacleTo(Tsn tsn, size_t size, size_t destination, size_t burst) const;
   bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
   size_t PeerRoom() const;
-  Obstacle SendBurst(Bundler& bundler, size_t path);
-  bool HasRoomForPacket(size_t path) const;
-  void NoteSent(Tsn tsn, size_t size, size_t path);
-  void OnTimeout(size_t path);
+  Obstacle SendBurst(Bundler& bundler, const Path& path);
+  bool HasRoomForPacket(size_t destination) const;
+  void NoteSent(Tsn tsn, size_t size, const Path& path);
+  void OnTimeout(size_t destination);
 
   // sender_acknowledgements.cc
   Outcome Acknowledge(wire::Tsn wrapped, const wire::Sack* sack);
   void NoteWork(bool walked, size_t newly_lost);
   void OnWindow(uint32_t window, bool progressed);
   void OnProgress(const Outstanding::Progress& progress);
-  void OnLoss(uint8_t paths);
+  void OnLoss(uint8_t destinations);
 
   // sender_probation.cc
   void AskPosition(Bundler& bundler);

@@ -6,7 +6,7 @@ namespace {
 // A peer's window update may be lost or never sent, so probes that it answers do not back off for long.
 constexpr Duration kLongestProbeBackOff = 500ms;
 
-bool Has(uint8_t paths, size_t index) { return (paths >> index & 1) != 0; }
+bool Has(uint8_t destinations, size_t index) { return (destinations >> index & 1) != 0; }
 
 }  // namespace
 
@@ -65,41 +65,41 @@ void Sender::OnWindow(uint32_t window, bool progressed) {
   // A peer may also refuse DATA while it shows an open window, as usrsctp does with 512 chunks queued.
   refused_ = IsPeerWindowClosed() || (timed_out_ && !progressed && !reopened);
   if (!refused_ && !reopened) return;
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    if (paths_[index].retransmit_at != kNever) paths_[index].rto.LimitBackOff(kLongestProbeBackOff);
+  for (Destination& each : paths_.destinations()) {
+    if (each.retransmit_at != kNever) each.rto.LimitBackOff(kLongestProbeBackOff);
   }
 }
 
 void Sender::OnProgress(const Outstanding::Progress& progress) {
   if (progress.highest) timed_out_ = resend_on_heartbeat_ = false;
   if (timed_ && outstanding_.IsAcknowledged(timed_->tsn)) {
-    paths_[timed_->path].rto.Measure(context_.now - timed_->sent_at);
+    paths_.destinations()[timed_->destination].rto.Measure(context_.now - timed_->sent_at);
     timed_.reset();
   }
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    Path& path = paths_[index];
+  for (size_t index = 0; index < paths_.destinations().size(); ++index) {
+    Destination& destination = paths_.destinations()[index];
     if (progress.bytes[index] != 0) {
-      paths_.OnAnswer(index);
-      if (!fast_recovery_until_) path.congestion.OnAcknowledged(progress.bytes[index]);
+      paths_.OnAnswer(paths_.DataPathTo(index));
+      if (!fast_recovery_until_) destination.congestion.OnAcknowledged(progress.bytes[index]);
     }
     // RFC 9260, 6.3.2 R2 to R4.
     if (outstanding_.flight(index) == 0) {
-      path.retransmit_at = kNever;
-      path.congestion.OnAllAcknowledged();
-    } else if (Has(progress.earliest_acknowledged, index) || path.retransmit_at == kNever) {
-      path.retransmit_at = context_.now + path.rto.value();
+      destination.retransmit_at = kNever;
+      destination.congestion.OnAllAcknowledged();
+    } else if (Has(progress.earliest_acknowledged, index) || destination.retransmit_at == kNever) {
+      destination.retransmit_at = context_.now + destination.rto.value();
     }
   }
 }
 
 // RFC 9260, 7.2.4.
-void Sender::OnLoss(uint8_t paths) {
+void Sender::OnLoss(uint8_t destinations) {
   ++context_.counters.fast_retransmits;
   fast_retransmit_due_ = true;
   if (fast_recovery_until_) return;
   fast_recovery_until_ = Previous(outstanding_.horizon());
-  for (size_t index = 0; index < paths_.size(); ++index) {
-    if (Has(paths, index)) paths_[index].congestion.OnLoss();
+  for (size_t index = 0; index < paths_.destinations().size(); ++index) {
+    if (Has(destinations, index)) paths_.destinations()[index].congestion.OnLoss();
   }
 }
 

@@ -14,18 +14,19 @@ constexpr uint32_t kQuestionBehind = 1 << 24;
 // Only DATA draws a SACK, and a duplicate draws one at once and is thrown away (RFC 9260, 6.2). It is timed like any
 // DATA.
 void Sender::AskPosition(Bundler& bundler) {
-  const size_t index = paths_.Best();
-  Path& path = paths_[index];
-  if (tcb_.has_said_goodbye() || paths_.StateOf(index) == PathState::kUnconfirmed) return;
+  const Path& path = paths_.Best();
+  Destination& destination = paths_.DestinationOf(path);
+  if (tcb_.has_said_goodbye() || !paths_.IsConfirmed(path)) return;
   if (!std::exchange(question_due_, false) && deadline() != kNever) return;
 
   const wire::Data duplicate{.tsn = {Wrap(outstanding_.horizon()).value - kQuestionBehind},
                              .unordered = true,
                              .immediate = true,
                              .payload = AsBytes("?")};
-  duplicate.Write(bundler.Add(paths_.RouteTo(index), wire::ChunkType::kData,
+  duplicate.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kData,
                               wire::Padded(wire::Data::kHeaderSize + duplicate.payload.size())));
-  if (path.retransmit_at == kNever) path.retransmit_at = context_.now + path.rto.value();
+  destination.data_from = path.local;
+  if (destination.retransmit_at == kNever) destination.retransmit_at = context_.now + destination.rto.value();
 }
 
 bool Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {

@@ -16,6 +16,8 @@ constexpr size_t kLargestAuthChunk = wire::Auth::kHeaderSize + 32;
 
 }  // namespace
 
+static_assert(2 * kMaxAddressesOfSide <= 8, "PeerAddress::reached_from has one bit for each");
+
 std::string_view ToString(State state) {
   constexpr std::string_view kNames[] = {"cookie-wait",   "cookie-echoed",     "established",      "shutdown-pending",
                                          "shutdown-sent", "shutdown-received", "shutdown-ack-sent"};
@@ -49,7 +51,8 @@ size_t Control::max_fragment_size() const {
 bool Control::IsValid() const {
   const HmacAlgorithm algorithm = authentication.algorithm;
   return id.value != 0 && id.value != UINT64_MAX && state <= State::kShutdownAckSent &&
-         identity.transport <= Transport::kIp && addresses.IsValid() && steering.IsValid() &&
+         identity.transport <= Transport::kIp && addresses.IsValid() && !local_addresses.empty() &&
+         local_addresses.size() <= 2 * kMaxAddressesOfSide && steering.IsValid() &&
          (algorithm == HmacAlgorithm::kSha1 || algorithm == HmacAlgorithm::kSha256) &&
          peer_cookie.size() <= kMaxKeptValue && peer_asconf.responses.size() <= kMaxKeptValue;
 }

@@ -45,15 +45,19 @@ struct Identity {
 
 struct PeerAddress {
   IpAddress ip;
-  uint16_t udp_port = 0;   // RFC 6951, 5.4
-  bool confirmed = false;  // RFC 9260, 5.4
+  uint16_t udp_port = 0;     // RFC 6951, 5.4
+  bool confirmed = false;    // RFC 9260, 5.4
+  uint8_t reached_from = 0;  // a bit for each local address from which it has ever answered
+  bool unreachable = false;  // by every path (RFC 9260, 8.2), as the application has been told
 
   friend bool operator==(const PeerAddress&, const PeerAddress&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.ip, self.udp_port, self.confirmed); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.ip, self.udp_port, self.confirmed, self.reached_from, self.unreachable);
+  }
 };
 
 struct PeerAddresses {
-  absl::InlinedVector<PeerAddress, 2> list;
+  absl::InlinedVector<PeerAddress, 1> list;
   uint8_t primary = 0;
 
   std::optional<size_t> IndexOf(const IpAddress& ip) const;
@@ -84,7 +88,7 @@ struct Authentication {
   static void Fields(auto& self, auto&& visit) { visit(self.key, self.peer_demands, self.algorithm); }
 };
 
-// Which of our two addresses the peer sends to, and our requests to change that (RFC 5061).
+// Which machine's address the peer sends to, and our requests to change that (RFC 5061).
 struct Steering {
   bool offered = false;  // the peer speaks ASCONF, and has not refused Set-Primary
   std::optional<Side> peer_primary;
@@ -115,6 +119,7 @@ struct Control {
   State state = State::kCookieWait;
   Identity identity;
   PeerAddresses addresses;
+  absl::InlinedVector<IpAddress, 2> local_addresses;  // as we named them in the handshake, the one that it used first
   Steering steering;
   std::string application;
   PeerGroup group;
@@ -137,9 +142,9 @@ struct Control {
 
   friend bool operator==(const Control&, const Control&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.id, self.state, self.identity, self.addresses, self.steering, self.application, self.group,
-          self.authentication, self.peer_asconf, self.peer_window, self.restart_of, self.cookie_stamp, self.peer,
-          self.opened_at, self.peer_cookie);
+    visit(self.id, self.state, self.identity, self.addresses, self.local_addresses, self.steering, self.application,
+          self.group, self.authentication, self.peer_asconf, self.peer_window, self.restart_of, self.cookie_stamp,
+          self.peer, self.opened_at, self.peer_cookie);
   }
 };
 

@@ -30,6 +30,7 @@ AssociationId Replica::Open(const std::string& application, uint32_t send_buffer
                               .state = sctp::State::kEstablished,
                               .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {2}},
                               .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
+                              .local_addresses = {*IpAddress::Parse("192.0.2.1")},
                               .application = application,
                               .group = {.send_buffer = send_buffer}};
   Record(sctp::Opened{{control, {sctp::ReceivedTsns(first), streams}, {Previous(first), first, first, streams}}});

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <openssl/hmac.h>
 
+#include "sctp/multihoming/addresses.h"
 #include "wire/print.h"
 
 namespace hitless::sctp::testing {
@@ -208,6 +209,21 @@ AssociationId ScriptedPeer::Connect() {
   Send(CookieEcho());
   HITLESS_ASSERT(!Take(ChunkType::kCookieAck).empty());
   return gateway_.inbox().ups.back().id;
+}
+
+void ScriptedPeer::AnswerEveryHeartbeat(const std::function<bool(const Route&)>& works) {
+  for (SentPacket& packet : std::exchange(gateway_.sent, {})) {
+    const auto heartbeat = wire::Packet::Parse(packet.bytes)->chunks.Find(wire::ChunkType::kHeartbeat);
+    if (!heartbeat) {
+      gateway_.sent.push_back(std::move(packet));
+    } else if (works(packet.route)) {
+      const Script answer =
+          Plain(wire::ChunkType::kHeartbeatAck, {heartbeat->value().begin(), heartbeat->value().end()});
+      const bool relayed = SideOf(gateway_.config, packet.route.local) != gateway_.config.side;
+      gateway_.Receive(packet.route, Build(gateway_tag, answer), relayed ? Arrival::kRelayed : Arrival::kDirect);
+    }
+  }
+  gateway_.Flush();
 }
 
 void ScriptedPeer::AnswerHeartbeat() {

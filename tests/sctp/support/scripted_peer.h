@@ -53,6 +53,8 @@ class ScriptedPeer {
   // The whole handshake.
   AssociationId Connect();
   void AnswerHeartbeat();
+  // Of all that the gateway has sent, those whose path `works`, each by its own path. They are taken, and nothing else.
+  void AnswerEveryHeartbeat(const std::function<bool(const Route&)>& works = [](const Route&) { return true; });
 
   Route route{kSideA, kPeer, 9899, Transport::kUdp};  // as the gateway sees it
   uint16_t port = 5000;

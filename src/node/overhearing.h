@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sctp/datagram.h"
+#include "wire/packet.h"
+
+namespace hitless::node {
+
+// With shadowing both machines hear every packet, so a standby relays only what the primary may have missed:
+//
+// - what is written to the standby's own address, but for DATA and SACKs, which are nearly all of the traffic;
+// - DATA that leaves the standby's tail without having turned up in the log;
+// - all that comes from an address to which the primary has lately had the standby send DATA or a SACK.
+class Overhearing {
+ public:
+  void OnForwarded(Instant now, const sctp::Datagram& datagram) {
+    if (IsTraffic(datagram)) unheard_[datagram.route.remote] = now + kLasts;
+  }
+
+  bool Relays(const sctp::Datagram& datagram, bool to_own_address) const {
+    if (to_own_address && !IsTraffic(datagram)) return true;
+    // The primary learns from these whether its own addresses work, so they must reach it by themselves.
+    return unheard_.contains(datagram.route.remote) && !Has(datagram, wire::ChunkType::kHeartbeatAck);
+  }
+
+  void Expire(Instant now) {
+    if (now < next_expiry_) return;
+    next_expiry_ = now + kLasts;
+    absl::erase_if(unheard_, [&](const auto& entry) { return entry.second <= now; });
+  }
+
+ private:
+  static constexpr Duration kLasts = 3s;  // so that a peer with RFC 9260's timers has retransmitted twice
+
+  static bool Has(const sctp::Datagram& datagram, wire::ChunkType type) {
+    const auto packet = wire::Packet::Parse(datagram.packet);
+    return packet && packet->chunks.Find(type);
+  }
+  static bool IsTraffic(const sctp::Datagram& datagram) {
+    return Has(datagram, wire::ChunkType::kSack) || Has(datagram, wire::ChunkType::kData);
+  }
+
+  absl::flat_hash_map<IpAddress, Instant> unheard_;  // until when; only addresses of associations get here
+  Instant next_expiry_ = kLongAgo;
+};
+
+}  // namespace hitless::node

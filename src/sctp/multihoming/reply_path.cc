@@ -1,0 +1,54 @@
+#include "sctp/multihoming/reply_path.h"
+
+#include <absl/algorithm/container.h>
+
+namespace hitless::sctp {
+
+void ReplyPath::OnData(Paths& paths, const Incoming& incoming, bool duplicate, Instant now) {
+  using enum Path::Suspicion;
+  if (duplicate && incoming.may_be_a_copy()) return;
+  const Tcb& tcb = paths.tcb();
+  const auto local = absl::c_find(tcb.local_addresses, incoming.route.local) - tcb.local_addresses.begin();
+  const Ends ends{static_cast<uint8_t>(local),
+                  static_cast<uint8_t>(tcb.addresses.IndexOf(incoming.route.remote).value())};
+  if (ends != came_ || incoming.through_mate() != came_through_mate_) {
+    // The peer may have given up on the old way, or found the new one working again.
+    for (Path& path : paths.all()) {
+      if (came_.AreOf(path) || (ends.AreOf(path) && path.errors > 0)) paths.Suspect(path, kWorthAsking);
+    }
+    came_ = ends;
+    came_through_mate_ = incoming.through_mate();
+    came_since_ = now;
+  }
+  if (!duplicate) return;
+  for (Path& path : paths.all()) {
+    if (last_taken_.AreOf(path)) paths.Suspect(path, kDoubted);
+  }
+}
+
+bool ReplyPath::HasShortcut(const Paths& paths, Instant now) const {
+  return absl::c_any_of(paths.all(), [&](const Path& path) {
+    return paths.IsOwn(path) && path.destination == came_.destination && path.errors == 0 &&
+           path.answered_at > std::max(came_since_, now - paths.DestinationOf(path).rto.value());
+  });
+}
+
+const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
+  const bool through_mate = came_through_mate_ && !HasShortcut(paths, now);
+  const auto rank = [&](const Path& path) {
+    const bool elsewhere = path.destination != came_.destination;
+    return std::tuple(!paths.IsUsable(path), !paths.IsConfirmed(path), path.errors > 0, path.doubted(), elsewhere,
+                      !elsewhere && paths.IsOwn(path) == through_mate, !came_.AreOf(path), paths.RankOf(path));
+  };
+  const Path& usual = paths.all().front();
+  if (rank(usual) == decltype(rank(usual)){}) return usual;
+  return *std::ranges::min_element(paths.all(), {}, rank);
+}
+
+const Path& ReplyPath::Take(const Paths& paths, Instant now) {
+  const Path& path = Choose(paths, now);
+  last_taken_ = {path.local, path.destination};
+  return path;
+}
+
+}  // namespace hitless::sctp

@@ -1,0 +1,52 @@
+#include "sctp/multihoming/routes.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sctp/multihoming/addresses.h"
+
+namespace hitless::sctp {
+
+absl::InlinedVector<PathEnds, 8> PathsOf(const Config& config, const Control& control) {
+  absl::InlinedVector<PathEnds, 8> all, kept;
+  for (uint8_t destination = 0; destination < control.addresses.list.size(); ++destination) {
+    for (uint8_t local = 0; local < control.local_addresses.size(); ++local) {
+      const IpAddress &ours = control.local_addresses[local], &theirs = control.addresses.list[destination].ip;
+      if (ours.family() != theirs.family()) continue;
+      all.push_back({local, destination, SideOf(config, ours), ShareSubnet(config, ours, theirs)});
+    }
+  }
+  for (const PathEnds& path : all) {
+    const auto is_nearer = [&](const PathEnds& other) {
+      return other.on_link && other.destination == path.destination && other.side == path.side;
+    };
+    if (path.on_link || absl::c_none_of(all, is_nearer)) kept.push_back(path);
+  }
+  if (kept.empty()) kept.emplace_back();
+  const auto preference = [&](const PathEnds& path) {
+    const Route route = RouteOf(control, path);
+    return std::tuple(path.side != config.side, path.destination != control.addresses.primary, path.destination,
+                      -CommonPrefixLength(route.local, route.remote), path.local);
+  };
+  absl::c_sort(kept, [&](const PathEnds& a, const PathEnds& b) { return preference(a) < preference(b); });
+  return kept;
+}
+
+Route RouteOf(const Control& control, const PathEnds& path) {
+  const PeerAddress& to = control.addresses.list[path.destination];
+  return {control.local_addresses[path.local], to.ip, to.udp_port, control.identity.transport};
+}
+
+bool HasWorked(const Control& control, const PathEnds& path) {
+  return (control.addresses.list[path.destination].reached_from >> path.local & 1) != 0;
+}
+
+absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const Control& control) {
+  absl::InlinedVector<Route, 2> proven, untried;
+  for (const PathEnds& path : PathsOf(config, control)) {
+    if (path.side != side || !control.addresses.list[path.destination].confirmed) continue;
+    (HasWorked(control, path) ? proven : untried).push_back(RouteOf(control, path));
+  }
+  return proven.empty() ? untried : proven;
+}
+
+}  // namespace hitless::sctp

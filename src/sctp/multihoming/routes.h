@@ -1,0 +1,28 @@
+#pragma once
+
+#include "sctp/state/control.h"
+
+namespace hitless::sctp {
+
+// A path is a pair of addresses, ours and the peer's. These are their indices in the TCB.
+struct PathEnds {
+  uint8_t local = 0;
+  uint8_t destination = 0;
+  std::optional<Side> side;  // whose the local address is; none if it is no longer configured
+  bool on_link = false;      // the two share a subnet
+};
+
+// The pairs that are worth trying, never none. Our own side's come first, and within a side the peer's primary address.
+// A machine that has an address in the destination's subnet is not given paths from its other addresses: its kernel
+// would send by the same interface, and the answer would need a second network to work as well.
+absl::InlinedVector<PathEnds, 8> PathsOf(const Config& config, const Control& control);
+
+Route RouteOf(const Control& control, const PathEnds& path);
+
+// Whether the peer has ever answered on that path.
+bool HasWorked(const Control& control, const PathEnds& path);
+
+// The ways from one machine to the peer's confirmed addresses: those that have ever worked, or else all.
+absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const Control& control);
+
+}  // namespace hitless::sctp

@@ -51,16 +51,17 @@ Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
   }
   if (state_ == State::kDialling) return now + options_.patience / 4;
 
-  if (announced_ != instance || (output_.empty() && now >= last_written_ + frame::kPingInterval)) {
+  // Among requests too, so that the gateway can tell how long those have waited.
+  if (announced_ != instance || now >= pinged_at_ + frame::kPingInterval) {
     announced_ = instance;
-    AppendRecord(output_, frame::Ping{instance});
+    pinged_at_ = now;
+    AppendRecord(output_, frame::Ping{instance, now});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);
     output_.clear();
-    last_written_ = now;
   }
-  return last_written_ + frame::kPingInterval;
+  return pinged_at_ + frame::kPingInterval;
 }
 
 }  // namespace hitless::client

@@ -44,7 +44,7 @@ class Link {
   State state_ = State::kClosed;
   Instant dial_at_ = kLongAgo;
   Instant last_heard_ = kLongAgo;
-  Instant last_written_ = kLongAgo;
+  Instant pinged_at_ = kLongAgo;
   Instant last_flush_ = kLongAgo;
   mailbox::InstanceId announced_;
   uint64_t generation_ = 0;

@@ -36,11 +36,23 @@ std::vector<std::string> NodeRow(const Node& node) {
           Text(status.at("version"))};
 }
 
+void PrintLink(const Json& link) {
+  const auto number = [&](const char* key) { return link.at(key).get<double>(); };
+  const std::string spare =
+      link.at("spare_percent").is_null()
+          ? "capacity not yet measured"
+          : fmt::format("{:.0f}% of about {:.0f} Mbit/s spare", number("spare_percent"), number("capacity_mbit_s"));
+  PrintRow("link", fmt::format("{:.2f} ms there and back, {:.2f}% lost, {:.1f} Mbit/s used, {}",
+                               number("round_trip_ms"), number("loss_percent"), number("load_mbit_s"), spare));
+  if (!link.at("warning").is_null()) PrintRow("WARNING", Text(link.at("warning")));
+}
+
 void PrintLoad(const Json& status) {
   if (!status.at("log_network").is_null()) {
     PrintRow("log", fmt::format("over {}, {} behind", Text(status.at("log_network")),
                                 SizeText(status.at("replication_lag_bytes"))));
   }
+  if (!status.at("link").is_null()) PrintLink(status.at("link"));
   for (const Json& application : status.at("applications")) {
     PrintRow("application", fmt::format("{}: {}, {} deliveries uncommitted", Text(application.at("name")),
                                         application.at("attached") ? "attached" : "NOT ATTACHED",

@@ -1,11 +1,13 @@
 #include "host/heartbeat_socket.h"
 
 #include <fmt/format.h>
-#include <netinet/ip.h>
+#include <linux/filter.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 
 #include "host/system/clock.h"
+#include "transport/datagram.h"
 
 namespace hitless::host {
 namespace {
@@ -17,20 +19,31 @@ Key KeyFor(const Key& pair_key, const Config& config, pair::Network network, con
   return pair_key.Derive(fmt::format("heartbeat/{}/{}/{}", config.pair, sender.name, static_cast<int>(network)));
 }
 
+// The log's datagrams have sockets of their own on this port. Those of a connection that is not yet open here, or no
+// longer, would come to this one, and could fill it.
+void ShutOutTheLog(int socket) {
+  std::array<sock_filter, 4> code = {{
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, sizeof(udphdr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohs(transport::Header::kMagic), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+  }};
+  const sock_fprog program = {code.size(), code.data()};
+  setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<HeartbeatSocket>> HeartbeatSocket::Open(const Config& config, pair::Network network,
                                                                        EventLoop& loop, EventLog& log,
                                                                        Handler handler) {
   const SocketAddress local(config.self().On(network), config.ports.link);
-  absl::StatusOr<FileDescriptor> socket = BindSocket(local, SOCK_DGRAM);
+  absl::StatusOr<FileDescriptor> socket = BindSocket(local, SOCK_DGRAM, 0, /*share_port=*/true);
   if (!socket.ok()) return socket.status();
+  ShutOutTheLog(socket->get());
   // Network control (RFC 4594, 3.2), so that a heartbeat need not queue behind the log.
-  if (local.family() == AF_INET) {
-    SetOption(socket->get(), IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
-  } else {
-    SetOption(socket->get(), IPPROTO_IPV6, IPV6_TCLASS, IPTOS_CLASS_CS6);
-  }
+  constexpr uint8_t kCs6 = 48;
+  SetDscp(socket->get(), config.link_dscp.value_or(kCs6));
   constexpr int kInteractive = 6;  // TC_PRIO_INTERACTIVE
   SetOption(socket->get(), SOL_SOCKET, SO_PRIORITY, kInteractive);
   return std::unique_ptr<HeartbeatSocket>(

@@ -2,6 +2,7 @@
 
 #include "base/record_stream.h"
 #include "mailbox/attachment.h"
+#include "mailbox/request_delay.h"
 
 namespace hitless::mailbox {
 
@@ -15,6 +16,7 @@ struct Connection {
   InstanceId instance;
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;  // the time before that
+  RequestDelay delay;
 
   // At most one of these.
   std::optional<frame::Attach> candidacy;

@@ -36,7 +36,8 @@ struct Hello {
 struct Ping {
   static constexpr uint8_t kType = 2;
   InstanceId instance;
-  static void Fields(auto& self, auto&& visit) { visit(self.instance); }
+  Instant sent_at;  // by the library's clock
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, Appended(self.sent_at)); }
 };
 
 struct Attach {

@@ -45,6 +45,14 @@ void Server::OnOpened(ConnectionId id, std::string application) {
   connection->application = std::move(application);
 }
 
+Duration Server::RequestsWait() const {
+  Duration longest{};
+  for (const auto& [id, connection] : connections_) {
+    if (connection->attachment) longest = std::max(longest, connection->delay.At(connection->last_heard));
+  }
+  return longest;
+}
+
 void Server::OnClosed(ConnectionId id) {
   if (const auto closed = connections_.extract(id)) succession_.OnDeparted(closed.mapped()->instance);
 }
@@ -86,6 +94,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
                  [&](const frame::Ping& ping) {
                    if (!attachment && !connection.candidacy) connection.instance = ping.instance;
+                   connection.delay.OnStamp(connection.last_heard, ping.sent_at);
                    return Outcome();
                  },
                  [&](const frame::Credit& credit) {

@@ -41,6 +41,8 @@ class Server {
 
   // An application has seen more of this lineage than the store holds. It is left waiting: the node must salvage.
   bool saw_later_state() const { return saw_later_state_; }
+  // The longest that an owner's latest requests waited to be read.
+  Duration RequestsWait() const;
   std::vector<ApplicationStatus> Describe() const;
 
  private:

@@ -32,6 +32,7 @@ struct Context {
   Link link{environment};
   uint64_t next_segment = 1;  // of the journal
   Overload overload;
+  Duration requests_wait{};  // in the libraries and their connections, before we read them
 };
 
 }  // namespace hitless::node

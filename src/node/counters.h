@@ -26,6 +26,8 @@ struct Counters {
   mailbox::Counters mailbox;
   Histogram commit;    // how long output waited in the gate
   Histogram takeover;  // from the last sign of the former primary to our first output
+  Duration back_pressure{};
+  Duration unprotected{};  // as primary
 
   uint64_t role_changes = 0;
   uint64_t takeovers = 0;

@@ -8,6 +8,7 @@
 #include "pair/config.h"
 #include "pair/record.h"
 #include "sctp/datagram.h"
+#include "transport/quality.h"
 
 namespace hitless::node {
 
@@ -33,9 +34,10 @@ class Environment : public EventLog, public Random {
 
   // Dials an authenticated, encrypted byte stream to the mate. Node::OnLinkOpened or OnLinkClosed follows.
   virtual ConnectionId OpenLink(pair::Network network) = 0;
+  virtual transport::Quality Measure(ConnectionId link) = 0;
   // These three serve the link's connections and the applications'. A closed one is ignored.
   virtual void Send(ConnectionId connection, ByteView bytes) = 0;
-  virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that the kernel has not yet taken
+  virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that wait for room to be sent
   virtual void Close(ConnectionId connection) = 0;      // after one try to write them; the node is not told
 
   virtual void AskArbiter(const pair::ArbiterRequest& request) = 0;

@@ -30,16 +30,23 @@ bool MateFeed::Resume(Session session, replication::Position position) {
 }
 
 bool MateFeed::OnAcknowledged(replication::Position position) {
-  return follower_.feed().OnAcknowledged(position, context_.watch.awake());
+  const size_t before = backlog();
+  if (!follower_.feed().OnAcknowledged(position, context_.watch.awake())) return false;
+  back_pressure_.OnAcknowledged(context_.watch.awake(), before - backlog());
+  return true;
 }
 
 void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
-void MateFeed::EndTurn() {
-  follower_.Seal(context_.watch.awake());
+void MateFeed::EndTurn(bool gating) {
+  const Instant awake = context_.watch.awake();
+  follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
+  if (session()) round_trip_ = context_.environment.Measure(session_.connection).least_round_trip;
+  const replication::BackPressure::Backlog waiting{backlog(), follower_.feed().Delay(awake)};
+  context_.counters.back_pressure += back_pressure_.Note(awake, gating ? waiting : decltype(waiting){}, round_trip_);
 }
 
 void MateFeed::SendUpTo(size_t backlog) {
@@ -55,7 +62,7 @@ void MateFeed::SendUpTo(size_t backlog) {
 }
 
 void MateFeed::HandOver() {
-  EndTurn();
+  EndTurn(/*gating=*/true);
   SendUpTo(SIZE_MAX);
   if (!session()) return;
   context_.link.Send(session_.connection, link::HandOver{follower_.feed().sealed(), context_.arbiter.reading()});
@@ -73,7 +80,9 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released) const 
           .delay = follower_.feed().Delay(context_.watch.awake()),
           .backlog = follower_.feed().backlog(),
           .snapshot_size = follower_.snapshot_size(),
-          .network = session() ? std::optional(session_.network) : std::nullopt};
+          .network = session() ? std::optional(session_.network) : std::nullopt,
+          .round_trip = round_trip_,
+          .held_back = back_pressure_.HeldBack(context_.watch.awake(), context_.requests_wait)};
 }
 
 }  // namespace hitless::node

@@ -2,6 +2,7 @@
 
 #include "node/context.h"
 #include "node/follower.h"
+#include "replication/back_pressure.h"
 
 namespace hitless::node {
 
@@ -15,7 +16,8 @@ class MateFeed {
   bool Resume(Session session, replication::Position position);
   bool OnAcknowledged(replication::Position position);
   void OnHoldings(const link::Holdings& piece);
-  void EndTurn();
+  // `gating` if output waits for this follower.
+  void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
   void HandOver();
 
@@ -24,6 +26,9 @@ class MateFeed {
   const Follower& follower() const { return follower_; }
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released) const;
+  const replication::BackPressure& back_pressure() const { return back_pressure_; }
+  // With the facts of this turn.
+  size_t backlog() const { return follower_.feed().backlog() + follower_.feed().unsealed(); }
 
  private:
   void SendUpTo(size_t backlog);
@@ -34,6 +39,8 @@ class MateFeed {
   const Epoch epoch_;
   Session session_;
   replication::Position sent_;  // on this session
+  Duration round_trip_{};
+  replication::BackPressure back_pressure_{context_.watch.awake()};
 };
 
 }  // namespace hitless::node

@@ -127,6 +127,7 @@ Instant Node::Turn(Instant now) {
   if (recovery_) FinishRecovery();
   if (standby_ && replica_->whole && !kept_.empty()) FreeReplacedCopies();
 
+  context_.requests_wait = server_.RequestsWait();
   Instant deadline = Flush();
   while (context_.membership.Step(GatherProgress())) {
     ChangeRole();
@@ -138,6 +139,7 @@ Instant Node::Turn(Instant now) {
   if (retiree_) deadline = std::min(deadline, retiree_->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);
   SpeakToMateAndArbiter();
+  CountUnprotectedTime();
   return std::min({deadline, context_.mate.deadline(), context_.membership.deadline()});
 }
 
@@ -189,6 +191,8 @@ void Node::SpeakToMateAndArbiter() {
 }
 
 bool Node::WantsInput() const { return !primary_ || primary_->wants_input() || primary_->owes_host_a_turn(); }
+
+bool Node::WantsRequests() const { return !primary_ || primary_->wants_requests(); }
 
 std::optional<std::string> Node::Switchover(Instant now) {
   context_.watch.Advance(now);

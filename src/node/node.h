@@ -53,6 +53,8 @@ class Node final : private mailbox::Outbox {
   Instant Turn(Instant now);
   // While this is false, the host leaves peers' packets and applications' bytes in the kernel.
   bool WantsInput() const;
+  // While this is false, it reads only a little of each application's bytes, now and then.
+  bool WantsRequests() const;
   // It holds until the next call, and the host keeps turning meanwhile.
   void SetOverload(Overload overload) { context_.overload = overload; }
 
@@ -101,6 +103,7 @@ class Node final : private mailbox::Outbox {
   void AnnounceRole(Role former);
   void Steer();
   void SpeakToMateAndArbiter();
+  void CountUnprotectedTime();
   std::optional<std::string> WhyUnprotected() const;
   Journal* journal() const;
   replication::OutputGate& gate();  // of a node that serves applications
@@ -121,6 +124,7 @@ class Node final : private mailbox::Outbox {
   bool mate_understood_ = true;
   bool in_maintenance_ = false;
   Instant fence_ = kLongAgo;
+  Instant protection_counted_at_ = context_.watch.awake();
 };
 
 }  // namespace hitless::node

@@ -1,5 +1,6 @@
 // What a node tells its operator.
 
+#include "node/link_health.h"
 #include "node/node.h"
 #include "node/primary.h"
 
@@ -10,6 +11,8 @@ Status Node::status() const {
   const std::optional<Session> session = primary_ ? primary_->session() : standby_ ? standby_->session() : std::nullopt;
   const std::optional<pair::Record>& record = context_.arbiter.record();
   const uint64_t promise = primary_ ? context_.mate.stance().promise : context_.membership.stance().promise;
+  const auto link =
+      primary_ && session ? std::optional(context_.environment.Measure(session->connection)) : std::nullopt;
   return {
       .role = role_,
       .incarnation = context_.membership.self().incarnation,
@@ -19,6 +22,8 @@ Status Node::status() const {
       .mate_heard = {context_.mate.Hears(pair::Network::kLink), context_.mate.Hears(pair::Network::kManagement)},
       .suspects_after = context_.mate.suspected_after(),
       .log_network = session ? std::optional(session->network) : std::nullopt,
+      .link = link,
+      .link_warning = link ? WarnOfLink(*link, primary_->pressed_lately()) : std::nullopt,
       .arbiter_reachable = context_.arbiter.known() && !context_.arbiter.lost(),
       .promised = record && record->standby && promise == record->sequence,
       .holds_addresses = {context_.steering.Holds(Side::kA), context_.steering.Holds(Side::kB)},
@@ -33,6 +38,15 @@ Status Node::status() const {
                    : standby_ ? standby_->offenders()
                               : std::vector<Offender>{},
   };
+}
+
+// By the primary alone, so that the two nodes' counts add up to the pair's.
+void Node::CountUnprotectedTime() {
+  constexpr Duration kLookEvery = 2ms;
+  const Instant awake = context_.watch.awake();
+  if (awake - protection_counted_at_ < kLookEvery) return;
+  const Duration passed = awake - std::exchange(protection_counted_at_, awake);
+  if (primary_ && !context_.config.pair.single && WhyUnprotected()) context_.counters.unprotected += passed;
 }
 
 std::optional<std::string> Node::WhyUnprotected() const {

@@ -28,8 +28,8 @@ constexpr Duration kForgottenPeersShowWithin = 70s;
 // salvaged.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
-// Input waits in the kernel while this much is uncommitted.
-constexpr size_t kBacklogLimit = 8 * kMiB;
+// Input waits in the kernel while this much is uncommitted. For the mate, see BackPressure.
+constexpr size_t kJournalBacklogLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
 
 // Few, so that after a takeover the first commits do not wait for the whole replay.
@@ -204,6 +204,7 @@ Instant Primary::ProcessQueued() {
 Instant Primary::FlushEngine() {
   Listen();
   engine_->SetMateServes(context_.watch.now(), MateServes());
+  engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
   if (context_.overload.backlogged) return kNever;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now(), context_.overload.behind) : kNever;
@@ -241,7 +242,7 @@ Instant Primary::EndTurn() {
 
   settlement_.EndTurn(Committed(), rules().gating_mate().has_value());
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
-  if (mate_) mate_->EndTurn();
+  if (mate_) mate_->EndTurn(mate_gates());
   if (journal_) journal_->EndTurn();
   const bool released = Release();
 
@@ -353,9 +354,9 @@ bool Primary::keeps_up() const {
 }
 
 bool Primary::IsBackedUp() const {
-  const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
+  if (mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog())) return true;
   const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
-  return std::max(for_mate, for_journal) >= kBacklogLimit || gate_.bytes() >= kGateLimit;
+  return for_journal >= kJournalBacklogLimit || gate_.bytes() >= kGateLimit;
 }
 
 bool Primary::IsCongested() const {

@@ -42,10 +42,14 @@ class Primary final : private sctp::PacketSink {
 
   pair::Progress progress() const;
   bool wants_input() const { return !IsBackedUp() && !HasSpentTurn(); }
+  bool wants_requests() const { return !mate_gates() || !mate_->back_pressure().HoldsRequests(mate_->backlog()); }
   // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
   // none is left, or a flood of relayed packets would keep the applications from ever being read.
   bool owes_host_a_turn() const { return took_queued_; }
   bool keeps_up() const;
+  bool pressed_lately() const {
+    return mate_ && context_.watch.AwakeSince(mate_->back_pressure().lasted_until()) < 1min;
+  }
   bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
@@ -68,6 +72,7 @@ class Primary final : private sctp::PacketSink {
   void Hear(sctp::Evidence evidence, const sctp::Route& route);
   // Too much waits to be committed or released. It lasts until a follower has caught up.
   bool IsBackedUp() const;
+  bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;
   void ReceiveRelayed();

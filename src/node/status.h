@@ -6,6 +6,7 @@
 #include "mailbox/status.h"
 #include "pair/config.h"
 #include "pair/heartbeat.h"
+#include "transport/quality.h"
 
 namespace hitless::node {
 
@@ -31,6 +32,8 @@ struct Status {
   std::array<bool, 2> mate_heard{};  // by pair::Network
   Duration suspects_after{};         // as configured, and the allowance for a network that stalls
   std::optional<pair::Network> log_network;
+  std::optional<transport::Quality> link;  // of the log's connection, as its sender sees it
+  std::optional<std::string> link_warning;
   bool arbiter_reachable = false;
   bool promised = false;  // the standby will not promote until the arbiter is back
   std::array<bool, 2> holds_addresses{};

@@ -39,6 +39,7 @@ class Feed {
 
   const std::deque<Batch>& unacknowledged() const { return unacknowledged_; }
   size_t backlog() const { return backlog_; }
+  size_t unsealed() const { return open_.size(); }
   Position sealed() const { return sealed_; }
   Position acknowledged() const { return acknowledged_; }
   size_t snapshot_allowance() const { return pacer_.allowance(); }

@@ -101,6 +101,8 @@ Instant Engine::Flush(Instant now, Duration behind) {
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));
 }
 
+void Engine::LimitWindows(std::optional<size_t> bytes) { parts_->context.window_limit = bytes.value_or(SIZE_MAX); }
+
 void Engine::Reconfigure(Instant now) {
   parts_->context.now = now;
   parts_->dialer.OnReconfigured();

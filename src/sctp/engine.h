@@ -54,6 +54,8 @@ class Engine {
 
   // Sends heartbeats to a few different peers from that side's address, to learn whether the answers get through.
   void ProbePeers(Instant now, Side from);
+  // From the next SACK on, no peer is offered more than this. It must hold a few packets.
+  void LimitWindows(std::optional<size_t> bytes);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
 

@@ -38,6 +38,7 @@ class SmallPair::Host final : public node::Environment {
   void HoldAddresses(Side, bool) override {}
   void ProbeSegment() override {}
   size_t Backlog(ConnectionId) override { return pair_.connection_backlog; }
+  transport::Quality Measure(ConnectionId) override { return {}; }
   void Dispose(std::shared_ptr<void>) override {}
   void RemoveJournalBefore(uint64_t segment) override { journal.erase(journal.begin(), journal.lower_bound(segment)); }
 

@@ -20,11 +20,13 @@ struct End : Connections::Observer {
   }
   void OnBytes(Party, ConnectionId, ByteView bytes) override { Append(received, bytes); }
   void OnClosed(Party, ConnectionId id) override { closed = id; }
+  bool WantsRequests() const override { return wants_requests; }
 
   Connections connections;
   std::optional<ConnectionId> opened, closed;
   std::string identity;
   Bytes received;
+  bool wants_requests = true;
 };
 
 class ConnectionsTest : public LoopbackPair {
@@ -32,6 +34,14 @@ class ConnectionsTest : public LoopbackPair {
   static FileDescriptor Connect(const SocketAddress& to) {
     FileDescriptor connected(socket(AF_INET, SOCK_STREAM, 0));
     EXPECT_EQ(connect(connected.get(), to.raw(), to.size()), 0);
+    return connected;
+  }
+
+  static FileDescriptor ConnectLocally(const Config& gateway) {
+    FileDescriptor connected(socket(AF_UNIX, SOCK_STREAM, 0));
+    sockaddr_un address{.sun_family = AF_UNIX};
+    gateway.application_socket().string().copy(address.sun_path, sizeof address.sun_path - 1);
+    EXPECT_EQ(connect(connected.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
     return connected;
   }
 
@@ -54,10 +64,7 @@ class ConnectionsTest : public LoopbackPair {
 TEST_F(ConnectionsTest, ApplicationThatYieldsIsReadOnceInATurnAndCountsAsBehind) {
   Config config = ConfigOf(Side::kA);
   End gateway(config, loop_, log_);
-  const FileDescriptor application(socket(AF_UNIX, SOCK_STREAM, 0));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  config.application_socket().string().copy(address.sun_path, sizeof address.sun_path - 1);
-  ASSERT_EQ(connect(application.get(), reinterpret_cast<sockaddr*>(&address), sizeof address), 0);
+  const FileDescriptor application = ConnectLocally(config);
   ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
   const Bytes sends(3 * Stream::Scratch::kMaxRead + 1);
   ASSERT_EQ(write(application.get(), sends.data(), sends.size()), std::ssize(sends));
@@ -86,7 +93,7 @@ TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
   }
   EXPECT_EQ(a.connections.Backlog(id), sent.size());
   ASSERT_TRUE(RunUntil([&] {
-    a.connections.Flush(Party::kMate);
+    for (End* end : {&a, &b}) end->connections.Flush(Party::kMate);
     return b.received.size() >= sent.size();
   }));
   EXPECT_TRUE(b.received == sent);
@@ -111,13 +118,42 @@ TEST_F(ConnectionsTest, BulkThatIsWrittenElsewhereWhileTheLoopReadsArrivesWholeA
   EXPECT_TRUE(a.received == sent && b.received == sent);
 }
 
-TEST_F(ConnectionsTest, BulkFlowsWithoutFurtherTurns) {
+TEST_F(ConnectionsTest, BulkFlowsToAnApplicationWithoutFurtherTurns) {
+  const Config config = ConfigOf(Side::kA);
+  End gateway(config, loop_, log_);
+  const FileDescriptor application = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  Bytes bulk(32 * kMiB);
+  gateway.connections.Send(*gateway.opened, bulk);
+  gateway.connections.Flush(Party::kApplication);
+  const timeval patience = {.tv_sec = 5};
+  setsockopt(application.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+  EXPECT_EQ(recv(application.get(), bulk.data(), bulk.size(), MSG_WAITALL), std::ssize(bulk));
+}
+
+TEST_F(ConnectionsTest, BulkFlowsOverTheLinkWithNoTurnsButThoseThatItAsksFor) {
   End a(ConfigOf(Side::kA), loop_, log_), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kLink);
   ASSERT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
   a.connections.Send(id, Bytes(32 * kMiB));
-  a.connections.Flush(Party::kMate);
-  EXPECT_TRUE(RunUntil([&] { return b.received.size() == 32 * kMiB; }));
+  for (const Instant limit = Now() + 5s; b.received.size() < 32 * kMiB && Now() < limit; loop_.Dispatch()) {
+    loop_.Wait(std::min({a.connections.Flush(Party::kMate), b.connections.Flush(Party::kMate), limit}),
+               Urgency::kControl);
+  }
+  EXPECT_EQ(b.received.size(), 32 * kMiB);
+}
+
+TEST_F(ConnectionsTest, ApplicationThatIsHeldBackIsStillReadALittleNowAndThen) {
+  const Config config = ConfigOf(Side::kA);
+  End gateway(config, loop_, log_);
+  const FileDescriptor application = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  gateway.wants_requests = false;
+  const Bytes sends(3 * Stream::Scratch::kMaxRead);
+  const Instant written_at = Now();
+  ASSERT_EQ(write(application.get(), sends.data(), sends.size()), std::ssize(sends));
+  ASSERT_TRUE(RunUntil([&] { return gateway.received.size() == sends.size(); }));
+  EXPECT_GE(Now() - written_at, 40ms);
 }
 
 TEST_F(ConnectionsTest, GoodbyeFollowsAWriteThatIsUnderWay) {
@@ -157,7 +193,7 @@ TEST_F(ConnectionsTest, NeitherEndOfTheLinkIsLeftToBbr) {
     SocketAddress other;
     socklen_t size = other.size();
     if (getpeername(descriptor, other.raw(), &size) != 0 || other.family() != AF_INET) continue;
-    std::array<char, 17> control{};
+    std::array<char, 17> control{};  // A datagram socket has none.
     size = control.size() - 1;
     getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, control.data(), &size);
     ends += control.data() == std::string("cubic") || control.data() == std::string("reno");

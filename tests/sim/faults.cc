@@ -262,13 +262,7 @@ void Faults::Ambush(Machine& machine, Action strike) {
   if (!gateway || gateway->has_trap() || dice_.Percent(20)) return strike();
   const Effect effect = dice_.OneOf({Effect::kAny, Effect::kPacket, Effect::kPacket, Effect::kStream, Effect::kStream,
                                      Effect::kSwap, Effect::kJournal, Effect::kEvent});
-  // If the load alone has cost the pair its standby meanwhile, and it has not regained one, this is a second failure.
-  const auto drops = [this] { return run_.times("event: unprotected"); };
-  gateway->SetTrap(effect, dice_.Between(1, 3), [this, drops, before = drops(), strike = std::move(strike)] {
-    const bool exposed = drops() != before && !site_.IsProtected();
-    if (exposed && site_.plan.kind == Class::kNoisy) site_.circumstances.single_faults = false;
-    strike();
-  });
+  gateway->SetTrap(effect, dice_.Between(1, 3), std::move(strike));
   MendAfter(dice_.Between(100ms, 1s), [gateway] {
     if (gateway->has_trap()) gateway->SpringTrap();
   });

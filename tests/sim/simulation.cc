@@ -43,8 +43,9 @@ void InjectSingly(Site& site, Faults& faults) {
   Run& run = site.run;
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
     AwaitProtection(site);
+    // Load or loss may cost the pair its standby meanwhile. Neither is a failure, so the next fault is still the first.
     run.Until(run.now() + run.dice.Between(0ms, 700ms));
-    AwaitProtection(site);
+    if (!site.IsProtected()) run.Count("fault: struck a pair that load or loss had left unprotected");
     if (site.plan.hitches) faults.HoldUpLog();
     faults.Inject();
     AwaitMending(run, faults);

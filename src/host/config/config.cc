@@ -184,7 +184,10 @@ void ReadPair(Section& file, Config& config) {
   pair::Config& pair = config.node.pair;
   file.Table("arbiter", [&](Section& section) { ReadArbiter(section, config.arbiter, pair); });
   file.Table("failover", [&](Section& section) { ReadFailover(section, pair); });
-  file.Table("link", [&](Section& section) { section.Read("fallback", pair.link_fallback); });
+  file.Table("link", [&](Section& section) {
+    section.Read("fallback", pair.link_fallback);
+    if (uint8_t dscp = 0; section.Read("dscp", dscp, 0, 63)) config.link_dscp = dscp;
+  });
   file.Table("steering", [&](Section& section) {
     section.Read("adoption", pair.adoption);
     section.Read("shadowing", pair.shadowing);

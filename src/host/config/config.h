@@ -25,7 +25,7 @@ struct Machine {
 
 struct Ports {
   uint16_t sctp_udp = 9899;  // RFC 6951, 5.1
-  uint16_t link = 7410;      // TCP for the log, UDP for heartbeats
+  uint16_t link = 7410;      // UDP for the log and heartbeats, TCP for the log's handshake
   uint16_t application = 7411;
   uint16_t admin = 7412;
 
@@ -92,6 +92,7 @@ struct Config {
 
   std::vector<Machine> machines;  // by Side; a single gateway has one
   Ports ports;
+  std::optional<uint8_t> link_dscp;  // for the log and heartbeats, on both networks
   ArbiterConfig arbiter;
   KernelConfig kernel;
   std::optional<BgpConfig> bgp;

@@ -121,6 +121,7 @@ Settings SettingsOf(const Config& config) {
       {"failover.afresh_after_ms", DigestOf(pair.afresh_after)},
       {"failover.patience_ms", DigestOf(pair.patience)},
       {"link.fallback", DigestOf(pair.link_fallback)},
+      {"link.dscp", DigestOf(config.link_dscp)},
       {"steering.adoption", DigestOf(pair.adoption)},
       {"steering.shadowing", DigestOf(pair.shadowing)},
       {"steering.hook", DigestOf(config.kernel.hook)},

@@ -79,7 +79,7 @@ Instant Gateway::Turn() {
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);
   // Even while the node stands still, or a connection that is ready would wake the loop for ever.
   // The link first: its round trip overlaps the rest.
-  connections_.Flush(Party::kMate);
+  deadline = std::min(deadline, connections_.Flush(Party::kMate));
   connections_.Flush(Party::kApplication);
   return std::min(deadline, peers_.sender().Flush(now));
 }

@@ -55,6 +55,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
   void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
   size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }
+  transport::Quality Measure(ConnectionId connection) override { return connections_.Measure(connection); }
   void Close(ConnectionId connection) override { connections_.Close(connection); }
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
@@ -64,6 +65,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void OnOpened(Party party, ConnectionId id, std::string identity) override;
   void OnBytes(Party party, ConnectionId id, ByteView bytes) override;
   void OnClosed(Party party, ConnectionId id) override;
+  bool WantsRequests() const override { return node_.WantsRequests(); }
 
   const Config& config_;
   EventLoop& loop_;

@@ -80,6 +80,20 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.Gauge("arbiter_reachable", "Whether the arbiter answers", status.arbiter_reachable);
   scrape.Gauge("promised", "Whether the standby has promised not to promote", status.promised);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);
+  scrape.Counter("unprotected_seconds", "Time that this node was primary of a pair that was not protected",
+                 Seconds(report.counters.unprotected));
+  scrape.Counter("back_pressure_seconds", "Time that input waited for the link or the standby",
+                 Seconds(report.counters.back_pressure));
+
+  // All zero but on a primary that has a follower.
+  const transport::Quality link = status.link.value_or(transport::Quality{});
+  scrape.Gauge("link_round_trip_seconds", "The round trip of the network that carries the log",
+               Seconds(link.round_trip));
+  scrape.Gauge("link_loss_ratio", "The share of the log's datagrams that are lost", link.loss);
+  scrape.Gauge("link_load_bytes_per_second", "What the log puts on that network", link.load);
+  scrape.Gauge("link_capacity_bytes_per_second", "What that network could carry; 0 until measured", link.capacity);
+  scrape.Gauge("link_warning", "Whether that network is too small or too lossy for comfort",
+               status.link_warning.has_value());
 }
 
 void AddLoad(const node::Status& status, Scrape& scrape) {

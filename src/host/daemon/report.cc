@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter/record_json.h"
+#include "node/link_health.h"
 
 namespace hitless::host {
 namespace {
@@ -27,6 +28,18 @@ Json AddressesHeld(const Report& report) {
     for (const IpNetwork& service : report.machines[side].service) held.push_back(service.address.ToString());
   }
   return held;
+}
+
+Json LinkOf(const node::Status& status) {
+  if (!status.link) return {};
+  const transport::Quality& link = *status.link;
+  const std::optional<double> spare = node::SpareShare(link);
+  return {{"round_trip_ms", Milliseconds(link.round_trip)},
+          {"loss_percent", 100 * link.loss},
+          {"load_mbit_s", link.load * 8e-6},
+          {"capacity_mbit_s", spare ? Json(link.capacity * 8e-6) : Json()},
+          {"spare_percent", spare ? Json(100 * *spare) : Json()},
+          {"warning", status.link_warning ? Json(*status.link_warning) : Json()}};
 }
 
 Json Applications(const node::Status& status) {
@@ -91,6 +104,9 @@ std::string Report::ToJson() const {
       {"log_level", Name(kLogLevelNames, log_level)},
       {"suspects_after_ms", Milliseconds(status.suspects_after)},
       {"log_network", status.log_network ? Json(Name(kNetworkNames, *status.log_network)) : Json()},
+      {"link", LinkOf(status)},
+      {"unprotected_ms", Milliseconds(counters.unprotected)},
+      {"back_pressure_ms", Milliseconds(counters.back_pressure)},
       {"arbiter_reachable", status.arbiter_reachable},
       {"promised", status.promised},
       {"addresses", AddressesHeld(*this)},

@@ -62,7 +62,7 @@ Instant BulkWriter::Step(Instant now) {
 void BulkWriter::AwaitRoom(Loan& loan, bool awaits) {
   if (std::exchange(loan.awaits_room, awaits) == awaits) return;
   epoll_event event = {.events = EPOLLOUT};
-  epoll_ctl(writable_.get(), awaits ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, loan.stream->descriptor(), &event);
+  epoll_ctl(writable_.get(), awaits ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, loan.stream->carrier().descriptor(), &event);
 }
 
 }  // namespace hitless::host

@@ -15,6 +15,10 @@ constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
 // A backlog being delivered, or a snapshot. For a turn's ordinary bytes another thread gained nothing.
 constexpr size_t kWorthHandingOver = 192 * kKiB;
 
+// An application that is held back must still show that it lives, and free the deliveries that it has consumed.
+constexpr Duration kReadHeldBackEvery = 20ms;
+constexpr Duration kLookAtLentCarrierEvery = 1ms;
+
 }  // namespace
 
 Connections::Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer)
@@ -53,6 +57,11 @@ size_t Connections::Backlog(ConnectionId id) {
   return connection ? connection->stream->backlog() : 0;
 }
 
+transport::Quality Connections::Measure(ConnectionId id) {
+  const Connection* connection = FindOpen(id);
+  return connection ? connection->stream->carrier().quality() : transport::Quality{};
+}
+
 void Connections::Close(ConnectionId id) {
   const auto found = connections_.find(id);
   if (found == connections_.end()) return;
@@ -60,35 +69,44 @@ void Connections::Close(ConnectionId id) {
   ListForFlush(id, found->second);
 }
 
-void Connections::Flush(Party party) {
+Instant Connections::Flush(Party party) {
+  Instant deadline = kNever;
   std::erase_if(unflushed_, [&](ConnectionId id) {
     const auto found = connections_.find(id);
     if (found == connections_.end()) return true;
     Connection& connection = found->second;
     if (connection.party != party) return false;
-    if (connection.stream) Write(connection);
+    if (connection.stream) deadline = std::min(deadline, Write(connection));
     if (connection.closed) {
       connections_.erase(found);
       return true;
     }
     return !connection.listed;
   });
+  return deadline;
 }
 
-void Connections::Write(Connection& connection) {
+Instant Connections::Write(Connection& connection) {
   Stream& stream = *connection.stream;
+  bool took_all = true;
   connection.listed = false;
   if (!stream.lent()) {
     const auto writer = writers_.find(connection.party);
     if (writer != writers_.end() && stream.backlog() >= kWorthHandingOver) {
       writer->second.Take(connection.stream);
     } else {
-      stream.Write();
+      took_all = stream.Write();
       // It stays listed while it has a backlog, since the loop may not be heeding its watch.
       connection.listed = stream.backlog() > 0;
     }
   }
-  connection.watch->WantWritable(connection.listed);
+  if (!stream.carrier().needs_tending()) {
+    connection.watch->WantWritable(connection.listed);
+    return kNever;
+  }
+  const bool has_more = std::exchange(connection.listed, true);
+  if (stream.lent()) return Now() + kLookAtLentCarrierEvery;
+  return has_more && took_all ? kLongAgo : stream.carrier().deadline();
 }
 
 bool Connections::WriterHangs(Instant now) {
@@ -116,27 +134,46 @@ void Connections::Adopt(Doorkeeper::Arrival arrival) {
   Connection& connection = connections_[id];
   connection.party = arrival.party;
   connection.stream = std::move(arrival.stream);
-  connection.watch.emplace(loop_, connection.stream->descriptor(),
+  connection.watch.emplace(loop_, connection.stream->carrier().descriptor(),
                            arrival.party == Party::kMate ? Urgency::kControl : Urgency::kLoad,
                            [this, id] { OnReady(id); });
+  if (const std::optional<int> lifeline = connection.stream->carrier().lifeline()) {
+    connection.lifeline_watch.emplace(loop_, *lifeline, Urgency::kControl, [this, id, &connection] {
+      connection.stream->carrier().OnLifelineReadable();
+      OnReady(id);
+    });
+  }
+  ListForFlush(id, connection);
   observer_.OnOpened(arrival.party, id, std::move(arrival.identity));
 }
 
 void Connections::OnReady(ConnectionId id) {
   for (size_t taken = 0; Connection* connection = FindOpen(id);) {
     Stream& stream = *connection->stream;
+    const bool held_back = connection->party == Party::kApplication && !observer_.WantsRequests();
+    if (held_back && Now() < connection->read_at + kReadHeldBackEvery) return;
+    if (held_back) connection->read_at = Now();
     const ByteView bytes = stream.Read(*scratch_);
     taken += bytes.size();
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (stream.ended()) return Drop(id);
-    if (stream.drained() || !MayReadOn(connection->party))
-      return connection->arrears.Note(Now(), taken, stream.Unread());
+    if (!stream.drained() && MayReadOn(connection->party)) continue;
+    if (stream.carrier().holds_unread()) Recall(id, *connection);
+    return connection->arrears.Note(Now(), taken, stream.Unread());
   }
+}
+
+void Connections::Recall(ConnectionId id, Connection& connection) {
+  if (std::exchange(connection.recalled, true)) return;
+  loop_.Post([this, id] {
+    if (Connection* recalled = FindOpen(id)) recalled->recalled = false;
+    OnReady(id);
+  });
 }
 
 bool Connections::MayReadOn(Party party) const {
   if (party == Party::kMate) return loop_.has_time(kLinkPercent);
-  return !applications_yield_ && loop_.has_time(kApplicationPercent);
+  return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(kApplicationPercent);
 }
 
 void Connections::Drop(ConnectionId id) {

@@ -18,6 +18,8 @@ class Connections {
     virtual void OnOpened(Party party, ConnectionId id, std::string identity) = 0;
     virtual void OnBytes(Party party, ConnectionId id, ByteView bytes) = 0;
     virtual void OnClosed(Party party, ConnectionId id) = 0;
+    // While it does not, each application is read only a little, now and then.
+    virtual bool WantsRequests() const { return true; }
   };
 
   // With one shard the loop does all the writing itself.
@@ -29,10 +31,12 @@ class Connections {
   ConnectionId OpenLink(pair::Network network);
   void Send(ConnectionId id, ByteView bytes);
   size_t Backlog(ConnectionId id);
+  transport::Quality Measure(ConnectionId id);
   void Close(ConnectionId id);
 
-  // Writes what the turn has sent to `party`, or has that party's writer do so if it is much.
-  void Flush(Party party);
+  // Writes what the turn has sent to `party`, or has that party's writer do so if it is much. Returns when to
+  // call it again, if nothing else happens.
+  Instant Flush(Party party);
   bool WriterHangs(Instant now);
 
   // How long that party's bytes wait for the loop.
@@ -49,15 +53,19 @@ class Connections {
     Party party;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
     std::optional<Watch> watch;
+    std::optional<Watch> lifeline_watch;
     Arrears arrears;
+    Instant read_at = kLongAgo;
+    bool recalled = false;    // the loop has been asked to come back for what its carrier holds
     bool closed = false;      // by the observer, who hears no more of it
     bool overflowed = false;  // so it takes nothing more, and the observer is about to hear
     bool listed = false;      // in `unflushed_`
   };
 
-  void Write(Connection& connection);
+  Instant Write(Connection& connection);
   void Adopt(Doorkeeper::Arrival arrival);
   void OnReady(ConnectionId id);
+  void Recall(ConnectionId id, Connection& connection);
   bool MayReadOn(Party party) const;
   void Drop(ConnectionId id);
   Connection* FindOpen(ConnectionId id);

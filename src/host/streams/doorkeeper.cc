@@ -7,6 +7,7 @@
 
 #include <cstring>
 
+#include "host/streams/link_carrier.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 
@@ -46,8 +47,8 @@ void Tune(int socket, Party party) {
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
   if (party != Party::kMate) return;
-  // One lost segment of the log stalls every association for a retransmission timeout, which is 200 ms unless the
-  // kernel (6.15 and later) can be asked for less.
+  // While the log moves to a new connection, one lost segment of the handshake stalls every association for a
+  // retransmission timeout. That is 200 ms, unless the kernel (6.15 and later) can be asked for less.
   constexpr int kRtoMinUs = 45, kDelayedAckMaxUs = 46;  // TCP_RTO_MIN_US, TCP_DELACK_MAX_US
   SetOption(socket, IPPROTO_TCP, kRtoMinUs, 20'000);
   SetOption(socket, IPPROTO_TCP, kDelayedAckMaxUs, 10'000);
@@ -78,6 +79,7 @@ absl::Status Doorkeeper::Start(const Config& config) {
       Listen(Party::kApplication, BindSocket({config.self().management, config.ports.application}, SOCK_STREAM)));
   if (!config.node.pair.single) {
     std::tie(to_mate_, from_mate_) = LinkContexts(config);
+    link_dscp_ = config.link_dscp.value_or(0);
     for (const pair::Network network : pair::kNetworks) {
       own_addresses_[Index(network)] = {config.self().On(network), 0};
       mate_addresses_[Index(network)] = {config.mate().On(network), config.ports.link};
@@ -194,10 +196,18 @@ void Doorkeeper::Advance(Handshakes::iterator handshake) {
   if (!handshake->context->Knows(identity)) {
     return Fail(handshake, fmt::format("its certificate is for \"{}\", which is no [[application]]", identity));
   }
+  handshake->watch.reset();  // Before the socket, which its next owner may close at once.
+  absl::StatusOr<std::unique_ptr<Carrier>> carrier = CarrierFor(*handshake);
+  if (!carrier.ok()) return Fail(handshake, std::string(carrier.status().message()));
   Arrival arrival = {handshake->party, handshake->dialled,
-                     std::make_shared<Stream>(std::move(handshake->socket), std::move(handshake->session)), identity};
-  handshakes_.erase(handshake);  // The watch goes first: the stream's next owner may close it at once.
+                     std::make_shared<Stream>(*std::move(carrier), std::move(handshake->session)), identity};
+  handshakes_.erase(handshake);
   handler_(std::move(arrival));
+}
+
+absl::StatusOr<std::unique_ptr<Carrier>> Doorkeeper::CarrierFor(Handshake& handshake) const {
+  if (handshake.party != Party::kMate) return std::make_unique<SocketCarrier>(std::move(handshake.socket));
+  return LinkCarrier::Open(std::move(handshake.socket), handshake.session->Export("hitless link token"), link_dscp_);
 }
 
 void Doorkeeper::FailDial(ConnectionId id, const SocketAddress& mate, std::string_view why) {

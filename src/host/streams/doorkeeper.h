@@ -65,6 +65,7 @@ class Doorkeeper {
   Handshake& Begin(Party party, const SocketAddress& remote, FileDescriptor socket,
                    std::shared_ptr<const TlsContext> context);
   void Advance(Handshakes::iterator handshake);
+  absl::StatusOr<std::unique_ptr<Carrier>> CarrierFor(Handshake& handshake) const;
   void FailDial(ConnectionId id, const SocketAddress& mate, std::string_view why);
   void Fail(Handshakes::iterator handshake, std::string_view why);
 
@@ -72,6 +73,7 @@ class Doorkeeper {
   Handler handler_;
   std::array<SocketAddress, 2> own_addresses_;  // these two by Network
   std::array<SocketAddress, 2> mate_addresses_;
+  uint8_t link_dscp_ = 0;
   std::shared_ptr<const TlsContext> to_mate_;
   std::shared_ptr<const TlsContext> from_mate_;
   std::shared_ptr<const TlsContext> from_applications_;

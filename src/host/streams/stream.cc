@@ -1,8 +1,5 @@
 #include "host/streams/stream.h"
 
-#include <sys/ioctl.h>
-#include <sys/socket.h>
-
 #include <mutex>
 
 namespace hitless::host {
@@ -10,28 +7,17 @@ namespace {
 
 constexpr size_t kBlocksPerWrite = 32;
 
-bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
-
 }  // namespace
 
 ByteView Stream::Read(Scratch& scratch) {
-  const ssize_t size = recv(socket_.get(), scratch.received_.data(), scratch.received_.size(), 0);
-  drained_ = size < std::ssize(scratch.received_);
-  if (size <= 0) {
-    ended_ = size == 0 || !WouldBlock();
-    return {};
-  }
-  const ByteView received(scratch.received_.data(), static_cast<size_t>(size));
-  if (!tls_) return received;
+  const Carrier::Received received = carrier_->Receive(scratch.received_);
+  drained_ = received.drained;
+  ended_ = received.ended;
+  if (!tls_ || received.bytes.empty()) return received.bytes;
   const std::lock_guard lock(tls_mutex_);
-  const ByteView plain = tls_->Decrypt(received, scratch.plain_);
-  ended_ = tls_->ended();
+  const ByteView plain = tls_->Decrypt(received.bytes, scratch.plain_);
+  ended_ = ended_ || tls_->ended();
   return plain;
-}
-
-size_t Stream::Unread() const {
-  int unread = 0;
-  return drained_ || ioctl(socket_.get(), FIONREAD, &unread) != 0 ? 0 : static_cast<size_t>(unread);
 }
 
 void Stream::Send(ByteView bytes) {
@@ -58,20 +44,19 @@ bool Stream::Write() {
     taken_.Pop(plain.size());
     lock.lock();
   }
-  const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = ready.Gather(parts)};
+  const std::span gathered = std::span(parts).first(ready.Gather(parts));
   lock.unlock();
-  ssize_t offered = 0;
-  for (const iovec& part : std::span(parts).first(message.msg_iovlen)) offered += static_cast<ssize_t>(part.iov_len);
-  const ssize_t written = offered == 0 ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  bool failed = written < 0 && !WouldBlock();
+  size_t offered = 0;
+  for (const iovec& part : gathered) offered += part.iov_len;
+  const std::optional<size_t> written = carrier_->Send(gathered);
   lock.lock();
-  if (written > 0) ready.Pop(static_cast<size_t>(written));
-  failed = failed || (tls_ && tls_->ended());
+  if (written > 0) ready.Pop(*written);
+  const bool failed = !written || (tls_ && tls_->ended());
   // A failure is left for Read to find, after whatever the other end said last.
-  if (failed) shutdown(socket_.get(), SHUT_RDWR);
+  if (failed) carrier_->ShutDown();
   encrypted_ = tls_ ? ready.size() : 0;
   backlog_ += taken_.size() + encrypted_ - waiting_before;
-  given_up_ = failed || (last_chance && written < offered);
+  given_up_ = failed || ((last_chance || carrier_->needs_tending()) && written < offered);
   return written == offered;
 }
 

@@ -80,6 +80,13 @@ void TlsSession::LeaveSocket() {
   SSL_set_bio(ssl_, bio, bio);
 }
 
+uint64_t TlsSession::Export(std::string_view label) const {
+  uint64_t number = 0;
+  HITLESS_ASSERT(SSL_export_keying_material(ssl_, reinterpret_cast<uint8_t*>(&number), sizeof number, label.data(),
+                                            label.size(), nullptr, 0, 0) == 1);
+  return number;
+}
+
 void TlsSession::Encrypt(ByteView plain) {
   size_t written = 0;
   if (ended_ || SSL_write_ex(ssl_, plain.data(), plain.size(), &written)) return;

@@ -24,6 +24,9 @@ class TlsSession {
   const std::string& identity() const { return identity_; }
   const std::string& failure() const { return failure_; }
 
+  // A number that the two ends of this session share, and nobody else (RFC 8446, 7.5).
+  uint64_t Export(std::string_view label) const;
+
   void Encrypt(ByteView plain);
   // Takes all of `received`, and returns the part of `space` that it filled. That may exceed `received` by
   // kMaxRecordSize. If the stream is corrupt or has ended, so has the session.

@@ -33,6 +33,10 @@ bool SetOption(int socket, int level, int option, int value) {
   return setsockopt(socket, level, option, &value, sizeof value) == 0;
 }
 
+void SetDscp(int socket, uint8_t dscp) {
+  if (!SetOption(socket, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2)) SetOption(socket, IPPROTO_IP, IP_TOS, dscp << 2);
+}
+
 absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol, bool share_port) {
   const std::string name = local.ToString();
   FileDescriptor bound(socket(local.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));

@@ -38,6 +38,8 @@ class SocketAddress {
 };
 
 bool SetOption(int socket, int level, int option, int value);
+// For whichever family the socket is of (RFC 2474).
+void SetDscp(int socket, uint8_t dscp);
 
 // A non-blocking socket on `local`, an address that the host may not have yet, and may lose and regain.
 absl::StatusOr<FileDescriptor> BindSocket(const SocketAddress& local, int type, int protocol = 0,

@@ -57,7 +57,7 @@ uint32_t ReceiveWindow::Advertise() {
   credit_ = std::max(credit_, advertised_);
   context_.narrow_windows -= std::exchange(narrow_, advertised_ < tcb_.group.receive_window / 2);
   context_.narrow_windows += narrow_;
-  return advertised_;
+  return static_cast<uint32_t>(std::min<size_t>(advertised_, context_.window_limit));
 }
 
 // Each update at least doubles the window, which avoids a silly window and a stream of updates alike.

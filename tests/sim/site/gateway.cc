@@ -37,6 +37,7 @@ void Gateway::Kill() {
   ReportCounters();
   for (const auto& [id, end] : streams_) machine_.powered() ? end->Close() : end->Vanish();
   streams_.clear();
+  links_.clear();
   held_.clear();
   trap_.reset();
   node_.reset();
@@ -47,13 +48,14 @@ void Gateway::ReportCounters() const {
     if (value > 0) run_.Count(fmt::format("counter: {}", name), value);
   };
   const node::Counters& counters = node_->counters();
+  report("milliseconds of back-pressure", "", counters.back_pressure / 1ms);
   node::Counters::Each(counters, report);
   sctp::Counters::Each(counters.sctp, report);
   mailbox::Counters::Each(counters.mailbox, report);
 }
 
 Instant Gateway::Turn() {
-  const Instant deadline = node_->Turn(machine_.now());
+  const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks()});
   if (std::exchange(has_just_retired_, false) && role() != node::Role::kRetired) {
     machine_.around.circumstances.last_commit_unknown = run_.now();
   }
@@ -80,6 +82,9 @@ void Gateway::WatchLineage() {
 }
 
 bool Gateway::Wants(Source source) const {
+  constexpr Duration kReadHeldBackEvery = 20ms;  // as the host does
+  const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + kReadHeldBackEvery;
+  if (source == Source::kApplications && held_back) return false;
   return (source != Source::kPeers && source != Source::kApplications) || node_->WantsInput();
 }
 
@@ -160,17 +165,41 @@ void Gateway::Adopt(ConnectionId id, std::shared_ptr<StreamEnd> end, Source sour
   const auto on_bytes = [this, id, source](Bytes bytes) {
     Post(source, [this, id, source, bytes = std::move(bytes)] {
       if (closed_.contains(id)) return;
-      source == Source::kLink ? node_->OnLinkBytes(machine_.now(), id, bytes)
-                              : node_->OnApplicationBytes(machine_.now(), id, bytes);
+      if (source == Source::kLink) return links_.at(id).OnLifelineBytes(bytes);
+      if (bytes.size() > kKiB) requests_read_at_ = run_.now();  // The host would take many such scraps in one read.
+      node_->OnApplicationBytes(machine_.now(), id, bytes);
     });
   };
   end->SetReader({on_bytes, [this, id, source] { PostClosed(id, source); }});
   streams_[id] = std::move(end);
 }
 
+void Gateway::AdoptLink(ConnectionId id, const Path& path, Gateway& mate, ConnectionId mates_id) {
+  LinkEnd& end = links_.try_emplace(id, fabric_, path).first->second;
+  end.SetDestination([&mate, mates_id](Bytes datagram) { mate.OnLinkDatagram(mates_id, std::move(datagram)); });
+}
+
+void Gateway::OnLinkDatagram(ConnectionId id, Bytes datagram) {
+  Post(Source::kLink, [this, id, arrived_at = machine_.now(), datagram = std::move(datagram)] {
+    const auto found = links_.find(id);
+    if (found == links_.end() || closed_.contains(id)) return;
+    const Bytes bytes = found->second.Receive(arrived_at, datagram);
+    if (!bytes.empty()) node_->OnLinkBytes(machine_.now(), id, bytes);
+  });
+}
+
+Instant Gateway::FlushLinks() {
+  Instant deadline = kNever;
+  for (auto& [id, link] : links_) deadline = std::min(deadline, link.Flush(machine_.now()));
+  return deadline;
+}
+
 void Gateway::PostClosed(ConnectionId id, Source source) {
   Post(source, [this, id, source] {
     streams_.erase(id);
+    if (const auto link = links_.extract(id); link && !closed_.contains(id)) {
+      node_->OnLinkBytes(machine_.now(), id, link.mapped().OnLifelineClosed());
+    }
     if (!closed_.insert(id).second) return;
     source == Source::kLink ? node_->OnLinkClosed(machine_.now(), id) : node_->OnApplicationClosed(id);
   });
@@ -194,6 +223,8 @@ void Gateway::Dial(ConnectionId id, Wire wire) {
 
   const auto [near, far] = StreamEnd::Connect(run_, fabric_, path);
   const ConnectionId far_id = mate->last_connection_ = mate->last_connection_.next();
+  AdoptLink(id, path, *mate, far_id);
+  mate->AdoptLink(far_id, path.reversed(), *this, id);
   for (const auto& [gateway, end, number] : {std::tuple(this, near, id), std::tuple(mate, far, far_id)}) {
     gateway->Adopt(number, end, Source::kLink);
     gateway->Post(Source::kLink, [gateway = gateway, number = number] {
@@ -204,11 +235,18 @@ void Gateway::Dial(ConnectionId id, Wire wire) {
 
 void Gateway::Send(ConnectionId connection, ByteView bytes) {
   Do(Effect::kStream, [this, connection, bytes = Copy(bytes)] {
+    if (const auto link = links_.find(connection); link != links_.end()) return link->second.Write(bytes);
     if (const auto found = streams_.find(connection); found != streams_.end()) found->second->Write(bytes);
   });
 }
 
+transport::Quality Gateway::Measure(ConnectionId link) {
+  const auto found = links_.find(link);
+  return found == links_.end() ? transport::Quality{} : found->second.quality(machine_.now());
+}
+
 size_t Gateway::Backlog(ConnectionId connection) {
+  if (const auto link = links_.find(connection); link != links_.end()) return link->second.backlog();
   const auto found = streams_.find(connection);
   return found == streams_.end() ? 0 : found->second->backlog();
 }
@@ -216,6 +254,10 @@ size_t Gateway::Backlog(ConnectionId connection) {
 void Gateway::Close(ConnectionId connection) {
   closed_.insert(connection);
   Do(Effect::kStream, [this, connection] {
+    if (const auto link = links_.extract(connection)) {
+      link.mapped().Flush(machine_.now());
+      streams_.at(connection)->Write(link.mapped().LastWords());
+    }
     if (const auto entry = streams_.extract(connection)) entry.mapped()->Close();
   });
 }

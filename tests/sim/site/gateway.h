@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "site/machine.h"
+#include "world/link.h"
 #include "world/program.h"
 #include "world/stream.h"
 
@@ -63,6 +64,9 @@ class Gateway final : public Program, private node::Environment {
   void Do(Effect effect, Function function);
   void Dial(ConnectionId id, Wire wire);
   void Adopt(ConnectionId id, std::shared_ptr<StreamEnd> end, Source source);
+  void AdoptLink(ConnectionId id, const Path& path, Gateway& mate, ConnectionId mates_id);
+  void OnLinkDatagram(ConnectionId id, Bytes datagram);
+  Instant FlushLinks();
   void PostClosed(ConnectionId id, Source source);
   void KeepWatch();
   void Transmit(pair::Network network, Bytes heartbeat);
@@ -77,6 +81,7 @@ class Gateway final : public Program, private node::Environment {
   ConnectionId OpenLink(pair::Network network) override;
   void Send(ConnectionId connection, ByteView bytes) override;
   size_t Backlog(ConnectionId connection) override;
+  transport::Quality Measure(ConnectionId link) override;
   void Close(ConnectionId connection) override;
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
@@ -97,7 +102,9 @@ class Gateway final : public Program, private node::Environment {
   Instant outliving_since_ = kNever;
   std::vector<Action> held_;
   ConnectionId last_connection_;
-  std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;
+  std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;  // for the link, these are the lifelines
+  std::map<ConnectionId, LinkEnd> links_;
+  Instant requests_read_at_ = kLongAgo;
   std::set<ConnectionId> closed_;  // by the node, which must hear no more of them
   std::unique_ptr<node::Node> node_;
 };

@@ -84,8 +84,16 @@ void DrawAssociations(Dice& dice, Plan& plan) {
 void DrawWeather(Dice& dice, Plan& plan) {
   const auto of = [&](Wire wire) -> Weather& { return plan.weather[Index(wire)]; };
   of(Wire::kLoopback) = {.latency = 10us, .jitter = 20us};
-  of(Wire::kLink) = {.latency = dice.Spread(30us, 2ms), .per_byte = dice.OneOf({1ns, 1ns, 200ns})};
+  of(Wire::kLink) = {.latency = dice.Spread(30us, 2ms),
+                     .jitter = dice.OneOf({0us, 50us}),
+                     .loss = dice.OneOf({0u, 0u, 1u, 2u}),
+                     .per_byte = dice.OneOf({1ns, 1ns, 200ns}),
+                     .queue = dice.OneOf({32 * kKiB, 256 * kKiB})};
   of(Wire::kManagement) = {.latency = dice.Spread(50us, 1ms)};
+  if (const bool two_sites = dice.Percent(15); two_sites) {
+    of(Wire::kLink).latency = dice.Between(2ms, 10ms);
+    if (dice.Percent(50)) of(Wire::kManagement).latency = of(Wire::kLink).latency;
+  }
   of(Wire::kArbiter) = {.latency = dice.Spread(300us, 10ms), .jitter = 2ms};
   of(Wire::kPeers) = {.latency = dice.Spread(50us, 5ms), .jitter = dice.OneOf({0us, 50us, 500us})};
   plan.first_loss = dice.OneOf({0, 0, 3});
@@ -115,7 +123,6 @@ Plan DrawRollback(Dice& dice) {
 Plan DrawHitches(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kSingle);
   plan.hitches = true;
-  plan.weather[Index(Wire::kLink)].per_byte = 1ns;  // On a thin link the load alone may cost the standby.
   return plan;
 }
 

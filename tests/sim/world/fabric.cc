@@ -28,10 +28,20 @@ Duration Fabric::Flight(Wire wire) {
   return straggles ? latency + run_.dice.Spread(500us, weather(wire).straggle) : latency;
 }
 
-void Fabric::Carry(const Path& path, Action arrive) {
+void Fabric::CarryLog(const Path& path, size_t size, Action arrive) {
+  const Weather& here = weather(path.wire);
+  if (run_.now() < here.streams_wait_until) return;
+  Instant& busy_until = ports_[Index(path.from)].busy_until[Index(path.wire)];
+  const Instant leaves_at = std::max(busy_until, run_.now()) + here.per_byte * size;
+  if (leaves_at > run_.now() + here.per_byte * here.queue) return run_.Count("link: its queue overflowed");
+  busy_until = leaves_at;
+  CarryAfter(leaves_at - run_.now(), path, std::move(arrive));
+}
+
+void Fabric::CarryAfter(Duration wait, const Path& path, Action arrive) {
   if (!Connects(path) || run_.dice.Percent(weather(path.wire).loss)) return;
-  if (run_.dice.Percent(weather(path.wire).duplication)) run_.After(Flight(path.wire), arrive);
-  run_.After(Flight(path.wire), std::move(arrive));
+  if (run_.dice.Percent(weather(path.wire).duplication)) run_.After(wait + Flight(path.wire), arrive);
+  run_.After(wait + Flight(path.wire), std::move(arrive));
 }
 
 }  // namespace hitless::sim

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/bytes.h"
 #include "base/names.h"
 #include "world/run.h"
 
@@ -36,7 +37,8 @@ struct Weather {
   unsigned duplication = 0;
   unsigned straggling = 0;  // held up for as long as `straggle`
   Duration straggle = 1ms;
-  Duration per_byte = 1ns;  // of a stream
+  Duration per_byte = 1ns;   // of a stream, or of the log
+  size_t queue = 64 * kKiB;  // bytes of the log that can wait for that rate
   Instant streams_wait_until = kLongAgo;
 };
 
@@ -53,16 +55,20 @@ class Fabric {
   bool Connects(const Path& path) const;
   Duration Latency(Wire wire);
   // Calls `arrive` once for each copy that gets through.
-  void Carry(const Path& path, Action arrive);
+  void Carry(const Path& path, Action arrive) { CarryAfter(0s, path, std::move(arrive)); }
+  // The same, at the network's rate. Heartbeats go ahead of these, as their class of traffic asks.
+  void CarryLog(const Path& path, size_t size, Action arrive);
 
  private:
   struct Ports {
     bool powered = true;
     std::array<int, kWires> inbound_cuts{};
     std::array<int, kWires> outbound_cuts{};
+    std::array<Instant, kWires> busy_until{};
   };
 
   Duration Flight(Wire wire);
+  void CarryAfter(Duration wait, const Path& path, Action arrive);
 
   Run& run_;
   std::array<Weather, kWires> weather_;

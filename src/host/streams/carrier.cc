@@ -1,0 +1,33 @@
+#include "host/streams/carrier.h"
+
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+namespace hitless::host {
+namespace {
+
+bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+Carrier::Received SocketCarrier::Receive(std::span<uint8_t> space) {
+  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+  if (size <= 0) return {.ended = size == 0 || !WouldBlock()};
+  return {.bytes = space.first(static_cast<size_t>(size)), .drained = size < std::ssize(space)};
+}
+
+size_t SocketCarrier::Unread() const {
+  int unread = 0;
+  return ioctl(socket_.get(), FIONREAD, &unread) != 0 ? 0 : static_cast<size_t>(unread);
+}
+
+std::optional<size_t> SocketCarrier::Send(std::span<iovec> parts) {
+  const msghdr message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t written = parts.empty() ? 0 : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (written < 0 && !WouldBlock()) return std::nullopt;
+  return static_cast<size_t>(std::max<ssize_t>(written, 0));
+}
+
+void SocketCarrier::ShutDown() { shutdown(socket_.get(), SHUT_RDWR); }
+
+}  // namespace hitless::host

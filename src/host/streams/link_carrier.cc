@@ -1,0 +1,119 @@
+#include "host/streams/link_carrier.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <mutex>
+
+#include "host/system/clock.h"
+#include "host/system/socket.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr int kBatchesPerSend = 32;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Carrier>> LinkCarrier::Open(FileDescriptor lifeline, uint64_t token, uint8_t dscp) {
+  absl::StatusOr<DatagramSocket> socket = DatagramSocket::Beside(lifeline.get());
+  if (!socket.ok()) return socket.status();
+  SetDscp(socket->descriptor(), dscp);
+  SetDscp(lifeline.get(), dscp);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(lifeline.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::unique_ptr<Carrier>(new LinkCarrier(std::move(lifeline), *std::move(socket), token, info.tcpi_rtt * 1us));
+}
+
+LinkCarrier::LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip)
+    : lifeline_(std::move(lifeline)),
+      socket_(std::move(socket)),
+      token_(token),
+      channel_(socket_.datagram_size(), round_trip),
+      probe_(socket_.datagram_size(), Now()) {}
+
+LinkCarrier::~LinkCarrier() {
+  Bytes words = channel_.LastWords();
+  iovec all = {words.data(), words.size()};
+  if (!words.empty()) lifeline_.Send({&all, 1});
+}
+
+void LinkCarrier::OnLifelineReadable() {
+  if (cut_) return;
+  Bytes space(transport::Channel::kLongestLastWords);
+  const Received received = lifeline_.Receive(space);
+  Append(last_words_, received.bytes);
+  cut_ = received.ended || last_words_.size() > 2 * space.size();
+  if (!cut_) return;
+  const std::lock_guard lock(mutex_);
+  channel_.ReceiveLastWords(last_words_, in_order_);
+}
+
+Carrier::Received LinkCarrier::Receive(std::span<uint8_t> space) {
+  const bool reads = !holds_unread();
+  if (reads) {
+    in_order_.clear();
+    given_ = 0;
+    std::unique_lock lock(mutex_, std::defer_lock);
+    socket_drained_ = socket_.Receive([&](Instant arrived_at, ByteView bytes) {
+      const auto datagram = transport::Datagram::Parse(bytes, token_);
+      if (!datagram) return;
+      if (!lock) lock.lock();
+      channel_.Receive(arrived_at, *datagram, in_order_);
+      probe_.Receive(arrived_at, *datagram);
+    });
+  }
+  const ByteView bytes = ByteView(in_order_).subspan(given_, std::min(space.size(), in_order_.size() - given_));
+  given_ += bytes.size();
+  const bool drained = socket_drained_ && !holds_unread();
+  return {.bytes = bytes, .drained = drained, .ended = cut_ && reads && drained};
+}
+
+std::optional<size_t> LinkCarrier::Send(std::span<iovec> parts) {
+  size_t taken = 0;
+  for (int batches = 0; batches < kBatchesPerSend; ++batches) {
+    taken += FillBatch(parts);
+    if (batch_.empty()) break;
+    if (!socket_.Send(batch_)) return std::nullopt;  // A new connection will find the size that fits.
+  }
+  return taken;
+}
+
+// Returns how much of `parts` the channel has taken, and leaves them at the rest.
+size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
+  const std::lock_guard lock(mutex_);
+  size_t taken = 0;
+  for (; !parts.empty(); parts = parts.subspan(1)) {
+    const auto* const bytes = static_cast<uint8_t*>(parts.front().iov_base);
+    const size_t size = parts.front().iov_len;
+    const size_t written = channel_.Write({bytes, size});
+    taken += written;
+    parts.front() = {static_cast<uint8_t*>(parts.front().iov_base) + written, size - written};
+    if (written < size) break;
+  }
+  const Instant now = Now();
+  const size_t batch_size = socket_.batch_size();
+  for (batch_.clear(); batch_.size() < batch_size;) {
+    std::optional<transport::Datagram> datagram = probe_.Poll(now);
+    if (!datagram) datagram = channel_.Poll(now);
+    if (!datagram) break;
+    datagram->AppendTo(batch_, token_);
+    if (datagram->size() < socket_.datagram_size()) break;
+  }
+  return taken;
+}
+
+Instant LinkCarrier::deadline() const {
+  const std::lock_guard lock(mutex_);
+  return std::min(channel_.deadline(), probe_.deadline());
+}
+
+transport::Quality LinkCarrier::quality() const {
+  const std::lock_guard lock(mutex_);
+  transport::Quality quality = channel_.quality(Now());
+  quality.capacity = probe_.capacity();
+  return quality;
+}
+
+}  // namespace hitless::host

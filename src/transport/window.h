@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "transport/round_trip.h"
+
+namespace hitless::transport {
+
+// Congestion control that tells a full queue from a bad cable; see journal/link-transport.md.
+//
+// A loss counts only if a queue was standing, or if it took several datagrams in a row, as a short queue that
+// overflows does. Where there is such congestion the window behaves as TCP's does, so it shares a network fairly.
+// Where there is none it grows fast, to whatever the log needs.
+class Window {
+ public:
+  explicit Window(size_t segment_size) : segment_size_(segment_size) {}
+
+  bool HasRoom(size_t in_flight) const { return in_flight < bytes(); }
+  Instant paced_until() const { return paced_until_; }
+  size_t bytes() const { return static_cast<size_t>(bytes_); }
+
+  void OnSent(Instant now, size_t size, const RoundTrip& round_trip);
+  // `in_flight` includes it.
+  void OnArrived(Instant now, size_t size, size_t in_flight, const RoundTrip& round_trip);
+  // It was sent at `sent_at`, and is the last of `in_a_row` that were lost.
+  void OnLost(Instant now, Instant sent_at, size_t in_a_row, const RoundTrip& round_trip);
+
+ private:
+  const size_t segment_size_;
+  double bytes_ = 256 * kKiB;
+  Instant congested_at_ = kLongAgo;
+  Instant paced_until_ = kLongAgo;
+};
+
+}  // namespace hitless::transport

@@ -1,0 +1,108 @@
+#include "replication/back_pressure.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace hitless::replication {
+namespace {
+
+// A link of some rate and round trip, and two sources that offer what they have whenever they may.
+class Pressure : public testing::Test {
+ protected:
+  void Run(Duration length) {
+    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+      for (; !batches_.empty() && batches_.front().acknowledged_at <= now_; batches_.pop_front()) {
+        backlog_ -= batches_.front().bytes;
+        pressure_.OnAcknowledged(now_, batches_.front().bytes);
+      }
+      for (packets_ += packet_rate_; packets_ >= kMessage && !pressure_.HoldsPackets(backlog_);) Take(packets_);
+      for (requests_ += request_rate_; requests_ >= kMessage && !pressure_.HoldsRequests(backlog_);) Take(requests_);
+      const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
+      longest_commit_ = std::max(longest_commit_, delay);
+      pressure_.Note(now_, {backlog_, delay}, round_trip_);
+    }
+  }
+
+  void Take(size_t& waiting, size_t bytes = kMessage) {
+    waiting -= bytes;
+    backlog_ += bytes;
+    busy_until_ = std::max(busy_until_, now_) + Duration(1ms) * bytes / link_rate_;
+    batches_.push_back({bytes, now_, busy_until_ + round_trip_});
+  }
+
+  static constexpr size_t kMessage = 1000;
+  struct Batch {
+    size_t bytes;
+    Instant sealed_at;
+    Instant acknowledged_at;
+  };
+
+  Instant now_{1s};
+  BackPressure pressure_{now_};
+  size_t link_rate_ = 30'000;  // these three in bytes a millisecond
+  size_t packet_rate_ = 0;
+  size_t request_rate_ = 0;
+  Duration round_trip_ = 100us;
+  size_t packets_ = 0, requests_ = 0;  // that wait
+  size_t backlog_ = 0;
+  Instant busy_until_;
+  std::deque<Batch> batches_;
+  Duration longest_commit_{};
+};
+
+TEST_F(Pressure, CommitsStayWithinAPeersTimeoutOnALinkOfAnyRate) {
+  for (const size_t rate : {100'000, 30'000, 10'000, 3000}) {
+    link_rate_ = packet_rate_ = request_rate_ = rate;
+    Run(1s);
+    longest_commit_ = 0s;
+    Run(1s);
+    EXPECT_LT(longest_commit_, 70ms) << rate;
+  }
+}
+
+TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileTheLinkCanCarryThePeers) {
+  packet_rate_ = request_rate_ = 20'000;
+  Run(3s);
+  EXPECT_EQ(packets_, 0);
+  EXPECT_FALSE(pressure_.window());
+  EXPECT_NEAR(requests_, 3000 * 10'000, 1e6);
+  EXPECT_EQ(pressure_.HeldBack(now_, 1500ms), 1500ms);
+}
+
+TEST_F(Pressure, WindowsCloseWhileThePeersAloneAreTooMuchAndOpenAfterwards) {
+  packet_rate_ = 40'000;
+  Run(2s);
+  EXPECT_EQ(pressure_.window(), 4 * kKiB);
+  EXPECT_GT(pressure_.HeldBack(now_, 0s), 1500ms);
+  packet_rate_ = packets_ = 0;
+  Run(1s);
+  EXPECT_FALSE(pressure_.window());
+  EXPECT_EQ(pressure_.HeldBack(now_, 0s), 0s);
+}
+
+TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
+  round_trip_ = 20ms;
+  link_rate_ = 125'000;
+  packet_rate_ = request_rate_ = 40'000;
+  Run(500ms);
+  EXPECT_EQ(packets_ + requests_, 0);
+}
+
+TEST_F(Pressure, WaitThatIsNotTheLinksFaultDoesNotCountAgainstTheStandby) {
+  request_rate_ = 10'000;
+  Run(3s);
+  EXPECT_EQ(pressure_.HeldBack(now_, 3s), 0s);
+}
+
+TEST_F(Pressure, LargeMessagesThatEachFillAThinLinkForAMomentAreNoOverload) {
+  link_rate_ = 12'000;
+  for (int message = 0; message < 30; ++message) {
+    Take(requests_ += kMiB, kMiB);
+    Run(300ms);
+    EXPECT_LT(pressure_.HeldBack(now_, 0s), 500ms);
+  }
+}
+
+}  // namespace
+}  // namespace hitless::replication

@@ -1,0 +1,1 @@
+hitless_unit_tests(transport hitless_transport)

@@ -43,12 +43,12 @@ class RoundTrip {
   Duration variation() const { return variation_; }
   Duration floor() const { return floor_.get(); }
   // Every recent datagram has waited somewhere. A burst of our own, or a hiccup, lets some through at once.
-  bool queue_stands() const { return lately_.get() > floor() + floor() / 8 + kStandingQueue; }
+  bool queue_stands() const { return lately_.get() > floor() + floor() / 4 + kStandingQueue; }
 
  private:
   static constexpr Duration kFloorPeriod = 5s;  // so a longer route is believed within twice this
   static constexpr Duration kStandingPeriod = 10ms;
-  static constexpr Duration kStandingQueue = 2ms;
+  static constexpr Duration kStandingQueue = 300us;
 
   Duration smoothed_;
   Duration variation_;

@@ -9,6 +9,8 @@ constexpr double kBackOff = 0.7;                                          // RFC
 constexpr double kCongestedGrowth = 3 * (1 - kBackOff) / (1 + kBackOff);  // segments a round trip; RFC 9438, 4.3
 constexpr double kCalmGrowth = 0.25;                                      // of the window, in a round trip
 constexpr size_t kRunThatShowsCongestion = 3;  // By chance, at a loss of 2%, once in 125,000 datagrams.
+constexpr double kShareThatShowsCongestion = 0.08;
+constexpr double kDatagramsRemembered = 256;
 constexpr Duration kCalmAfter = 50ms;
 constexpr Duration kLongCalmAfter = 1s;  // It then doubles, as at first.
 
@@ -24,6 +26,7 @@ void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
 }
 
 void Window::OnArrived(Instant now, size_t size, size_t in_flight, const RoundTrip& round_trip) {
+  lost_lately_ -= lost_lately_ / kDatagramsRemembered;
   if (2 * in_flight < bytes()) return;  // A window that is not used has not been tested (RFC 7661).
   const Duration calm_for = now - congested_at_;
   double growth = calm_for > kLongCalmAfter ? 1 : kCalmGrowth;
@@ -34,7 +37,9 @@ void Window::OnArrived(Instant now, size_t size, size_t in_flight, const RoundTr
 }
 
 void Window::OnLost(Instant now, Instant sent_at, size_t in_a_row, const RoundTrip& round_trip) {
-  const bool congested = round_trip.queue_stands() || in_a_row >= kRunThatShowsCongestion;
+  lost_lately_ += (1 - lost_lately_) / kDatagramsRemembered;
+  const bool congested =
+      round_trip.queue_stands() || in_a_row >= kRunThatShowsCongestion || lost_lately_ > kShareThatShowsCongestion;
   if (!congested || sent_at <= congested_at_) return;  // once in a round trip
   bytes_ = std::max(bytes_ * kBackOff, kFewestSegments * segment_size_);
   congested_at_ = now;

@@ -7,9 +7,9 @@ namespace hitless::transport {
 
 // Congestion control that tells a full queue from a bad cable; see journal/link-transport.md.
 //
-// A loss counts only if a queue was standing, or if it took several datagrams in a row, as a short queue that
-// overflows does. Where there is such congestion the window behaves as TCP's does, so it shares a network fairly.
-// Where there is none it grows fast, to whatever the log needs.
+// A loss counts only if a queue was standing, or if it looks like the work of a short queue or a policer: several
+// datagrams in a row, or more of them than any cable in use loses. Where there is such congestion the window behaves as
+// TCP's does, so it shares a network fairly. Where there is none it grows fast, to whatever the log needs.
 class Window {
  public:
   explicit Window(size_t segment_size) : segment_size_(segment_size) {}
@@ -27,6 +27,7 @@ class Window {
  private:
   const size_t segment_size_;
   double bytes_ = 256 * kKiB;
+  double lost_lately_ = 0;  // the share of the last few hundred datagrams
   Instant congested_at_ = kLongAgo;
   Instant paced_until_ = kLongAgo;
 };

@@ -19,6 +19,13 @@ groups:
         annotations:
           summary: "{{ $labels.pair }} would not survive the failure of its primary."
 
+      - alert: HitlessUnfit
+        expr: max by (pair, flaw) (hitless_flaw) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby of {{ $labels.pair }} is in sync, but a failover would not be hitless: {{ $labels.flaw }}."
+
       - alert: HitlessNodeDown
         expr: up{job="hitless"} == 0
         for: 30s

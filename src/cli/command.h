@@ -24,7 +24,7 @@ Outcome Run(const host::Config& config);
 Outcome Check(const host::Config& config);
 Outcome Bird(const host::Config& config);
 Outcome Status(const host::Config& config, bool watch, Format format);
-Outcome Switchover(const host::Config& config, const std::string& to, Format format);
+Outcome Switchover(const host::Config& config, const std::string& to, bool force, Format format);
 Outcome Drain(const host::Config& config, bool force, Format format);
 // No reason ends it.
 Outcome Maintenance(const host::Config& config, const std::optional<std::string>& reason, bool force, Format format);

@@ -26,10 +26,11 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
   const Node& self = pair.nodes.front();
   if (!self.status.ok()) return self.status.status();
 
+  if (self.Is("primary")) pair.AwaitSelfTests();
   absl::StatusOr<Duration> cost = pair.CostOfStopping(self);
   bool switched = false;
   if (self.Is("primary") && (cost.ok() || force)) {
-    const absl::Status switchover = pair.SwitchOver().status();
+    const absl::Status switchover = pair.SwitchOver(force).status();
     switched = switchover.ok();
     cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair) : cost;
   }

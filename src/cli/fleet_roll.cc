@@ -43,7 +43,8 @@ class PairRoll {
   absl::Status Protection() {
     for (const Node& node : nodes()) {
       if (!node.status.ok()) return Explain(node.name, node.status.status());
-      if (!node.protected_pair()) return absl::FailedPreconditionError(Text(node.status->at("why_unprotected")));
+      if (node.protected_pair() || (options_.force && node.has_only_flaws())) continue;
+      return absl::FailedPreconditionError(Text(node.status->at("why_unprotected")));
     }
     return absl::OkStatus();
   }

@@ -199,10 +199,11 @@ class CommandLine {
   }
 
   void AddChanging() {
-    WithJson(Add("switchover", "Swap the roles without losing anything, or say why that cannot be done.",
-                 [this](Config config) { return Switchover(config, to_, format()); }))
-        ->add_option("--to", to_, "The node that is to be primary; nothing happens if it is")
-        ->type_name("NODE");
+    CLI::App* switchover =
+        WithJson(Add("switchover", "Swap the roles without losing anything, or say why that cannot be done.",
+                     [this](Config config) { return Switchover(config, to_, force_, format()); }));
+    switchover->add_flag("--force", force_, "Go on even if the standby has not shown that it could serve");
+    switchover->add_option("--to", to_, "The node that is to be primary; nothing happens if it is")->type_name("NODE");
     WithJson(Add("drain", "Prepare this machine for shutdown, or say why that would break the 3 s promise.",
                  [this](Config config) { return Drain(config, force_, format()); }))
         ->add_flag("--force", force_, "Go on even then");
@@ -261,7 +262,8 @@ class CommandLine {
         ->check(CLI::Range(0.0, 86400.0))
         ->capture_default_str();
     Option(roll, "--settle", "S", roll_.settle_s, "How long protection must then last")->capture_default_str();
-    roll->add_flag("--force", roll_.force, "Go on even if exposed associations will stall");
+    roll->add_flag("--force", roll_.force,
+                   "Go on even if a standby could not serve, or exposed associations will stall");
     roll->callback([this] { outcome_ = FleetRoll(fleet_, roll_, format()); });
   }
 

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kSwitchoverPatience = 5s;
 constexpr Duration kSwitchoverPoll = 5ms;
+constexpr Duration kSelfTestPatience = 1s;
+constexpr Duration kSelfTestPoll = 25ms;
 
 // The fleet's commands look into the statuses of hundreds of gateways, and one odd answer must not end them.
 bool IsStatus(const Json& json) {
@@ -50,6 +52,14 @@ Pair Pair::Around(const host::Config& config) {
 
 void Pair::Refresh() {
   for (Node& node : nodes) node.Refresh();
+}
+
+void Pair::AwaitSelfTests() {
+  const Instant give_up = host::Now() + kSelfTestPatience;
+  while (std::any_of(nodes.begin(), nodes.end(), std::mem_fn(&Node::has_only_flaws)) && host::Now() < give_up) {
+    std::this_thread::sleep_for(kSelfTestPoll);
+    Refresh();
+  }
 }
 
 absl::StatusOr<const Node*> Pair::Primary() const {
@@ -96,7 +106,7 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
                   Text(loss.at("exposed")), TimeText(stall)));
 }
 
-absl::StatusOr<Json> Pair::SwitchOver() {
+absl::StatusOr<Json> Pair::SwitchOver(bool force) {
   if (nodes.size() == 1) return absl::FailedPreconditionError("a single gateway has no standby");
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return primary.status();
@@ -106,14 +116,16 @@ absl::StatusOr<Json> Pair::SwitchOver() {
     return absl::FailedPreconditionError(successor.name + " is in maintenance; run `hitless maintenance off` there");
   }
   const Json old_epoch = predecessor.status->at("epoch");
-  if (const auto begun = predecessor.client.Command("/switchover"); !begun.ok()) return begun.status();
+  const auto begun = predecessor.client.Command(force ? "/switchover/force" : "/switchover");
+  if (!begun.ok()) return begun.status();
 
   for (const Instant give_up = host::Now() + kSwitchoverPatience; host::Now() < give_up;
        std::this_thread::sleep_for(kSwitchoverPoll)) {
     Refresh();
     if (successor.Is("primary") && successor.status->at("epoch") > old_epoch) return successor.status;
     // The successor is out of our reach, but a standby that has a link to it can vouch for it.
-    if (!successor.status.ok() && predecessor.Is("standby") && predecessor.protected_pair()) return predecessor.status;
+    const bool linked = predecessor.protected_pair() || predecessor.has_only_flaws();
+    if (!successor.status.ok() && predecessor.Is("standby") && linked) return predecessor.status;
   }
   return absl::DeadlineExceededError(
       "it was begun, but has not been seen to end; look at `hitless status` on both machines");

@@ -18,6 +18,8 @@ struct Node {
   bool Is(std::string_view role) const { return status.ok() && status->at("role") == role; }
   bool in_maintenance() const { return status.ok() && status->value("maintenance", Json()).is_string(); }
   bool protected_pair() const { return status.ok() && status->at("protected"); }
+  // The standby is in sync, but one of the two has not shown that it could serve.
+  bool has_only_flaws() const { return status.ok() && !status->value("flaws", Json::array()).empty(); }
 };
 
 // The running gateways of one pair, as a command sees them.
@@ -33,7 +35,9 @@ struct Pair {
   // Fails, with the reason, unless `node` can be stopped without breaking the promises. Returns the stall to expect.
   absl::StatusOr<Duration> CostOfStopping(const Node& node) const;
   // Returns once the successor is serving, with its status.
-  absl::StatusOr<Json> SwitchOver();
+  absl::StatusOr<Json> SwitchOver(bool force);
+  // A new standby takes a moment to show that it could serve. Returns when the pair has no flaw, or has one for good.
+  void AwaitSelfTests();
 };
 
 }  // namespace hitless::cli

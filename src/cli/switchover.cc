@@ -4,7 +4,7 @@
 
 namespace hitless::cli {
 
-Outcome Switchover(const host::Config& config, const std::string& to, Format format) {
+Outcome Switchover(const host::Config& config, const std::string& to, bool force, Format format) {
   if (!to.empty() && to != config.machines.front().name && to != config.machines.back().name) {
     return absl::InvalidArgumentError(fmt::format("This pair has no node called {}.", to));
   }
@@ -15,7 +15,8 @@ Outcome Switchover(const host::Config& config, const std::string& to, Format for
         : fmt::print("Node {} is the primary already.\n", to);
     return Exit::kDone;
   }
-  const absl::StatusOr<Json> after = pair.SwitchOver();
+  if (!force) pair.AwaitSelfTests();
+  const absl::StatusOr<Json> after = pair.SwitchOver(force);
   if (!after.ok()) {
     const char* verdict = absl::IsFailedPrecondition(after.status()) ? "was refused" : "is not confirmed";
     return absl::Status(after.status().code(),

@@ -121,6 +121,8 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   }
   connection.application = hello.application;
   connection.greeted = true;
+  const uint32_t hash = Crc32c(AsBytes(hello.application));
+  connection.application_bits = uint64_t{1} << hash % 32 | uint64_t{1} << (32 + hash / 32 % 32);
   connection.frames.set_max_record_size(frame::kMaxSize);
   Announce(connection);
   return std::nullopt;
@@ -280,6 +282,22 @@ Connection* Server::FindAttached(std::string_view application) const {
     if (connection->attachment && connection->application == application) return connection.get();
   }
   return nullptr;
+}
+
+uint64_t Server::HeardSince(Instant since) const {
+  uint64_t bits = 0;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->last_heard >= since) bits |= connection->application_bits;
+  }
+  return bits;
+}
+
+Instant Server::last_heard() const {
+  Instant last = kLongAgo;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->greeted) last = std::max(last, connection->last_heard);
+  }
+  return last;
 }
 
 std::vector<ApplicationStatus> Server::Describe() const {

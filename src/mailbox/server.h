@@ -44,6 +44,9 @@ class Server {
   // The longest that an owner's latest requests waited to be read.
   Duration RequestsWait() const;
   std::vector<ApplicationStatus> Describe() const;
+  // The applications that have been heard since then, as a Bloom filter that two nodes can compare.
+  uint64_t HeardSince(Instant since) const;
+  Instant last_heard() const;  // any of them
 
  private:
   std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);

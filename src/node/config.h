@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pair/config.h"
+#include "pair/fitness.h"
 #include "sctp/config.h"
 
 namespace hitless::node {
@@ -8,6 +9,7 @@ namespace hitless::node {
 struct Config {
   pair::Config pair;
   sctp::Config sctp;
+  pair::Digests digests;
   // The journal is rewritten once it is this much larger than twice what it describes.
   size_t journal_slack = 64 * kMiB;
 };

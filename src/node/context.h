@@ -3,6 +3,7 @@
 #include "node/config.h"
 #include "node/counters.h"
 #include "node/link.h"
+#include "pair/hearing.h"
 #include "pair/membership.h"
 #include "pair/steering.h"
 
@@ -28,6 +29,7 @@ struct Context {
   pair::Mate mate{config.pair, watch, environment.Next()};
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
+  pair::Hearing hearing{watch};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   uint64_t next_segment = 1;  // of the journal

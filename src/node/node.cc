@@ -37,6 +37,7 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
   if (primary_) primary_->engine().Expect(datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
+    self_test_.OnPacket(replica_->associations, datagram);
     if (primary_) primary_->OnPacket(datagram);
     if (standby_) standby_->OnPacket(datagram);
   }
@@ -134,6 +135,7 @@ Instant Node::Turn(Instant now) {
     deadline = Flush();
   }
   Steer();
+  self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
   if (standby_) deadline = std::min(deadline, standby_->EndTurn());
   if (primary_) deadline = std::min(deadline, primary_->EndTurn());
   if (retiree_) deadline = std::min(deadline, retiree_->EndTurn());
@@ -159,6 +161,7 @@ pair::Progress Node::GatherProgress() const {
   if (standby_) progress.linked = standby_->linked();
   progress.fed = standby_ && standby_->fed();
   progress.whole = replica_->whole;
+  progress.testimony = self_test_.testimony();
   progress.drained = retiree_ && retiree_->drained();
   progress.proven_stale = server_.saw_later_state() || (primary_ && primary_->engine().condemned());
   FillIn(progress, replica_->mailboxes);
@@ -168,7 +171,7 @@ pair::Progress Node::GatherProgress() const {
 // Addresses first, then the fence, then packets: the fence must not open on an address that is no longer ours.
 void Node::Steer() {
   pair::Steering& steering = context_.steering;
-  steering.Step(GatherProgress().linked, primary_ && primary_->hears_peers());
+  steering.Step(GatherProgress().linked, self_test_.hears_peers(), context_.hearing.unanswered_for());
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));
   }
@@ -183,7 +186,8 @@ void Node::SpeakToMateAndArbiter() {
   pair::Stance stance = context_.membership.stance();
   context_.steering.FillIn(stance);
   stance.keeps_up = primary_ && primary_->keeps_up();
-  stance.probe_answers = standby_ ? standby_->probe_answers() : 0;
+  stance.fitness = self_test_.fitness();
+  stance.gives_way = self_test_.gives_way();
   stance.in_maintenance = in_maintenance_;
   const auto heartbeat = context_.mate.PollHeartbeat(stance);
   if (!heartbeat || context_.config.pair.single) return;
@@ -194,13 +198,15 @@ bool Node::WantsInput() const { return !primary_ || primary_->wants_input() || p
 
 bool Node::WantsRequests() const { return !primary_ || primary_->wants_requests(); }
 
-std::optional<std::string> Node::Switchover(Instant now) {
+std::optional<std::string> Node::Switchover(Instant now, bool force) {
   context_.watch.Advance(now);
   if (!primary_) return "this node is not the primary";
-  return context_.membership.primary()->RequestSwitchover(pair::Reason::kSwitchover);
+  if (!force && self_test_.flaws().disqualify_standby()) return WhyUnprotected();
+  return context_.membership.primary()->RequestSwitchover();
 }
 
-void Node::Reconfigure(Instant now, sctp::Config config) {
+void Node::Reconfigure(Instant now, sctp::Config config, pair::Digests digests) {
+  context_.config.digests = digests;
   config.clock_origin = context_.config.sctp.clock_origin;
   context_.config.sctp = std::move(config);
   if (primary_) primary_->engine().Reconfigure(now);

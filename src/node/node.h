@@ -3,6 +3,7 @@
 #include "mailbox/server.h"
 #include "node/context.h"
 #include "node/kept_copies.h"
+#include "node/self_test.h"
 #include "node/status.h"
 #include "replication/output_gate.h"
 #include "sctp/engine.h"
@@ -59,11 +60,12 @@ class Node final : private mailbox::Outbox {
   void SetOverload(Overload overload) { context_.overload = overload; }
 
   // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
-  std::optional<std::string> Switchover(Instant now);
+  // With `force`, a standby that is in sync will do, whether or not it could serve.
+  std::optional<std::string> Switchover(Instant now, bool force = false);
   // The node then switches over whenever it is the primary of a protected pair, unless its mate is in maintenance too.
   void SetMaintenance(bool in_maintenance) { in_maintenance_ = in_maintenance; }
   // Listeners and dials may change; live associations are not touched.
-  void Reconfigure(Instant now, sctp::Config config);
+  void Reconfigure(Instant now, sctp::Config config, pair::Digests digests);
 
   // What Unix time it was when the node's clock read zero.
   void SetClockOrigin(Duration origin) { context_.config.sctp.clock_origin = origin; }
@@ -105,6 +107,7 @@ class Node final : private mailbox::Outbox {
   void SpeakToMateAndArbiter();
   void CountUnprotectedTime();
   std::optional<std::string> WhyUnprotected() const;
+  std::optional<std::string> WhyOutOfSync() const;
   Journal* journal() const;
   replication::OutputGate& gate();  // of a node that serves applications
 
@@ -121,6 +124,7 @@ class Node final : private mailbox::Outbox {
   std::unique_ptr<Retiree> retiree_;
 
   mailbox::Server server_;
+  SelfTest self_test_{context_, server_};
   bool mate_understood_ = true;
   bool in_maintenance_ = false;
   Instant fence_ = kLongAgo;

@@ -19,7 +19,7 @@ const char* Explain(pair::Reason reason) {
     case pair::Reason::kSwitchover:
       return "a planned switchover";
     case pair::Reason::kGaveWay:
-      return "the primary losing the peers' network";
+      return "the primary giving way to a fitter standby";
     case pair::Reason::kResumed:
       return "the primary resuming from its journal";
     case pair::Reason::kAfresh:

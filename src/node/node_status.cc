@@ -19,6 +19,7 @@ Status Node::status() const {
       .reading = context_.arbiter.reading(),
       .is_protected = !why_unprotected,
       .why_unprotected = why_unprotected.value_or(""),
+      .flaws = WhyOutOfSync() ? pair::Flaws() : self_test_.flaws(),
       .mate_heard = {context_.mate.Hears(pair::Network::kLink), context_.mate.Hears(pair::Network::kManagement)},
       .suspects_after = context_.mate.suspected_after(),
       .log_network = session ? std::optional(session->network) : std::nullopt,
@@ -50,6 +51,12 @@ void Node::CountUnprotectedTime() {
 }
 
 std::optional<std::string> Node::WhyUnprotected() const {
+  if (auto why = WhyOutOfSync()) return why;
+  const pair::Flaws flaws = self_test_.flaws();
+  return flaws.any() ? std::optional(flaws.ToString()) : std::nullopt;
+}
+
+std::optional<std::string> Node::WhyOutOfSync() const {
   switch (role_) {
     case Role::kPrimary:
       return context_.membership.primary()->WhyUnprotected();

@@ -55,11 +55,7 @@ sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, bool f
 
 Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
                  std::optional<replication::Position> journal_after)
-    : context_(context),
-      term_(context.membership.term()),
-      log_(replica),
-      queued_(std::move(legacy.packets)),
-      hearing_(context.watch) {
+    : context_(context), term_(context.membership.term()), log_(replica), queued_(std::move(legacy.packets)) {
   replica.lineage = term_.lineage;
   replica.epoch = term_.epoch;
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
@@ -111,16 +107,9 @@ Duration Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const sctp::Store& store = log_.replica().associations;
   const size_t held = store.held_bytes();
   const sctp::Evidence evidence = engine_->OnPacket(context_.watch.now(), datagram, arrival);
-  if (arrival == sctp::Arrival::kDirect) Hear(evidence, datagram.route);
+  if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.hearing.OnPacket();
   assembled_this_turn_ += held - std::min(held, store.held_bytes());
   return engine_->work() - work_before;
-}
-
-void Primary::Hear(sctp::Evidence evidence, const sctp::Route& route) {
-  if (evidence != sctp::Evidence::kNone) hearing_.OnPacket();
-  // With shadowing, the answers to the mate's probes reach us too. They say nothing of our own way out.
-  const bool for_us = IsOwn(route.local) || !context_.mate.stance().holds_own_address;
-  if (evidence == sctp::Evidence::kAnswer && for_us) hearing_.OnPeerHeard();
 }
 
 bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
@@ -202,36 +191,11 @@ Instant Primary::ProcessQueued() {
 }
 
 Instant Primary::FlushEngine() {
-  Listen();
   engine_->SetMateServes(context_.watch.now(), MateServes());
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
   if (context_.overload.backlogged) return kNever;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now(), context_.overload.behind) : kNever;
-}
-
-// A primary that has lost the peers' network gives way.
-void Primary::Listen() {
-  const bool listening = wants_input() && queued_.empty() && !context_.overload.lagging;
-  if (!listening || !rules().gating_mate() || !session()) return hearing_.OnPeerHeard();
-  const Side side = context_.config.pair.side;
-  hearing_.SetMateCanProbe(context_.mate.stance().holds_own_address);
-  switch (hearing_.Poll(context_.mate.stance().probe_answers, context_.mate.allowance())) {
-    case pair::Hearing::Step::kNothing:
-      break;
-    case pair::Hearing::Step::kProbeFromBoth:
-      if (context_.mate.stance().holds_own_address) engine_->ProbePeers(context_.watch.now(), Other(side));
-      [[fallthrough]];
-    case pair::Hearing::Step::kProbe:
-      engine_->ProbePeers(context_.watch.now(), side);
-      break;
-    case pair::Hearing::Step::kGiveWay:
-      const auto refusal = rules().RequestSwitchover(pair::Reason::kGaveWay);
-      context_.environment.Write(Severity::kAlarm, "peers_network_lost",
-                                 "The peers answer the standby but not this node. " +
-                                     (refusal ? "It cannot give way: " + *refusal + "." : "Giving way."));
-      break;
-  }
 }
 
 Instant Primary::EndTurn() {
@@ -328,7 +292,8 @@ void Primary::Transmit(sctp::Datagram datagram) {
 
 bool Primary::MateServes() const {
   const pair::Stance& mate = context_.mate.stance();
-  return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
+  return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address &&
+         mate.fitness.reach != pair::Reach::kCutOff;
 }
 
 bool Primary::IsOwn(const IpAddress& address) const {

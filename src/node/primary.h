@@ -6,7 +6,6 @@
 #include "node/mate_feed.h"
 #include "node/settlement.h"
 #include "node/standby.h"
-#include "pair/hearing.h"
 #include "replication/barrier.h"
 
 namespace hitless::node {
@@ -50,7 +49,6 @@ class Primary final : private sctp::PacketSink {
   bool pressed_lately() const {
     return mate_ && context_.watch.AwakeSince(mate_->back_pressure().lasted_until()) < 1min;
   }
-  bool hears_peers() const { return hearing_.hears_peers(); }
   std::optional<Session> session() const { return mate_ ? mate_->session() : std::nullopt; }
   size_t lag_bytes() const { return mate_ ? mate_->follower().feed().backlog() : 0; }
   std::vector<Offender> offenders() const { return shares_.offenders(); }
@@ -69,7 +67,6 @@ class Primary final : private sctp::PacketSink {
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
   // What the loop makes is queueing up on its way to the peers or to a follower.
   bool IsCongested() const;
-  void Hear(sctp::Evidence evidence, const sctp::Route& route);
   // Too much waits to be committed or released. It lasts until a follower has caught up.
   bool IsBackedUp() const;
   bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
@@ -78,7 +75,6 @@ class Primary final : private sctp::PacketSink {
   void ReceiveRelayed();
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);
-  void Listen();
   void PassBarrier();
   void MatchFollowersToRules();
   void StartJournal(uint64_t id, replication::Position after);
@@ -110,7 +106,6 @@ class Primary final : private sctp::PacketSink {
   bool leased_ = false;
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   Instant received_at_ = kLongAgo;
-  pair::Hearing hearing_;
   std::optional<Instant> predecessor_heard_at_;  // until our first output
 };
 

@@ -48,7 +48,7 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
     ++context_.counters.packets_rejected;
     return;
   }
-  probe_answers_ += evidence == sctp::Evidence::kAnswer;
+  if (evidence != sctp::Evidence::kNone) context_.hearing.OnPacket();
   evidence == sctp::Evidence::kNone ? strangers_.Offer(context_.watch.now(), datagram, sctp::Arrival::kDirect)
                                     : Take(datagram);
 }

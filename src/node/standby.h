@@ -29,7 +29,6 @@ class Standby {
   // Whether DATA that reaches this machine would be served.
   bool linked() const;
   bool fed() const { return applied_ != replication::Position{}; }
-  uint32_t probe_answers() const { return probe_answers_; }
   std::vector<Offender> offenders() const { return strangers_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
 
@@ -74,7 +73,6 @@ class Standby {
   PacketQueue tail_;
   Overhearing overhearing_;
   FairQueue strangers_;  // A peer's packets all go on: only the primary can tell what they cost.
-  uint32_t probe_answers_ = 0;
   Bytes answer_;
 };
 

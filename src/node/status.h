@@ -28,6 +28,7 @@ struct Status {
   pair::Reading reading;
   bool is_protected = false;  // the pair would survive the failure of either machine
   std::string why_unprotected;
+  pair::Flaws flaws;  // if nothing else is wrong
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
   Duration suspects_after{};         // as configured, and the allowance for a network that stalls

@@ -38,6 +38,13 @@ void Arbiter::Propose(const Reading& expected, Record replacement) {
   unsettled_.push_back(replacement);
 }
 
+// The read that is under way may be going to a server that has just died. It is left to be answered late.
+Arbiter::Question Arbiter::AskNow() {
+  if (!lost()) read_.reset();
+  Insist();
+  return {last_id_ + 1};
+}
+
 Arbiter::Pending Arbiter::Begin() { return {++last_id_, watch_.now(), watch_.awake(), sequence()}; }
 
 std::optional<ArbiterRequest> Arbiter::PollRequest() {
@@ -47,7 +54,9 @@ std::optional<ArbiterRequest> Arbiter::PollRequest() {
   Expire(read_);
 
   // The answer to a swap is a reading too, and when a site fails the arbiter has enough to do with the swaps.
-  if (read_ || swap_ || watch_.now() < NextReadAt()) return std::nullopt;
+  const bool due = !swap_ && watch_.now() >= NextReadAt();
+  const bool urgent = std::exchange(insists_, false) && (!lost() || watch_.now() >= read_at_ + kHurriedPause);
+  if (read_ || !(due || urgent)) return std::nullopt;
   hurry_ = false;
   read_at_ = watch_.now();
   read_ = Begin();
@@ -75,6 +84,7 @@ void Arbiter::NoteFailure() {
 }
 
 void Arbiter::OnReply(const ArbiterReply& reply) {
+  if (reply.reading) last_answered_id_ = std::max(last_answered_id_, reply.id);
   const bool was_swap = swap_ && swap_->id == reply.id;
   if (!was_swap && !(read_ && read_->id == reply.id)) return OnLateReply(reply);
   const Pending request = *std::exchange(was_swap ? swap_ : read_, std::nullopt);

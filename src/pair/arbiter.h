@@ -24,6 +24,12 @@ class Arbiter {
   void Restore(Record replacement);
   // Asks for a read sooner than the routine one.
   void ReadSoon() { hurry_ = true; }
+  // Asks for a read at once. An answer to any request from now on answers the question.
+  using Question = Strong<struct QuestionTag, uint64_t>;
+  Question AskNow();
+  bool HasAnswered(Question question) const { return last_answered_id_ >= question.value; }
+  // Asks again as soon as the last read has failed, as a swap would.
+  void Insist() { insists_ = true; }
 
   std::optional<ArbiterRequest> PollRequest();
   void OnReply(const ArbiterReply& reply);
@@ -88,6 +94,8 @@ class Arbiter {
   Instant read_at_ = kLongAgo;
   Instant swap_answered_at_ = kLongAgo;
   bool hurry_ = false;
+  bool insists_ = false;
+  uint64_t last_answered_id_ = 0;
 };
 
 }  // namespace hitless::pair

@@ -1,43 +1,74 @@
 #pragma once
 
+#include <optional>
+
+#include "pair/fitness.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
 
-// Finds out whether the primary has lost the peers' network while its standby has not.
+// Finds out whether this machine has lost the peers' network while its mate has not. It is the same on both.
 //
-// A cut can be silent, and silent peers may only be idle. So after a quiet spell the primary sends a few peers a
-// HEARTBEAT, and from the second round has the standby send some too. It is deaf if the standby's are answered, and
-// go on being answered, while it gets no answer at all. If it does get other packets it may be mute, but is more likely
-// behind with its reading, so then the evidence must last for most of a second.
+// A cut can be silent, and can be in one direction only, so nothing counts but the answer to a probe. When one is
+// overdue, an inquiry begins: both nodes probe briskly, and this one is cut off if only the mate is answered.
 class Hearing {
  public:
-  enum class Step { kNothing, kProbe, kProbeFromBoth, kGiveWay };
+  explicit Hearing(const Watch& watch) : watch_(watch) {}
 
-  explicit Hearing(const Watch& watch) : watch_(watch), heard_at_(watch.awake()) {}
+  // Returns how many peers to probe now. `allowance` is for a network that stalls.
+  size_t Poll(const Fitness& mate, Duration allowance);
+  // In place of Poll, while answers may lie unread or probes unsent.
+  void Suspend();
+  void ProbeNow() { hurried_ = true; }
+  // What it has found holds no longer, unless that was good.
+  void Retest();
+  void Forget() { reach_ = Reach::kUntested; }
 
-  void OnPacket() { receiving_ = true; }
-  // Only an answer shows that the way to the peers is open in both directions.
-  void OnPeerHeard() {
-    heard_at_ = watch_.awake();
-    rounds_ = 0;
-  }
-  // An inquiry begins again when the standby gets its address back, without which it cannot probe.
-  void SetMateCanProbe(bool can);
-  // `mate_answers` counts the answers that have reached the standby. `allowance` is for a network that stalls.
-  Step Poll(uint32_t mate_answers, Duration allowance);
+  void OnAnswer(Instant asked_at);
+  void OnNobodyToAsk();
+  void OnFirstPeer();
+  // A checked packet has come straight from a peer.
+  void OnPacket();
+  // With shadowing both nodes get every packet, and the standby answers none. One that only it gets is a warning.
+  void CompareShadows(const Fitness& mate);
+  // The pair has sent the peers this many packets. The busier it is, the more often it may probe.
+  void OnTraffic(uint64_t packets);
 
-  bool hears_peers() const;
+  void FillIn(Fitness& fitness) const;
+  // When the latest probe that has been answered was sent.
+  Instant proven_at() const { return proven_at_; }
+  Duration round_trip() const { return round_trip_; }
+  bool just_answered() const;
+  Duration unanswered_for() const { return unanswered_since_ ? watch_.AwakeSince(*unanswered_since_) : 0s; }
 
  private:
+  enum class Phase { kRoutine, kInquiry, kRest };
+
+  void BeginInquiry();
+  void JudgeRound(bool mate_was_answered);
+  Duration Pause(const Fitness& mate) const;
+
   const Watch& watch_;
-  Instant heard_at_;
+  Reach reach_ = Reach::kUntested;
+  Phase phase_ = Phase::kRoutine;
+  bool hurried_ = false;
+  uint64_t traffic_ = 0;  // packets that have not yet paid for a probe
+
   Instant probed_at_ = kLongAgo;
-  bool receiving_ = false;  // since this inquiry began
-  bool mate_can_probe_ = true;
+  std::optional<Instant> unanswered_since_;
+  Instant answered_at_ = kLongAgo;
+  Instant proven_at_ = kLongAgo;  // on the real clock
+  Duration round_trip_{};
+  uint32_t answers_ = 0;
+  uint32_t mate_answers_ = 0;
+  Instant spell_began_at_ = kLongAgo;
+  uint32_t spells_ = 0;
+  uint32_t mate_spells_ = 0;
+
+  // Of the inquiry.
   int rounds_ = 0;
   int rounds_answered_to_mate_ = 0;
-  uint32_t mate_answers_ = 0;
+  bool receiving_ = false;
 };
 
 }  // namespace hitless::pair

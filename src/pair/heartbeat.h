@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/time.h"
 #include "pair/config.h"
+#include "pair/fitness.h"
 #include "pair/record.h"
 
 namespace hitless::pair {
@@ -36,6 +37,8 @@ struct Stance {
   bool arbiter_strayed = false;  // it has found a store that does not continue `reading`
   uint64_t promise = 0;          // the sender will never promote on the record with this sequence number
   bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
+  bool lacks_peers = false;      // and one reason is that no peer answers it
+  bool gives_way = false;        // a primary that is less fit than its standby: it asks that to swap the roles
 
   bool keeps_up = false;       // a primary that is getting peers' packets, and has none waiting
   bool speaks = false;         // its fence is open
@@ -43,7 +46,7 @@ struct Stance {
   bool holds_own_address = false;
   bool holds_mate_address = false;
   bool hears_segment = false;
-  uint32_t probe_answers = 0;         // HEARTBEAT ACKs that have reached the standby
+  Fitness fitness;
   Duration allowance{};               // so that what the pair has learnt of its network outlives either process
   std::optional<Network> log_avoids;  // from a primary: see Detour
 
@@ -54,7 +57,8 @@ struct Stance {
     // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
     visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
           self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.probe_answers, self.keeps_up, self.allowance, self.log_avoids, self.in_maintenance);
+          self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up, self.allowance,
+          self.log_avoids, self.in_maintenance);
   }
 };
 

@@ -50,6 +50,12 @@ void Mate::ForgetProcess() {
 void Mate::Believe(const Heartbeat& heartbeat) {
   const Stance& said = heartbeat.stance;
   hung_up_ = false;
+  if (heartbeat.echo.at > echoed_) {
+    echoed_ = heartbeat.echo.at;
+    round_trip_at_ = watch_.awake();
+  }
+  const bool deaf = !said.hears[Index(Network::kLink)] && !said.hears[Index(Network::kManagement)];
+  deaf_since_ = deaf ? std::optional(deaf_since_.value_or(watch_.awake())) : std::nullopt;
   distance_.OnEcho(watch_.now() - heartbeat.echo.at);
   allowance_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
   allowance_.RaiseTo(watch_.now(), said.allowance);

@@ -30,6 +30,10 @@ class Mate {
   const Stance& stance() const { return latest_.stance; }
   // Of its loop.
   Duration silence() const { return std::min(Silence(Network::kLink), Silence(Network::kManagement)); }
+  // Since it last showed that it has heard something new of us. That grows whichever direction has failed.
+  Duration since_round_trip() const { return watch_.AwakeSince(round_trip_at_); }
+  // For how long it has been saying that it hears us on no network.
+  Duration deaf_for() const { return deaf_since_ ? watch_.AwakeSince(*deaf_since_) : 0s; }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
   // The silence after which it counts as gone.
   Duration suspected_after() const;
@@ -74,6 +78,9 @@ class Mate {
   std::array<uint64_t, 2> sequences_{};
   std::array<Instant, 2> heard_at_{kLongAgo, kLongAgo};
   std::array<Instant, 2> repeated_at_{kLongAgo, kLongAgo};
+  Instant echoed_ = kLongAgo;  // our latest stamp that it has echoed
+  Instant round_trip_at_ = kLongAgo;
+  std::optional<Instant> deaf_since_;
   Allowance allowance_;
   Distance distance_{config_};
   bool hung_up_ = false;

@@ -155,6 +155,7 @@ void Membership::StepCatchingUp(const Progress& progress) {
 void Membership::StepStandby(const Progress& progress) {
   if (corrupt_) return StepAside();
   if (is_named_primary()) {
+    witnesses_.Dismiss();
     // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
     const bool expects_hand_over = record()->standby && context_.mate.IsAliveAs(record()->standby->incarnation) &&
                                    context_.arbiter.unchanged_for() < context_.config.slow_standby;
@@ -163,8 +164,10 @@ void Membership::StepStandby(const Progress& progress) {
     return;
   }
   if (!is_named_standby()) return term_lasts() ? Become(Role::kCatchingUp) : StepAside();
-  if (!SuspectsPrimary()) return;
-  if (!has_promised()) return Claim(Reason::kTakeover, progress);
+  const bool relieves = PrimaryGivesWay() && progress.linked;
+  witnesses_.Step((SuspectsPrimary() || relieves) && !has_promised(), progress.testimony);
+  if (witnesses_.allow_acting()) return SuspectsPrimary() ? Claim(Reason::kTakeover, progress) : RelievePrimary();
+  if (!SuspectsPrimary() || !has_promised()) return;
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
   if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for())) {
@@ -208,13 +211,14 @@ void Membership::OnHandedOver(const Reading& reading) {
 
 void Membership::Become(Role role) {
   primary_.reset();
+  witnesses_.Dismiss();
   role_ = role;
   if (!is_following()) dismissed_ = corrupt_ = false;  // They are of the log, which a follower keeps in either role.
   role_began_at_ = context_.watch.awake();
   if (role != Role::kJoining && role != Role::kCatchingUp) remains_.reset();
   handed_over_ = false;
   if (role != Role::kJoining && role != Role::kRetired) term_ = *record();
-  if (role == Role::kPrimary) primary_.emplace(context_);
+  if (role == Role::kPrimary) primary_.emplace(context_, witnesses_);
 }
 
 void Membership::Rejoin() {
@@ -263,6 +267,18 @@ void Membership::Claim(Reason reason, const Progress& progress) {
   context_.arbiter.Swap(next);
 }
 
+// A switchover in all but its writer: a primary that gives way may have lost the arbiter too.
+void Membership::RelievePrimary() {
+  Record next = Successor(Reason::kGaveWay);
+  next.standby = record()->primary;
+  context_.arbiter.Swap(next);
+}
+
+bool Membership::PrimaryGivesWay() const {
+  const Stance& mate = context_.mate.stance();
+  return mate.gives_way && mate.reading == context_.arbiter.reading();
+}
+
 bool Membership::SuspectsPrimary() const {
   return !context_.mate.IsAliveAs(record()->primary.incarnation) ||
          (context_.mate.stance().stuck && !context_.arbiter.lost());
@@ -304,6 +320,7 @@ Stance Membership::stance() const {
           .arbiter_strayed = context_.arbiter.stray().has_value(),
           .promise = promise_,
           .stuck = primary_ && primary_->stuck(),
+          .lacks_peers = primary_ && witnesses_.fail_us() && witnesses_.lacks_peers(),
           .speaks = fence() > context_.watch.now(),
           .log_avoids = primary_ ? primary_->log_avoids() : std::nullopt};
 }
@@ -311,7 +328,7 @@ Stance Membership::stance() const {
 Instant Membership::deadline() const {
   const bool waiting =
       role_ == Role::kStandby && is_named_primary() && context_.mate.lease_granted_until() > context_.watch.now();
-  return waiting ? context_.mate.lease_granted_until() : kNever;
+  return waiting ? context_.mate.lease_granted_until() : witnesses_.deadline();
 }
 
 }  // namespace hitless::pair

@@ -43,6 +43,8 @@ class Membership {
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
   const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
 
+  const Witnesses& witnesses() const { return witnesses_; }
+
   // Until when this node may speak on the peers' network.
   Instant fence() const;
   // When the latest round trip began that found this node still primary.
@@ -69,7 +71,9 @@ class Membership {
   void Retire(bool salvaging);
   Record Successor(Reason reason);
   void Claim(Reason reason, const Progress& progress);
+  void RelievePrimary();
   bool SuspectsPrimary() const;
+  bool PrimaryGivesWay() const;
   bool GrantsLease() const;
 
   const std::optional<Record>& record() const { return context_.arbiter.record(); }
@@ -91,6 +95,7 @@ class Membership {
   bool state_is_own_ = false;  // we were that primary
   Instant role_began_at_;
   Instant joined_at_;  // on the real clock
+  Witnesses witnesses_{context_};
   std::optional<PrimaryRules> primary_;
   std::optional<Remains> remains_;
 

@@ -20,8 +20,9 @@ Duration Doubled(Duration pause) { return std::clamp<Duration>(2 * pause, 500ms,
 
 }  // namespace
 
-PrimaryRules::PrimaryRules(const Context& context)
+PrimaryRules::PrimaryRules(const Context& context, Witnesses& witnesses)
     : context_(context),
+      witnesses_(witnesses),
       behind_at_(context.watch.awake()),
       admitted_at_(context.watch.awake()),
       lateness_borne_(kLatenessBorneAtFirst),
@@ -40,9 +41,10 @@ void PrimaryRules::Step(const Progress& progress) {
   detour_.Step(progress.follower, gating_.has_value());
   if (!gating_) WatchCandidate(progress.follower);
   if (gating_) WatchGatingMate(progress.follower);
+  has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
   WatchJournal(progress.journal);
   if (!mate_in_doubt() && !journal_troubled_) unhindered_at_ = context_.watch.awake();
-  if (!has_standby() || context_.watch.AwakeSince(switchover_asked_at_) > kSwitchoverPatience) switchover_.reset();
+  if (!has_standby() || context_.watch.AwakeSince(switchover_asked_at_) > kSwitchoverPatience) switchover_ = false;
   if (context_.config.single) return;
   WatchSpent(progress);
   WriteRecord(progress);
@@ -118,6 +120,7 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
 PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProgress>& follower) const {
   if (!context_.mate.alive()) return Trouble::kSilent;
   if (context_.mate.HasOutlived(gating_ ? *gating_ : follower->incarnation)) return Trouble::kRestarted;
+  if (context_.mate.deaf_for() >= context_.config.suspect_after) return Trouble::kDeaf;
   // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The allowance
   // counts towards that: peers that give up our address meanwhile would find the mate's dead too.
   const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.allowance(), 0s);
@@ -132,6 +135,8 @@ const char* PrimaryRules::Describe(Trouble trouble) {
       return "the mate has restarted";
     case Trouble::kSilent:
       return "the mate is silent on every network";
+    case Trouble::kDeaf:
+      return "the mate hears this node on no network";
     case Trouble::kNoLink:
       return "the link is down";
     case Trouble::kSlow:
@@ -221,7 +226,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .primary = *desired.standby,
             .standby = record().primary,
             .journal = {next_journal_id_},
-            .reason = *switchover_,
+            .reason = Reason::kSwitchover,
             .last_takeover = record().last_takeover,
             .spent = desired.spent};
   }
@@ -240,6 +245,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   // Even the same record again settles an admission that may be on its way.
   const bool has_news = desired != record() || (!desired.standby && desired.spent != record().spent);
   if (!has_news && !mate_in_doubt() && !IsRenewalDue()) return;
+  if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
   // With the arbiter away, a swap that names the standby would only spoil the promise.
   if (desired.standby && context_.arbiter.lost()) return;
   if (progress.journal && progress.journal->durable.id == desired.journal.id) {
@@ -256,9 +262,9 @@ bool PrimaryRules::IsRenewalDue() const {
   return promised() || (renews_routinely && context_.arbiter.unchanged_for() >= context_.config.arbiter_poll);
 }
 
-std::optional<std::string> PrimaryRules::RequestSwitchover(Reason reason) {
+std::optional<std::string> PrimaryRules::RequestSwitchover() {
   if (auto why = WhyUnprotected()) return why;
-  switchover_ = reason;
+  switchover_ = true;
   switchover_asked_at_ = context_.watch.awake();
   return std::nullopt;
 }
@@ -280,7 +286,7 @@ bool PrimaryRules::cannot_restore() const {
 }
 
 bool PrimaryRules::stuck() const {
-  return context_.watch.AwakeSince(unhindered_at_) >= context_.config.arbiter_timeout;
+  return witnesses_.fail_us() || context_.watch.AwakeSince(unhindered_at_) >= context_.config.arbiter_timeout;
 }
 
 std::optional<std::string> PrimaryRules::WhyUnprotected() const {

@@ -7,6 +7,7 @@
 #include "pair/drag.h"
 #include "pair/lateness.h"
 #include "pair/progress.h"
+#include "pair/witnesses.h"
 
 namespace hitless::pair {
 
@@ -16,11 +17,11 @@ namespace hitless::pair {
 // journal alike. So gating starts before a follower is swapped in, and ends only after it is seen to be out.
 class PrimaryRules {
  public:
-  explicit PrimaryRules(const Context& context);
+  PrimaryRules(const Context& context, Witnesses& witnesses);
 
   void Step(const Progress& progress);
   // Returns why not, if it would not be hitless.
-  std::optional<std::string> RequestSwitchover(Reason reason);
+  std::optional<std::string> RequestSwitchover();
 
   // The mate that output waits for.
   const std::optional<Incarnation>& gating_mate() const { return gating_; }
@@ -41,7 +42,7 @@ class PrimaryRules {
   std::optional<std::string> WhyUnprotected() const;
 
  private:
-  enum class Trouble { kNone, kRestarted, kSilent, kNoLink, kSlow };
+  enum class Trouble { kNone, kRestarted, kSilent, kDeaf, kNoLink, kSlow };
   static const char* Describe(Trouble trouble);
 
   void WatchCandidate(const std::optional<FollowerProgress>& follower);
@@ -70,6 +71,7 @@ class PrimaryRules {
   }
 
   const Context context_;
+  Witnesses& witnesses_;
 
   std::optional<Incarnation> gating_;
   std::optional<Incarnation> demoted_;
@@ -104,7 +106,7 @@ class PrimaryRules {
   bool ahead_of_record_ = false;  // output has left without waiting, as the arbiter was lost
 
   Instant unhindered_at_;
-  std::optional<Reason> switchover_;
+  bool switchover_ = false;
   Instant switchover_asked_at_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "pair/config.h"
+#include "pair/fitness.h"
 #include "pair/record.h"
 
 // What the pair's rules need to know about the data, and nothing more.
@@ -28,7 +29,17 @@ struct JournalProgress {
   Duration delay{};
 };
 
+// What the node has lately heard of the world beyond its mate. The times are on the real clock.
+struct Testimony {
+  Duration peers_answer_in = Duration::max();  // if a probe were sent now
+  Instant peers_proven_at = kLongAgo;          // when the latest probe that has been answered was sent
+  bool reads_applications = false;
+  ApplicationSet applications = 0;
+  Instant application_heard_at = kLongAgo;
+};
+
 struct Progress {
+  Testimony testimony;
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<JournalProgress> journal;    // of a primary
   bool linked = false;                       // the log's connection to the mate works both ways

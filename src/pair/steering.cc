@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kSegmentProbeInterval = 25ms;
 constexpr Duration kSegmentPatience = 200ms;
-constexpr Duration kPeersPatience = 700ms;  // longer than the rest between two inquiries; see hearing.h
+constexpr Duration kPeersPatience = 200ms;
 constexpr Duration kTrial = 2s;
 constexpr Duration kLinger = 300ms;  // for the peers to hear that an address has moved
 
@@ -19,11 +19,10 @@ void Steering::OnRoleChanged(Role role, Reason reason) {
   // In a planned switchover both machines are well, and no address need move.
   lends_ = swapped_roles;
   segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgo;
-  peers_heard_at_ = watch_.awake();
   changed_ = holds_;
 }
 
-void Steering::Step(bool linked, bool hears_peers) {
+void Steering::Step(bool linked, bool hears_peers, Duration unanswered) {
   const bool serving = role_ == Role::kPrimary || following();
   if (!serving) {
     Hold(config_.side, false);
@@ -32,18 +31,16 @@ void Steering::Step(bool linked, bool hears_peers) {
     Hold(config_.side, true);
     Hold(Other(config_.side), config_.shadowing);
   } else if (role_ == Role::kPrimary) {
-    StepPrimary(linked, hears_peers);
+    StepPrimary(linked, hears_peers, unanswered);
   } else {
     StepFollower();
   }
 }
 
-void Steering::StepPrimary(bool linked, bool hears_peers) {
+void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   const Stance& mate = mate_.stance();
   const bool settling = mate.role == Role::kPrimary && mate_.alive();  // Its word is from before the switchover.
-  if (hears_peers) peers_heard_at_ = watch_.awake();
   // With no answers either, it may be we who have lost the segment. Only from its own address can the mate show that.
-  const Duration unanswered = watch_.AwakeSince(peers_heard_at_);
   const bool in_doubt = unanswered >= kPeersPatience && unanswered < kPeersPatience + kTrial;
   const bool was_on_trial = std::exchange(on_trial_, in_doubt && !mate.hears_segment && (on_trial_ || !lends_));
   if (!linked || !mate_.LogNetwork()) {

@@ -16,8 +16,9 @@ class Steering {
   Steering(const Config& config, const Watch& watch, const Mate& mate) : config_(config), watch_(watch), mate_(mate) {}
 
   void OnRoleChanged(Role role, Reason reason);
-  // `linked`: relayed packets would reach the primary. `hears_peers`: some have just reached this machine.
-  void Step(bool linked, bool hears_peers);
+  // `linked`: relayed packets would reach the primary. `hears_peers`: some have just answered this machine.
+  // `unanswered`: for how long it has been probing them in vain.
+  void Step(bool linked, bool hears_peers, Duration unanswered);
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool Holds(Side side) const { return holds_[Index(side)]; }
@@ -27,7 +28,7 @@ class Steering {
   void FillIn(Stance& stance) const;
 
  private:
-  void StepPrimary(bool linked, bool hears_peers);
+  void StepPrimary(bool linked, bool hears_peers, Duration unanswered);
   void StepFollower();
   void Hold(Side side, bool hold);
   bool following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
@@ -44,7 +45,6 @@ class Steering {
   bool mate_held_ours_ = false;
   Instant needed_mate_address_at_ = kLongAgo;
   bool on_trial_ = false;  // the address is lent only to find out who has lost the segment
-  Instant peers_heard_at_ = kLongAgo;
   Instant segment_heard_at_ = kLongAgo;
   Instant segment_probed_at_ = kLongAgo;
 };

@@ -26,7 +26,6 @@ struct Engine::Parts {
   TakeoverSweep sweep{context, roster, initiator};
   InvitationSweep invitation_sweep{context, roster};
   PeerSweep peer_sweep{context, roster};
-  AssociationId last_probed;
 };
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
@@ -125,26 +124,6 @@ void Engine::SetMateServes(Instant now, bool serves) {
   context.now = now;
   context.mate_serves_since = serves ? now : kNever;
   if (serves) parts_->invitation_sweep.Begin();
-}
-
-void Engine::ProbePeers(Instant now, Side from) {
-  constexpr size_t kPeers = 3;
-  constexpr size_t kLongestSearch = 256;
-  Context& context = parts_->context;
-  context.now = now;
-  const TcbTable& table = context.store.table();
-  absl::InlinedVector<IpAddress, kPeers> probed;
-  for (size_t left = std::min(table.size(), kLongestSearch); left > 0 && probed.size() < kPeers; --left) {
-    const Tcb* tcb = table.After(parts_->last_probed);
-    if (!tcb) tcb = table.After({});
-    parts_->last_probed = tcb->id;
-    const IpAddress& peer = tcb->addresses.list.front().ip;
-    // RFC 9260, 8.3: none after our SHUTDOWN or SHUTDOWN ACK. The peer may have forgotten us, and would abort.
-    if (!tcb->is_up() || tcb->has_said_goodbye() || absl::c_linear_search(probed, peer)) continue;
-    if (RoutesFrom(context.config, from, *tcb).empty()) continue;
-    probed.push_back(peer);
-    parts_->roster.Attend(*tcb).Probe(from);
-  }
 }
 
 std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limit) const {

@@ -52,8 +52,6 @@ class Engine {
   // All that it has done so far, by the prices in work.h.
   Duration work() const;
 
-  // Sends heartbeats to a few different peers from that side's address, to learn whether the answers get through.
-  void ProbePeers(Instant now, Side from);
   // From the next SACK on, no peer is offered more than this. It must hold a few packets.
   void LimitWindows(std::optional<size_t> bytes);
   // Whether what peers send to the mate's address reaches us through the mate.

@@ -13,6 +13,7 @@ _GONE = later(1, "stale")
 _TROUBLES = {
     "HitlessNoPrimary": {'a hitless_role.*"primary"': later(1, 0)},
     "HitlessUnprotected": {". hitless_protected": later(1, 0)},
+    "HitlessUnfit": {'. hitless_flaw.*"standby-peers"': later(0, 1)},
     "HitlessNodeDown": {"b up": later(1, 0)},
     "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
     "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},

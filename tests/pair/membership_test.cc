@@ -24,7 +24,7 @@ TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
 }
 
 TEST_F(Pair, StandbyTakesOverOnAnAnswerThatComesAfterItHasAskedAgain) {
-  a_->running = b_->reaches_arbiter = false;
+  a_->running = b_->swaps_reach_arbiter = false;
   Run(3 * b_->config.arbiter_timeout);
   const auto swap = std::find_if(b_->delayed.begin(), b_->delayed.end(), [](auto& each) { return each.replacement; });
   world_.Apply(*swap);
@@ -72,7 +72,7 @@ TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
 TEST_F(Pair, SwitchoverIsRefusedOnePollAfterTheStandbyAloneHasLostTheArbiter) {
   b_->reaches_arbiter = false;
   Run(b_->config.arbiter_poll + b_->config.arbiter_timeout);
-  EXPECT_EQ(a_->membership.primary()->RequestSwitchover(Reason::kSwitchover), "the standby cannot reach the arbiter");
+  EXPECT_EQ(a_->membership.primary()->RequestSwitchover(), "the standby cannot reach the arbiter");
 }
 
 TEST_F(Pair, LonePrimarysRenewalsStandInForItsReads) {
@@ -342,9 +342,10 @@ TEST_F(Pair, PromiseLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
 }
 
 TEST_F(Pair, StandbyWhoseSwapMayYetLandGivesNoPromise) {
-  a_->reaches_arbiter = b_->reaches_arbiter = a_->heard = false;
+  a_->reaches_arbiter = b_->swaps_reach_arbiter = a_->heard = false;
   Run(100ms);
-  a_->heard = true;
+  a_->heard = b_->swaps_reach_arbiter = true;
+  b_->reaches_arbiter = false;
   Run(3s);
   EXPECT_EQ(b_->membership.stance().promise, 0);
 

@@ -49,6 +49,9 @@ struct Machine {
   bool heard = true;
   bool heard_on_link = true;
   bool reaches_arbiter = true;
+  bool swaps_reach_arbiter = true;  // or else only its reads do
+  bool hears_arbiter = true;
+  std::optional<bool> peers_answer;  // if it has any
   bool disk_full = false;
   Duration disk_delay{};
   FollowerProgress lag;  // only its delays, backlog, snapshot size and network
@@ -103,6 +106,9 @@ class Pair : public testing::Test {
     }
     progress.proven_stale = self.proven_stale;
     progress.mailboxes = {self.mailbox};
+    if (self.peers_answer) {
+      progress.testimony = {.peers_answer_in = 1ms, .peers_proven_at = *self.peers_answer ? world_.now : kLongAgo};
+    }
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
       progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};
@@ -110,12 +116,12 @@ class Pair : public testing::Test {
     while (self.membership.Step(progress)) continue;
     while (const auto request = self.arbiter.PollRequest()) {
       ++self.requests;
-      if (!self.reaches_arbiter) {
+      if (!self.reaches_arbiter || (request->replacement && !self.swaps_reach_arbiter)) {
         self.delayed.push_back(*request);
         continue;
       }
       world_.Apply(*request);
-      self.arbiter.OnReply({request->id, world_.store});
+      if (self.hears_arbiter) self.arbiter.OnReply({request->id, world_.store});
     }
     const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
     if (!heartbeat) return;

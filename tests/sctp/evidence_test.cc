@@ -15,10 +15,8 @@ class Proof : public EngineTest {
   Both Show(const Script& chunks) { return Show(peer.Build(peer.gateway_tag, chunks)); }
 
   Bytes Probe() {
-    gateway.Advance(1ms);
-    gateway.engine().ProbePeers(gateway.now(), gateway.config.side);
-    gateway.Flush();
     peer.Take();
+    while (peer.Take(kHeartbeat).empty()) gateway.Advance(100ms);
     const ByteView info = peer.Last(kHeartbeat).value();
     return {info.begin(), info.end()};
   }

@@ -115,39 +115,5 @@ TEST_P(Paths, UdpPortIsLearntOnlyFromFreshPacketsWithTheRightTag) {
   EXPECT_EQ(gateway.sent.back().route.remote_udp_port, 1111);
 }
 
-TEST_P(Paths, ProbesGoToDifferentPeersAndCountNoErrors) {
-  for (int i = 0; i < 8; ++i) {
-    peer.route.remote = Ip("10.0.0." + std::to_string(1 + i / 2));
-    ++peer.port;
-    Connect();
-  }
-  MaybeHandOver();
-  gateway.engine().ProbePeers(gateway.now(), Side::kB);
-  gateway.Advance(5s);
-  ASSERT_EQ(peer.Take(kHeartbeat), Lines(3, "HEARTBEAT"));
-  EXPECT_EQ(peer.LastPacketWith(kHeartbeat).route, (Route{kSideB, Ip("10.0.0.3"), 9899}));
-  EXPECT_EQ(Status().paths[0].state, PathState::kActive);
-}
-
-TEST_P(Paths, ProbeFromTheOtherSideAlsoEndsAHandshakeThatMayBeStuck) {
-  Connect();
-  peer.Take();
-  gateway.engine().ProbePeers(gateway.now(), Side::kB);
-  gateway.Flush();
-  EXPECT_EQ(peer.Take(), (Lines{"COOKIE-ACK", "HEARTBEAT"}));
-  EXPECT_EQ(peer.taken[0].route.local, kSideB);
-}
-
-TEST_P(Paths, ProbesGoOnWhileAShutdownWaitsForData) {
-  Connect();
-  Send(1);
-  gateway.engine().Shutdown(id);
-  MaybeHandOver();
-  peer.Take();
-  gateway.engine().ProbePeers(gateway.now(), Side::kB);
-  gateway.Flush();
-  EXPECT_EQ(peer.Take(kHeartbeat), Lines{"HEARTBEAT"});
-}
-
 }  // namespace
 }  // namespace hitless::sctp::testing

@@ -13,6 +13,7 @@ target_link_options(hitless-sim PRIVATE LINKER:--wrap=${gate_hold} LINKER:--wrap
 add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage)
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 300)
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
+add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -5,13 +5,16 @@
 
 namespace hitless::sim {
 
+constexpr std::array kMachinesWires = {Wire::kPeers, Wire::kLink, Wire::kManagement, Wire::kArbiter};
+
 // Each run has a few kinds of fault that it favours, so that unlikely combinations of them come up.
 Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), mostly_long_(dice_.Percent(30)) {
   repertoire_ = {
       &Faults::Crash,        &Faults::Crash,      &Faults::PowerOff,         &Faults::PowerOff,   &Faults::Pause,
       &Faults::Pause,        &Faults::Pause,      &Faults::HoldUpLoop,       &Faults::Cut,        &Faults::Cut,
       &Faults::Isolate,      &Faults::Storm,      &Faults::ResetConnections, &Faults::Switchover, &Faults::LoseArbiter,
-      &Faults::ResetArbiter, &Faults::HamperDisk, &Faults::KillApplication,  &Faults::Overload};
+      &Faults::ResetArbiter, &Faults::HamperDisk, &Faults::KillApplication,  &Faults::Overload,   &Faults::HalfIsolate,
+      &Faults::CutManagement};
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
@@ -140,10 +143,38 @@ void Faults::Cut(Machine& machine) {
 
 void Faults::Isolate(Machine& machine) {
   const Duration length = DrawLength();
-  for (const Wire wire : {Wire::kPeers, Wire::kLink, Wire::kManagement, Wire::kArbiter}) {
+  for (const Wire wire : kMachinesWires) {
     if (single() || wire == Wire::kLink || dice_.Percent(wire == Wire::kManagement ? 100 : 50)) {
       CutWire(wire, machine.side(), true, true, length);
     }
+  }
+}
+
+// Deaf or mute, as after a bad firewall rule.
+void Faults::HalfIsolate(Machine& machine) {
+  const bool deaf = dice_.Percent(50);
+  const Duration length = DrawLength();
+  Announce(deaf ? "deaf" : "mute", &machine);
+  for (const Wire wire : kMachinesWires) CutWire(wire, machine.side(), deaf, !deaf, length);
+}
+
+// Mostly the arbiter is on that network too.
+void Faults::CutManagement(Machine& machine) {
+  const Duration length = DrawLength();
+  const size_t ways = dice_.Below(3);
+  for (const Wire wire : {Wire::kManagement, Wire::kArbiter}) {
+    CutWire(wire, machine.side(), ways != 0, ways != 1, length);
+  }
+}
+
+void Faults::CutAsNumbered(uint64_t number) {
+  Machine* machine = site_.primary();
+  if (number % 2 == 1) machine = machine->mate;
+  number /= 2;
+  const Duration length = dice_.Percent(75) ? dice_.Between(3s, 6s) : DrawLength();
+  for (const Wire wire : kMachinesWires) {
+    const uint64_t ways = std::exchange(number, number / 4) % 4;
+    if (ways != 0) CutWire(wire, machine->side(), ways & 1, ways & 2, length);
   }
 }
 
@@ -152,12 +183,9 @@ void Faults::CutWire(Wire wire, Side side, bool inbound, bool outbound, Duration
   Announce(fmt::format("{} cut {}", Name(wire), inbound && outbound ? "both ways" : one_way),
            site_.machines[Index(side)]);
   site_.fabric.Cut(wire, side, inbound, outbound, +1);
-  // A remote application has no other way to the primary.
-  const bool cuts_application = wire == Wire::kManagement && site_.plan.style != Style::kTwins;
-  MendAfter(length, [=, this, restart_clock = cuts_application ? site_.StopClock() : [] {}] {
+  MendAfter(length, [=, this] {
     run_.Trace("fault", "the {} cut of {} is mended", Name(wire), Name(side));
     site_.fabric.Cut(wire, side, inbound, outbound, -1);
-    restart_clock();
   });
 }
 

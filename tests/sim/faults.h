@@ -15,6 +15,9 @@ class Faults {
   void RollBack();
   // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
   void HoldUpLog();
+  // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way
+  // of doing that to the primary and to the standby.
+  void CutAsNumbered(uint64_t number);
   bool all_mended() const { return unmended_ == 0; }
 
  private:
@@ -26,6 +29,8 @@ class Faults {
   void HoldUpLoop(Machine& machine);
   void Cut(Machine& machine);
   void Isolate(Machine& machine);
+  void HalfIsolate(Machine& machine);
+  void CutManagement(Machine& machine);
   void ResetConnections(Machine& machine);
   void Storm(Machine& machine);
   void Switchover(Machine& machine);

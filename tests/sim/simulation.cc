@@ -47,7 +47,7 @@ void InjectSingly(Site& site, Faults& faults) {
     run.Until(run.now() + run.dice.Between(0ms, 700ms));
     if (!site.IsProtected()) run.Count("fault: struck a pair that load or loss had left unprotected");
     if (site.plan.hitches) faults.HoldUpLog();
-    faults.Inject();
+    site.plan.cuts ? faults.CutAsNumbered(*site.plan.cuts) : faults.Inject();
     AwaitMending(run, faults);
     // Until the last one's effects have died down, another would be a second fault.
     run.Until(run.now() + 1s);
@@ -106,7 +106,8 @@ void Play(Site& site, Traffic& traffic, Faults& faults) {
 
 Outcome Simulate(uint64_t seed, const Options& options) {
   Run run(seed, options.trace);
-  const Plan plan = Plan::Draw(run.dice, options.kind);
+  Plan plan = Plan::Draw(run.dice, options.kind);
+  if (options.kind == Class::kCuts) plan.cuts = seed;
   run.Trace("run", "seed {}: {}", seed, plan.ToString());
   Site site(run, plan, options.defect);
   Traffic traffic(site);

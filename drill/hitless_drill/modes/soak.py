@@ -5,7 +5,7 @@ import random
 import statistics
 import time
 
-from ..workload.workload import Fault
+from ..workload.workload import MACHINE_ROLES, ONE_WAYS, Fault
 
 _SPARING = [
     Fault(do="switchover"),
@@ -13,6 +13,8 @@ _SPARING = [
     Fault(do="cut-link", one_way="to-standby"),
     Fault(do="cut-link", one_way="to-primary"),
     *(Fault(do=do, target=role) for do in ("pause", "isolate", "cut-peers") for role in ("primary", "standby")),
+    *(Fault(do=do, target=role) for do in ("deaf", "mute", "cut-management") for role in MACHINE_ROLES),
+    *(Fault(do="cut-peers", target=role, one_way=way) for role in MACHINE_ROLES for way in ONE_WAYS["cut-peers"]),
     Fault(do="pause", target="primary"),
     Fault(do="cut-arbiter", target="primary"),
     Fault(do="power-off", target="arbiter"),

@@ -10,6 +10,7 @@
 
 #include "host/config/peers.h"
 #include "host/config/section.h"
+#include "host/config/settings.h"
 
 namespace hitless::host {
 namespace {
@@ -286,6 +287,7 @@ absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
     problems.Add(error.source().begin.line, fmt::format("this is not TOML: {}", error.description()));
   }
   if (absl::Status status = problems.status(); !status.ok()) return status;
+  config.node.digests = DigestsForMate(config);
   return config;
 }
 

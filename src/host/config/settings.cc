@@ -140,6 +140,11 @@ Settings SettingsOf(const Config& config) {
   };
 }
 
+pair::Digests DigestsForMate(const Config& config) {
+  const Settings settings = SettingsOf(config);
+  return {.listeners = DigestOf(settings.at("listener"), settings.at("dial")), .keys = settings.at("application")};
+}
+
 std::vector<std::string> Differences(const Settings& one, const Settings& other) {
   std::vector<std::string> parts;
   for (const auto& [part, digest] : one) {

@@ -11,6 +11,8 @@ namespace hitless::host {
 using Settings = std::map<std::string, uint32_t>;
 
 Settings SettingsOf(const Config& config);
+// Those without which a standby could not serve its primary's peers and applications.
+pair::Digests DigestsForMate(const Config& config);
 uint32_t DigestOfKey(const Key& key);
 // The parts that both have, and that differ. A version that knows more parts can so be compared with this one.
 std::vector<std::string> Differences(const Settings& one, const Settings& other);

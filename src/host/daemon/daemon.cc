@@ -115,7 +115,8 @@ void Daemon::BeginStopping() {
   if (!first_signal || config_.node.pair.single || gateway_.node().role() != node::Role::kPrimary) return;
   stop_at_ = now + kStopPatience;
   gateway_.node().SetMaintenance(true);  // Or a mate in maintenance would hand the role straight back.
-  if (const std::optional<std::string> refusal = gateway_.node().Switchover(now)) {
+  // Even a standby with a flaw would take over once we have stopped, and less gently.
+  if (const std::optional<std::string> refusal = gateway_.node().Switchover(now, /*force=*/true)) {
     log_.Write(Severity::kAlarm, "stopping_as_primary", "Stopping without a switchover: " + *refusal + ".");
   }
 }

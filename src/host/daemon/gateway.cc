@@ -71,7 +71,7 @@ absl::Status Gateway::MeetMateAndArbiter() {
 
 void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
-  node_.Reconfigure(Now(), config_.node.sctp);
+  node_.Reconfigure(Now(), config_.node.sctp, config_.node.digests);
 }
 
 Instant Gateway::Turn() {

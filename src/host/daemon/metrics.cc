@@ -71,6 +71,10 @@ void AddPair(const Report& report, Scrape& scrape) {
   const std::optional<pair::Record>& record = status.reading.record;
   scrape.Gauge("epoch", "The latest epoch that this node knows of", record ? record->epoch.value : 0);
   scrape.Gauge("protected", "Whether the pair would survive the failure of either machine", status.is_protected);
+  for (size_t flaw = 0; flaw < pair::kFlawNames.size(); ++flaw) {
+    scrape.Gauge("flaw", "Whether this keeps a pair whose standby is in sync from being protected",
+                 status.flaws.Has(pair::Flaw(flaw)), {{"flaw", pair::kFlawNames[flaw]}});
+  }
   for (size_t network = 0; network < kNetworkNames.size(); ++network) {
     scrape.Gauge("mate_heard", "Whether the mate's heartbeats arrive", status.mate_heard[network],
                  {{"network", kNetworkNames[network]}});

@@ -42,6 +42,14 @@ Json LinkOf(const node::Status& status) {
           {"warning", status.link_warning ? Json(*status.link_warning) : Json()}};
 }
 
+Json NamesOf(const pair::Flaws& flaws) {
+  Json names = Json::array();
+  for (size_t flaw = 0; flaw < pair::kFlawNames.size(); ++flaw) {
+    if (flaws.Has(pair::Flaw(flaw))) names.push_back(pair::kFlawNames[flaw]);
+  }
+  return names;
+}
+
 Json Applications(const node::Status& status) {
   Json applications = Json::array();
   for (const mailbox::ApplicationStatus& each : status.applications) {
@@ -98,6 +106,7 @@ std::string Report::ToJson() const {
   json.update({
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
+      {"flaws", NamesOf(status.flaws)},
       {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
       {"mate_refused", mate_refused},
       {"maintenance", maintenance ? Json(*maintenance) : Json()},

@@ -59,8 +59,12 @@ class Routes {
   }
 
   // Only begins it. The status shows how it ends.
-  AdminReply PostSwitchover(const AdminRequest&) {
-    const auto refusal = daemon_.OnLoop([&daemon = daemon_] { return daemon.gateway().node().Switchover(Now()); });
+  AdminReply PostSwitchover(const AdminRequest&) { return BeginSwitchover(/*force=*/false); }
+  AdminReply PostForcedSwitchover(const AdminRequest&) { return BeginSwitchover(/*force=*/true); }
+
+  AdminReply BeginSwitchover(bool force) {
+    const auto refusal =
+        daemon_.OnLoop([&daemon = daemon_, force] { return daemon.gateway().node().Switchover(Now(), force); });
     if (!refusal) return Unresponsive();
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }
@@ -101,7 +105,8 @@ class Routes {
 
  private:
   static AdminReply RoleIs(const Report& report, node::Role role) {
-    const Json body = {{"role", ToString(report.status.role)}, {"protected", report.status.is_protected}};
+    Json body = {{"role", ToString(report.status.role)}, {"protected", report.status.is_protected}};
+    if (!report.status.is_protected) body["why_unprotected"] = report.status.why_unprotected;
     return {report.status.role == role ? 200 : 503, body.dump()};
   }
 
@@ -132,6 +137,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   query("/cover", &Routes::GetCover);
   query("/associations", &Routes::GetAssociations);
   command("/switchover", &Routes::PostSwitchover);
+  command("/switchover/force", &Routes::PostForcedSwitchover);
   command("/reload", &Routes::PostReload);
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);

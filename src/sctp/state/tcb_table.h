@@ -35,6 +35,8 @@ class TcbTable {
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
+  // Each place below size() has one, in no order.
+  const Tcb& At(size_t place) const { return *Find(touches_[place].id); }
   // These ask the cache for what FindByKey will read, and for all that a message of those associations will need.
   void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
   void Expect(std::span<const AssociationId> ids) const;

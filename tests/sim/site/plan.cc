@@ -126,11 +126,20 @@ Plan DrawHitches(Dice& dice) {
   return plan;
 }
 
+// The peers give up well before the cuts are mended, so a pair that only waits loses them.
+Plan DrawCuts(Dice& dice) {
+  Plan plan = Plan::Draw(dice, Class::kSingle);
+  plan.faults = 1;
+  for (PeerProfile& peer : plan.peers) peer.give_up_after = 2500ms;
+  return plan;
+}
+
 }  // namespace
 
 Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kRollback) return DrawRollback(dice);
   if (kind == Class::kHitch) return DrawHitches(dice);
+  if (kind == Class::kCuts) return DrawCuts(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));

@@ -1,0 +1,133 @@
+#include "node/self_test.h"
+
+#include <fmt/core.h>
+
+namespace hitless::node {
+namespace {
+
+// A new standby has flaws until its first tests are done, and those are not worth a line in the log.
+constexpr Duration kReportFlawsAfter = 100ms;
+
+}  // namespace
+
+void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram) {
+  if (const auto asked_at = prober_.Answered(store, datagram)) context_.hearing.OnAnswer(*asked_at);
+}
+
+void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
+  reads_packets_ = reads_packets;
+  reads_requests_ = reads_packets && reads_requests;
+  if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store)) && has_peers_) context_.hearing.OnFirstPeer();
+  FollowRecord();
+  tests_peers() ? TestPeers(store) : context_.hearing.Suspend();
+  TestApplications();
+  Report();
+}
+
+bool SelfTest::IsPaired() const {
+  const std::optional<pair::Record>& record = context_.arbiter.record();
+  const pair::Role role = context_.membership.role();
+  return record && record->standby && (role == pair::Role::kPrimary || role == pair::Role::kStandby);
+}
+
+// A node that has just become standby must prove itself. One that has only swapped roles keeps its good results.
+void SelfTest::FollowRecord() {
+  const auto role = IsPaired() ? std::optional(context_.membership.role()) : std::nullopt;
+  const auto former = std::exchange(paired_as_, role);
+  if (role == former) return;
+  context_.hearing.Retest();
+  if (former || role != pair::Role::kStandby) return;
+  context_.hearing.Forget();
+  audience_.Distrust();
+}
+
+bool SelfTest::CanProbe() const {
+  return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
+}
+
+void SelfTest::TestPeers(const sctp::Store& store) {
+  pair::Hearing& hearing = context_.hearing;
+  const pair::Stance& mate = context_.mate.stance();
+  const bool can_probe = CanProbe();
+  // A primary whose lease has lapsed is waiting for its standby, which says nothing about the peers.
+  if (!can_probe && paired_as_ == pair::Role::kPrimary) return hearing.Suspend();
+
+  const uint64_t packets_sent = context_.counters.sctp.packets_sent;
+  hearing.OnTraffic(packets_sent - std::exchange(packets_sent_, packets_sent));
+  const Instant called_at = context_.membership.witnesses().called_at();
+  if (std::exchange(witnesses_called_at_, called_at) != called_at) hearing.ProbeNow();
+  if (!std::exchange(could_probe_, can_probe) && can_probe) hearing.ProbeNow();
+  // With adoption, the primary must find out which of the two has lost the segment.
+  if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) hearing.ProbeNow();
+  if (context_.config.pair.shadowing) hearing.CompareShadows(mate.fitness);
+
+  const size_t peers = hearing.Poll(mate_fitness(), context_.mate.allowance());
+  if (peers == 0) return;
+  const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now());
+  if (probes.empty()) return hearing.OnNobodyToAsk();
+  if (!can_probe) return;  // They count as unanswered.
+  for (const sctp::Datagram& probe : probes) context_.environment.SendPacket(probe);
+  context_.counters.probes_sent += probes.size();
+}
+
+// While input lies unread, an application's silence means nothing.
+void SelfTest::TestApplications() {
+  const pair::ApplicationSet heard = server_.HeardSince(context_.watch.now() - pair::Audience::kSilence);
+  const pair::ApplicationSet mates = mate_fitness().applications;
+  audience_.Step(tests_applications() ? heard : heard | audience_.heard(), mates);
+}
+
+void SelfTest::Report() {
+  const pair::Flaws found = flaws();
+  if (!std::exchange(gave_way_, gives_way()) && gave_way_) {
+    context_.environment.Write(Severity::kAlarm, "giving_way",
+                               fmt::format("Asking the standby to swap roles: {}.", found.ToString()));
+  }
+  if (found == reported_) as_reported_at_ = context_.watch.awake();
+  if (context_.watch.AwakeSince(as_reported_at_) < kReportFlawsAfter) return;
+  reported_ = found;
+  if (found.any()) {
+    context_.environment.Write(Severity::kAlarm, "unfit",
+                               fmt::format("The standby is in sync, but {}.", found.ToString()));
+  } else if (paired_as_) {
+    context_.environment.Write(Severity::kInfo, "fit", "Both machines have shown that they could serve.");
+  }
+}
+
+pair::Testimony SelfTest::testimony() const {
+  const pair::Hearing& hearing = context_.hearing;
+  const bool asks_peers = tests_peers() && has_peers_ && CanProbe();
+  return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
+          .peers_proven_at = hearing.proven_at(),
+          .reads_applications = tests_applications(),
+          .applications = audience_.heard(),
+          .application_heard_at = server_.last_heard()};
+}
+
+pair::Fitness SelfTest::fitness() const {
+  pair::Fitness fitness{.applications = audience_.heard(),
+                        .misses_application = audience_.misses_application(),
+                        .digests = context_.config.digests};
+  context_.hearing.FillIn(fitness);
+  return fitness;
+}
+
+pair::Fitness SelfTest::mate_fitness() const {
+  return context_.mate.alive() ? context_.mate.stance().fitness : pair::Fitness{};
+}
+
+pair::Flaws SelfTest::flaws() const {
+  if (!IsPaired()) return {};
+  const pair::Stance& mate = context_.mate.stance();
+  if (context_.membership.role() != pair::Role::kPrimary) return {mate.fitness, fitness()};
+  pair::Fitness standby = mate.fitness;
+  if (mate.role == pair::Role::kCatchingUp)
+    standby.reach = pair::Reach::kUntested;  // It has not heard of its admission.
+  return {fitness(), standby};
+}
+
+bool SelfTest::gives_way() const {
+  return paired_as_ == pair::Role::kPrimary && context_.mate.alive() && flaws().call_for_giving_way();
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "mailbox/server.h"
+#include "node/context.h"
+#include "pair/audience.h"
+#include "sctp/prober.h"
+
+namespace hitless::node {
+
+// Keeps testing whether this machine could serve, for as long as the record names both nodes, and compares what it
+// finds with what the mate does. Probes take the way that traffic would: the same sockets, address and fence.
+class SelfTest {
+ public:
+  SelfTest(Context& context, const mailbox::Server& server)
+      : context_(context), server_(server), prober_(context.config.sctp, context.environment) {}
+
+  void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
+  // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
+  void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
+
+  pair::Testimony testimony() const;
+  pair::Fitness fitness() const;
+  // None, unless the standby is in sync.
+  pair::Flaws flaws() const;
+  bool gives_way() const;
+  // For steering. A primary that does not probe has no reason to doubt itself.
+  bool hears_peers() const { return !tests_peers() || context_.hearing.just_answered(); }
+
+ private:
+  void FollowRecord();
+  void TestPeers(const sctp::Store& store);
+  void TestApplications();
+  void Report();
+  bool IsPaired() const;
+  bool CanProbe() const;
+  bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.overload.lagging; }
+  bool tests_applications() const { return reads_requests_ && context_.overload.behind < pair::Audience::kSilence / 2; }
+  pair::Fitness mate_fitness() const;
+
+  Context& context_;
+  const mailbox::Server& server_;
+  sctp::Prober prober_;
+  pair::Audience audience_{context_.watch};
+
+  std::optional<pair::Role> paired_as_;
+  bool reads_packets_ = true;
+  bool reads_requests_ = true;
+  bool could_probe_ = false;
+  bool has_peers_ = false;
+  bool mate_heard_segment_ = false;
+  Instant witnesses_called_at_ = kLongAgo;
+  uint64_t packets_sent_ = 0;
+  pair::Flaws reported_;
+  Instant as_reported_at_ = kLongAgo;
+  bool gave_way_ = false;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "pair/fitness.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// Finds out whether an application reaches the mate, but not this machine.
+//
+// The client library keeps a connection to both nodes and pings on each, and it hangs up on a node that it does not
+// hear. So pings that go on arriving show that the way is open in both directions.
+class Audience {
+ public:
+  static constexpr Duration kSilence = 100ms;  // ten pings
+
+  explicit Audience(const Watch& watch) : watch_(watch) {}
+
+  // Each set has the applications that a node has heard within kSilence.
+  void Step(ApplicationSet ours, ApplicationSet mates) {
+    if (mates & ~std::exchange(mates_, mates)) mate_gained_at_ = watch_.awake();
+    ours_ = ours;
+    if ((mates & ~ours) == 0) {
+      misses_ = false;
+      complete_at_ = watch_.awake();
+    } else if (watch_.AwakeSince(complete_at_) >= kPatience && watch_.AwakeSince(mate_gained_at_) >= kTimeToConnect) {
+      misses_ = true;
+    }
+  }
+  // Until it has heard all that the mate does.
+  void Distrust() { misses_ = true; }
+
+  ApplicationSet heard() const { return ours_; }
+  bool misses_application() const { return misses_; }
+
+ private:
+  static constexpr Duration kPatience = 250ms;  // TCP takes 200 ms to make good a lost segment.
+  // An application that has just started, or has got its network back, finds the two nodes at different times.
+  static constexpr Duration kTimeToConnect = 1500ms;
+
+  const Watch& watch_;
+  ApplicationSet ours_ = 0;
+  ApplicationSet mates_ = 0;
+  bool misses_ = true;
+  Instant complete_at_ = kLongAgo;
+  Instant mate_gained_at_ = kLongAgo;
+};
+
+}  // namespace hitless::pair

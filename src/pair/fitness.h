@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <cstdint>
+#include <string>
+
+// Whether each machine could serve. Both nodes test themselves all the time, and tell each other what they find.
+namespace hitless::pair {
+
+enum class Reach : uint8_t {
+  kUntested,
+  kAnswered,
+  kNobodyToAsk,
+  kNobodyAnswers,  // this machine or its mate, so the fault is the peers'
+  kCutOff,         // the peers answer the mate, and not this machine
+};
+
+// Bits that stand for applications, as mailbox::Server::HeardSince makes them.
+using ApplicationSet = uint64_t;
+
+// Of the settings in which a standby must be like its primary.
+struct Digests {
+  uint32_t listeners = 0;  // and dials
+  uint32_t keys = 0;       // of applications
+
+  friend bool operator==(const Digests&, const Digests&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.listeners, self.keys); }
+};
+
+// What a node has found out about itself.
+struct Fitness {
+  Reach reach = Reach::kUntested;
+  bool inquiring = false;           // its probes are overdue, so the mate should send some too
+  uint32_t answers = 0;             // counts its rounds of probes that were answered
+  uint32_t spells = 0;              // counts the spells of time in which peers' packets have reached it
+  ApplicationSet applications = 0;  // those that it hears
+  bool misses_application = true;   // one that the mate hears
+  Digests digests;
+
+  friend bool operator==(const Fitness&, const Fitness&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.reach, self.inquiring, self.answers, self.spells, self.applications, self.misses_application,
+          self.digests);
+  }
+};
+
+// Why a pair whose standby is in sync is not protected all the same.
+enum class Flaw : uint8_t { kStandbyPeers, kStandbyApplication, kListeners, kKeys, kPrimaryPeers, kPrimaryApplication };
+inline constexpr std::array kFlawNames = {"standby-peers", "standby-application", "listeners",
+                                          "keys",          "primary-peers",       "primary-application"};
+
+class Flaws {
+ public:
+  Flaws() = default;
+  Flaws(const Fitness& primary, const Fitness& standby);
+
+  bool Has(Flaw flaw) const { return bits_[static_cast<size_t>(flaw)]; }
+  bool any() const { return bits_.any(); }
+  // Whether a switchover would put the traffic on a machine that cannot carry it.
+  bool disqualify_standby() const;
+  // Whether the pair would do better with the roles swapped.
+  bool call_for_giving_way() const;
+  std::string ToString() const;
+
+  friend bool operator==(const Flaws&, const Flaws&) = default;
+
+ private:
+  std::bitset<kFlawNames.size()> bits_;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "pair/context.h"
+#include "pair/progress.h"
+
+namespace hitless::pair {
+
+// Whether this node may change the record against its mate: take over from it, or drop it.
+//
+// When two nodes lose touch, either may be the one that is cut off, and the record goes to whoever swaps first. So each
+// first calls witnesses, early in the silence, and their answers are in by the time that it wants to act:
+//
+//   - The arbiter must have answered. A node that cannot hear it could win the swap and never learn so, and then nobody
+//     would serve. There is no way round this one.
+//   - A peer and an application should have been heard. A node that lacks them waits a little, which lets a mate that
+//     has them go first.
+//
+// Two nodes that are in touch need no witnesses: they do not race, and each tells the other of any new record.
+class Witnesses {
+ public:
+  explicit Witnesses(const Context& context) : context_(context) {}
+
+  // For as long as the record names both nodes. `accusing`: the node has reason to act against its mate.
+  void Step(bool accusing, const Testimony& testimony);
+  void Dismiss();
+
+  bool allow_acting() const;
+  // They are so slow to answer that the mate had better act, if it can.
+  bool fail_us() const;
+  bool lacks_peers() const { return awaits_peers_; }
+  // When they were called. The node should then probe the peers.
+  Instant called_at() const { return called_at_; }
+  Instant deadline() const;
+
+ private:
+  enum class Doubt { kNone, kNoLink, kSilence };
+
+  Doubt FindDoubt() const;
+  void Call(const Testimony& testimony);
+  Duration handicap() const;
+  Duration early_silence() const;
+  Duration accusing_for() const { return context_.watch.AwakeSince(*accusing_since_); }
+
+  const Context context_;
+  bool watching_ = false;
+  Doubt doubt_ = Doubt::kNone;
+  Instant called_at_ = kLongAgo;  // on the real clock
+  Arbiter::Question question_;
+  bool awaits_peers_ = false;
+  bool awaits_application_ = false;
+  std::optional<Instant> accusing_since_;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/random.h"
+#include "sctp/packet_sink.h"
+#include "sctp/state/store.h"
+
+namespace hitless::sctp {
+
+// Tests the way from this machine to the peers and back, with HEARTBEATs of its own (RFC 9260, 8.3).
+//
+// It only reads the store, so a standby can use it. A probe changes nothing at the peer and counts against no path, so
+// it need not wait for a commit: the test goes on while the link is down.
+class Prober {
+ public:
+  Prober(const Config& config, Random& random) : config_(config), random_(random) {}
+
+  static bool HasAnyoneToAsk(const Store& store);
+  // Makes a probe for each address of up to `peers` peers, drawn at random. They last until the next call.
+  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now);
+  // When the probe was sent that this packet answers, if it answers one of this machine's.
+  std::optional<Instant> Answered(const Store& store, const Datagram& datagram) const;
+
+ private:
+  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers);
+
+  const Config& config_;
+  Random& random_;
+  std::vector<Bytes> packets_;
+  std::vector<Datagram> probes_;
+};
+
+}  // namespace hitless::sctp

@@ -1,0 +1,152 @@
+#include "pair/audience.h"
+#include "pair/hearing.h"
+#include "pair_fixture.h"
+
+namespace hitless::pair {
+namespace {
+
+TEST_F(Pair, DeafStandbyNeverSwapsAndIsDropped) {
+  a_->heard = b_->hears_arbiter = false;
+  Run(60ms);
+  EXPECT_FALSE(AWaitsForB());
+  Run(3s);
+  EXPECT_EQ(world_.store.record->primary, a_->membership.self());
+}
+
+TEST_F(Pair, DeafPrimaryNeverDropsItsStandbyAndIsTakenOver) {
+  b_->heard = a_->hears_arbiter = false;
+  Run(90ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(Pair, WitnessesCostATakeoverNothing) {
+  b_->peers_answer = true;
+  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 2ms);
+}
+
+TEST_F(Pair, StandbyThatNoPeerAnswersStillTakesOverFromADeadPrimary) {
+  b_->peers_answer = false;
+  EXPECT_LE(TimeTakeover(), 7 * b_->config.suspect_after);
+}
+
+TEST_F(Pair, OfTwoNodesThatLoseEachOtherTheOneWithPeersWins) {
+  a_->peers_answer = false;
+  b_->peers_answer = true;
+  Flip(a_->heard_on_link, 1s);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  Run(1s);
+  ASSERT_EQ(RoleOf(a_), Role::kStandby);
+  a_->heard = b_->heard = false;
+  Run(1s);
+  EXPECT_EQ(world_.store.record->primary, b_->membership.self());
+}
+
+// Two nodes that probe one peer.
+class Probing : public testing::Test {
+ protected:
+  struct Prober {
+    Hearing hearing;
+    bool answered = true;
+    size_t rounds = 0;
+
+    Fitness fitness() const {
+      Fitness found;
+      hearing.FillIn(found);
+      return found;
+    }
+  };
+
+  void Run(Duration duration, uint64_t packets_per_ms = 0) {
+    for (const Instant end = watch_.now() + duration; watch_.now() < end; watch_.Advance(watch_.now() + 1ms)) {
+      primary_.hearing.OnTraffic(packets_per_ms);
+      for (auto [self, mate] : {std::pair(&primary_, &standby_), std::pair(&standby_, &primary_)}) {
+        if (self->hearing.Poll(mate->fitness(), 0s) == 0) continue;
+        ++self->rounds;
+        if (self->answered) self->hearing.OnAnswer(watch_.now());
+      }
+    }
+  }
+  Flaws flaws() const {
+    Fitness primary = primary_.fitness(), standby = standby_.fitness();
+    primary.misses_application = standby.misses_application = false;
+    return {primary, standby};
+  }
+
+  Watch watch_{Instant{1000s}, 4ms};
+  Prober primary_{Hearing(watch_)};
+  Prober standby_{Hearing(watch_)};
+};
+
+TEST_F(Probing, BusyPrimaryThatIsCutOffGivesWayInATenthOfASecond) {
+  Run(1s, 10);
+  primary_.answered = false;
+  Run(110ms);
+  EXPECT_TRUE(flaws().call_for_giving_way());
+}
+
+TEST_F(Probing, IdlePairReportsAStandbyThatIsCutOffWithinTwoSecondsAndItsReturnSooner) {
+  EXPECT_TRUE(flaws().disqualify_standby());
+  Run(1ms);
+  EXPECT_FALSE(flaws().any());
+  standby_.answered = false;
+  Run(2s);
+  EXPECT_TRUE(flaws().Has(Flaw::kStandbyPeers));
+  standby_.answered = true;
+  Run(300ms);
+  EXPECT_FALSE(flaws().any());
+}
+
+TEST_F(Probing, SilentPeerIsNobodysFlawAndIsLeftInPeace) {
+  Run(1s);
+  primary_.answered = standby_.answered = false;
+  for (int step = 0; step < 6000; ++step) {
+    Run(10ms);
+    ASSERT_FALSE(flaws().any());
+  }
+  primary_.rounds = standby_.rounds = 0;
+  Run(60s);
+  EXPECT_LE(primary_.rounds + standby_.rounds, 14u);
+}
+
+TEST_F(Probing, RepeatedAnswerProvesNothing) {
+  Run(1s, 10);
+  primary_.answered = false;
+  for (int step = 0; step < 20; ++step) {
+    primary_.hearing.OnAnswer(primary_.hearing.proven_at());
+    Run(10ms, 10);
+  }
+  EXPECT_TRUE(flaws().call_for_giving_way());
+}
+
+TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {
+  Watch watch(Instant{1000s}, 4ms);
+  Audience audience(watch);
+  const auto misses_after = [&](Duration duration, ApplicationSet ours, ApplicationSet mates) {
+    for (const Instant end = watch.now() + duration; watch.now() < end; watch.Advance(watch.now() + 1ms)) {
+      audience.Step(ours, mates);
+    }
+    return audience.misses_application();
+  };
+  EXPECT_FALSE(misses_after(2s, 1, 1));
+  EXPECT_FALSE(misses_after(200ms, 0, 1));
+  EXPECT_TRUE(misses_after(100ms, 0, 1));
+  EXPECT_FALSE(misses_after(1s, 0, 0));
+  EXPECT_FALSE(misses_after(1400ms, 0, 1));
+  EXPECT_TRUE(misses_after(200ms, 0, 1));
+}
+
+TEST(Flaws, PrimaryGivesWayForAnApplicationOnlyToAStandbyThatLacksNothing) {
+  const Fitness fit{.reach = Reach::kAnswered, .misses_application = false};
+  Fitness lonely = fit, cut_off = fit, different = fit;
+  lonely.misses_application = true;
+  cut_off.reach = Reach::kCutOff;
+  different.digests.listeners = 1;
+  EXPECT_TRUE(Flaws(lonely, fit).call_for_giving_way());
+  EXPECT_FALSE(Flaws(lonely, different).call_for_giving_way());
+  EXPECT_FALSE(Flaws(lonely, cut_off).call_for_giving_way());
+  EXPECT_TRUE(Flaws(cut_off, lonely).call_for_giving_way());
+  EXPECT_FALSE(Flaws(cut_off, cut_off).call_for_giving_way());
+}
+
+}  // namespace
+}  // namespace hitless::pair

@@ -1,0 +1,96 @@
+#include "sctp/prober.h"
+
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Probes : public EngineTest, Random {
+ protected:
+  uint64_t Next() override { return generator_(); }
+
+  // Sends them from the standby, and returns how many the peers got.
+  size_t Ask(size_t peers) {
+    standby_config = gateway.config;
+    standby_config.side = Other(gateway.config.side);
+    peer.Take();
+    for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now())) {
+      gateway.sent.push_back({probe.route, Bytes(probe.packet.begin(), probe.packet.end())});
+    }
+    return peer.Take(kHeartbeat).size();
+  }
+  Bytes Answer() const {
+    const ByteView info = peer.Last(kHeartbeat).value();
+    return peer.Build(peer.gateway_tag, peer.Sack(0) + peer.Plain(kHeartbeatAck, {info.begin(), info.end()}));
+  }
+  std::optional<Instant> Judge(const Bytes& packet) const {
+    return prober.Answered(gateway.standby_store(), {peer.route, packet});
+  }
+
+  Config standby_config;
+  Prober prober{standby_config, *this};
+
+ private:
+  std::mt19937_64 generator_;
+};
+INSTANTIATE_TEST_SUITE_P(, Probes, ::testing::Bool(), NameOfRun);
+
+TEST_P(Probes, GoToDifferentPeersFromOurOwnAddress) {
+  for (int i = 0; i < 8; ++i) {
+    peer.route.remote = Ip("10.0.0." + std::to_string(1 + i / 2));
+    ++peer.port;
+    Connect();
+  }
+  MaybeHandOver();
+  ASSERT_EQ(Ask(3), 3u);
+  std::set<IpAddress> peers;
+  for (const SentPacket& probe : peer.taken) {
+    peers.insert(probe.route.remote);
+    EXPECT_EQ(probe.route.local, standby_config.side == Side::kA ? kSideA : kSideB);
+  }
+  EXPECT_EQ(peers.size(), 3u);
+}
+
+TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
+  Connect();
+  Send(1);
+  gateway.engine().Shutdown(id);
+  gateway.Flush();
+  MaybeHandOver();
+  EXPECT_EQ(Ask(1), 1u);
+  peer.Send(peer.Sack(1));
+  EXPECT_EQ(Ask(1), 0u);
+}
+
+TEST_P(Probes, AnswerCountsOnlyUnalteredAndForTheMachineThatAsked) {
+  Connect();
+  MaybeHandOver();
+  Ask(1);
+  const Bytes answer = Answer();
+  EXPECT_EQ(Judge(answer), gateway.now());
+  for (size_t at = 0; at < answer.size(); ++at) {
+    Bytes altered = answer;
+    altered[at] ^= 1;
+    EXPECT_EQ(Judge(altered), std::nullopt);
+  }
+  Bytes forged = answer;
+  forged.back() ^= 1;
+  std::fill_n(forged.begin() + 8, 4, 0);
+  wire::SealPacket(forged);
+  EXPECT_EQ(Judge(forged), std::nullopt);
+  standby_config.side = gateway.config.side;
+  EXPECT_EQ(Judge(answer), std::nullopt);
+}
+
+TEST_P(Probes, PeerThatIgnoresTheStandbysAddressDoesNotLoseItsAssociationToAProbe) {
+  Connect();
+  const Route known = std::exchange(peer.route, {kSideB, kPeer, 9899});
+  peer.SendWithTag(peer.tag, peer.Plain(kAbort, {}, 1), Arrival::kRelayed);
+  EXPECT_TRUE(gateway.inbox().downs.empty());
+  peer.route = known;
+  peer.SendWithTag(peer.tag, peer.Plain(kAbort, {}, 1));
+  EXPECT_EQ(gateway.inbox().downs.size(), 1u);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

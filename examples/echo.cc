@@ -27,7 +27,7 @@ int main(int argc, char** argv) {
   for (std::vector<Event> events; client->Receive(events);) {
     std::vector<Outgoing> echoes;
     for (const Event& event : events) {
-      if (const auto* message = event.As<Message>(); message && !event.late) {
+      if (const auto* message = event.As<Message>()) {
         echoes.push_back(message->AsOutgoing());
         echoes.back().stream %= streams.at(message->association);
       } else if (const auto* up = event.As<Up>()) {

@@ -18,7 +18,7 @@ def serve(client: hitless.Client) -> None:
         echoes = []
         for event in client.receive():
             match event:
-                case hitless.Message(late=False):
+                case hitless.Message():
                     echoes.append(dataclasses.replace(event, stream=event.stream % streams[event.association]))
                 case hitless.Up():
                     streams[event.association] = event.outbound_streams

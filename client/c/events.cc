@@ -10,7 +10,7 @@ constexpr bool kIs = std::is_same_v<std::variant_alternative_t<kType, decltype(E
 
 static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLESS_DOWN, Down> &&
               kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
-              kIs<HITLESS_LOST, Lost> && kIs<HITLESS_RECOVERED, Recovered> && kIs<HITLESS_ACCEPTED, Accepted> &&
+              kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
               kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
@@ -20,6 +20,22 @@ void Carry(hitless_event& flat, const Message& message, uint64_t context) {
   flat.association = message.association;
   flat.message = {message.association,      context,        message.payload.data(), message.payload.size(),
                   message.payload_protocol, message.stream, message.unordered};
+  flat.name = {message.name.lineage, message.name.local_tag, message.name.peer_tag, message.name.tsn};
+}
+
+void Carry(hitless_event& flat, const std::vector<uint8_t>& checkpoint) {
+  flat.checkpoint = checkpoint.data();
+  flat.checkpoint_size = checkpoint.size();
+}
+
+void Carry(hitless_event& flat, const Spooled& spooled) {
+  Carry(flat, spooled.checkpoint);
+  flat.name.lineage = spooled.lineage;
+  flat.spooled_messages = spooled.messages;
+  flat.spooled_sends = spooled.sends;
+  Flag(flat, spooled.exact, HITLESS_EXACT);
+  Flag(flat, spooled.late, HITLESS_LATE);
+  Flag(flat, spooled.damaged, HITLESS_DAMAGED);
 }
 
 }  // namespace
@@ -36,12 +52,6 @@ void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   flat.association_count = list.size();
 }
 
-void FlatEvents::Inherit(hitless_event& flat, const auto& state) {
-  List(flat, state.associations);
-  flat.checkpoint = state.checkpoint.data();
-  flat.checkpoint_size = state.checkpoint.size();
-}
-
 void FlatEvents::Assign(const std::vector<Event>& events) {
   events_.clear();
   lists_.clear();
@@ -50,7 +60,6 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
     hitless_event& flat = events_.emplace_back();
     flat.type = static_cast<hitless_event_type>(event.what.index());
     Flag(flat, event.maybe_seen, HITLESS_MAYBE_SEEN);
-    Flag(flat, event.late, HITLESS_LATE);
     std::visit(Overloaded{[&](const Message& message) { Carry(flat, message, 0); },
                           [&](const Up& up) {
                             flat.association = up.association;
@@ -67,10 +76,11 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
                             Flag(flat, failed.outcome == SendOutcome::kNeverSent, HITLESS_NEVER_SENT);
                           },
                           [&](const Resumed& resumed) {
-                            Inherit(flat, resumed);
+                            List(flat, resumed.associations);
+                            Carry(flat, resumed.checkpoint);
                             Flag(flat, resumed.fresh, HITLESS_FRESH);
                           },
-                          [&](const Recovered& recovered) { Inherit(flat, recovered); },
+                          [&](const Spooled& spooled) { Carry(flat, spooled); },
                           [&](const Accepted& accepted) { flat.ticket = accepted.ticket; },
                           [&](const Writable& writable) { flat.association = writable.association; },
                           [&](const Refused& refused) {

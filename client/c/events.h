@@ -15,7 +15,6 @@ class FlatEvents {
 
  private:
   void List(hitless_event& flat, std::span<const Up> associations);
-  void Inherit(hitless_event& flat, const auto& state);
 
   std::vector<hitless_event> events_;
   std::deque<std::vector<hitless_association>> lists_;

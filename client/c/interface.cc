@@ -15,6 +15,7 @@ namespace {
 
 static_assert(static_cast<int>(Status::kTimedOut) == HITLESS_TIMED_OUT);
 static_assert(static_cast<int>(Status::kStateLost) == HITLESS_STATE_LOST);
+static_assert(static_cast<int>(Status::kSpoolDamaged) == HITLESS_SPOOL_DAMAGED);
 
 std::chrono::nanoseconds ToTimeout(int milliseconds) {
   return milliseconds < 0 ? kForever : std::chrono::milliseconds(milliseconds);
@@ -97,6 +98,17 @@ hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket,
 
 hitless_status hitless_finish(hitless_client* client, int timeout_ms) {
   return static_cast<hitless_status>(client->client->Finish(ToTimeout(timeout_ms)));
+}
+
+hitless_status hitless_read_spool(hitless_client* client, size_t limit, int timeout_ms, size_t* count) {
+  const Status status = client->client->ReadSpool(client->events, ToTimeout(timeout_ms), limit);
+  client->flat.Assign(client->events);
+  *count = client->events.size();
+  return static_cast<hitless_status>(status);
+}
+
+hitless_status hitless_release_spool(hitless_client* client, int timeout_ms) {
+  return static_cast<hitless_status>(client->client->ReleaseSpool(ToTimeout(timeout_ms)));
 }
 
 const char* hitless_describe(hitless_status status) { return Describe(static_cast<Status>(status)); }

@@ -17,9 +17,14 @@ inline frame::Outgoing ToFrame(const Outgoing& outgoing) {
           {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
 }
 
-inline Message ToMessage(AssociationId id, const sctp::Message& message) {
+inline MessageName NameOf(const Lineage& lineage, uint64_t tags, sctp::Extent tsns) {
+  return {lineage.number(), static_cast<uint32_t>(tags >> 32), static_cast<uint32_t>(tags), tsns.first.value};
+}
+
+inline Message ToMessage(AssociationId id, const sctp::Message& message, const MessageName& name = {}) {
   const ByteView payload = message.payload.view();
-  return {id.value, {payload.begin(), payload.end()}, message.stream, message.payload_protocol, message.unordered};
+  return {id.value, {payload.begin(), payload.end()}, message.stream, message.payload_protocol, message.unordered,
+          name};
 }
 
 inline Up ToUp(const sctp::AssociationInfo& info) {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/random.h"
-#include "core/session.h"
+#include "core/spool_reader.h"
 
 namespace hitless::client {
 
@@ -30,36 +30,31 @@ class Core {
   Result Close(Association association, bool abort);
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
+  Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
+  Status ReleaseSpool() { return spools_.Release(); }
+  Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the machines have recorded it
+  bool has_spool_work() const { return spools_.wants_flush(); }
+
  private:
   void OnFrame(Instant now, size_t endpoint, const RawRecord& record);
   void ReportRefusal(size_t endpoint, const std::string& reason);
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
-  bool IsNamedAsDeposed() const;
   void FollowLineages(Instant now);
-  void BreakDeadlock(Instant now);
-  const Link* FindAlive(Instant now, frame::Standing standing) const;
-  bool Supersedes(Instant now, const Lineage& lineage) const;
-  bool HasAbandoned(const Lineage& lineage) const;
-  bool IsPast(const Lineage& lineage) const;
-  bool IsOffered(Instant now, const Lineage& lineage, frame::Standing standing) const;
+  bool HasEnded(const Lineage& lineage) const;
   void MoveOn(Instant now, const Lineage& lineage);
-  void StandAgain(Instant now, const Lineage& lineage);
-  void CarryOver(const Lineage& lineage);
   void StepDown(Instant now);
+  void Bid(Lineage lineage, bool incumbent);
+  Result WriteOff(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
   Result Issue() { return {Status::kOk, ++last_ticket_}; }
 
   Options options_;
   Random& random_;
-  mailbox::InstanceId instance_;
-  mailbox::InstanceId former_instance_;
   Inbox inbox_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;
-  std::deque<std::unique_ptr<Session>> abandoned_;
-  std::deque<Lineage> past_;
-  Instant only_retired_since_ = kNever;
-  Instant waiting_since_ = kNever;
-  Place last_commit_;  // asked for, whether or not it has been accepted
+  std::deque<Lineage> ended_;         // the latest that this instance has left for good
+  std::deque<LostOwnership> losses_;  // one for each of the latest Lost events
+  SpoolReader spools_{inbox_, losses_};
   Ticket last_ticket_ = 0;
   Ticket last_ticket_before_deposition_ = 0;
 };

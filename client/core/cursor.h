@@ -30,16 +30,8 @@ class Cursor {
     }
   }
 
-  // Back to where a salvaged store ends; or forwards, past what another instance has committed or another store has
-  // delivered, which counts as committed once the event at `place` does.
-  void MoveTo(DeliveryNumber number, Place place) {
-    if (number > received_) waiting_.push_back({place, number, 0});
-    if (std::exchange(received_, number) <= number) return;
-    for (Mark& mark : waiting_) mark.number = std::min(mark.number, number);
-    for (Mark& mark : uncommitted_) mark.number = std::min(mark.number, number);
-    taken_ = std::min(taken_, number);
-    committed_ = std::min(committed_, number);
-  }
+  // Past what earlier owners have committed.
+  void StartAfter(DeliveryNumber number) { received_ = taken_ = committed_ = number; }
 
   DeliveryNumber received() const { return received_; }
   DeliveryNumber taken() const { return taken_; }

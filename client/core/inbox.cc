@@ -1,5 +1,7 @@
 #include "core/inbox.h"
 
+#include <algorithm>
+
 namespace hitless::client {
 namespace {
 
@@ -7,9 +9,9 @@ constexpr size_t kMaxRefusals = 16;
 
 }  // namespace
 
-void Inbox::Push(Event event) {
+void Inbox::Push(Event event, uint64_t last_tsn) {
   pushed_ = pushed_.next();
-  entries_.push_back({std::move(event), pushed_});
+  entries_.push_back({std::move(event), pushed_, last_tsn});
 }
 
 void Inbox::PushOwn(Event event) {
@@ -18,9 +20,25 @@ void Inbox::PushOwn(Event event) {
   last_own_ = pushed_;
 }
 
+void Inbox::PushLost() {
+  for (Entry& entry : entries_) entry.own = true;
+  PushOwn({Lost{}});
+  ++losses_waiting_;
+}
+
 void Inbox::NoteRefused(Refused refused) {
   if (refused_.size() == kMaxRefusals) refused_.pop_front();
   refused_.push_back(std::move(refused));
+}
+
+void Inbox::NoteWrittenOff(Ticket ticket) {
+  if (ticket <= settled_) return;
+  if (written_off_.empty() || written_off_.back().second != settled_) written_off_.emplace_back(settled_, settled_);
+  written_off_.back().second = settled_ = ticket;
+}
+
+bool Inbox::IsWrittenOff(Ticket ticket) const {
+  return std::ranges::any_of(written_off_, [&](auto range) { return range.first < ticket && ticket <= range.second; });
 }
 
 void Inbox::Take(std::vector<Event>& events, size_t limit) {
@@ -34,27 +52,52 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   report_acceptance();
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
   for (; !writable_.empty() && has_room(); writable_.pop_front()) events.push_back({Writable{writable_.front()}});
+  if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
+  const Place taken_before = taken_;
   for (size_t bytes = 0; !entries_.empty() && has_room(); entries_.pop_front()) {
     Entry& entry = entries_.front();
     if (const Message* message = entry.event.As<Message>()) bytes += message->payload.size();
     if (bytes > kMaxBytesInCommit) break;
-    owner_ = owner_ || entry.event.As<Resumed>();
-    taken_ = entry.place;
+    // The application must have had its chance to commit what came before.
+    if (entry.event.As<Lost>() && taken_ != taken_before) break;
+    NoteTaken(entry);
     events.push_back(std::move(entry.event));
     report_acceptance();
+  }
+}
+
+void Inbox::NoteTaken(const Entry& entry) {
+  taken_ = entry.place;
+  if (const auto* message = entry.event.As<Message>()) {
+    uncommitted_.push_back({entry.place, message->name, entry.last_tsn});
+  } else if (entry.event.As<Resumed>()) {
+    owner_ = true;
+  } else if (entry.event.As<Lost>()) {
+    owner_ = false;
+    --losses_waiting_;
+    uncommitted_.clear();
+  }
+}
+
+void Inbox::Commit(Place through) {
+  committed_ = std::max(committed_, through);
+  for (; !uncommitted_.empty() && uncommitted_.front().place <= through; uncommitted_.pop_front()) {
+    had_.Add(uncommitted_.front().name, uncommitted_.front().last_tsn);
   }
 }
 
 void Inbox::Depose() {
   std::erase_if(entries_, [](const Entry& entry) { return !entry.own; });
   writable_.clear();
-  if (!std::exchange(owner_, false)) return;
+  // While a Lost waits, the application has not heard of the ownership that ends here.
+  if (losses_waiting_ > 0 || !std::exchange(owner_, false)) return;
+  uncommitted_.clear();
   Push({Deposed{}});
   entries_.back().own = true;
 }
 
 bool Inbox::readable() const {
-  return !entries_.empty() || !writable_.empty() || !refused_.empty() ||
+  return !entries_.empty() || !writable_.empty() || !refused_.empty() || spooled_ ||
          (report_acceptance_ && settled() > settled_reported_);
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/strong.h"
-#include "hitless/types.h"
+#include "core/name_set.h"
 
 namespace hitless::client {
 
@@ -15,26 +16,34 @@ class Inbox {
  public:
   explicit Inbox(bool report_acceptance) : report_acceptance_(report_acceptance) {}
 
-  void Push(Event event);
+  // `last_tsn` is that of a message's last fragment.
+  void Push(Event event, uint64_t last_tsn = 0);
+  // All that has been pushed is then in no mailbox any more, so it outlasts a deposition.
+  void PushLost();
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
   void PushOwn(Event event);
-  // These four have no place, need no commit and jump the queue.
+  // These have no place, need no commit and jump the queue.
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
-  void NoteAccepted(Ticket ticket) { accepted_ = std::max(accepted_, ticket); }
+  void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
+  void NoteAccepted(Ticket ticket) { settled_ = std::max(settled_, ticket); }
   // No gateway has these requests, but the notices that follow Lost account for them.
-  void NoteWrittenOff(Ticket ticket) { written_off_ = std::max(written_off_, ticket); }
+  void NoteWrittenOff(Ticket ticket);
 
   void Take(std::vector<Event>& events, size_t limit);
-  void Commit(Place through) { committed_ = std::max(committed_, through); }
+  void Commit(Place through);
   void Depose();
 
   bool readable() const;
   // The application has yet to take some of the library's own notices, which would die with it.
   bool has_own_waiting() const { return taken_ < last_own_; }
-  bool owner() const { return owner_; }  // the application has received Resumed, and it still holds
-  Ticket accepted() const { return accepted_; }
-  Ticket settled() const { return std::max(accepted_, written_off_); }
+  bool owner() const { return owner_; }                      // the application has received Resumed, and it still holds
+  size_t losses_waiting() const { return losses_waiting_; }  // Lost events that it has yet to take
+  bool has_spooled_waiting() const { return spooled_.has_value(); }
+  // The messages that this instance has committed, in any lineage, or has released from a spool.
+  NameSet& had() { return had_; }
+  bool IsWrittenOff(Ticket ticket) const;
+  Ticket settled() const { return settled_; }
   Place pushed() const { return pushed_; }
   Place taken() const { return taken_; }
   Place committed() const { return committed_; }
@@ -43,19 +52,32 @@ class Inbox {
   struct Entry {
     Event event;
     Place place;
+    uint64_t last_tsn = 0;
     bool own = false;
   };
+  struct Uncommitted {
+    Place place;
+    MessageName name;
+    uint64_t last_tsn;
+  };
+
+  void NoteTaken(const Entry& entry);
 
   bool report_acceptance_;
   std::deque<Entry> entries_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
+  std::optional<Spooled> spooled_;
+  std::deque<Uncommitted> uncommitted_;  // taken
+  NameSet had_;
+  size_t losses_waiting_ = 0;
   Place pushed_;
   Place taken_;
   Place last_own_;
   Place committed_;
-  Ticket accepted_ = 0;
-  Ticket written_off_ = 0;
+  Ticket settled_ = 0;
+  std::vector<std::pair<Ticket, Ticket>>
+      written_off_;  // after the first, through the second; one for each Lost at most
   Ticket settled_reported_ = 0;
   bool owner_ = false;
 };

@@ -22,18 +22,12 @@ bool Ledger::IsUp(AssociationId id) const {
   return found != entries_.end() && (found->second.state == State::kUp || found->second.state == State::kClosing);
 }
 
-bool Ledger::IsReported(AssociationId id) const {
+uint64_t Ledger::TagsOf(AssociationId id) const {
   const auto found = entries_.find(id);
-  return found != entries_.end() && found->second.state == State::kReported;
+  return found == entries_.end() ? 0 : found->second.tags;
 }
 
 void Ledger::OnInherited(const frame::Inherited& inherited) {
-  if (const auto known = entries_.find(inherited.info.id); known != entries_.end()) {
-    if (known->second.state == State::kUpToCome && !inherited.up_to_come) OnUp(inherited.info);
-    known->second.failed_since_loss.clear();  // The same numbers may name other sends in this copy.
-    known->second.last_inherited = std::max(known->second.last_inherited, inherited.unconfirmed);
-    return;
-  }
   OnUp(inherited.info);
   Entry& entry = entries_[inherited.info.id];
   if (inherited.up_to_come) entry.state = State::kUpToCome;
@@ -47,6 +41,7 @@ void Ledger::OnUp(const sctp::AssociationInfo& info) {
   Entry& entry = entries_[info.id];
   entry.state = State::kUp;
   entry.streams = info.outbound_streams;
+  entry.tags = info.tags();
   entry.buffer = info.send_buffer;
 }
 
@@ -75,13 +70,12 @@ void Ledger::OnConfirmed(AssociationId id, RequestNumber through) {
   Release(id, entry, charge);
 }
 
-bool Ledger::OnSendFailed(const mailbox::SendFailed& failed, bool genuine) {
+void Ledger::OnSendFailed(const mailbox::SendFailed& failed) {
   const auto found = entries_.find(failed.association);
-  if (found == entries_.end()) return genuine;
+  if (found == entries_.end()) return;
   Entry& entry = found->second;
   const RequestNumber number = failed.send.number;
-  if (lost_ && (number <= entry.last_failed || !entry.failed_since_loss.insert(number).second)) return false;
-  if (!lost_ && number <= entry.last_inherited) entry.last_failed = number;
+  if (number <= entry.last_inherited) entry.last_failed = number;
 
   const auto send = std::partition_point(entry.unconfirmed.begin(), entry.unconfirmed.end(),
                                          [&](const sctp::Send& earlier) { return earlier.number < number; });
@@ -90,19 +84,16 @@ bool Ledger::OnSendFailed(const mailbox::SendFailed& failed, bool genuine) {
     entry.unconfirmed.erase(send);
   }
   if (entry.state == State::kEnded && entry.unconfirmed.empty()) entries_.erase(found);
-  return true;
 }
 
-bool Ledger::OnDown(const mailbox::Down& down, bool genuine) {
+void Ledger::OnDown(const mailbox::Down& down) {
   const auto found = entries_.find(down.info.id);
-  if (found == entries_.end()) return genuine;
+  if (found == entries_.end()) return;
   Entry& entry = found->second;
-  if (!genuine && entry.state == State::kUpToCome) return false;  // Its Up was doubtful too.
-  const bool reported = std::exchange(entry.state, lost_ ? State::kReported : State::kEnded) == State::kReported;
+  entry.state = State::kEnded;
   // What has not been reported as failed by now was confirmed, though a takeover may have swallowed the word.
   OnConfirmed(down.info.id, std::max(down.last_queued, entry.last_inherited));
-  if (!lost_ && entry.unconfirmed.empty()) entries_.erase(found);
-  return !reported;
+  if (entry.unconfirmed.empty()) entries_.erase(found);
 }
 
 void Ledger::Release(AssociationId id, Entry& entry, size_t charge) {
@@ -122,15 +113,12 @@ void Ledger::ReportAllFailed() {
     for (const sctp::Send& send : std::exchange(entry.unconfirmed, {})) {
       inbox_.PushOwn({SendFailed{ToMessage(id, send.message), send.context, SendOutcome::kUnknown}});
     }
-    entry.inherited = 0;
-    Release(id, entry, entry.queued);
     if (IsUp(id)) {
-      entry.state = State::kReported;
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,
                            /*sends_may_be_missing=*/entry.last_failed < entry.last_inherited}});
     }
-    if (entry.state == State::kEnded) entries_.erase(id);
   }
+  entries_.clear();
 }
 
 }  // namespace hitless::client

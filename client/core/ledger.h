@@ -2,8 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <set>
-
 #include "core/convert.h"
 #include "core/inbox.h"
 
@@ -18,7 +16,7 @@ class Ledger {
   // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
   Status Admit(const Outgoing& outgoing);
   bool IsUp(AssociationId id) const;
-  bool IsReported(AssociationId id) const;  // as down, since the lineage was lost
+  uint64_t TagsOf(AssociationId id) const;
   size_t queued() const { return queued_; }
 
   void OnInherited(const frame::Inherited& inherited);
@@ -26,15 +24,10 @@ class Ledger {
   void OnSend(RequestNumber number, const frame::Outgoing& outgoing);
   void OnClosing(AssociationId id);
   void OnConfirmed(AssociationId id, RequestNumber through);
+  void OnSendFailed(const mailbox::SendFailed& failed);
+  void OnDown(const mailbox::Down& down);
 
-  // These two say whether the notice is news to the application. One that is not `genuine` was made up when a store
-  // was salvaged, and may repeat what the lost history said.
-  bool OnSendFailed(const mailbox::SendFailed& failed, bool genuine);
-  bool OnDown(const mailbox::Down& down, bool genuine);
-
-  // From now on no Down is forgotten: both nodes may come back, each with one of its own.
-  void OnLost() { lost_ = true; }
-  // Issues the notices for everything on record.
+  // Issues the notices for everything on record, and forgets it.
   void ReportAllFailed();
 
  private:
@@ -43,12 +36,12 @@ class Ledger {
     kUpToCome,  // inherited before its Up
     kUp,
     kClosing,
-    kReported,  // by the library, or since the lineage was lost
   };
   struct Entry {
     State state = State::kEnded;
     bool refused = false;
     uint16_t streams = 0;
+    uint64_t tags = 0;
     size_t buffer = 0;
     size_t queued = 0;  // in units of sctp::Charge, with the inherited
     std::deque<sctp::Send> unconfirmed;
@@ -56,7 +49,6 @@ class Ledger {
     size_t inherited = 0;
     RequestNumber last_inherited;
     RequestNumber last_failed;
-    std::set<RequestNumber> failed_since_loss;  // One copy may lack what another has.
   };
 
   void Release(AssociationId id, Entry& entry, size_t charge);
@@ -64,7 +56,6 @@ class Ledger {
   Inbox& inbox_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
   size_t queued_ = 0;
-  bool lost_ = false;
 };
 
 }  // namespace hitless::client

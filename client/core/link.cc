@@ -17,6 +17,7 @@ void Link::OnClosed(Instant now, Duration redial_after) {
   state_ = State::kClosed;
   dial_at_ = now + redial_after;
   ++generation_;
+  ++closures_;
   role_ = {};
   output_.clear();
 }
@@ -33,10 +34,14 @@ void Link::Feed(Instant now, ByteView bytes) {
 }
 
 void Link::OnRole(const frame::Role& role) {
-  if (role.term == role_.term) return;
-  ++generation_;
+  if (role.term != role_.term) ++generation_;
   role_ = role;
   refusal_.clear();
+}
+
+void Link::ReportLineageEnded() {
+  if (std::exchange(end_reported_in_, generation_) != generation_)
+    AppendRecord(output_, frame::LineageEnded{role_.term});
 }
 
 Instant Link::Flush(Instant now, mailbox::InstanceId instance) {

@@ -21,14 +21,18 @@ class Link {
 
   // An attachment holds for one term of one connection; this changes whenever either does.
   uint64_t generation() const { return generation_; }
+  uint64_t connection() const { return closures_; }  // changes only with the connection
   const frame::Role& role() const { return role_; }
   void OnRole(const frame::Role& role);
-  bool Offers(const Lineage& lineage) const {
-    return role_.standing != frame::Standing::kNone && role_.lineage == lineage;
-  }
+  bool Serves(const Lineage& lineage) const { return role_.serving && role_.lineage == lineage; }
+  // Its first dial has neither failed nor led to a Role yet.
+  bool untried() const { return generation_ == 0; }
   bool IsAlive(Instant now) const { return state_ == State::kOpen && now < last_heard_ + 4 * frame::kRoleInterval; }
   // Whether this differs from the last reason for which the endpoint refused us.
   bool IsNewRefusal(const std::string& reason) { return std::exchange(refusal_, reason) != reason; }
+
+  // Tells the node, once in a term, that the lineage which it serves has ended.
+  void ReportLineageEnded();
 
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
@@ -48,6 +52,8 @@ class Link {
   Instant last_flush_ = kLongAgo;
   mailbox::InstanceId announced_;
   uint64_t generation_ = 0;
+  uint64_t end_reported_in_ = 0;  // a generation
+  uint64_t closures_ = 0;
   frame::Role role_;
   std::string refusal_;
   RecordStream frames_{frame::kMaxSize};

@@ -13,18 +13,10 @@ constexpr Duration kWaitForLatestEpoch = 2s;
 
 }  // namespace
 
-Session::Session(Lineage lineage, Origin origin, const Options& options, Inbox& inbox)
-    : lineage_(lineage),
-      origin_(origin),
-      options_(options),
-      inbox_(inbox),
-      introduced_(origin == Origin::kIncumbent),
-      abandoned_(origin == Origin::kLatecomer),
-      ledger_(inbox) {
-  if (abandoned_) ledger_.OnLost();
-}
+Session::Session(Lineage lineage, mailbox::InstanceId instance, bool incumbent, const Options& options, Inbox& inbox)
+    : lineage_(lineage), instance_(instance), incumbent_(incumbent), options_(options), inbox_(inbox), ledger_(inbox) {}
 
-void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId instance) {
+void Session::Flush(Instant now, std::span<Link> links) {
   cursor_.Follow(inbox_);
   for (const bool for_sends : {false, true}) {
     if (!IsFull(for_sends) && std::exchange(refused_[for_sends], false)) inbox_.NoteWritable(0);
@@ -32,23 +24,16 @@ void Session::Flush(Instant now, std::span<Link> links, mailbox::InstanceId inst
   Link* link = Choose(now, links);
   if (!link) return;
   if (!IsOn(*link)) {
-    if (link->role().salvaged()) {
-      AbandonForSalvage();
-      if (AwaitsOtherCopy(now, links)) return;
-    }
     Leave(now);
-    Attach(*link, instance);
+    Attach(*link);
   }
-  if (!attachment_.answered) history_.Compare(now, links, owned_in_);
   // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
-  if (!attachment_.answered && is_candidate()) return;
+  if (!owner_) return;
   WriteRequests(link->output());
   WriteCredit(link->output());
 }
 
 void Session::WriteRequests(Bytes& output) {
-  // A successor that found a checkpoint here would never learn of a loss that this instance has not yet heard of.
-  if (!abandoned_ && inbox_.has_own_waiting()) return;
   Append(output, backlog_.TakeUnwritten());
   if (cursor_.committed() <= attachment_.committed) return;
   attachment_.committed = cursor_.committed();
@@ -63,8 +48,12 @@ void Session::WriteCredit(Bytes& output) {
 }
 
 Link* Session::Choose(Instant now, std::span<Link> links) {
-  Link* const best = BestCopy(links);
-  if (best && best->role().epoch < epoch_ && !abandoned_) {
+  const auto rank = [&](const Link& link) { return std::pair(link.role().epoch, IsOn(link)); };
+  Link* best = nullptr;
+  for (Link& link : links) {
+    if (link.Serves(lineage_) && (!best || rank(link) > rank(*best))) best = &link;
+  }
+  if (best && best->role().epoch < epoch_) {
     behind_since_ = std::min(behind_since_, now);
     return now - behind_since_ >= kWaitForLatestEpoch ? best : nullptr;
   }
@@ -73,19 +62,17 @@ Link* Session::Choose(Instant now, std::span<Link> links) {
   return best;
 }
 
-void Session::Attach(Link& link, mailbox::InstanceId instance) {
+void Session::Attach(Link& link) {
   attachment_ = {&link, link.generation()};
-  comparing_since_ = kNever;
   backlog_.Rewind();
-  cursor_.MoveTo(history_.Open(link), inbox_.pushed());
   attachment_.credit = std::max<int64_t>(SpareCredit(), 0);
   AppendRecord(link.output(), frame::Attach{.term = link.role().term,
-                                            .instance = instance,
-                                            .resuming = !is_candidate(),
+                                            .instance = instance_,
+                                            .resuming = owner_,
                                             .received = cursor_.received(),
                                             .accepted = accepted_,
                                             .credit = static_cast<uint32_t>(attachment_.credit),
-                                            .former = former_});
+                                            .incumbent = incumbent_});
 }
 
 // Hanging up is the one sure way to end an attachment, or a candidacy, whose answers may be on their way.
@@ -103,7 +90,7 @@ Session::Verdict Session::OnFrame(const frame::FromGateway& frame, size_t frame_
   const uint32_t term = role().term;
   Verdict verdict = Verdict::kFine;
   std::visit(Overloaded{[&](const frame::Inherited& inherited) {
-                          if (inherited.term == term && is_candidate()) attachment_.inherited.push_back(inherited);
+                          if (inherited.term == term && !owner_) attachment_.inherited.push_back(inherited);
                         },
                         [&](const frame::Attached& attached) {
                           if (attached.term == term && !attachment_.answered) OnAttached(attached);
@@ -129,46 +116,37 @@ void Session::OnAttached(const frame::Attached& attached) {
   attachment_.answered = true;
   attachment_.maybe_seen = attached.maybe_seen;
   send_memory_ = attached.send_memory;
-  history_.OnOwned();
-  const bool commits_are_news = is_candidate() && history_.OnCommitted(attached.committed);
-  if (is_candidate() && attached.committed > cursor_.received()) cursor_.MoveTo(attached.committed, inbox_.pushed());
-
-  if (!std::exchange(introduced_, true)) {
-    Introduce(attached);
-  } else if (WasOvertaken(attached, commits_are_news)) {
-    Recover(attached);
-  }
-  owned_in_ = std::max(owned_in_, role().epoch);
+  if (!std::exchange(owner_, true)) Introduce(attached);
   Accept(attached.last_request);
 }
 
-std::vector<Up> Session::Inherit() {
-  joined_late_ = abandoned_ || role().standing == frame::Standing::kRetired;
-  attachment_.adopted = true;
+void Session::Introduce(const frame::Attached& attached) {
+  cursor_.StartAfter(attached.committed);
+  attachment_.committed = attached.committed;
+  last_request_ = attached.last_request;
+  first_request_ = last_request_.next();
+  checkpoint_ = attached.checkpoint;
+  if (attached.first_owner) directly_follows_ = role().former;
   std::vector<Up> associations;
   for (const frame::Inherited& inherited : std::exchange(attachment_.inherited, {})) {
     ledger_.OnInherited(inherited);
     if (!inherited.up_to_come) associations.push_back(ToUp(inherited.info));
   }
-  return associations;
+  const bool fresh = attached.last_request == RequestNumber{} && attached.committed == DeliveryNumber{};
+  inbox_.Push({Resumed{checkpoint_, std::move(associations), fresh}});
 }
 
-void Session::Introduce(const frame::Attached& attached) {
-  last_request_ = attached.last_request;
-  first_request_ = last_request_.next();
-  checkpoint_ = attached.checkpoint;
-  std::vector<Up> associations = Inherit();
-  if (origin_ == Origin::kLatecomer) {
-    inbox_.Push({.what = Recovered{checkpoint_, std::move(associations)}, .late = true});
-  } else {
-    const bool fresh = attached.last_request == RequestNumber{} && attached.committed == DeliveryNumber{};
-    inbox_.Push({Resumed{checkpoint_, std::move(associations), fresh}});
-  }
-  if (origin_ == Origin::kSuccessor || role().salvaged()) inbox_.Push({Lost{}});
+LostOwnership Session::ReportLoss() {
+  HITLESS_ASSERT(owner_);
+  inbox_.PushLost();
+  ledger_.ReportAllFailed();
+  const Backlog::Terms open = backlog_.Settle(last_request_);
+  inbox_.NoteWrittenOff(open.ticket);
+  inbox_.Commit(open.commits);
+  return {lineage_, instance_, first_request_, accepted_, checkpoint_};
 }
 
 void Session::Accept(RequestNumber through) {
-  if (abandoned_) return;
   accepted_ = std::max(accepted_, through);
   const Backlog::Terms accepted = backlog_.Settle(through);
   inbox_.NoteAccepted(accepted.ticket);
@@ -178,25 +156,37 @@ void Session::Accept(RequestNumber through) {
 template <typename Content>
 Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size) {
   if (delivery.number != cursor_.received().next()) return Verdict::kNonsense;
-  const Worth worth = history_.Weigh(delivery.number);
-  std::optional<Event> event;
+  Event event = ToEvent(delivery.content);
+  event.maybe_seen = delivery.number <= attachment_.maybe_seen;
   if constexpr (std::is_same_v<Content, mailbox::Received>) {
-    event = ToEvent(delivery.number, delivery.content, worth);
-  } else if (worth != Worth::kRepeated) {
-    // A send that comes back may be sent again, so that notice must no more be repeated than a message.
-    const bool spent = std::is_same_v<Content, mailbox::SendFailed> && history_.IsSpent(delivery.number);
-    if (!spent) event = ToEvent(delivery.content, worth == Worth::kGenuine);
-  }
-  if (event) {
-    // An earlier instance that outlived the lineage may have had this from another copy, or from its own library.
-    event->maybe_seen =
-        event->maybe_seen || delivery.number <= attachment_.maybe_seen || joined_late_ || history_.rewound();
-    event->late = abandoned_;
-    inbox_.Push(std::move(*event));
+    inbox_.Push(std::move(event), delivery.content.tsns.last.value);
+  } else {
+    inbox_.Push(std::move(event));
   }
   cursor_.Advance(inbox_.pushed(), frame_size);
   attachment_.credit -= static_cast<int64_t>(frame_size);
   return Verdict::kFine;
+}
+
+Event Session::ToEvent(const mailbox::Received& received) {
+  const MessageName name = NameOf(lineage_, ledger_.TagsOf(received.association), received.tsns);
+  return {ToMessage(received.association, received.message, name)};
+}
+
+Event Session::ToEvent(const mailbox::Up& up) {
+  ledger_.OnUp(up.info);
+  return {ToUp(up.info)};
+}
+
+Event Session::ToEvent(const mailbox::SendFailed& failed) {
+  ledger_.OnSendFailed(failed);
+  return {
+      SendFailed{ToMessage(failed.association, failed.send.message), failed.send.context, ToOutcome(failed.outcome)}};
+}
+
+Event Session::ToEvent(const mailbox::Down& down) {
+  ledger_.OnDown(down);
+  return {Down{down.info.id.value, ToReason(down.reason), down.inbound_may_be_missing, down.sends_may_be_missing}};
 }
 
 bool Session::IsFull(bool for_sends) const {
@@ -221,16 +211,6 @@ void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sen
   cursor_.Follow(inbox_);
   frame::Commit commit{.first = last_request_.next(), .through = cursor_.taken()};
   if (checkpoint) commit.checkpoint = checkpoint_ = Bytes(checkpoint->begin(), checkpoint->end());
-  if (abandoned_) {
-    // There is nowhere to record it. The checkpoint waits for the next lineage.
-    for (const Outgoing& outgoing : sends) {
-      const frame::Outgoing send = ToFrame(outgoing);
-      inbox_.PushOwn({SendFailed{ToMessage(send.association, send.message), send.context, SendOutcome::kNeverSent}});
-    }
-    inbox_.Commit(through);
-    inbox_.NoteWrittenOff(ticket);
-    return;
-  }
   commit.sends.reserve(sends.size());
   for (const Outgoing& outgoing : sends) {
     last_request_ = last_request_.next();

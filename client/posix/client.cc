@@ -104,7 +104,29 @@ class ThreadedClient : public Client {
     return commit ? AwaitAcceptance(commit.ticket, deadline - SteadyClock::now()) : commit.status;
   }
 
+  Status ReadSpool(std::vector<Event>& events, Duration timeout, size_t limit) override {
+    events.clear();
+    return Await(timeout, [&] { return core_.ReadSpool(events, std::max<size_t>(limit, 1)); });
+  }
+
+  Status ReleaseSpool(Duration timeout) override {
+    const Status status = Await(0s, [&] { return core_.ReleaseSpool(); });
+    return status == Status::kOk ? Await(timeout, [&] { return core_.SpoolRelease(); }) : status;
+  }
+
  private:
+  // Repeats `attempt` for as long as it gives kTimedOut, and writes whatever it asks for.
+  Status Await(Duration timeout, auto&& attempt) {
+    std::unique_lock lock(mutex_);
+    Status status = Status::kTimedOut;
+    progress_.wait_until(lock, After(timeout), [&] {
+      status = attempt();
+      if (core_.has_spool_work()) sockets_->Wake();
+      return status != Status::kTimedOut;
+    });
+    return status;
+  }
+
   Result Request(Duration timeout, auto&& attempt) {
     std::unique_lock lock(mutex_);
     Result result = attempt();
@@ -204,6 +226,12 @@ const char* Describe(Status status) {
       return "the gateway lost its state first";
     case Status::kTimedOut:
       return "timed out";
+    case Status::kNoSpool:
+      return "no spool is open";
+    case Status::kEndOfSpool:
+      return "the spool has been read to its end";
+    case Status::kSpoolDamaged:
+      return "the spool has been read to its end, but some of it is damaged";
   }
   return "unknown status";
 }

@@ -13,11 +13,12 @@
 namespace hitless::drill {
 
 Application::Application(client::Client& client, const std::string& table, const std::string& schedule,
-                         std::filesystem::path records)
+                         std::filesystem::path records, bool keeps_names)
     : client_(client),
       directory_(table),
       outbox_(MapSchedule(schedule), directory_.size()),
-      records_(std::move(records)) {}
+      records_(std::move(records)),
+      orders_{.keeps_names = keeps_names} {}
 
 void Application::Run() {
   prctl(PR_SET_TIMERSLACK, 1000);  // The default would add 50 microseconds to every wait.
@@ -43,6 +44,7 @@ void Application::ReceiveEvents() {
   int64_t now_ns = NowNs();
   for (const client::Event& event : events_) {
     if (const auto* resumed = event.As<client::Resumed>()) {
+      if (tenure_ && tenure_->GoesOnWith(*resumed)) continue;
       EndTenure();
       tenure_.emplace(Tenure::Surroundings{client_, directory_, outbox_, orders_, records_}, *resumed);
       now_ns = NowNs();
@@ -93,7 +95,7 @@ void Application::PrintStatus() const {
   std::cout << fmt::format(
                    R"({{"time_ns":{},"owner":{:d},"associations":{},"up":{},"playing":{:d},"queued":{},"sent":{},)"
                    R"("received":{},"not_offered":{},"dropped":{},"send_failed":{},"lost":{},"corrupt":{}}})",
-                   NowNs(), tenure_.has_value(), directory_.size(), directory_.CountOpen(), playing, outbox_.queued(),
+                   NowNs(), IsOwner(), directory_.size(), directory_.CountOpen(), playing, outbox_.queued(),
                    counts.sent, counts.received, counts.not_offered, counts.dropped, counts.send_failed, counts.lost,
                    counts.corrupt)
             << std::endl;

@@ -9,13 +9,14 @@ namespace hitless::drill {
 class Application {
  public:
   Application(client::Client& client, const std::string& table, const std::string& schedule,
-              std::filesystem::path records);
+              std::filesystem::path records, bool keeps_names);
 
   // Returns after `quit`.
   void Run();
 
  private:
-  bool WantsEvents() const { return !tenure_ || orders_.reading; }
+  bool WantsEvents() const { return !IsOwner() || orders_.reading; }
+  bool IsOwner() const { return tenure_ && !tenure_->between_lineages(); }
   void ReceiveEvents();
   void EndTenure();
   bool ReadCommands();

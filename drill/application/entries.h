@@ -12,8 +12,8 @@ inline constexpr peer::Kind kResumed{64};
 inline constexpr peer::Kind kCommitAsked{65};
 // Commit `id`, and those before it, have taken effect.
 inline constexpr peer::Kind kCommitConfirmed{66};
-// State that was lost has come back, as of the commit that `due_ns` and `size` name, as in kResumed.
-inline constexpr peer::Kind kRecovered{67};
+// A spool is announced, whose checkpoint is of the commit that `due_ns` and `size` name, as in kResumed.
+inline constexpr peer::Kind kSpooled{67};
 // The gateway has lost its state, with any associations that the application had not heard of yet.
 inline constexpr peer::Kind kStateLost{68};
 
@@ -22,6 +22,8 @@ inline constexpr uint32_t kProtocolModulus = 65521;
 
 // With kReceived: the library says that an earlier tenure may have seen the message.
 inline constexpr uint8_t kMaybeSeen = 128;
+// With kReceived: it is from a spool that turned up after another, so later ones of its stream may have come first.
+inline constexpr uint8_t kFromLateSpool = 32;
 // With kLost: the library says that inbound messages may be missing.
 inline constexpr uint8_t kInboundMayBeMissing = 128;
 // With kLost: the library says that it cannot list an earlier instance's sends.

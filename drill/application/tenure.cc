@@ -29,6 +29,7 @@ Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
       checkpoint_{.tenure = DrawName()},
       record_(surroundings.records / (std::to_string(checkpoint_.tenure) + ".record")),
       held_until_ns_(NowNs()) {
+  if (orders_.keeps_names) names_.emplace(surroundings.records, checkpoint_.tenure);
   directory_.CloseAll();
   Inherit(resumed.checkpoint, held_until_ns_);
   for (const client::Up& up : resumed.associations) directory_.Open(up);
@@ -84,31 +85,23 @@ void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {
   }
   uncommitted_ = true;
   if (const auto* message = event.As<client::Message>()) {
-    OnMessage(*message, event.maybe_seen, now_ns);
+    IsNew(message->name);  // A repeat in the event stream is for the judge to see.
+    OnMessage(*message, FlagIf(event.maybe_seen, kMaybeSeen), now_ns);
   } else if (const auto* up = event.As<client::Up>()) {
-    record_.Add(now_ns, {.association = event.late ? directory_.Learn(*up) : directory_.Open(*up), .kind = Kind::kUp});
+    record_.Add(now_ns, {.association = directory_.Open(*up), .kind = Kind::kUp});
   } else if (const auto* down = event.As<client::Down>()) {
     OnDown(*down, now_ns);
   } else if (const auto* failed = event.As<client::SendFailed>()) {
-    ++checkpoint_.counts.send_failed;
-    // A send can fail after its association's Down, and so come to a successor that never knew the association.
-    uint32_t index = directory_.IndexOf(failed->message.association);
-    if (index == peer::kEveryAssociation) index = static_cast<uint32_t>(failed->context >> 32);
-    const bool maybe_sent = failed->outcome != client::SendOutcome::kNeverSent;
-    record_.Add(now_ns, {.id = failed->context & UINT32_MAX,
-                         .association = index,
-                         .kind = Kind::kSendFailed,
-                         .flags = FlagIf(maybe_sent, peer::kTransmitted)});
+    IsNew(Names::OfNotice(*failed));
+    OnSendFailed(*failed, now_ns);
   } else if (event.As<client::Lost>() != nullptr) {
-    record_.Add(now_ns, {.association = peer::kEveryAssociation, .kind = kStateLost});
-    if (!event.late) Renumber(now_ns);
-  } else if (const auto* recovered = event.As<client::Recovered>()) {
-    NoteCheckpoint(recovered->checkpoint, kRecovered, now_ns);
-    for (const client::Up& old : recovered->associations) directory_.Learn(old);
+    OnLost(now_ns);
+  } else if (const auto* spooled = event.As<client::Spooled>()) {
+    OnSpooled(*spooled, now_ns);
   }
 }
 
-void Tenure::OnMessage(const client::Message& message, bool maybe_seen, int64_t now_ns) {
+void Tenure::OnMessage(const client::Message& message, uint8_t flags, int64_t now_ns) {
   peer::Entry entry{.association = directory_.IndexOf(message.association),
                     .size = static_cast<uint32_t>(message.payload.size()),
                     .protocol = message.payload_protocol,
@@ -124,10 +117,22 @@ void Tenure::OnMessage(const client::Message& message, bool maybe_seen, int64_t 
   } else {
     entry.flags |= peer::kCorrupt;
   }
-  if (maybe_seen) entry.flags |= kMaybeSeen;
+  entry.flags |= flags;
   ++checkpoint_.counts.received;
   if ((entry.flags & (peer::kCorrupt | peer::kMisrouted)) != 0) ++checkpoint_.counts.corrupt;
   record_.Add(now_ns, entry);
+}
+
+void Tenure::OnSendFailed(const client::SendFailed& failed, int64_t now_ns) {
+  ++checkpoint_.counts.send_failed;
+  // A send can fail after its association's Down, and so come to a successor that never knew the association.
+  uint32_t index = directory_.IndexOf(failed.message.association);
+  if (index == peer::kEveryAssociation) index = static_cast<uint32_t>(failed.context >> 32);
+  const bool maybe_sent = failed.outcome != client::SendOutcome::kNeverSent;
+  record_.Add(now_ns, {.id = failed.context & UINT32_MAX,
+                       .association = index,
+                       .kind = Kind::kSendFailed,
+                       .flags = FlagIf(maybe_sent, peer::kTransmitted)});
 }
 
 void Tenure::OnDown(const client::Down& down, int64_t now_ns) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "application/directory.h"
+#include "application/names.h"
 #include "application/outbox.h"
 #include "application/record_file.h"
 #include "hitless/client.h"
@@ -14,6 +15,7 @@ struct Orders {
   std::optional<int64_t> origin_ns;
   bool awake = false;
   bool reading = true;
+  bool keeps_names = false;  // It costs a write for each commit, and only a spool needs it.
 };
 
 struct Counts {
@@ -42,6 +44,8 @@ class Tenure {
   Tenure(const Tenure&) = delete;
   Tenure& operator=(const Tenure&) = delete;
 
+  // Whether this is the lineage after one that it has lost, with nobody else's work in it.
+  bool GoesOnWith(const client::Resumed& resumed);
   void OnEvent(const client::Event& event, int64_t now_ns);
   // Sends what is due and commits what was received. Returns when to call again, or nothing if it has been deposed.
   std::optional<int64_t> Work();
@@ -50,7 +54,8 @@ class Tenure {
   void End() { record_.Flush(); }
 
   const Counts& counts() const { return checkpoint_.counts; }
-  bool settled() const { return !uncommitted_ && unconfirmed_.empty(); }
+  bool settled() const { return !uncommitted_ && unconfirmed_.empty() && !spool_; }
+  bool between_lineages() const { return between_lineages_; }
 
  private:
   // The outbox's bookmark follows it.
@@ -65,14 +70,24 @@ class Tenure {
     uint64_t commit;
     size_t bytes;
   };
+  struct Spool {
+    bool late = false;
+    uint64_t covered_by = 0;  // The commit that what has been read waits for, to be released.
+  };
 
   Checkpoint NoteCheckpoint(std::span<const uint8_t> bytes, peer::Kind kind, int64_t now_ns);
   void Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns);
   void Renumber(int64_t now_ns);
-  void OnMessage(const client::Message& message, bool maybe_seen, int64_t now_ns);
+  void OnMessage(const client::Message& message, uint8_t flags, int64_t now_ns);
+  void OnSendFailed(const client::SendFailed& failed, int64_t now_ns);
   void OnDown(const client::Down& down, int64_t now_ns);
   void Note(peer::Entry message, peer::Kind kind, int64_t now_ns);
   peer::Entry WithAbsoluteTime(peer::Entry message) const;
+
+  void OnLost(int64_t now_ns);
+  void OnSpooled(const client::Spooled& spooled, int64_t now_ns);
+  void ReadSpool(int64_t now_ns);
+  bool IsNew(const client::MessageName& name);  // and notes it
 
   bool CollectConfirmations();
   bool HasRoom() const;
@@ -88,6 +103,10 @@ class Tenure {
   const Orders& orders_;
   Checkpoint checkpoint_;
   RecordFile record_;
+  std::optional<Names> names_;
+  bool between_lineages_ = false;
+  std::optional<Spool> spool_;
+  uint64_t confirmed_ = 0;
 
   bool uncommitted_ = true;
   std::deque<Unconfirmed> unconfirmed_;

@@ -28,6 +28,8 @@ std::optional<int64_t> Tenure::Work() {
   const bool was_held = !HasRoom();
   const bool is_owner = CollectConfirmations();
   const int64_t now_ns = NowNs();
+  if (between_lineages_) return now_ns + kRoomPollNs;
+  if (spool_ && orders_.reading) ReadSpool(now_ns);
   if (was_held) held_until_ns_ = now_ns;
   if (!orders_.reading && now_ns >= next_unblock_ns_) {
     outbox_.UnblockAll();
@@ -62,6 +64,7 @@ bool Tenure::CollectConfirmations() {
   }
   AfterLibraryCall(began_ns);
   if (confirmed != 0) {
+    confirmed_ = confirmed;
     record_.Add(NowNs(), {.id = confirmed, .association = peer::kEveryAssociation, .kind = kCommitConfirmed});
   }
   return status != Status::kNotOwner;
@@ -99,6 +102,7 @@ Status Tenure::Commit() {
   const size_t bytes = PrepareSends(now_ns);
   PrepareCheckpoint();
   record_.Add(now_ns, {.id = checkpoint_.commit, .association = peer::kEveryAssociation, .kind = kCommitAsked});
+  if (names_) names_->Flush();
   record_.Flush();
 
   const int64_t began_ns = NowNs();
@@ -156,7 +160,7 @@ void Tenure::PrepareCheckpoint() {
 }
 
 int64_t Tenure::NextWork(int64_t now_ns) const {
-  int64_t next_ns = now_ns + (unconfirmed_.empty() ? kRoomPollNs : kConfirmationPollNs);
+  int64_t next_ns = now_ns + (unconfirmed_.empty() && !spool_ ? kRoomPollNs : kConfirmationPollNs);
   if (!HasRoom()) return next_ns;
   if (uncommitted_ || (outbox_.has_ready() && orders_.origin_ns)) return resting_until_ns_;
   if (const peer::Entry* message = outbox_.Next(); message != nullptr && orders_.origin_ns) {

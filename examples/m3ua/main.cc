@@ -14,7 +14,6 @@ using namespace hitless::client;
 namespace {
 
 void Handle(const Event& event, uint32_t routing_context, m3ua::Asp& asp) {
-  if (event.late) return;  // Its association is gone, so there is nobody to answer.
   if (const auto* message = event.As<Message>()) {
     asp.OnMessage(*message);
   } else if (const auto* up = event.As<Up>()) {

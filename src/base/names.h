@@ -21,6 +21,7 @@ struct Lineage {
   uint32_t realm = 0;  // drawn at random when there is no record to continue; epochs compare only within a realm
   Epoch first_epoch;
 
+  uint64_t number() const { return uint64_t{realm} << 32 | first_epoch.value; }  // as applications and operators see it
   friend bool operator==(const Lineage&, const Lineage&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.realm, self.first_epoch); }
 };

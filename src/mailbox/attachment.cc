@@ -16,7 +16,7 @@ constexpr Duration kConfirmationDelay = 2ms;
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-                       const frame::Attach& attach, bool new_owner, size_t send_memory, Line line, Counters& counters)
+                       const frame::Attach& attach, bool first_owner, size_t send_memory, Line line, Counters& counters)
     : service_(service),
       application_(application),
       mailbox_(*service.store.Find(application)),
@@ -25,7 +25,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       requests_(service, config, mailbox_, application, counters),
       term_(attach.term),
       resuming_(attach.resuming),
-      new_owner_(new_owner),
+      first_owner_(first_owner),
       send_memory_(send_memory),
       delivered_(std::min(attach.received, mailbox_.position().last)),
       deliverable_(delivered_) {
@@ -106,8 +106,7 @@ void Attachment::Welcome(Bytes& out) {
                                     .maybe_seen = position.maybe_seen,
                                     .send_memory = send_memory_,
                                     .checkpoint = resuming_ ? Bytes() : position.checkpoint,
-                                    .new_owner = new_owner_,
-                                    .claimed_after = position.claimed_after});
+                                    .first_owner = first_owner_});
 }
 
 // Nothing is offered to an owner that has stopped reading, or its successor would be told that it may have seen it all.

@@ -20,7 +20,7 @@ class Attachment {
  public:
   // The instance must own the mailbox by now. `send_memory` is its application's share.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, bool new_owner, size_t send_memory, Line line, Counters& counters);
+             const frame::Attach& attach, bool first_owner, size_t send_memory, Line line, Counters& counters);
 
   Requests& requests() { return requests_; }
   void OnCredit(uint32_t bytes);
@@ -52,7 +52,7 @@ class Attachment {
   Requests requests_;
   uint32_t term_;
   bool resuming_;
-  bool new_owner_;
+  bool first_owner_;
   size_t send_memory_;
 
   // A paced walk over the associations. It tells a new owner what it inherits, before anything else, and one that

@@ -18,6 +18,7 @@ struct Connection {
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;  // the time before that
   RequestDelay delay;
+  int spool_requests = 0;  // not answered yet
 
   // At most one of these.
   std::optional<frame::Attach> candidacy;

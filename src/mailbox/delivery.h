@@ -22,9 +22,10 @@ struct Received {
   static constexpr uint8_t kKind = 1;
   AssociationId association;
   sctp::Message message;
+  sctp::Extent tsns;  // The first, with the association's tags, names the message in every copy.
 
   friend bool operator==(const Received&, const Received&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.association, self.message); }
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.message, self.tsns); }
 };
 
 struct SendFailed {
@@ -67,7 +68,6 @@ class Delivery {
     notice_ = std::make_unique<const Notice>(std::move(notice));
   }
 
-  bool is_notice() const { return notice_ != nullptr; }
   void PrefetchBytes() const { received_.message.payload.PrefetchBytes(); }
   void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
 
@@ -86,6 +86,6 @@ class Delivery {
   Received received_;
   std::unique_ptr<const Notice> notice_;
 };
-static_assert(sizeof(Delivery) == 32);
+static_assert(sizeof(Delivery) == 48);
 
 }  // namespace hitless::mailbox

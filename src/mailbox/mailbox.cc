@@ -28,54 +28,12 @@ void Mailbox::Append(Delivery delivery) {
 
 void Mailbox::Claim(InstanceId owner) {
   position_.owner = owner;
-  position_.claimed_after = position_.last_request;
   position_.maybe_seen = position_.offered;
 }
 
-void Mailbox::SkipMissing() {
-  if (!lacks_deliveries()) return;
-  Holes& holes = position_.holes;
-  if (position_.committed > holes.through) holes.after = position_.committed;
-  position_.committed = holes.through = before_first();
-  position_.offered = std::max(position_.offered, position_.committed);
-}
-
-void Mailbox::Distrust(const Salvaged& salvaged) {
-  Holes& holes = position_.holes;
-  if (!holes.offered) holes.offered = position_.offered;
-  position_.maybe_seen = position_.offered = position_.last_genuine = position_.last;
-  const bool shared = !salvaged.own || salvaged.shared || position_.settled.mirrored;
-  holes.skipping = shared ? Skipping::kIfAlone : Skipping::kUnlessBettered;
-
-  // A successor has deposed our owner, so the last commits here may be ones that never took effect.
-  const bool deposed = std::count(salvaged.deposed.begin(), salvaged.deposed.end(), position_.owner) > 0;
-  if (deposed && salvaged.own && position_.settled.mirrored) position_.checkpoint.clear();
-
-  holes.settled = std::max(position_.settled.through, position_.committed);
-  if (!salvaged.own || !position_.settled.mirrored || holes.settled == position_.last) return;
-  // The latest messages may have been acknowledged before they were marked as settled, so without word of a successor
-  // a tail of nothing else stands. One that opens or closes an association may reuse an id, or skip a message.
-  holes.tail_may_skip = salvaged.superseded || HasNoticeAfter(holes.settled);
-  if (salvaged.superseded) holes.skipping = Skipping::kNever;
-}
-
-// What waited behind a hole here had other numbers there, all of them past our last.
-void Mailbox::NoteSpent(DeliveryNumber through) {
-  if (through <= position_.committed) return;
-  if (through > position_.last_genuine) through = {UINT64_MAX};
-  position_.holes.spent = std::max(position_.holes.spent.value_or(through), through);
-}
-
-bool Mailbox::HasNoticeAfter(DeliveryNumber number) const {
-  const auto count = static_cast<ptrdiff_t>(position_.last - std::max(number, before_first()));
-  return std::any_of(deliveries_.end() - count, deliveries_.end(), std::mem_fn(&Delivery::is_notice));
-}
-
-bool Mailbox::Offer(DeliveryNumber through, const std::optional<Settled>& settled) {
+bool Mailbox::Offer(DeliveryNumber through) {
   if (through < position_.offered || through > position_.last) return false;
-  if (settled && settled->through > position_.last) return false;
   position_.offered = through;
-  if (settled) position_.settled = *settled;
   return true;
 }
 
@@ -113,6 +71,8 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   const auto end = begin + static_cast<ptrdiff_t>(count);
   for (auto delivery = end; delivery != begin;) {
     earlier.Leave(*--delivery);
+    delivery->Visit(
+        Overloaded{[&](const Down& down) { earlier.moved_downs_.push_back(down.info); }, [](const auto&) {}});
     Enter(deliveries_.emplace_front(std::move(*delivery)));
   }
   earlier.deliveries_.erase(begin, end);

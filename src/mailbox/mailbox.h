@@ -24,10 +24,7 @@ class Mailbox {
 
   void Append(Delivery delivery);
   void Claim(InstanceId owner);
-  void SkipMissing();
-  void Distrust(const Salvaged& salvaged);  // it may be behind what its application has seen
-  void NoteSpent(DeliveryNumber through);
-  [[nodiscard]] bool Offer(DeliveryNumber through, const std::optional<Settled>& settled);
+  [[nodiscard]] bool Offer(DeliveryNumber through);
   [[nodiscard]] bool CountRequests(RequestNumber through);
   [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
   [[nodiscard]] bool Restate(DeliveryNumber number, Delivery delivery);
@@ -36,12 +33,15 @@ class Mailbox {
 
   const Position& position() const { return position_; }
   size_t size() const { return deliveries_.size(); }
+  DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
   const Delivery& at(DeliveryNumber number) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
 
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }
   const Down* NextClosingAfter(AssociationId id) const;
+  // Associations whose Down has moved to a later copy. Some of their messages may have stayed.
+  const std::vector<sctp::AssociationInfo>& moved_downs() const { return moved_downs_; }
 
   friend bool operator==(const Mailbox& a, const Mailbox& b) {
     return a.position_ == b.position_ && a.deliveries_ == b.deliveries_;
@@ -51,8 +51,6 @@ class Mailbox {
   bool lacks_deliveries() const { return before_first() > position_.committed; }
 
  private:
-  DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
-  bool HasNoticeAfter(DeliveryNumber number) const;
   void Enter(const Delivery& delivery);
   void Expect(const Delivery& delivery) const;
   void Leave(const Delivery& delivery);
@@ -62,6 +60,7 @@ class Mailbox {
   std::deque<Delivery> deliveries_;  // the last is number position_.last
   absl::btree_set<AssociationId> opening_;
   absl::btree_map<AssociationId, const Down*> closing_;
+  std::vector<sctp::AssociationInfo> moved_downs_;
   size_t failed_send_bytes_ = 0;
 };
 

@@ -5,13 +5,13 @@
 #include "base/codec.h"
 #include "base/time.h"
 #include "mailbox/delivery.h"
-#include "mailbox/holes.h"
+#include "mailbox/spool_contents.h"
 
 // The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
 namespace hitless::mailbox::frame {
 
 inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
-inline constexpr uint16_t kVersion = 1;
+inline constexpr uint16_t kVersion = 2;
 
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 5 * kMiB;
@@ -19,6 +19,8 @@ inline constexpr size_t kMaxSendsInCommit = 8192;
 inline constexpr size_t kMaxCredit = 16 * kMiB;
 // A commit frees what it consumes in one step, so this bounds how long that can take.
 inline constexpr uint64_t kMaxUncommitted = 65536;
+
+inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 
 inline constexpr Duration kPingInterval = 10ms;
 inline constexpr Duration kRoleInterval = 50ms;
@@ -48,9 +50,9 @@ struct Attach {
   DeliveryNumber received;
   RequestNumber accepted;
   uint32_t credit = 0;
-  InstanceId former;  // the name under which it last bid and did not wait for the answer; zero if none
+  bool incumbent = false;  // a candidate that owned the mailbox of an earlier lineage to its end
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.former);
+    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent);
   }
 };
 
@@ -100,27 +102,62 @@ struct Close {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.abort); }
 };
 
-using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Attach, Hello>;
+// Names a spool in a request, and again in the answer.
+struct SpoolHandle {
+  SpoolId id;
+  uint32_t reading = 0;  // the library's own, to know an answer that has been overtaken
+
+  friend bool operator==(const SpoolHandle&, const SpoolHandle&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.reading); }
+};
+
+// Makes this connection the spool's one reader.
+struct OpenSpool {
+  static constexpr uint8_t kType = 24;
+  SpoolHandle handle;
+  static void Fields(auto& self, auto&& visit) { visit(self.handle); }
+};
+
+struct ReadSpool {
+  static constexpr uint8_t kType = 25;
+  SpoolHandle handle;
+  uint32_t from = 1;  // a block
+  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.from); }
+};
+
+// Moves the cursor. Past the last block, it removes the spool.
+struct ReleaseSpool {
+  static constexpr uint8_t kType = 26;
+  SpoolHandle handle;
+  SpoolPlace before;
+  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.before); }
+};
+
+using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
+
+// The library knows that the lineage of this Role has ended, so the node must not serve it.
+struct LineageEnded {
+  static constexpr uint8_t kType = 27;
+  uint32_t term = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.term); }
+};
+
+using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Attach, Hello, OpenSpool, ReadSpool,
+                                 ReleaseSpool, LineageEnded>;
 
 // From the gateway.
 
-enum class Standing : uint8_t { kNone, kServing, kRetired };
-
 struct Role {
   static constexpr uint8_t kType = 32;
-  uint32_t term = 0;  // changes whenever the rest does, which ends every attachment
-  Standing standing = Standing::kNone;
+  uint32_t term = 0;  // changes whenever anything but the spools does, which ends every attachment
+  bool serving = false;
   Lineage lineage;
   Epoch epoch;
-  DeliveryNumber last_inherited;               // later deliveries were made in this epoch
-  std::optional<DeliveryNumber> last_genuine;  // only from a salvaged store: see Position
-  Holes holes;
-  std::vector<InstanceId> deposed;  // in earlier terms, by either node; they may not have heard so
+  std::optional<Lineage> former;  // the lineage that this one replaced
+  SpoolListing spools;
 
-  bool salvaged() const { return last_genuine.has_value(); }
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.standing, self.lineage, self.epoch, self.last_inherited, self.last_genuine,
-          Appended(self.holes), Appended(self.deposed));
+    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools);
   }
 };
 
@@ -155,11 +192,10 @@ struct Attached {
   DeliveryNumber maybe_seen;
   uint64_t send_memory = 0;  // for this application's unconfirmed sends, in units of sctp::Charge
   Bytes checkpoint;          // only for a new owner
-  bool new_owner = false;
-  RequestNumber claimed_after;  // the last request of an earlier owner
+  bool first_owner = false;  // no other instance has had this mailbox
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
-          self.new_owner, Appended(self.claimed_after));
+          self.first_owner);
   }
 };
 
@@ -191,7 +227,46 @@ struct Delivered {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.content); }
 };
 
-using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
-                                 Delivered<Down>, Inherited, Attached, Deposed, Refusal>;
+struct SpoolOpened {
+  static constexpr uint8_t kType = 56;
+  SpoolHandle handle;
+  Epoch epoch;  // of the copy
+  SpoolSummary summary;
+  SpoolPlace cursor;
+  uint32_t blocks = 0;
+  SpoolCount unreleased;
+  bool damaged = false;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.handle, self.epoch, self.summary, self.cursor, self.blocks, self.unreleased, self.damaged);
+  }
+};
+
+// Some blocks, from the one that was asked for on. Those that cannot be read are left out.
+struct SpoolBlocks {
+  static constexpr uint8_t kType = 57;
+  SpoolHandle handle;
+  std::vector<SpoolBlock> blocks;
+  uint32_t next = 0;
+  bool damaged = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.blocks, self.next, self.damaged); }
+};
+
+struct SpoolReleased {
+  static constexpr uint8_t kType = 58;
+  SpoolHandle handle;
+  SpoolPlace before;
+  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.before); }
+};
+
+// The spool has been removed, or has another reader.
+struct SpoolGone {
+  static constexpr uint8_t kType = 59;
+  SpoolHandle handle;
+  static void Fields(auto& self, auto&& visit) { visit(self.handle); }
+};
+
+using FromGateway =
+    std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
+                 Inherited, Attached, Deposed, Refusal, SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone>;
 
 }  // namespace hitless::mailbox::frame

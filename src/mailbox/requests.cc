@@ -78,8 +78,8 @@ Requests::Outcome Requests::Execute(const frame::Close& close) {
   if (Outcome refusal = CheckNext(close.number)) return refusal;
   last_ = close.number;
   const Sending sending = service_.associations.SendingOf(close.association);
-  if (!service_.engine || !sending || sending->application != application_) return {};
-  close.abort ? service_.engine->Abort(close.association) : service_.engine->Shutdown(close.association);
+  if (!sending || sending->application != application_) return {};
+  close.abort ? service_.engine.Abort(close.association) : service_.engine.Shutdown(close.association);
   return {};
 }
 
@@ -88,9 +88,6 @@ void Requests::Settle() {
 }
 
 bool Requests::IsSpent(RequestNumber number) {
-  // A salvaged store may have forgotten that it sent a message, so it can neither send it nor call it never sent.
-  // The library accounts for those requests itself.
-  if (service_.store.salvaged()) return true;
   if (number <= last_) ++counters_.repeated_requests;
   return number <= last_;
 }
@@ -123,15 +120,15 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
 void Requests::Expect(std::span<const frame::Outgoing> sends) const {
   absl::InlinedVector<AssociationId, sctp::kLookAhead> ids;
   for (size_t i = 0; i < std::min(sends.size(), sctp::kLookAhead); ++i) ids.push_back(sends[i].association);
-  if (service_.engine) service_.engine->Expect(ids);
+  service_.engine.Expect(ids);
 }
 
 void Requests::Queue(const frame::Outgoing& outgoing) {
   last_ = last_.next();
   ++counters_.sends;
   sctp::Send send{last_, outgoing.context, outgoing.message};
-  if (service_.engine && Takes(service_.associations.SendingOf(outgoing.association), application_, send.message)) {
-    service_.engine->Send(outgoing.association, std::move(send));
+  if (Takes(service_.associations.SendingOf(outgoing.association), application_, send.message)) {
+    service_.engine.Send(outgoing.association, std::move(send));
   } else {
     ++counters_.sends_returned;
     const bool may_have_left = outgoing.association < service_.first_since_journal;
@@ -147,8 +144,7 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
     mailbox_.at(number).Visit(Overloaded{note, [](const auto&) {}});
   }
   service_.recorder.Record(Committed{application_, through, checkpoint});
-  if (!service_.engine) return;
-  for (const AssociationId id : reopened_) service_.engine->OnWindowOpened(id);
+  for (const AssociationId id : reopened_) service_.engine.OnWindowOpened(id);
 }
 
 }  // namespace hitless::mailbox

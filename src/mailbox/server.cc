@@ -34,8 +34,8 @@ void Detach(Connection& connection) {
 
 }  // namespace
 
-Server::Server(const sctp::Config& config, Outbox& outbox, EventLog& log, Counters& counters)
-    : config_(config), outbox_(outbox), log_(log), counters_(counters) {}
+Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters)
+    : config_(config), outbox_(outbox), spools_(spools), log_(log), counters_(counters) {}
 
 Server::~Server() = default;
 
@@ -101,6 +101,13 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    if (attachment) attachment->OnCredit(credit.bytes);
                    return Outcome();
                  },
+                 [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
+                 [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
+                 [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
+                 [&](const frame::LineageEnded& ended) {
+                   OnLineageEnded(connection, ended);
+                   return Outcome();
+                 },
                  [&](const auto& request) { return attachment ? attachment->requests().Execute(request) : Outcome(); }},
       *decoded);
 }
@@ -115,7 +122,8 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   if (authenticated && hello.application != connection.application) {
     return Refusal{Fault::kApplication, "the credential is that of another application"};
   }
-  const bool has_mailbox = service_ && service_->store.Find(hello.application);
+  const bool has_mailbox =
+      (service_ && service_->store.Find(hello.application)) || !spools_.List(hello.application).offers.empty();
   if (!authenticated && !has_mailbox && !ApplicationsOf(config_).contains(hello.application)) {
     return Refusal{Fault::kApplication, "no listener or dial names this application"};
   }
@@ -136,12 +144,11 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
 
   const Position& position = service_->store.PositionOf(connection.application);
   const bool ahead = attach.received > position.offered || attach.accepted > position.last_request;
-  if (ahead && !service_->store.salvaged()) {
+  if (ahead) {
     saw_later_state_ = true;
     log_.Write(Severity::kAlarm, "stale_state",
                fmt::format("Application '{}' has seen later state than this node holds.", connection.application));
-  } else if (position.owner == attach.instance || (attach.resuming && IsUnused(connection.application, attach))) {
-    // The second is the owner of an earlier lineage, which goes on in this one ahead of any twin.
+  } else if (position.owner == attach.instance) {
     Admit(connection, attach);
   } else if (attach.resuming) {
     Depose(connection);
@@ -151,24 +158,40 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   return std::nullopt;
 }
 
-// An attached owner keeps even an unused mailbox, unless it is only an earlier name of the same instance.
-bool Server::IsUnused(const std::string& application, const frame::Attach& attach) const {
-  const Position& position = service_->store.PositionOf(application);
-  return position.last_request == RequestNumber{} && position.committed == DeliveryNumber{} &&
-         (position.owner == attach.former || !FindAttached(application));
+std::optional<Refusal> Server::AskSpools(Connection& connection, const frame::SpoolRequest& request) {
+  if (++connection.spool_requests > frame::kMaxSpoolRequests)
+    return Refusal{Fault::kOverrun, "too many requests for spools"};
+  spools_.Ask(connection.id, connection.application, request);
+  return std::nullopt;
+}
+
+void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
+  const auto found = connections_.find(id);
+  if (found == connections_.end()) return;
+  --found->second->spool_requests;
+  outbox_.SendNow(id, frame);
+}
+
+// The arbiter has forgotten the end, or this node has not heard of it. But the application has acted on it.
+void Server::OnLineageEnded(const Connection& connection, const frame::LineageEnded& ended) {
+  if (!service_ || ended.term != term_ || std::exchange(saw_later_state_, true)) return;
+  log_.Write(
+      Severity::kAlarm, "stale_state",
+      fmt::format("Application '{}' has seen the end of the lineage that this node serves.", connection.application));
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   OwnerSigns signs{.owner = service_->store.PositionOf(candidate.application).owner};
-  if (signs.owner == candidate.instance) {  // by a bid on a connection that it had already given up
+  // An incumbent goes first, because it knows what it has had of the earlier lineage's spool.
+  const bool goes_first = candidate.candidacy->incumbent && signs.owner == InstanceId{};
+  // It may have become the owner by a bid on a connection that it had already given up.
+  if (signs.owner == candidate.instance || goes_first) {
     Admit(candidate, *candidate.candidacy);
     return now;
   }
   for (const auto& [id, other] : connections_) {
     if (other->application != candidate.application || other->instance != signs.owner) continue;
     if (signs.owner == InstanceId{}) break;
-    // An instance that has moved on to a later lineage stays connected here, but may never attach again.
-    if (!service_->engine && !other->attachment) continue;
     signs.connected = true;
     signs.attached = signs.attached || other->attachment;
     signs.last_heard = std::max(signs.last_heard, other->last_heard);
@@ -189,8 +212,8 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
     outbox_.Close(previous->id);
     connections_.erase(ConnectionId(previous->id));
   }
-  const bool new_owner = service_->store.PositionOf(application).owner != attach.instance;
-  if (new_owner) {
+  const InstanceId former_owner = service_->store.PositionOf(application).owner;
+  if (former_owner != attach.instance) {
     ++counters_.owner_changes;
     const DeliveryNumber inherited = last_inherited_[application];
     if (service_->first_since_journal && inherited > service_->store.PositionOf(application).offered) {
@@ -203,8 +226,8 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   ++counters_.attachments;
   const size_t share = config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1);
   connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, application, attach, new_owner, share, Line{outbox_, connection.id},
-                                counters_);
+  connection.attachment.emplace(*service_, config_, application, attach, former_owner == InstanceId{}, share,
+                                Line{outbox_, connection.id}, counters_);
 }
 
 void Server::Depose(Connection& connection) {
@@ -243,25 +266,21 @@ void Server::ChangeTerm(Instant now) {
 
 void Server::Announce(const Connection& connection) {
   if (!connection.greeted) return;
-  frame::Role role{.term = term_};
-  if (service_) {
-    role.standing = service_->engine ? frame::Standing::kServing : frame::Standing::kRetired;
-    role.lineage = service_->lineage;
-    role.epoch = service_->epoch;
-    role.last_inherited = last_inherited_[connection.application];
-    const Position& position = service_->store.PositionOf(connection.application);
-    if (service_->store.salvaged()) role.last_genuine = position.last_genuine;
-    role.holes = position.holes;
-    role.deposed = service_->deposed;
-  }
+  frame::Role role{.term = term_, .serving = service_.has_value(), .spools = spools_.List(connection.application)};
+  if (service_)
+    std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   outbox_.SendNow(connection.id, Encode(role));
+}
+
+void Server::AnnounceToAll() {
+  for (const auto& [id, connection] : connections_) Announce(*connection);
 }
 
 Instant Server::Flush(Instant now) {
   if (connections_.empty()) return kNever;
   if (now >= next_announcement_) {
     next_announcement_ = now + frame::kRoleInterval;
-    for (const auto& [id, connection] : connections_) Announce(*connection);
+    AnnounceToAll();
   }
   Instant deadline = next_announcement_;
   for (const auto& [id, connection] : connections_) {

@@ -21,7 +21,7 @@ struct Connection;
 // of role, so that after a takeover an application has only to attach.
 class Server {
  public:
-  Server(const sctp::Config& config, Outbox& outbox, EventLog& log, Counters& counters);
+  Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters);
   ~Server();
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
@@ -34,12 +34,15 @@ class Server {
   void Serve(Instant now, Service service);
   void Withdraw(Instant now);
 
+  void OnSpoolsChanged() { AnnounceToAll(); }
+  void OnSpoolAnswer(ConnectionId id, ByteView frame);
+
   // At the end of every turn, in any role, and before Engine::Flush. Returns the next deadline.
   Instant Flush(Instant now);
   // After the gate has released what it can. Returns whether another turn would deliver more.
   bool Deliver();
 
-  // An application has seen more of this lineage than the store holds. It is left waiting: the node must salvage.
+  // An application has seen more of this lineage than the store holds, or its end. The lineage must end here too.
   bool saw_later_state() const { return saw_later_state_; }
   // The longest that an owner's latest requests waited to be read.
   Duration RequestsWait() const;
@@ -52,16 +55,19 @@ class Server {
   std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
-  bool IsUnused(const std::string& application, const frame::Attach& attach) const;
+  std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
+  void OnLineageEnded(const Connection& connection, const frame::LineageEnded& ended);
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void Depose(Connection& connection);
   void Announce(const Connection& connection);
+  void AnnounceToAll();
   void ChangeTerm(Instant now);
   Connection* FindAttached(std::string_view application) const;
 
   const sctp::Config& config_;
   Outbox& outbox_;
+  Spools& spools_;
   EventLog& log_;
   Counters& counters_;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mailbox/protocol.h"
 #include "mailbox/store.h"
 
 namespace hitless::sctp {
@@ -22,6 +23,15 @@ class Outbox {
   virtual void Close(ConnectionId connection) = 0;
 };
 
+// The machine's spools. They outlast every service, and no gate stands before them.
+class Spools {
+ public:
+  virtual ~Spools() = default;
+  virtual SpoolListing List(const std::string& application) const = 0;
+  // Server::OnSpoolAnswer follows.
+  virtual void Ask(ConnectionId connection, const std::string& application, const frame::SpoolRequest& request) = 0;
+};
+
 // The state that a node serves applications from.
 struct Service {
   Lineage lineage;
@@ -29,11 +39,11 @@ struct Service {
   Store& store;
   sctp::Store& associations;
   Recorder& recorder;
-  sctp::Engine* engine;  // null once retired: the node only hands over what is left, and sends fail as never sent
+  sctp::Engine& engine;
   // Set if the state is from a journal, which may have forgotten offering what it holds, or sending to associations
   // before this.
   std::optional<AssociationId> first_since_journal;
-  std::vector<InstanceId> deposed;  // as the arbiter's record has them
+  std::optional<Lineage> former;  // the lineage that this one replaced
 };
 
 }  // namespace hitless::mailbox

@@ -9,7 +9,6 @@ constexpr size_t kStepSize = 64 * kKiB;
 
 Snapshot::Snapshot(const Store& store, Recorder& out, sctp::Reuser* reuser)
     : store_(store), out_(out), reuser_(reuser) {
-  if (store.salvaged()) out.Record(Salvaged{});
   for (const auto& [application, mailbox] : store.mailboxes()) {
     out.Record(PositionRestated{application, mailbox.position()});
     remainders_.push_back({{.application = application}, mailbox.position().last});

@@ -5,13 +5,11 @@
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kDeposedRemembered = 4;
-
 bool IsSane(const Position& position) {
   constexpr DeliveryNumber kUnreachable{uint64_t{1} << 62};
   return position.committed <= position.offered && position.maybe_seen <= position.offered &&
-         std::max({position.offered, position.last_genuine, position.settled.through}) <= position.last &&
-         position.last < kUnreachable && position.checkpoint.size() <= kMaxCheckpointSize;
+         position.offered <= position.last && position.last < kUnreachable &&
+         position.checkpoint.size() <= kMaxCheckpointSize;
 }
 
 }  // namespace
@@ -22,17 +20,11 @@ bool Store::Apply(const Fact& fact) {
 
 bool Store::Change(const Claimed& fact) {
   if (fact.owner == InstanceId{}) return false;
-  Mailbox& mailbox = Open(fact.application);
-  if (const InstanceId former = mailbox.position().owner; former != InstanceId{}) deposed_.push_back(former.value);
-  std::erase(deposed_, fact.owner.value);
-  if (deposed_.size() > kDeposedRemembered) deposed_.erase(deposed_.begin());
-  mailbox.Claim(fact.owner);
+  Open(fact.application).Claim(fact.owner);
   return true;
 }
 
-bool Store::Change(const Offered& fact) {
-  return Find(fact.application) && Open(fact.application).Offer(fact.through, fact.settled);
-}
+bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
 
 bool Store::Change(const Requested& fact) {
   return Find(fact.application) && Open(fact.application).CountRequests(fact.through);
@@ -46,18 +38,6 @@ bool Store::Change(const Returned& fact) {
   if (!Find(fact.application)) return false;
   OnSendFailed(fact.application, fact.association, fact.send,
                fact.may_have_left ? sctp::SendOutcome::kUnknown : sctp::SendOutcome::kNeverSent);
-  return true;
-}
-
-bool Store::Change(const Salvaged& fact) {
-  for (auto& [application, mailbox] : mailboxes_) {
-    if (!salvaged_) mailbox.Distrust(fact);
-    mailbox.SkipMissing();
-  }
-  for (const auto& [application, through] : fact.spent) {
-    if (Find(application)) Open(application).NoteSpent(through);
-  }
-  salvaged_ = true;
   return true;
 }
 
@@ -80,8 +60,8 @@ void Store::OnUp(const std::string& application, const sctp::AssociationInfo& in
   Open(application).Append(Delivery(Up{info}));
 }
 
-void Store::OnMessage(const std::string& application, AssociationId id, sctp::Message message) {
-  Open(application).Append(Delivery(Received{id, std::move(message)}));
+void Store::OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) {
+  Open(application).Append(Delivery(Received{id, std::move(message), tsns}));
 }
 
 void Store::OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) {
@@ -118,12 +98,6 @@ const Position& Store::PositionOf(std::string_view application) const {
 bool Store::lacks_deliveries() const {
   return std::any_of(mailboxes_.begin(), mailboxes_.end(),
                      [](const auto& entry) { return entry.second.lacks_deliveries(); });
-}
-
-size_t Store::deliveries() const {
-  size_t total = 0;
-  for (const auto& [application, mailbox] : mailboxes_) total += mailbox.size();
-  return total;
 }
 
 size_t Store::failed_send_bytes() const {

@@ -27,25 +27,18 @@ class Store : public sctp::User {
   const Mailboxes& mailboxes() const { return mailboxes_; }
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
-  // The last few instances that were seen to lose their mailbox. Snapshots leave them out.
-  std::span<const uint64_t> deposed() const { return deposed_; }
-  bool salvaged() const { return salvaged_; }
   bool lacks_deliveries() const;
-  bool drained() const { return deliveries() == 0; }
-  size_t deliveries() const;  // that are not committed
   size_t failed_send_bytes() const;
 
   void OnUp(const std::string& application, const sctp::AssociationInfo& info) override;
-  void OnMessage(const std::string& application, AssociationId id, sctp::Message message) override;
+  void OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send,
                     sctp::SendOutcome outcome) override;
   void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
               sctp::MayBeMissing missing) override;
 
-  friend bool operator==(const Store& a, const Store& b) {
-    return a.salvaged_ == b.salvaged_ && a.mailboxes_ == b.mailboxes_;
-  }
+  friend bool operator==(const Store& a, const Store& b) { return a.mailboxes_ == b.mailboxes_; }
 
  private:
   Mailbox& Open(const std::string& application);
@@ -54,15 +47,12 @@ class Store : public sctp::User {
   bool Change(const Requested& fact);
   bool Change(const Committed& fact);
   bool Change(const Returned& fact);
-  bool Change(const Salvaged& fact);
   bool Change(const PositionRestated& fact);
   template <typename Content>
   bool Change(const Restated<Content>& fact);
 
   sctp::Store* associations_ = nullptr;
   Mailboxes mailboxes_;
-  bool salvaged_ = false;
-  std::vector<uint64_t> deposed_;
   ConfirmationWatcher watcher_;
 };
 

@@ -32,7 +32,9 @@ struct Context {
   pair::Hearing hearing{watch};
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
-  uint64_t next_segment = 1;  // of the journal
+  // Of the journal. Segments before the first are of an ended lineage, and stay until its spool is safe.
+  uint64_t first_segment = 0;
+  uint64_t next_segment = 1;
   Overload overload;
   Duration requests_wait{};  // in the libraries and their connections, before we read them
 };

@@ -8,6 +8,7 @@
 #include "pair/config.h"
 #include "pair/record.h"
 #include "sctp/datagram.h"
+#include "spool/orders.h"
 #include "transport/quality.h"
 
 namespace hitless::node {
@@ -46,7 +47,10 @@ class Environment : public EventLog, public Random {
   // Node::OnJournalSynced(ticket) follows once this append and all before it are durable. After a failure
   // (Node::OnJournalFailed) nothing more is written to that segment, and none of its later tickets is reported.
   virtual void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) = 0;
-  virtual void RemoveJournalBefore(uint64_t segment) = 0;
+  virtual void RemoveJournal(uint64_t first_segment, uint64_t end_segment) = 0;
+
+  // For the machine's spool::Shelf, which carries out orders in turn. Node::OnSpoolReport follows each.
+  virtual void OrderSpool(spool::Order order) = 0;
 
   // Destroys `garbage` where that holds up nothing: freeing gigabytes would look like a pause to the mate.
   virtual void Dispose(std::shared_ptr<void> garbage) = 0;

@@ -81,7 +81,7 @@ void Journal::OnSynced(uint64_t ticket) {
   if (!mending_) durable_ = follower_->feed().acknowledged();
   if (!stands_alone_ && follower_->has_snapshot()) {
     stands_alone_ = whole_ = true;
-    context_.environment.RemoveJournalBefore(segment_);
+    context_.environment.RemoveJournal(context_.first_segment, segment_);
   }
 }
 

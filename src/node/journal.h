@@ -13,7 +13,9 @@ class Journal {
   Journal(Context& context, Log& log, const replication::JournalName& name, replication::Position after);
 
   // Removes every segment: for when they are void.
-  static void Erase(Context& context) { context.environment.RemoveJournalBefore(context.next_segment); }
+  static void Erase(Context& context) {
+    context.environment.RemoveJournal(context.first_segment, context.next_segment);
+  }
 
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);

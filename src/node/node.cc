@@ -2,8 +2,6 @@
 
 #include "node/primary.h"
 #include "node/recovery.h"
-#include "node/retiree.h"
-#include "node/spent.h"
 #include "node/standby.h"
 
 namespace hitless::node {
@@ -12,7 +10,7 @@ Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
       recovery_(std::make_unique<Recovery>(environment)),
       replica_(std::make_unique<Replica>()),
-      server_(context_.config.sctp, *this, environment, context_.counters.mailbox) {}
+      server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox) {}
 
 Node::~Node() = default;
 
@@ -23,14 +21,20 @@ void Node::Recover(uint64_t segment, ByteView piece) {
 
 void Node::OnSegmentUnreadable() { recovery_->OnUnreadable(); }
 
+// A node writes to the journal of a new lineage only once it has given up the old one. So all but the last have ended.
 void Node::FinishRecovery() {
-  auto found = std::exchange(recovery_, nullptr)->Finish();
-  if (!found) return;
-  replica_ = std::move(found->replica);
-  replica_->lineage = found->remains.lineage;
-  replica_->epoch = found->remains.epoch;
-  recovered_to_ = replication::Position{found->remains.mark.position};
-  context_.membership.Inherit(found->remains);
+  std::vector<Recovery::Found> found = std::exchange(recovery_, nullptr)->Finish();
+  if (found.empty()) return;
+  const pair::Remains remains = found.back().remains;
+  auto current = found.end();
+  while (current != found.begin() && (current - 1)->remains.lineage == remains.lineage) --current;
+
+  std::vector<Spooler::Ended> ended;
+  for (auto one = found.begin(); one != current; ++one) ended.push_back({std::move(one->replica)});
+  if (!ended.empty()) spooler_.Keep(std::move(ended), current->first_segment);
+  for (; current != found.end(); ++current) kept_.Keep(std::exchange(replica_, std::move(current->replica)));
+  recovered_to_ = replication::Position{remains.mark.position};
+  context_.membership.Inherit(remains);
 }
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
@@ -79,6 +83,13 @@ void Node::OnJournalFailed(Instant now, uint64_t segment, std::string_view why) 
   if (journal()) journal()->OnFailed(segment, why);
 }
 
+void Node::OnSpoolReport(Instant now, const spool::Report& report) {
+  context_.watch.Advance(now);
+  spooler_.OnReport(report);
+  server_.OnSpoolsChanged();
+  for (const spool::Report::Answer& answer : report.answers) server_.OnSpoolAnswer(answer.connection, answer.frame);
+}
+
 void Node::OnLinkOpened(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnOpened(id);
@@ -119,8 +130,22 @@ void Node::Send(ConnectionId connection, ByteView frames) {
 }
 
 replication::OutputGate& Node::gate() {
-  HITLESS_ASSERT(primary_ || retiree_);
-  return primary_ ? primary_->gate() : retiree_->gate();
+  HITLESS_ASSERT(primary_);
+  return primary_->gate();
+}
+
+mailbox::SpoolListing Node::List(const std::string& application) const {
+  return spooler_.List(application, context_.membership.lineage_held());
+}
+
+void Node::Ask(ConnectionId connection, const std::string& application, const mailbox::frame::SpoolRequest& request) {
+  context_.environment.OrderSpool(spool::Request{connection, application, request});
+}
+
+// Copies that the spool still has in memory count against the limit. Some is always left, so that peers can connect.
+void Node::ShareReceiveMemory() {
+  const size_t most_for_spools = receive_memory_ - receive_memory_ / 8;
+  context_.config.sctp.receive_memory = receive_memory_ - std::min(spooler_.bytes_in_memory(), most_for_spools);
 }
 
 Instant Node::Turn(Instant now) {
@@ -134,11 +159,12 @@ Instant Node::Turn(Instant now) {
     ChangeRole();
     deadline = Flush();
   }
+  spooler_.EndTurn();
+  ShareReceiveMemory();
   Steer();
   self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
   if (standby_) deadline = std::min(deadline, standby_->EndTurn());
   if (primary_) deadline = std::min(deadline, primary_->EndTurn());
-  if (retiree_) deadline = std::min(deadline, retiree_->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
@@ -148,9 +174,6 @@ Instant Node::Turn(Instant now) {
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
 Instant Node::Flush() {
   const Instant now = context_.watch.now();
-  if (retiree_) {
-    if (const auto service = retiree_->Prepare()) server_.Serve(now, *service);
-  }
   if (!primary_) return server_.Flush(now);
   // In this order, which the braces guarantee: packets make deliveries, and the engine sends what both have asked for.
   return std::min({primary_->ProcessQueued(), server_.Flush(now), primary_->FlushEngine()});
@@ -162,9 +185,7 @@ pair::Progress Node::GatherProgress() const {
   progress.fed = standby_ && standby_->fed();
   progress.whole = replica_->whole;
   progress.testimony = self_test_.testimony();
-  progress.drained = retiree_ && retiree_->drained();
   progress.proven_stale = server_.saw_later_state() || (primary_ && primary_->engine().condemned());
-  FillIn(progress, replica_->mailboxes);
   return progress;
 }
 
@@ -209,6 +230,8 @@ void Node::Reconfigure(Instant now, sctp::Config config, pair::Digests digests) 
   context_.config.digests = digests;
   config.clock_origin = context_.config.sctp.clock_origin;
   context_.config.sctp = std::move(config);
+  receive_memory_ = context_.config.sctp.receive_memory;
+  ShareReceiveMemory();
   if (primary_) primary_->engine().Reconfigure(now);
 }
 
@@ -226,9 +249,6 @@ bool Node::IsSafe(const Receipt& receipt) const {
 
 const sctp::Store& Node::store() const { return replica_->associations; }
 
-Journal* Node::journal() const {
-  if (primary_) return primary_->journal();
-  return retiree_ ? retiree_->journal() : nullptr;
-}
+Journal* Node::journal() const { return primary_ ? primary_->journal() : nullptr; }
 
 }  // namespace hitless::node

@@ -4,6 +4,7 @@
 #include "node/context.h"
 #include "node/kept_copies.h"
 #include "node/self_test.h"
+#include "node/spooler.h"
 #include "node/status.h"
 #include "replication/output_gate.h"
 #include "sctp/engine.h"
@@ -13,7 +14,6 @@ namespace hitless::node {
 class Journal;
 class Primary;
 class Recovery;
-class Retiree;
 class Standby;
 struct Replica;
 
@@ -21,7 +21,7 @@ struct Replica;
 //
 // It works in turns: the host feeds it whatever has arrived, then calls Turn(). The facts of a turn are one atomic
 // batch, so batches grow with the load and the node keeps no timer for them.
-class Node final : private mailbox::Outbox {
+class Node final : private mailbox::Outbox, private mailbox::Spools {
  public:
   Node(Config config, Environment& environment, Instant now);
   ~Node() override;
@@ -39,6 +39,7 @@ class Node final : private mailbox::Outbox {
   void OnArbiterReply(Instant now, const pair::ArbiterReply& reply);
   void OnJournalSynced(Instant now, uint64_t ticket);
   void OnJournalFailed(Instant now, uint64_t segment, std::string_view why);
+  void OnSpoolReport(Instant now, const spool::Report& report);
 
   // Dialled or accepted, once it is authenticated.
   void OnLinkOpened(Instant now, ConnectionId id);
@@ -84,6 +85,8 @@ class Node final : private mailbox::Outbox {
   Status status() const;
   // Empty unless this node is primary.
   std::vector<sctp::AssociationStatus> Describe(AssociationId after, size_t limit) const;
+  // All that it has in memory, but for those that it has handed to the spool. For checks.
+  std::vector<const Replica*> copies() const;
   const Counters& counters() const { return context_.counters; }
 
  private:
@@ -92,6 +95,9 @@ class Node final : private mailbox::Outbox {
   GateMark passed() override { return gate().passed(); }
   void SendNow(ConnectionId connection, ByteView frames) override { context_.environment.Send(connection, frames); }
   void Close(ConnectionId connection) override { context_.environment.Close(connection); }
+  mailbox::SpoolListing List(const std::string& application) const override;
+  void Ask(ConnectionId connection, const std::string& application,
+           const mailbox::frame::SpoolRequest& request) override;
 
   void FinishRecovery();
   Instant Flush();
@@ -101,7 +107,9 @@ class Node final : private mailbox::Outbox {
   void StopWork();
   void BeginCatchingUp();
   void FreeReplacedCopies();
+  void SpoolCopies(pair::Membership::End end);
   void DiscardState();
+  void ShareReceiveMemory();
   void AnnounceRole(Role former);
   void Steer();
   void SpeakToMateAndArbiter();
@@ -121,8 +129,9 @@ class Node final : private mailbox::Outbox {
   // At most one of these, by role.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Primary> primary_;
-  std::unique_ptr<Retiree> retiree_;
 
+  Spooler spooler_{context_};
+  size_t receive_memory_ = context_.config.sctp.receive_memory;  // as configured
   mailbox::Server server_;
   SelfTest self_test_{context_, server_};
   bool mate_understood_ = true;

@@ -4,7 +4,6 @@
 
 #include "node/node.h"
 #include "node/primary.h"
-#include "node/retiree.h"
 #include "node/standby.h"
 
 namespace hitless::node {
@@ -35,16 +34,16 @@ const char* Explain(pair::Reason reason) {
 void Node::ChangeRole() {
   const Role former = std::exchange(role_, context_.membership.role());
   const Instant now = context_.watch.now();
-  AnnounceRole(former);
+  if (role_ != former) AnnounceRole(former);
   context_.steering.OnRoleChanged(role_, context_.membership.term().reason);
   if (primary_) {
     context_.environment.SetFence(fence_ = kLongAgo);
-    primary_->Settle();
+    server_.Withdraw(now);
   }
-  if (primary_ || retiree_) server_.Withdraw(now);
 
   switch (role_) {
     case Role::kJoining:
+      if (const auto end = context_.membership.PollEnd()) SpoolCopies(*end);
       context_.membership.has_remains() ? StopWork() : DiscardState();
       break;
     case Role::kCatchingUp:
@@ -58,11 +57,6 @@ void Node::ChangeRole() {
       break;
     case Role::kPrimary:
       BecomePrimary(former);
-      break;
-    case Role::kRetired:
-      StopWork();
-      if (KeptCopies::Copies kept = kept_.TakeAll(); !kept.empty()) replica_ = std::move(kept.front());
-      retiree_ = std::make_unique<Retiree>(context_, *replica_);
       break;
   }
   recovered_to_.reset();
@@ -82,7 +76,6 @@ void Node::BecomePrimary(Role former) {
 void Node::StopWork() {
   standby_.reset();
   primary_.reset();
-  retiree_.reset();
   context_.link.CloseAllBut(std::nullopt);
 }
 
@@ -98,19 +91,28 @@ void Node::FreeReplacedCopies() {
   Journal::Erase(context_);
 }
 
+void Node::SpoolCopies(pair::Membership::End end) {
+  HITLESS_ASSERT(!primary_ && !standby_);
+  context_.environment.Write(
+      Severity::kAlarm, "lineage_ended",
+      "Nobody can continue the associations that this node has a copy of. What is left of them goes to the spool.");
+  std::vector<Spooler::Ended> ended;
+  for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy)});
+  ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), end.exact});
+  spooler_.Keep(std::move(ended), context_.next_segment);
+}
+
 void Node::DiscardState() {
   HITLESS_ASSERT(kept_.empty());
   struct Garbage {
     std::unique_ptr<Replica> replica;  // first, so that it is destroyed last
     std::unique_ptr<Standby> standby;
     std::unique_ptr<Primary> primary;
-    std::unique_ptr<Retiree> retiree;
   };
   context_.link.CloseAllBut(std::nullopt);
   Journal::Erase(context_);
-  context_.environment.Dispose(
-      std::make_shared<Garbage>(Garbage{std::exchange(replica_, std::make_unique<Replica>()), std::move(standby_),
-                                        std::move(primary_), std::move(retiree_)}));
+  context_.environment.Dispose(std::make_shared<Garbage>(
+      Garbage{std::exchange(replica_, std::make_unique<Replica>()), std::move(standby_), std::move(primary_)}));
 }
 
 void Node::AnnounceRole(Role former) {

@@ -38,6 +38,7 @@ Status Node::status() const {
       .offenders = primary_   ? primary_->offenders()
                    : standby_ ? standby_->offenders()
                               : std::vector<Offender>{},
+      .spools = spooler_.spools(),
   };
 }
 
@@ -66,12 +67,16 @@ std::optional<std::string> Node::WhyOutOfSync() const {
       return std::nullopt;
     case Role::kCatchingUp:
       return "this node is catching up";
-    case Role::kRetired:
-      return "this node is handing applications what it had left";
     case Role::kJoining:
       break;
   }
   return context_.arbiter.lost() ? "the arbiter cannot be reached" : "this node is waiting to hear from its mate";
+}
+
+std::vector<const Replica*> Node::copies() const {
+  std::vector<const Replica*> copies{replica_.get()};
+  for (const auto& copy : kept_.copies()) copies.push_back(copy.get());
+  return copies;
 }
 
 std::vector<sctp::AssociationStatus> Node::Describe(AssociationId after, size_t limit) const {

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
-#include "node/spent.h"
 #include "sctp/multihoming/addresses.h"
 #include "sctp/standby.h"
 #include "wire/packet.h"
@@ -21,11 +20,8 @@ constexpr Duration kBeforeFirstDial = 1500ms;
 // comes well before its first timeout, in case the network has not heeded the adoption.
 constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 
-// An idle peer with the default timers sends a heartbeat every half minute.
-constexpr Duration kForgottenPeersShowWithin = 70s;
-
-// A former primary that is only cut off goes on opening associations, which an application may hear of when it is
-// salvaged.
+// A former primary that is only cut off goes on opening associations, which an application may find in its
+// spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
 // Input waits in the kernel while this much is uncommitted. For the mate, see BackPressure.
@@ -46,7 +42,6 @@ sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, bool f
   const bool inherits_nothing = reason == kFirstStart || reason == kAfresh;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
-          .report_forgotten_for = from_journal ? kForgottenPeersShowWithin : 0s,
           .expects_leftovers = reason == kAfresh,
           .from_journal = from_journal};
 }
@@ -84,9 +79,9 @@ mailbox::Service Primary::service() {
           .store = log_.replica().mailboxes,
           .associations = log_.replica().associations,
           .recorder = log_,
-          .engine = &*engine_,
+          .engine = *engine_,
           .first_since_journal = first_since_journal_,
-          .deposed = DeposedIn(term_)};
+          .former = term_.former ? std::optional(term_.former->lineage) : std::nullopt};
 }
 
 // With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
@@ -204,7 +199,6 @@ Instant Primary::EndTurn() {
   PassBarrier();
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
-  settlement_.EndTurn(Committed(), rules().gating_mate().has_value());
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   if (mate_) mate_->EndTurn(mate_gates());
   if (journal_) journal_->EndTurn();
@@ -255,7 +249,7 @@ bool Primary::Release() {
   const Instant now = context_.watch.now();
   const bool leased = context_.membership.fence() >= now + context_.config.pair.suspect_after / 8;
   context_.counters.lease_lapses += std::exchange(leased_, leased) && !leased;
-  if (!leased || rules().awaits_record()) return false;
+  if (!leased) return false;
 
   const LogIndex committed = Committed();
   const auto waited = gate_.Release(committed, now,

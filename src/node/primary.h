@@ -4,7 +4,6 @@
 #include "node/fair_queue.h"
 #include "node/journal.h"
 #include "node/mate_feed.h"
-#include "node/settlement.h"
 #include "node/standby.h"
 #include "replication/barrier.h"
 
@@ -33,8 +32,6 @@ class Primary final : private sctp::PacketSink {
   Instant ProcessQueued();
   Instant FlushEngine();
   Instant EndTurn();
-  // When the term is over: marks in the state, which may yet be salvaged, exactly how much of it was revealed.
-  void Settle() { settlement_.Note(released_); }
   // In place of EndTurn, when the record has made the standby primary. Output still in the gate is dropped, as in
   // any takeover. Returns the session on which the mate will be in sync, if it is open.
   std::optional<Session> HandOver();
@@ -89,7 +86,6 @@ class Primary final : private sctp::PacketSink {
   Context& context_;
   const pair::Record term_;
   Log log_;
-  Settlement settlement_{log_};
   std::optional<MateFeed> mate_;
   std::optional<Journal> journal_;
   std::optional<AssociationId> first_since_journal_;  // if the replica was recovered from one

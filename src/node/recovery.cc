@@ -19,15 +19,17 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
   if (continues && header.name.epoch != latest_->remains.epoch) latest_->replica->associations.PutOnProbation();
   if (!continues) {
-    if (whole) {
-      latest_->remains.sound = !damaged_;
-      fallback_ = std::move(latest_);
+    if (latest_) {
+      latest_->remains.sound = whole && !damaged_;
+      earlier_.push_back(*std::move(latest_));
     }
     vouched_ = {};
-    latest_ = Found{};
+    latest_ = Found{.first_segment = reader_->segment()};
     damaged_ = false;
   }
   latest_->remains = {.lineage = header.name.lineage, .epoch = header.name.epoch, .mark = begins_after};
+  latest_->replica->lineage = header.name.lineage;
+  latest_->replica->epoch = header.name.epoch;
 }
 
 void Recovery::Take(const replication::JournalBatch& batch) {
@@ -53,22 +55,28 @@ void Recovery::EndSegment() {
 // A segment that follows a gap, and never became whole, was either not yet synced or the retry after a failed write.
 // No output has relied on it, so the journal ends before the gap.
 void Recovery::DropUnreliedOn() {
-  if (!fallback_ || !fallback_->remains.sound || latest_->replica->whole || damaged_) return;
-  const pair::JournalMark& end = fallback_->remains.mark;
-  if (latest_->remains.mark.id == end.id && vouched_.value <= end.position) latest_ = std::exchange(fallback_, {});
+  if (earlier_.empty() || !earlier_.back().remains.sound || latest_->replica->whole || damaged_) return;
+  const pair::JournalMark end = earlier_.back().remains.mark;
+  if (latest_->remains.mark.id != end.id || vouched_.value > end.position) return;
+  latest_ = std::move(earlier_.back());
+  earlier_.pop_back();
 }
 
-std::optional<Recovery::Found> Recovery::Finish() {
+std::vector<Recovery::Found> Recovery::Finish() {
   if (reader_) EndSegment();
   DropUnreliedOn();
-  if (!latest_) return std::nullopt;
+  if (!latest_) return {};
   latest_->remains.sound = latest_->replica->whole && !damaged_;
   if (!latest_->replica->whole) {
     log_.Write(Severity::kAlarm, "journal_incomplete", "The journal's snapshot is not whole, so it cannot be resumed.");
-    if (fallback_ && fallback_->remains.lineage == latest_->remains.lineage) latest_ = std::move(fallback_);
-    latest_->remains.sound = false;
   }
-  return std::move(latest_);
+  while (latest_->remains.sound && !earlier_.empty() && earlier_.back().remains.lineage == latest_->remains.lineage) {
+    latest_->first_segment = earlier_.back().first_segment;
+    earlier_.pop_back();
+  }
+  for (Found& found : earlier_) found.remains.sound = false;
+  earlier_.push_back(*std::move(latest_));
+  return std::move(earlier_);
 }
 
 }  // namespace hitless::node

@@ -16,13 +16,15 @@ class Recovery {
   struct Found {
     std::unique_ptr<Replica> replica = std::make_unique<Replica>();
     pair::Remains remains;
+    uint64_t first_segment = 0;
   };
 
   explicit Recovery(EventLog& log) : log_(log) {}
 
   void Read(uint64_t segment, ByteView piece);
   void OnUnreadable() { misfit_ = true; }  // what follows in this segment may have been confirmed
-  std::optional<Found> Finish();
+  // Every copy that no whole, later one has replaced, the oldest first. Only the last can be sound.
+  std::vector<Found> Finish();
 
  private:
   void Take(const replication::SegmentHeader& header);
@@ -33,7 +35,7 @@ class Recovery {
   EventLog& log_;
   std::optional<replication::SegmentReader> reader_;
   std::optional<Found> latest_;
-  std::optional<Found> fallback_;  // whole, but followed by a gap
+  std::vector<Found> earlier_;     // each followed by a gap
   replication::Position vouched_;  // the most that a batch of latest_ says was durable
   bool damaged_ = false;           // latest_ lacks something that was once durable
   bool misfit_ = false;            // the rest of this segment cannot be read or applied

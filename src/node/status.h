@@ -6,6 +6,7 @@
 #include "mailbox/status.h"
 #include "pair/config.h"
 #include "pair/heartbeat.h"
+#include "spool/status.h"
 #include "transport/quality.h"
 
 namespace hitless::node {
@@ -47,6 +48,7 @@ struct Status {
   size_t replication_lag_bytes = 0;
   std::vector<mailbox::ApplicationStatus> applications;
   std::vector<Offender> offenders;
+  std::vector<spool::Status> spools;
 };
 
 }  // namespace hitless::node

@@ -102,7 +102,6 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
   if (Continues(reading, request)) {
     if (!record() || (reading.record && reading.record->sequence > sequence())) Accept(reading);
     if (reading == trusted_) {
-      trusted_ = reading;
       hearsay_ = false;
       stray_.reset();
       confirmed_at_ = std::max(confirmed_at_, request.asked_at);
@@ -145,15 +144,8 @@ bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
 
 void Arbiter::Learn(const Reading& reading) {
   if (!reading.record || (record() && !IsLater(reading))) return;
-  Reading completed = reading;
-  if (record()) {
-    completed.record->last_takeover = std::max(record()->last_takeover, reading.record->last_takeover);
-    completed.record->spent = record()->spent;
-    if (reading.record->standby) completed.record->spent.leads.clear();
-  } else {
-    confirmed_at_ = kLongAgo;  // All that the arbiter has confirmed is that it holds none.
-  }
-  Accept(completed);
+  if (!record()) confirmed_at_ = kLongAgo;  // All that the arbiter has confirmed is that it holds none.
+  Accept(reading);
   hearsay_ = true;
 }
 

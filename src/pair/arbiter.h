@@ -42,7 +42,7 @@ class Arbiter {
   const Reading& reading() const { return trusted_; }
   const std::optional<Record>& record() const { return trusted_.record; }
   Duration unchanged_for() const { return watch_.AwakeSince(changed_at_); }
-  // We have record() only on the mate's word, which lacks what the arbiter alone keeps.
+  // We have record() only on the mate's word.
   bool hearsay() const { return hearsay_; }
   // When the latest request was made that found the arbiter holding record().
   Instant confirmed_at() const { return confirmed_at_; }

@@ -25,8 +25,6 @@ struct Config {
   Duration arbiter_timeout = 250ms;
   Duration afresh_after = 15s;  // of silence from the only node with state
 
-  uint64_t least_spent_step = 1024;  // deliveries: see Spent
-
   bool link_fallback = false;
   bool adoption = false;
   bool shadowing = false;  // implies adoption

@@ -15,10 +15,9 @@ enum class Role : uint8_t {
   kCatchingUp,  // follows the primary, but is not in the record
   kStandby,
   kPrimary,
-  kRetired,  // hands applications what is left of a lineage that has ended, then joins
 };
 
-inline constexpr std::array kRoleNames = {"joining", "catching-up", "standby", "primary", "retired"};
+inline constexpr std::array kRoleNames = {"joining", "catching-up", "standby", "primary"};
 
 // A mate of another version may name a role that we do not know.
 constexpr const char* ToString(Role role) {
@@ -71,7 +70,7 @@ struct Stamp {
 };
 
 struct Heartbeat {
-  static constexpr uint8_t kType = 1;  // also the version: an incompatible heartbeat would take another
+  static constexpr uint8_t kType = 2;  // also the version: an incompatible heartbeat would take another
 
   uint64_t sequence = 0;
   Stamp sent;

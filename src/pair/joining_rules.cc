@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kCourtesy = 1500ms;
 
 bool NamesJournal(const Record& record, const Remains& remains) {
-  return remains.sound && remains.mark.id != kUnnamedJournal && remains.lineage == record.lineage &&
+  return remains.sound && remains.mark.id != kNoJournal && remains.lineage == record.lineage &&
          remains.mark.Reaches(record.journal);
 }
 
@@ -34,37 +34,14 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
 }  // namespace
 
 bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
-  if (arbiter.lost()) return false;
-  // One that has retired with the remains of some other lineage has nothing of this one.
-  const bool retired =
-      mate.alive() && mate.stance().role == Role::kRetired && mate.stance().reading == arbiter.reading();
-  return retired || std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
+  return !arbiter.lost() && std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
 }
 
-void Appraise(Remains& remains, Side side, const Record& record) {
-  if (record.lineage.realm != remains.lineage.realm || record.epoch < remains.epoch) return;
-  const bool continues = record.lineage == remains.lineage;
-  const bool mate_went_on = record.last_takeover > remains.epoch ||
-                            (continues && record.primary.side != side && record.epoch > remains.epoch);
-  const bool somebody_went_on = !continues && record.lineage.first_epoch > remains.epoch.next();
-  // That may have been we ourselves, if we resumed from this journal and died before we wrote to it.
-  const bool resumable = remains.mark.id != kUnnamedJournal;
-  Provenance& known = remains.provenance;
-  known.superseded = known.superseded || mate_went_on || (somebody_went_on && !resumable);
-  known.shared = known.shared || mate_went_on || somebody_went_on || (continues && record.standby);
-}
-
-void NoteIfOutrun(Remains& remains, Side side, const Arbiter& arbiter) {
-  // The mate's word lacks the leads, and may be older than the remains.
-  if (!arbiter.record() || arbiter.hearsay()) return;
-  const Record& record = *arbiter.record();
-  const Lead* const lead = record.spent.Find(remains.lineage);
-  const JournalMark last = record.lineage == remains.lineage ? record.journal : lead ? lead->journal : JournalMark{};
-  if (lead && lead->side == Other(side)) {
-    remains.provenance.outrun_by = *lead;
-  } else if (remains.mark.id != kUnnamedJournal && last.id != kUnnamedJournal && !remains.mark.Reaches(last)) {
-    remains.provenance.outrun_by = Lead{remains.lineage};  // It is old, or a power loss has undone its removal.
-  }
+bool IsLastWholeState(const Remains& remains, const Record& record) {
+  const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
+                                    record.lineage == Lineage{remains.lineage.realm, remains.epoch.next()};
+  return ended_with_its_epoch && remains.sound &&
+         (remains.mark.id == kNoJournal || remains.mark.Reaches(record.former->journal));
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
@@ -76,7 +53,7 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
     const bool confirmed =
         config.single || (!arbiter.lost() && !arbiter.hearsay() && arbiter.confirmed_at() >= joined_at);
     if (remains && !confirmed) return Prospect::kWait;
-    if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSalvage;
+    if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSpool;
     if (mate.IsAliveAs(record->primary.incarnation)) {
       const bool heard_since = !remains || mate.silence() < joining_for;  // It may have died as it dropped us.
       return mate.stance().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
@@ -91,7 +68,7 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
   }
   if (!remains) return Prospect::kFound;
   // The mate may only be paused. Applications must not hear that a lineage is lost while it can still go on.
-  return config.single ? Prospect::kSalvage : Prospect::kEnd;
+  return config.single ? Prospect::kSpool : Prospect::kEnd;
 }
 
 }  // namespace hitless::pair

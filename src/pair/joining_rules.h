@@ -9,17 +9,15 @@ namespace hitless::pair {
 // What a node without a say should do next.
 enum class Prospect {
   kWait,
-  kFollow,   // the mate is primary
-  kResume,   // the record names our journal
-  kEnd,      // nobody is known to be able to continue the lineage: see to it that nobody does
-  kSalvage,  // the lineage of what we hold has ended
-  kFound,    // nobody has any state: begin a lineage
+  kFollow,  // the mate is primary
+  kResume,  // the record names our journal
+  kEnd,     // nobody is known to be able to continue the lineage: see to it that nobody does
+  kSpool,   // the lineage of what we hold has ended
+  kFound,   // nobody has any state: begin a lineage
 };
 
-// Notes what `record` says about other copies of the lineage that `side` has the remains of.
-void Appraise(Remains& remains, Side side, const Record& record);
-// The same for commits that have taken effect without them: see Spent.
-void NoteIfOutrun(Remains& remains, Side side, const Arbiter& arbiter);
+// Whether nobody went on from `remains` before their lineage ended, so that a spool of them is exact.
+bool IsLastWholeState(const Remains& remains, const Record& record);
 
 // The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

@@ -4,8 +4,8 @@
 
 namespace hitless::pair {
 
-// The id of a journal that is only for handing over, and can never be resumed from.
-inline constexpr uint64_t kUnnamedJournal = 0;
+// Stands for the journal of a copy that was not read from one.
+inline constexpr uint64_t kNoJournal = 0;
 
 // The one journal that a restarted primary may resume from, and how far it is known to reach.
 struct JournalMark {

@@ -1,5 +1,7 @@
 #include "pair/membership.h"
 
+#include "base/assert.h"
+
 namespace hitless::pair {
 namespace {
 
@@ -26,15 +28,12 @@ void Membership::Inherit(const Remains& remains) {
 
 bool Membership::Step(const Progress& progress) {
   const auto before = std::pair(role_, incarnation_);
-  if (role_ == Role::kPrimary || progress.fed) {
-    state_epoch_ = term_.epoch;
-    state_is_own_ = role_ == Role::kPrimary;
-  }
+  if (role_ == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
   LearnFromMate();
   WeighStrayArbiter();
   switch (role_) {
     case Role::kJoining:
-      StepJoining(progress);
+      StepJoining();
       break;
     case Role::kCatchingUp:
       StepCatchingUp(progress);
@@ -44,9 +43,6 @@ bool Membership::Step(const Progress& progress) {
       break;
     case Role::kPrimary:
       StepPrimary(progress);
-      break;
-    case Role::kRetired:
-      StepRetired(progress);
       break;
   }
   ConsiderPromise();
@@ -58,10 +54,10 @@ void Membership::LearnFromMate() {
   const Reading& reading = context_.mate.stance().reading;
   if (!reading.record) return;
   const Lineage& lineage = reading.record->lineage;
-  const bool revives_retired_lineage = !record() && lineage == retired_from_;
+  const bool revives_ended_lineage = !record() && lineage == ended_;
   const bool is_our_realm = record() && record()->lineage.realm == lineage.realm;
   const bool revives_given_up_realm = lineage.realm == realm_given_up_ && !is_our_realm && !mate_is_primary();
-  if (!revives_retired_lineage && !revives_given_up_realm) context_.arbiter.Learn(reading);
+  if (!revives_ended_lineage && !revives_given_up_realm) context_.arbiter.Learn(reading);
 }
 
 // An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record.
@@ -76,7 +72,6 @@ void Membership::WeighStrayArbiter() {
   if (!stray) return;
 
   // The mate may have given up on our realm and begun another. If that store is gone too, one of us must still yield.
-  // Not one that is handing over, though: it would bring back what it has told applications is lost.
   const Stance& mate = context_.mate.stance();
   const auto is_other_realm = [&](const Reading& reading) {
     return reading.record && reading.record->lineage.realm != record()->lineage.realm;
@@ -84,7 +79,7 @@ void Membership::WeighStrayArbiter() {
   const bool mate_outranks_us = mate_is_primary() && (role_ != Role::kPrimary || context_.config.side == Side::kB);
   if (is_other_realm(*stray)) {
     context_.arbiter.Accept(*stray);
-  } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us && role_ != Role::kRetired) {
+  } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us) {
     context_.arbiter.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
     realm_given_up_ = record()->lineage.realm;
@@ -114,10 +109,8 @@ void Membership::ConsiderPromise() {
                      "Both nodes have lost the arbiter. This one will not promote meanwhile.");
 }
 
-void Membership::StepJoining(const Progress& progress) {
+void Membership::StepJoining() {
   if (is_named_primary()) return Become(Role::kPrimary);
-  if (remains_ && record()) Appraise(*remains_, context_.config.side, *record());
-  if (remains_) NoteIfOutrun(*remains_, context_.config.side, context_.arbiter);
   switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
     case Prospect::kWait:
       if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();
@@ -125,16 +118,15 @@ void Membership::StepJoining(const Progress& progress) {
     case Prospect::kFollow:
       if (remains_) remains_->sound = false;  // The lineage has gone on without it.
       return Become(Role::kCatchingUp);
-    case Prospect::kSalvage:
-      term_ = {.epoch = remains_->epoch, .lineage = remains_->lineage};
-      return Retire(/*salvaging=*/true);
+    case Prospect::kSpool:
+      return GiveUpRemains();
     case Prospect::kEnd:
       return context_.arbiter.Swap(Successor(Reason::kEnded));
     case Prospect::kResume:
-      Claim(Reason::kResumed, progress);
+      context_.arbiter.Swap(Successor(Reason::kResumed));
       break;
     case Prospect::kFound:
-      Claim(record() ? Reason::kAfresh : Reason::kFirstStart, progress);
+      context_.arbiter.Swap(Successor(record() ? Reason::kAfresh : Reason::kFirstStart));
       break;
   }
   if (is_named_primary()) Become(Role::kPrimary);
@@ -166,7 +158,8 @@ void Membership::StepStandby(const Progress& progress) {
   if (!is_named_standby()) return term_lasts() ? Become(Role::kCatchingUp) : StepAside();
   const bool relieves = PrimaryGivesWay() && progress.linked;
   witnesses_.Step((SuspectsPrimary() || relieves) && !has_promised(), progress.testimony);
-  if (witnesses_.allow_acting()) return SuspectsPrimary() ? Claim(Reason::kTakeover, progress) : RelievePrimary();
+  if (witnesses_.allow_acting())
+    return SuspectsPrimary() ? context_.arbiter.Swap(Successor(Reason::kTakeover)) : RelievePrimary();
   if (!SuspectsPrimary() || !has_promised()) return;
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
@@ -180,28 +173,15 @@ void Membership::StepPrimary(const Progress& progress) {
     // The lineage must end. A standby that has caught up meanwhile holds the same state, and would only carry it on.
     if (is_named_primary() && !context_.arbiter.lost()) return context_.arbiter.Swap(Successor(Reason::kEnded));
     context_.log.Write(Severity::kAlarm, "state_stale",
-                       "Others have seen more than this node holds: its state is old.");
+                       "Others have seen more of this lineage than this node holds, so it ends.");
     return StepAside();
   }
   if (is_named_primary()) return primary_->Step(progress);
 
   quiet_until_ = context_.watch.now() + context_.config.suspect_after;
   if (is_named_standby()) return Become(Role::kStandby);
-  // If the next lineage began straight after our epoch, nobody has continued ours, and what we hold is exact.
-  const bool last_of_lineage = record() && record()->lineage == Lineage{term_.lineage.realm, term_.epoch.next()};
-  last_of_lineage ? Retire(/*salvaging=*/false) : StepAside();
-}
-
-void Membership::StepRetired(const Progress& progress) {
-  if (progress.proven_stale && !salvaging_) return Retire(/*salvaging=*/true);
-  // An arbiter that forgot the lineage's end has let the mate go on with it, and applications will never come to us.
-  const bool revived = record() && record()->lineage == term_.lineage && record()->epoch >= term_.epoch &&
-                       context_.mate.IsAliveAs(record()->primary.incarnation) && mate_is_primary();
-  if (progress.drained || revived) return Rejoin();
-  // The arbiter has forgotten that the lineage has ended, and its primary may only have been paused.
-  if (!record() && context_.arbiter.known() && !context_.arbiter.lost()) {
-    context_.arbiter.Swap(Successor(Reason::kEnded));
-  }
+  StepAside();
+  remains_->sound = true;
 }
 
 void Membership::OnHandedOver(const Reading& reading) {
@@ -217,7 +197,7 @@ void Membership::Become(Role role) {
   role_began_at_ = context_.watch.awake();
   if (role != Role::kJoining && role != Role::kCatchingUp) remains_.reset();
   handed_over_ = false;
-  if (role != Role::kJoining && role != Role::kRetired) term_ = *record();
+  if (role != Role::kJoining) term_ = *record();
   if (role == Role::kPrimary) primary_.emplace(context_, witnesses_);
 }
 
@@ -231,16 +211,20 @@ void Membership::Rejoin() {
 void Membership::StepAside() {
   Rejoin();
   if (remains_) return;  // What we have had since is only part of a copy.
-  remains_ = {
-      .lineage = term_.lineage, .epoch = state_epoch_, .mark = {kUnnamedJournal}, .provenance = {.own = state_is_own_}};
+  remains_ = {.lineage = term_.lineage, .epoch = state_epoch_, .mark = {kNoJournal}};
 }
 
-void Membership::Retire(bool salvaging) {
-  incarnation_ = {context_.random.Next()};
-  salvaging_ = salvaging;
-  provenance_ = remains_ ? remains_->provenance : Provenance{.shared = true};
-  retired_from_ = term_.lineage;
-  Become(Role::kRetired);
+void Membership::GiveUpRemains() {
+  const Remains remains = *std::exchange(remains_, std::nullopt);
+  HITLESS_ASSERT(record()->lineage != remains.lineage || record()->epoch < remains.epoch || context_.config.single);
+  end_ = End{.exact = IsLastWholeState(remains, *record())};
+  ended_ = remains.lineage;
+  Rejoin();
+}
+
+std::optional<Lineage> Membership::lineage_held() const {
+  if (remains_) return remains_->lineage;
+  return role_ == Role::kJoining ? std::nullopt : std::optional(term_.lineage);
 }
 
 // The record that begins the next epoch, with this node alone in it; or, for kEnded, with nobody.
@@ -248,23 +232,16 @@ Record Membership::Successor(Reason reason) {
   Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(context_.random.Next())}});
   const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
   const bool follows_end = next.reason == Reason::kEnded;  // which has named the next lineage already
-  if (founds && !follows_end && record()) next.spent.NoteEnd(next.lineage, next.journal);
+  if (founds && !follows_end && record()) next.former = {next.lineage, next.journal};
   next.epoch = next.epoch.next();
   next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
   next.reason = reason;
-  if (reason == Reason::kTakeover) next.last_takeover = next.epoch;
   if (reason != Reason::kResumed) next.journal = {.id = context_.random.Next()};
   if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
+  // A single gateway's epoch is only its journal's word, so it may be one that an earlier lineage began with.
+  if (founds && context_.config.single) next.lineage.realm = static_cast<uint32_t>(context_.random.Next());
   return next;
-}
-
-// The same swap says that we go on alone, so that our first output needs no other.
-void Membership::Claim(Reason reason, const Progress& progress) {
-  Record next = Successor(reason);
-  next.spent.RunAhead(next.lineage, context_.config.side, progress.mailboxes, context_.config.least_spent_step);
-  next.spent.NoteDeposed(progress.deposed);
-  context_.arbiter.Swap(next);
 }
 
 // A switchover in all but its writer: a primary that gives way may have lost the arbiter too.

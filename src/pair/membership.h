@@ -10,20 +10,27 @@ namespace hitless::pair {
 //              +------------- resumes its journal, or founds a lineage ------------+
 //              |                                                                   v
 //   start -> joining --> catching up <-> standby <---- switchover, takeover ---> primary
-//              ^  ^           |             |                                      |
-//              |  +-----------+-- dismissed +------------- deposed ----------------+
-//              +--- retired <------------- its lineage has ended ------------------+
+//              ^              |             |                                      |
+//              +--------------+-- dismissed +-------- deposed, or its lineage ends +
 //
-// Every way back to joining or retired takes a new incarnation, so a record can never name state that is gone.
+// A joining node whose lineage has ended gives up its copies to the spool, and joins again with nothing.
+// Every way back to joining takes a new incarnation, so a record can never name state that is gone.
 // A standby that its primary drops is only demoted: it keeps its incarnation, its state and its place in the log.
 class Membership {
  public:
+  // The lineage of the node's copies has ended.
+  struct End {
+    bool exact = false;  // the latest of them is that lineage's last whole state
+  };
+
   explicit Membership(const Context& context);
 
   // Before the first step, if there was a journal.
   void Inherit(const Remains& remains);
   // Changes the role at most once, so that the node can keep up. Returns whether it did.
   bool Step(const Progress& progress);
+  // After a step that has returned true.
+  std::optional<End> PollEnd() { return std::exchange(end_, std::nullopt); }
 
   // The former primary has sent its last fact and fallen silent.
   void OnHandedOver(const Reading& reading);
@@ -35,11 +42,9 @@ class Membership {
   Member self() const { return {context_.config.side, incarnation_}; }
   // The record under which the role began.
   const Record& term() const { return term_; }
-  // Of a retired node: its state may be incomplete, or not the last of its lineage.
-  bool salvaging() const { return salvaging_; }
-  const Provenance& provenance() const { return provenance_; }  // of one that is salvaging
   // It holds a copy of the state that no record names, and that no whole, later copy has replaced.
   bool has_remains() const { return remains_.has_value(); }
+  std::optional<Lineage> lineage_held() const;  // of any copy that it has
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
   const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
 
@@ -59,18 +64,16 @@ class Membership {
   void WeighStrayArbiter();
   bool NobodyCanRestore() const;
   void ConsiderPromise();
-  void StepJoining(const Progress& progress);
+  void StepJoining();
   void StepCatchingUp(const Progress& progress);
   void StepStandby(const Progress& progress);
   void StepPrimary(const Progress& progress);
-  void StepRetired(const Progress& progress);
 
   void Become(Role role);
   void Rejoin();
   void StepAside();
-  void Retire(bool salvaging);
+  void GiveUpRemains();
   Record Successor(Reason reason);
-  void Claim(Reason reason, const Progress& progress);
   void RelievePrimary();
   bool SuspectsPrimary() const;
   bool PrimaryGivesWay() const;
@@ -92,22 +95,20 @@ class Membership {
   Record term_;
   // Whose log our state is a prefix of. After a switchover, our last facts may never have reached the new primary.
   Epoch state_epoch_;
-  bool state_is_own_ = false;  // we were that primary
   Instant role_began_at_;
   Instant joined_at_;  // on the real clock
   Witnesses witnesses_{context_};
   std::optional<PrimaryRules> primary_;
   std::optional<Remains> remains_;
+  std::optional<End> end_;
 
   uint64_t promise_ = 0;                    // the sequence number of the record on which we will never promote
   std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
-  std::optional<Lineage> retired_from_;     // nobody can bring it back
+  std::optional<Lineage> ended_;            // nobody can bring it back
   Instant quiet_until_ = kLongAgo;          // of a former primary
   bool handed_over_ = false;
   bool dismissed_ = false;
   bool corrupt_ = false;
-  bool salvaging_ = false;
-  Provenance provenance_;
   bool stray_reported_ = false;
 };
 

@@ -46,7 +46,6 @@ void PrimaryRules::Step(const Progress& progress) {
   if (!mate_in_doubt() && !journal_troubled_) unhindered_at_ = context_.watch.awake();
   if (!has_standby() || context_.watch.AwakeSince(switchover_asked_at_) > kSwitchoverPatience) switchover_ = false;
   if (context_.config.single) return;
-  WatchSpent(progress);
   WriteRecord(progress);
 }
 
@@ -189,18 +188,6 @@ void PrimaryRules::WatchJournal(const std::optional<JournalProgress>& journal) {
   }
 }
 
-// Without the arbiter, service goes on: only a third failure would make anything of it.
-void PrimaryRules::WatchSpent(const Progress& progress) {
-  const bool covered = has_standby() || record().spent.Covers(record().lineage, context_.config.side,
-                                                              progress.mailboxes, progress.deposed);
-  if (!covered && !ahead_of_record_ && context_.arbiter.lost()) {
-    context_.log.Write(Severity::kWarning, "ahead_of_record",
-                       "Going on without the mate or the arbiter. If this disk is lost too, messages may come twice.");
-  }
-  ahead_of_record_ = !covered && (ahead_of_record_ || context_.arbiter.lost());
-  awaits_record_ = !covered && !ahead_of_record_;
-}
-
 std::optional<uint64_t> PrimaryRules::journal() const {
   const bool needed = context_.config.journal_always || (!context_.config.single && !has_standby());
   const bool resting = can_spare_journal() && context_.watch.awake() < journal_rests_until_;
@@ -214,11 +201,6 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   // Admission, steps two and three: once it holds all that was released before the gating began, swap it in.
   if (gating_ && trouble_ == Trouble::kNone && (admitted_ || progress.follower->holds_released)) {
     desired.standby = Member{Other(context_.config.side), *gating_};
-    desired.spent.leads.clear();
-  } else {
-    desired.spent.RunAhead(record().lineage, context_.config.side, progress.mailboxes,
-                           context_.config.least_spent_step);
-    desired.spent.NoteDeposed(progress.deposed);
   }
   if (switchover_ && desired.standby && !journal_troubled_) {
     return {.epoch = record().epoch.next(),
@@ -227,8 +209,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .standby = record().primary,
             .journal = {next_journal_id_},
             .reason = Reason::kSwitchover,
-            .last_takeover = record().last_takeover,
-            .spent = desired.spent};
+            .former = record().former};
   }
   // A journal is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !admitted_ && !context_.config.journal_always;
@@ -243,8 +224,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
     return;
   }
   // Even the same record again settles an admission that may be on its way.
-  const bool has_news = desired != record() || (!desired.standby && desired.spent != record().spent);
-  if (!has_news && !mate_in_doubt() && !IsRenewalDue()) return;
+  if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
   if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
   // With the arbiter away, a swap that names the standby would only spoil the promise.
   if (desired.standby && context_.arbiter.lost()) return;
@@ -295,7 +275,6 @@ std::optional<std::string> PrimaryRules::WhyUnprotected() const {
   if (!context_.mate.LogNetwork() || (has_standby() && !linked_)) return Describe(Trouble::kNoLink);
   if (context_.arbiter.stray()) return "the arbiter has lost the pair's record";
   if (context_.arbiter.lost()) return "the arbiter cannot be reached";
-  if (context_.mate.stance().role == Role::kRetired) return "the mate is handing applications what it had left";
   if (!has_standby()) return "the mate is catching up";
   if (trouble_ != Trouble::kNone) return Describe(trouble_);
   if (context_.mate.stance().arbiter_lost || promised()) return "the standby cannot reach the arbiter";

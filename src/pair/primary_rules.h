@@ -27,8 +27,6 @@ class PrimaryRules {
   const std::optional<Incarnation>& gating_mate() const { return gating_; }
   // The journal to write, and that output waits for.
   std::optional<uint64_t> journal() const;
-  // Output waits for a swap: the record does not yet admit to all that the mate's copy lacks.
-  bool awaits_record() const { return awaits_record_; }
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return dismissed_ == follower; }
   bool accepts_follower() const { return !gating_ && context_.watch.awake() >= closed_until_; }
@@ -53,7 +51,6 @@ class PrimaryRules {
   void Demote();
   void LengthenReadmissionWait();
   void WatchJournal(const std::optional<JournalProgress>& journal);
-  void WatchSpent(const Progress& progress);
   bool MateCannotPromote() const;
   bool MateStraysWithUs() const;
   Record Desired(const Progress& progress) const;
@@ -101,9 +98,6 @@ class PrimaryRules {
   Drag journal_drag_{context_.watch.awake()};
   Duration journal_rest_{};
   Instant journal_rests_until_ = kLongAgo;
-
-  bool awaits_record_ = false;
-  bool ahead_of_record_ = false;  // output has left without waiting, as the arbiter was lost
 
   Instant unhindered_at_;
   bool switchover_ = false;

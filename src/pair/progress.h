@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/time.h"
 #include "pair/config.h"
 #include "pair/fitness.h"
@@ -45,19 +43,7 @@ struct Progress {
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied a batch of the present epoch
-  bool drained = false;                      // of a retired node: applications have taken everything
-  bool proven_stale = false;                 // an application or a peer has seen more than this state holds
-  absl::InlinedVector<MailboxProgress, 4> mailboxes;
-  std::span<const uint64_t> deposed;  // the latest instances that have lost their mailbox to another
-};
-
-// What is known of the other copies of a node's state. The arbiter may forget what its records have shown, so nothing
-// here is ever taken back.
-struct Provenance {
-  bool own = true;                // this node made the state as primary, so it may end in facts that nobody else has
-  bool shared = false;            // the mate may hold more of the lineage
-  bool superseded = false;        // the lineage went on without this state
-  std::optional<Lead> outrun_by;  // commits may have taken effect that this state lacks
+  bool proven_stale = false;                 // an application or a peer has seen more than this state holds, or its end
 };
 
 // What a starting node found in its journal, or a node that has lost its say still has in memory.
@@ -65,8 +51,7 @@ struct Remains {
   Lineage lineage;
   Epoch epoch;
   JournalMark mark;
-  bool sound = false;  // a journal with all that its epoch's primary revealed, as far as the node can tell
-  Provenance provenance;
+  bool sound = false;  // it has all that its epoch's primary revealed, as far as the node can tell
 };
 
 }  // namespace hitless::pair

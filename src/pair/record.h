@@ -1,10 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <tuple>
 
 #include "base/names.h"
-#include "pair/spent.h"
+#include "pair/journal_mark.h"
 
 namespace hitless::pair {
 
@@ -19,8 +18,17 @@ struct Member {
   static void Fields(auto& self, auto&& visit) { visit(self.side, self.incarnation); }
 };
 
-// Why the epoch began. kEnded has no primary: it closes the former lineage, so that what is left can be handed over.
+// Why the epoch began. kEnded has no primary: it closes the former lineage, so that what is left can be spooled.
 enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kResumed, kAfresh, kEnded };
+
+// What the record said of a lineage when it ended.
+struct FormerLineage {
+  Lineage lineage;
+  JournalMark journal;
+
+  friend bool operator==(const FormerLineage&, const FormerLineage&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.journal); }
+};
 
 // What the arbiter holds for a pair.
 struct Record {
@@ -32,20 +40,12 @@ struct Record {
   std::optional<Member> standby;  // holds every fact that the primary has revealed
   JournalMark journal;
   Reason reason = Reason::kFirstStart;
+  std::optional<FormerLineage> former;
 
-  // Only the arbiter keeps the rest. Heartbeats have no room for it, so it is no part of what two nodes compare.
-  // The latest epoch that began with a takeover, in any lineage of the realm, as far as the writer knew.
-  Epoch last_takeover;
-  Spent spent;
-
-  friend bool operator==(const Record& a, const Record& b) {
-    const auto compared = [](const Record& r) {
-      return std::tie(r.sequence, r.arbiter, r.epoch, r.lineage, r.primary, r.standby, r.journal, r.reason);
-    };
-    return compared(a) == compared(b);
-  }
+  friend bool operator==(const Record&, const Record&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason);
+    visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason,
+          self.former);
   }
 };
 

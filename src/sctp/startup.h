@@ -8,8 +8,6 @@ namespace hitless::sctp {
 struct Startup {
   Duration dial_after{};   // no configured dial is made sooner
   Duration steer_after{};  // no peer is asked to change its primary path sooner
-  // For a store from a journal: so long, a peer that we do not know is reported as an association that failed.
-  Duration report_forgotten_for{};
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
   bool from_journal = false;

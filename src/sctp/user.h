@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "base/payload.h"
 #include "sctp/datagram.h"
+#include "sctp/state/tsn.h"
 
 // What SCTP and the layer above it say to each other (RFC 9260, 11), in the words of RFC 6458.
 namespace hitless::sctp {
@@ -43,11 +44,15 @@ struct AssociationInfo {
   uint16_t outbound_streams = 0;
   uint32_t send_buffer = 0;
   AssociationId restart_of;  // the association that the peer's restart ended; zero if none
+  // Unlike the id, these are the same in every copy of the state.
+  VerificationTag local_tag;
+  VerificationTag peer_tag;
 
+  uint64_t tags() const { return uint64_t{local_tag.value} << 32 | peer_tag.value; }
   friend bool operator==(const AssociationInfo&, const AssociationInfo&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.peer_addresses, self.peer_port, self.local_port, self.inbound_streams, self.outbound_streams,
-          self.send_buffer, self.restart_of);
+          self.send_buffer, self.restart_of, self.local_tag, self.peer_tag);
   }
 };
 
@@ -75,7 +80,7 @@ class User {
  public:
   virtual ~User() = default;
   virtual void OnUp(const std::string& application, const AssociationInfo& info) = 0;
-  virtual void OnMessage(const std::string& application, AssociationId id, Message message) = 0;
+  virtual void OnMessage(const std::string& application, AssociationId id, Message message, Extent tsns) = 0;
   // The peer has cumulatively acknowledged every send of this association up to `number`.
   virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
   // Once for each unconfirmed send, in order, before OnDown.

@@ -45,14 +45,10 @@ TEST_P(ArbiterTest, SwapLandsOnlyOnTheRevisionThatItExpects) {
   EXPECT_FALSE(Must(Client("pair-2")->Read()).record);
 }
 
-TEST_P(ArbiterTest, KeepsTheFullestAccountOfWhatIsSpent) {
-  using pair::Spent;
-  constexpr uint64_t kLarge = 1'000'000'000'000;
+TEST_P(ArbiterTest, KeepsTheFormerLineage) {
   pair::Record record = RecordOfEpoch(1);
-  const std::vector<pair::Horizon> horizons(Spent::kMaxHorizons, {{UINT32_MAX}, kLarge, kLarge + 1});
-  record.spent.leads.assign(Spent::kMaxLeads, {{UINT32_MAX, {9}}, Side::kB, horizons, {UINT64_MAX, kLarge}});
-  record.spent.deposed.assign(Spent::kMaxDeposed, UINT64_MAX);
-  EXPECT_EQ(Must(TrySwap(*arbiter_, empty_, record)).record->spent, record.spent);
+  record.former = {{UINT32_MAX, {9}}, {UINT64_MAX, 1'000'000'000'000}};
+  EXPECT_EQ(Must(TrySwap(*arbiter_, empty_, record)).record->former, record.former);
 }
 
 TEST_P(ArbiterTest, RacingSwapsHaveOneWinnerEach) {

@@ -152,9 +152,8 @@ class Scene : client::Transport {
     epoch_ = epoch_.next();
     const Bytes log = gateway_.replica->log;
     if (choice % 4 == 0) return gateway_.Serve(now_, lineage_, epoch_, log);
-    if (choice % 4 == 1) return gateway_.Serve(now_, lineage_ = {lineage_.realm, epoch_}, epoch_);
-    gateway_.Retire(now_, lineage_, epoch_, log,
-                    choice % 4 == 2 ? std::optional(mailbox::Salvaged{.own = true}) : std::nullopt);
+    if (choice % 4 > 1) gateway_.Spool(now_, lineage_, {epoch_.value - 1}, log, /*exact=*/choice % 4 == 2);
+    gateway_.Serve(now_, lineage_ = {lineage_.realm, epoch_}, epoch_);
   }
 
   FuzzedDataProvider& input_;

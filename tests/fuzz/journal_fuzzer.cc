@@ -1,5 +1,5 @@
 // Restarts a lone primary on a journal that has been tampered with, both under its checksums and over them. Whether
-// the node then resumes or salvages, it may not crash.
+// the node then resumes or spools, it may not crash.
 
 #include "replication/journal_format.h"
 #include "small_pair.h"

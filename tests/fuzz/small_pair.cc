@@ -40,7 +40,17 @@ class SmallPair::Host final : public node::Environment {
   size_t Backlog(ConnectionId) override { return pair_.connection_backlog; }
   transport::Quality Measure(ConnectionId) override { return {}; }
   void Dispose(std::shared_ptr<void>) override {}
-  void RemoveJournalBefore(uint64_t segment) override { journal.erase(journal.begin(), journal.lower_bound(segment)); }
+  void RemoveJournal(uint64_t first, uint64_t end) override {
+    journal.erase(journal.lower_bound(first), journal.lower_bound(end));
+  }
+  // No spool is ever safe, so the journal of an ended lineage stays.
+  void OrderSpool(spool::Order order) override {
+    if (const auto* keep = std::get_if<spool::Keep>(&order)) {
+      for (const spool::Copy& copy : keep->copies) {
+        for (const std::string& application : spool::Extract::ApplicationsOf(copy)) spool::Extract(copy, application);
+      }
+    }
+  }
 
   void SendPacket(const sctp::Datagram& datagram) override {
     const auto packet = sim::Packet::Parse(datagram.packet);
@@ -204,7 +214,7 @@ void SmallPair::Attach(Side side) {
   node::Node& node = *hosts_[Index(side)]->node;
   node.OnApplicationOpened(kApplication, "echo");
   FromApplication(side, frame::Hello{.application = "echo"});
-  FromApplication(side, frame::Attach{.term = last_term_, .instance = {1}, .resuming = true, .credit = 65536});
+  FromApplication(side, frame::Attach{.term = last_term_, .instance = {1}, .credit = 65536, .incumbent = true});
   frame::Commit commit{.first = {1}, .through = {1}, .checkpoint = Bytes(4)};
   for (const sctp::AssociationStatus& association : node.Describe({}, 1)) {
     commit.sends.push_back({association.id, 0, {Payload(AsBytes("answer"))}});

@@ -54,7 +54,7 @@ TEST_F(JournalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
   Live([](Journal& journal) {
     journal.Append(2, AsBytes("b"), 1);
     journal.Append(3, AsBytes("c"), 2);
-    journal.RemoveBefore(3);
+    journal.Remove(0, 3);
     journal.Append(3, AsBytes("d"), 3);
   });
   EXPECT_EQ(Live(), (Contents{{3, "cd"}}));
@@ -75,7 +75,7 @@ TEST_F(JournalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
                     .Recover([&](uint64_t segment, ByteView piece) { recovery.Read(segment, piece); },
                              [&] { recovery.OnUnreadable(); })
                     .ok());
-    return recovery.Finish().value().remains.sound;
+    return recovery.Finish().at(0).remains.sound;
   };
   Bytes facts, segment;
   AppendRecord(facts, sctp::Founded{.next_id = {1}});

@@ -195,15 +195,13 @@ def test_a_twin_may_start_from_nothing_in_a_new_lineage_only_where_restarts_are_
     assert "commit_forgotten" not in pair.judge()["defects"]
 
 
-def test_a_twin_may_start_from_an_old_checkpoint_only_if_told_of_a_loss_and_in_a_new_lineage(pair):
+def test_a_twin_may_not_start_from_an_old_checkpoint_even_if_told_of_a_loss_in_a_new_lineage(pair):
     heir = pair.tenures[1]
     heir[0]["size"] //= 2
     pair.expect["restarts"] = "reported"
     heir.copy(0, kind=Kind.STATE_LOST)
     assert pair.judge()["defects"]["commit_forgotten"] > 0
     begin_lineage(pair, epoch=2)
-    assert "commit_forgotten" not in pair.judge()["defects"]
-    heir.remove(1)
     assert pair.judge()["defects"]["commit_forgotten"] > 0
 
 

@@ -15,7 +15,7 @@ class Refusals : public Site {
 
   void Attach() {
     Write(frame::Hello{.application = "app"},
-          frame::Attach{.term = 2, .instance = {7}, .resuming = true, .credit = 999});
+          frame::Attach{.term = 2, .instance = {7}, .credit = 999, .incumbent = true});
     ASSERT_EQ(a().counters.attachments, 1);
   }
 
@@ -33,7 +33,7 @@ class Refusals : public Site {
   ConnectionId connection = a().Accept();
 };
 
-TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 1", frame::Hello{.version = 2}); }
+TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }
 
 TEST_F(Refusals, AnythingBeforeHello) { ExpectRefusedAndHarmless("Hello must be", frame::Ping{}); }
 

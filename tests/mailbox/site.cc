@@ -15,6 +15,8 @@ std::string Inheritance(const auto& state) {
   return line;
 }
 
+}  // namespace
+
 std::string Line(const client::Event& event) {
   const Overloaded describe{
       [](const client::Message& message) { return Text(message.payload); },
@@ -28,16 +30,17 @@ std::string Line(const client::Event& event) {
         return (never ? "never sent " : "unknown ") + Text(failed.message.payload);
       },
       [](const client::Resumed& resumed) { return "resumed " + Inheritance(resumed); },
-      [](const client::Recovered& recovered) { return "recovered " + Inheritance(recovered); },
+      [](const client::Spooled& spooled) {
+        return fmt::format("spooled '{}'{}{}{}", Text(spooled.checkpoint), spooled.exact ? " exact" : "",
+                           spooled.late ? " late" : "", spooled.damaged ? " damaged" : "");
+      },
       [](const client::Deposed&) { return std::string("deposed"); },
       [](const client::Lost&) { return std::string("lost"); },
       [](const client::Accepted& accepted) { return fmt::format("accepted {}", accepted.ticket); },
       [](const client::Writable& writable) { return fmt::format("writable {}", Short(writable.association)); },
       [](const client::Refused& refused) { return "refused: " + refused.reason; }};
-  return std::visit(describe, event.what) + (event.late ? " (late)" : "") + (event.maybe_seen ? " (seen?)" : "");
+  return std::visit(describe, event.what) + (event.maybe_seen ? " (seen?)" : "");
 }
-
-}  // namespace
 
 void Application::Step(Instant now, std::span<Machine> machines) {
   if (silent) return;
@@ -143,6 +146,7 @@ void Site::TakeOver() {
 
 void Site::StartAfresh() {
   machines[0].silent = true;
+  b().former = kFirst;
   b().Serve(now, kSecond, kSecond.first_epoch);
 }
 

@@ -22,6 +22,9 @@ struct Machine {
   bool silent = false;  // paused, or without power
 };
 
+// Associations go by the last digits of their ids.
+std::string Line(const client::Event& event);
+
 // The client library's core, wired to two machines.
 class Application : client::Transport {
  public:
@@ -30,7 +33,7 @@ class Application : client::Transport {
   void Step(Instant now, std::span<Machine> machines);
   void Disconnect(Instant now, std::span<Machine> machines);  // as its kernel does when it is killed
 
-  // The waiting events, a line each. Associations go by the last digits of their ids.
+  // The waiting events, a line each.
   Lines Receive(size_t limit = SIZE_MAX);
   client::Status Send(AssociationId id, std::string_view text);
   client::Status Commit(std::vector<std::pair<AssociationId, std::string>> sends, std::string_view checkpoint);

@@ -55,8 +55,6 @@ TEST(Snapshot, ChangesNothingInAStoreThatHasItAll) {
   Replica primary;
   primary.Record(sctp::Founded{.next_id = {100}});
   for (int i = 0; i < 300; ++i) DoSomething(primary, random);
-  primary.Record(Salvaged{});
-  for (int i = 0; i < 30; ++i) DoSomething(primary, random);
 
   Replica recovered;
   recovered.Replay(primary.log);
@@ -74,7 +72,7 @@ TEST(Snapshot, FactThatDoesNotFitIsRejected) {
   EXPECT_FALSE(replica.mailboxes.Apply(Committed{"app", {1}}));
   EXPECT_FALSE(replica.mailboxes.Apply(Requested{"nobody", {1}}));
   EXPECT_FALSE(replica.mailboxes.Apply(PositionRestated{"other", {.committed = {1}}}));
-  EXPECT_TRUE(replica.mailboxes.drained());
+  EXPECT_EQ(replica.mailboxes.Find("app")->size(), 0u);
 }
 
 }  // namespace

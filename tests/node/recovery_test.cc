@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "node/settlement.h"
 #include "small_pair.h"
 
 namespace hitless::node {
@@ -16,7 +15,7 @@ Recovery::Found Recover(const fuzz::SmallPair::Journal& journal) {
   Silence log;
   Recovery recovery(log);
   for (const auto& [segment, bytes] : journal) recovery.Read(segment, bytes);
-  return recovery.Finish().value();
+  return std::move(recovery.Finish().back());
 }
 
 void SendWhole(fuzz::SmallPair& pair, uint32_t tag, uint32_t tsn, size_t size = 4) {
@@ -89,29 +88,29 @@ TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhile
   EXPECT_TRUE(tcb.probation.inbound);
 }
 
-TEST(Settlement, JournalShowsWhereAPrimaryThatWasCutOffPartedFromItsStandby) {
+TEST(JournalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   fuzz::SmallPair pair;
-  pair.journal_always = true;
-  pair.Form();
+  pair.Start(Side::kA);
+  pair.RunFor(2s);
   const uint32_t tag = pair.Open(Side::kA).value();
-  SendWhole(pair, tag, 1);
-  pair.RunFor(100ms);
-  pair.Kill(Side::kB);
-  for (const uint32_t tsn : {2, 3}) {
+  for (uint32_t tsn = 1; tsn <= 3; ++tsn) {
     SendWhole(pair, tag, tsn);
-    pair.RunFor(1ms);
+    pair.RunFor(600ms);
   }
-  const mailbox::Position position = Recover(pair.journal(Side::kA)).replica->mailboxes.PositionOf("echo");
-  EXPECT_EQ(position.last.value, 4);  // with the Up
-  EXPECT_EQ(position.settled, (mailbox::Settled{{2}, /*mirrored=*/true}));
-}
+  pair.Kill(Side::kA);
+  Bytes& segment = pair.journal(Side::kA).rbegin()->second;
+  segment.resize(segment.size() / 2);  // short of what the record says
+  pair.Start(Side::kA);
+  pair.RunFor(2s);
+  ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kAfresh);
 
-TEST(Settlement, WhatAPrimaryInheritedIsSettledBeforeAnyFollowerHasAnswered) {
-  Replica replica;
-  replica.mailboxes.OnMessage("echo", {1}, {});
-  Log log(replica);
-  Settlement(log).EndTurn(/*committed=*/{}, /*mirrored=*/true);
-  EXPECT_EQ(replica.mailboxes.PositionOf("echo").settled.through.value, 1);
+  Silence log;
+  Recovery recovery(log);
+  for (const auto& [number, bytes] : pair.journal(Side::kA)) recovery.Read(number, bytes);
+  const std::vector<Recovery::Found> found = recovery.Finish();
+  ASSERT_EQ(found.size(), 2u);
+  EXPECT_NE(found[0].remains.lineage, found[1].remains.lineage);
+  EXPECT_TRUE(!found[0].remains.sound && found[1].remains.sound);
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
   a_->proven_stale = true;
   Run(100ms);
   EXPECT_NE(world_.store.record->lineage, lineage);
-  EXPECT_EQ(RoleOf(a_), Role::kRetired);
-  EXPECT_EQ(RoleOf(b_), Role::kRetired);
+  EXPECT_FALSE(a_->spooled.value().exact);
+  EXPECT_FALSE(b_->spooled.value().exact);
 }
 
 TEST_F(Pair, StandbyTakesOverOnAnAnswerThatComesAfterItHasAskedAgain) {
@@ -31,27 +31,6 @@ TEST_F(Pair, StandbyTakesOverOnAnAnswerThatComesAfterItHasAskedAgain) {
   b_->arbiter.OnReply({swap->id, world_.store});
   Run(1ms);
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
-}
-
-TEST_F(Pair, TakeoversOwnSwapSaysWhatIsSpent) {
-  const uint64_t revision = world_.store.revision;
-  TimeTakeover();
-  b_->mailbox = {.committed = 1'000'000, .last = 1'000'000};
-  Run(1ms);
-  EXPECT_FALSE(b_->membership.primary()->awaits_record());
-  EXPECT_EQ(world_.store.revision, revision + 1);
-}
-
-TEST_F(Pair, CommitBeyondTheHorizonWaitsForTheRecordUntilTheArbiterIsLost) {
-  a_->mailbox.last = 1'000'000;
-  b_->running = false;
-  Run(100ms);
-  a_->reaches_arbiter = false;
-  a_->mailbox.committed = 1;
-  Run(a_->config.arbiter_timeout / 2);
-  EXPECT_TRUE(a_->membership.primary()->awaits_record());
-  Run(a_->config.arbiter_timeout);
-  EXPECT_FALSE(a_->membership.primary()->awaits_record());
 }
 
 TEST_F(Pair, LateAnswerFromAnotherStoreIsIgnored) {
@@ -234,7 +213,7 @@ TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatAddsFiftyMillisecondsToEveryRoundTr
   EXPECT_NE(world_.store.record->journal.id, journal);
 }
 
-TEST_F(Pair, DeposedPrimaryRemembersItsSuccessorThoughTheArbiterForgets) {
+TEST_F(Pair, DeposedPrimarysSpoolIsNotExactThoughTheArbiterForgetsItsSuccessor) {
   a_->running = false;
   Run(100ms);
   b_->running = false;
@@ -243,8 +222,7 @@ TEST_F(Pair, DeposedPrimaryRemembersItsSuccessorThoughTheArbiterForgets) {
   ASSERT_TRUE(a_->membership.has_remains());
   world_.store = {.arbiter = 2};
   Run(3 * a_->config.afresh_after);
-  ASSERT_EQ(RoleOf(a_), Role::kRetired);
-  EXPECT_TRUE(a_->membership.provenance().own && a_->membership.provenance().superseded);
+  EXPECT_FALSE(a_->spooled.value().exact);
 }
 
 TEST_F(Pair, RecordThatIsOnlyHearsayIsNotConfirmedByAnEarlierEmptyReading) {
@@ -257,25 +235,28 @@ TEST_F(Pair, RecordThatIsOnlyHearsayIsNotConfirmedByAnEarlierEmptyReading) {
   EXPECT_EQ(b_->arbiter.confirmed_at(), kLongAgo);
 }
 
-TEST(Appraise, EpochThatLeftNoTraceMayHaveBeenTheJournalsOwnResumption) {
-  const Record afresh{.epoch = {3}, .lineage = {.first_epoch = {3}}, .primary = {Side::kB}};
-  Remains journal{.lineage = {.first_epoch = {1}}, .epoch = {1}, .mark = {.id = 7}};
-  Remains memory{.lineage = journal.lineage, .epoch = {1}, .mark = {kUnnamedJournal}};
-  Appraise(journal, Side::kA, afresh);
-  Appraise(memory, Side::kA, afresh);
-  EXPECT_TRUE(journal.provenance.shared && !journal.provenance.superseded);
-  EXPECT_TRUE(memory.provenance.superseded);
+TEST(IsLastWholeState, OnlyOfTheLastEpochAndOfAJournalThatReachesTheRecordsLastMark) {
+  const Lineage ended{.first_epoch = {1}};
+  const Record afresh{.epoch = {5}, .lineage = {.first_epoch = {3}}, .former = FormerLineage{ended, {7, 10}}};
+  EXPECT_TRUE(IsLastWholeState({ended, {2}, {7, 10}, true}, afresh));
+  EXPECT_TRUE(IsLastWholeState({ended, {2}, {kNoJournal}, true}, afresh));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 10}, false}, afresh));
+  EXPECT_FALSE(IsLastWholeState({ended, {1}, {7, 10}, true}, afresh));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 9}, true}, afresh));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {8, 10}, true}, afresh));
 }
 
 TEST_F(Pair, RecordOfALaterLineageStillShowsThatAJournalWasTakenOverFrom) {
-  Remains journal{.lineage = world_.store.record->lineage, .epoch = world_.store.record->epoch, .mark = {.id = 7}};
+  Remains journal{.lineage = world_.store.record->lineage,
+                  .epoch = world_.store.record->epoch,
+                  .mark = world_.store.record->journal,
+                  .sound = true};
   a_->running = false;
   Run(100ms);
   b_ = std::make_unique<Machine>(world_, Side::kB);
   Run(100ms);
   ASSERT_NE(world_.store.record->lineage, journal.lineage);
-  Appraise(journal, Side::kA, *world_.store.record);
-  EXPECT_TRUE(journal.provenance.superseded);
+  EXPECT_FALSE(IsLastWholeState(journal, *world_.store.record));
 }
 
 TEST_F(Pair, NodeThatIsBackInARealmWhichItGaveUpLearnsFromItsStandby) {
@@ -310,7 +291,7 @@ TEST_F(Pair, DismissedFollowerKeepsItsStateUntilItHasReadTheRecordAgain) {
   EXPECT_TRUE(b_->membership.has_remains());
 }
 
-TEST_F(Pair, RetiredNodeRejoinsAMateThatHasRevivedItsLineage) {
+TEST_F(Pair, NodeThatHasSpooledRejoinsAMateThatHasRevivedItsLineage) {
   b_->running = false;
   Run(100ms);
   Reading revived = world_.store;
@@ -319,7 +300,7 @@ TEST_F(Pair, RetiredNodeRejoinsAMateThatHasRevivedItsLineage) {
   b_ = std::make_unique<Machine>(world_, Side::kB);
   b_->membership.Inherit({revived.record->lineage, revived.record->epoch});
   Run(2 * b_->config.afresh_after);
-  ASSERT_EQ(RoleOf(b_), Role::kRetired);
+  ASSERT_TRUE(b_->spooled);
 
   world_.store = revived;
   a_->running = true;
@@ -381,7 +362,7 @@ TEST_F(Pair, NobodyPromotesOnAnEmptiedArbiterBeforeBothHaveAgreed) {
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
-TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneRetires) {
+TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly) {
   b_->running = false;
   Run(100ms);
   a_->running = false;
@@ -393,8 +374,8 @@ TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneRetires) {
 
   a_->running = true;
   Run(100ms);
-  EXPECT_EQ(RoleOf(a_), Role::kRetired);
-  EXPECT_FALSE(a_->membership.salvaging());
+  EXPECT_TRUE(a_->spooled.value().exact);
+  EXPECT_EQ(RoleOf(a_), Role::kStandby);
 }
 
 TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheJournalThatTheRecordNames) {
@@ -408,12 +389,14 @@ TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheJournalThatTheRecordNames) {
     a_ = std::make_unique<Machine>(world_, Side::kA);
     a_->membership.Inherit({record.lineage, record.epoch, mark, sound});
     Run(50ms);
-    return RoleOf(a_);
+    EXPECT_EQ(RoleOf(a_), Role::kPrimary);
+    EXPECT_EQ(a_->spooled.has_value(), world_.store.record->lineage != record.lineage);
+    return world_.store.record->reason;
   };
-  EXPECT_EQ(restart_with({record.journal.id, 12}, true), Role::kPrimary);
-  EXPECT_EQ(restart_with({record.journal.id, 9}, true), Role::kRetired);
-  EXPECT_EQ(restart_with({record.journal.id, 12}, false), Role::kRetired);
-  EXPECT_EQ(restart_with({record.journal.id + 1, 12}, true), Role::kRetired);
+  EXPECT_EQ(restart_with({record.journal.id, 12}, true), Reason::kResumed);
+  EXPECT_EQ(restart_with({record.journal.id, 9}, true), Reason::kAfresh);
+  EXPECT_EQ(restart_with({record.journal.id, 12}, false), Reason::kAfresh);
+  EXPECT_EQ(restart_with({record.journal.id + 1, 12}, true), Reason::kAfresh);
 }
 
 }  // namespace

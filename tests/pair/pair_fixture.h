@@ -56,7 +56,7 @@ struct Machine {
   Duration disk_delay{};
   FollowerProgress lag;  // only its delays, backlog, snapshot size and network
   bool proven_stale = false;
-  MailboxProgress mailbox;
+  std::optional<Membership::End> spooled;
   int requests = 0;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
   Bytes last_heartbeat;
@@ -105,7 +105,6 @@ class Pair : public testing::Test {
       progress.follower->held_back = other.lag.held_back;
     }
     progress.proven_stale = self.proven_stale;
-    progress.mailboxes = {self.mailbox};
     if (self.peers_answer) {
       progress.testimony = {.peers_answer_in = 1ms, .peers_proven_at = *self.peers_answer ? world_.now : kLongAgo};
     }
@@ -113,7 +112,10 @@ class Pair : public testing::Test {
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
       progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};
     }
-    while (self.membership.Step(progress)) continue;
+    while (self.membership.Step(progress)) {
+      if (const auto end = self.membership.PollEnd()) self.spooled = end;
+      progress.proven_stale = self.proven_stale = false;
+    }
     while (const auto request = self.arbiter.PollRequest()) {
       ++self.requests;
       if (!self.reaches_arbiter || (request->replacement && !self.swaps_reach_arbiter)) {

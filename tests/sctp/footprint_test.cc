@@ -52,7 +52,7 @@ class Footprint : public ::testing::Test, Recorder, PacketSink, Random, EventLog
   uint64_t Next() override { return generator(); }
   void Write(Severity, std::string_view, std::string_view) override {}
   void OnUp(const std::string&, const AssociationInfo&) override {}
-  void OnMessage(const std::string&, AssociationId, Message) override {}
+  void OnMessage(const std::string&, AssociationId, Message, Extent) override {}
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
   void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
   void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing) override {}

@@ -150,44 +150,14 @@ TEST_F(OnProbation, IdsThatMayHaveBeenGivenOutAreNotGivenAgain) {
   EXPECT_GT(peer.Connect().value, id.value + 1'000'000);
 }
 
-TEST_F(OnProbation, PeerOfAForgottenAssociationIsReportedOnceAndCondemnsNothing) {
-  Resume({.report_forgotten_for = 1s});
+TEST_F(OnProbation, PeerOfAForgottenAssociationCondemnsNothing) {
+  Resume();
   peer.port += 1;
   peer.gateway_tag.value += 1;
   peer.Send(peer.Data(7, "x"));
-  peer.Send(peer.Data(8, "x"));
-  ASSERT_EQ(inbox().ups.size(), 2u);
-  EXPECT_EQ(inbox().ups[1].peer_port, peer.port);
-  EXPECT_EQ(inbox().downs, std::vector{(Inbox::Down{inbox().ups[1].id, CloseReason::kGatewayFailed, true, true})});
+  EXPECT_EQ(inbox().ups.size(), 1u);
   EXPECT_EQ(inbox().texts(), Lines{});
   EXPECT_FALSE(condemned());
-
-  gateway.Advance(1s);
-  peer.gateway_tag.value += 1;
-  peer.Send(peer.Data(7, "x"));
-  EXPECT_EQ(inbox().downs.size(), 1u);
-}
-
-TEST_F(OnProbation, PeerOfAnAssociationThatIsKnownToHaveEndedIsNotReportedAgain) {
-  Resume({.report_forgotten_for = 1s});
-  Abort();
-  peer.Send(peer.Data(1, "x"));
-  peer.gateway_tag = peer.tag;
-  peer.Send(ScriptedPeer::Plain(kAbort, {}, wire::kTagReflected));
-  EXPECT_EQ(inbox().downs.size(), 1u);
-}
-
-class DialOnProbation : public ::testing::Test, protected GatewayAndPeer {};
-
-TEST_F(DialOnProbation, ThatMayHaveSucceededInAForgottenMomentEndsWithADown) {
-  StartDialing();
-  peer.Take();
-  peer.Send(peer.Init(kInitAck));
-  gateway.ResumeFromJournal();
-  gateway.Flush();
-  peer.Send(ScriptedPeer::Plain(kAbort));
-  ASSERT_EQ(inbox().ups.size(), 1u);
-  EXPECT_EQ(inbox().downs.at(0), (Inbox::Down{inbox().ups[0].id, CloseReason::kPeerAborted, true, true}));
 }
 
 }  // namespace

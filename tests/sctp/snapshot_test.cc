@@ -65,12 +65,13 @@ TEST_P(Snapshots, SecondSnapshotChangesNothing) {
   EXPECT_TRUE(follower.store == primary.store());
 }
 
-TEST_P(Snapshots, OneThatIsCutOffCanBeSalvaged) {
+TEST_P(Snapshots, OneThatIsCutOffIsStillAValidStore) {
   Follow(follower, network.Draw(80));
   follower.inbox.downs.clear();
   follower.inbox.failed_sends.clear();
   const size_t up = follower.store.associations();
-  while (!CloseSome(follower.store, follower, 5, true)) {
+  while (const Tcb* tcb = follower.store.table().After({})) {
+    RecordClose(*tcb, follower, CloseReason::kGatewayFailed, /*in_doubt=*/true);
   }
   EXPECT_EQ(follower.inbox.downs.size(), up);
   for (const Inbox::Down& down : follower.inbox.downs) EXPECT_TRUE(down.inbound_may_be_missing);

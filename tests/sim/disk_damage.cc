@@ -41,6 +41,11 @@ std::optional<Disk::Files> WithBitFlipped(Disk::Files files, Dice& dice) {
   return files;
 }
 
+void FlipBit(SpoolFolder& folder, Dice& dice) {
+  Bytes& file = std::next(folder.files.begin(), dice.Below(folder.files.size()))->second;
+  if (!file.empty()) file[dice.Below(file.size())] ^= 1 << dice.Below(8);
+}
+
 std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::JournalMark& recorded) {
   for (const auto& [segment, file] : copy) {
     const auto end = Read(segment, file.bytes).end;

@@ -15,4 +15,7 @@ std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::Journa
 // short, or whose last batches have rotted: those leave rubbish at the end.
 Disk::Files AsRecentCopy(Disk::Files files, Dice& dice);
 
+// Anywhere in any file.
+void FlipBit(SpoolFolder& folder, Dice& dice);
+
 }  // namespace hitless::sim

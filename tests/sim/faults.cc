@@ -51,6 +51,12 @@ void Faults::Restart(Machine& machine) {
 }
 
 void Faults::DamageDisk(Machine& machine) {
+  if (!machine.disk.spools.files.empty() && dice_.Percent(70)) {
+    const bool missing = dice_.Percent(20);
+    Announce(missing ? "spool missing" : "spool corrupt", &machine);
+    site_.copies.Strike(machine,
+                        [&] { missing ? machine.disk.spools.files.clear() : FlipBit(machine.disk.spools, dice_); });
+  }
   std::optional<Disk::Files> damaged = Disk::Files{};
   std::string_view fault = "journal missing";
   if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
@@ -62,11 +68,8 @@ void Faults::DamageDisk(Machine& machine) {
   }
   if (!damaged) return;
   Announce(fault, &machine);
-  site_.copies.BeforeDiskDamage(machine);
-  // Only a journal that falls short of the mark in its own lineage's record can be known to lack commits.
-  const bool known_to_be_old = fault == "journal old" && !site_.circumstances.lineage_ended;
-  site_.circumstances.commits_may_be_forgotten |= !damaged->empty() && !known_to_be_old;
-  machine.disk.Replace(std::move(*damaged));
+  site_.circumstances.disk_put_back |= fault == "journal old";
+  site_.copies.Strike(machine, [&] { machine.disk.Replace(std::move(*damaged)); });
 }
 
 void Faults::RollBack() {
@@ -89,9 +92,8 @@ void Faults::RollBack() {
   if (!primary->gateway()) {
     site_.circumstances.forgotten_from = copied_at;
     site_.circumstances.forgotten_until = run_.now();
-    site_.circumstances.commits_may_be_forgotten = true;
-    site_.copies.BeforeDiskDamage(*primary);
-    primary->disk.Replace(copy);
+    site_.circumstances.rolled_back = site_.circumstances.disk_put_back = true;
+    site_.copies.Strike(*primary, [&] { primary->disk.Replace(copy); });
   }
   site_.Start(*primary);
   MendLater([this, &mate] { site_.Start(mate); });
@@ -234,8 +236,6 @@ void Faults::LoseArbiter(Machine&) {
 void Faults::ResetArbiter(Machine&) {
   const bool wipe = dice_.Percent(50);
   Announce(wipe ? "arbiter wiped" : "arbiter restored");
-  ++site_.circumstances.arbiter_resets;
-  site_.circumstances.commits_may_be_forgotten = true;
   wipe ? site_.arbiter.Wipe() : site_.arbiter.RestoreBackup();
 }
 

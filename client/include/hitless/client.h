@@ -37,10 +37,19 @@ class Client {
   virtual Result Abort(Association association) = 0;
 
   // kOk once the request is safe from the failure of any one machine. kStateLost if the gateway lost its state first:
-  // a commit's checkpoint is then in this process alone, until a later request is accepted.
+  // a commit's checkpoint is then in this process alone.
   virtual Status AwaitAcceptance(Ticket ticket, std::chrono::nanoseconds timeout = kForever) = 0;
   // Commits every event received so far, and waits until that and all earlier requests are accepted.
   virtual Status Finish(std::chrono::nanoseconds timeout) = 0;
+
+  // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any: for each association
+  // an Up that says whose it was, its messages in stream order, and a SendFailed for each send whose outcome is
+  // unknown. No Commit covers these, and the associations take no sends.
+  virtual Status ReadSpool(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
+                           size_t limit = 1024) = 0;
+  // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until the machines have
+  // recorded that. After the spool's end it removes the spool, and the next one is announced.
+  virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
 };
 
 const char* Describe(Status status);

@@ -23,6 +23,9 @@ typedef enum {
   HITLESS_NOT_OWNER = 4,
   HITLESS_TIMED_OUT = 5,
   HITLESS_STATE_LOST = 6,
+  HITLESS_NO_SPOOL = 7,
+  HITLESS_END_OF_SPOOL = 8,
+  HITLESS_SPOOL_DAMAGED = 9,
 } hitless_status;
 
 typedef enum {
@@ -33,7 +36,7 @@ typedef enum {
   HITLESS_RESUMED = 4,
   HITLESS_DEPOSED = 5,
   HITLESS_LOST = 6,
-  HITLESS_RECOVERED = 7,
+  HITLESS_SPOOLED = 7,
   HITLESS_ACCEPTED = 8,
   HITLESS_WRITABLE = 9,
   HITLESS_REFUSED = 10,
@@ -59,11 +62,13 @@ enum {
 /* hitless_event.flags */
 enum {
   HITLESS_MAYBE_SEEN = 1,
-  HITLESS_LATE = 2,
+  HITLESS_LATE = 2,                   /* SPOOLED */
   HITLESS_NEVER_SENT = 4,             /* SEND_FAILED; without it the outcome is unknown */
   HITLESS_INBOUND_MAY_BE_MISSING = 8, /* DOWN */
   HITLESS_SENDS_MAY_BE_MISSING = 16,  /* DOWN */
   HITLESS_FRESH = 32,                 /* RESUMED */
+  HITLESS_EXACT = 64,                 /* SPOOLED */
+  HITLESS_DAMAGED = 128,              /* SPOOLED */
 };
 
 /* Zero and NULL stand for the defaults. */
@@ -101,20 +106,30 @@ typedef struct {
   uint16_t outbound_streams;
 } hitless_association;
 
+typedef struct {
+  uint64_t lineage;
+  uint32_t local_tag;
+  uint32_t peer_tag;
+  uint64_t tsn;
+} hitless_name;
+
 /* Fields that do not concern the type are zero. */
 typedef struct {
   hitless_event_type type;
   uint32_t flags;
   uint64_t association;                    /* MESSAGE, UP, DOWN, SEND_FAILED, WRITABLE */
   hitless_message message;                 /* MESSAGE, SEND_FAILED */
-  const hitless_association* associations; /* RESUMED, RECOVERED; one for UP */
+  const hitless_association* associations; /* RESUMED; one for UP */
   size_t association_count;
-  const void* checkpoint; /* RESUMED, RECOVERED */
+  const void* checkpoint; /* RESUMED, SPOOLED */
   size_t checkpoint_size;
   uint64_t ticket;             /* ACCEPTED */
   const char* endpoint;        /* REFUSED */
   const char* refusal;         /* REFUSED */
   hitless_close_reason reason; /* DOWN */
+  hitless_name name;           /* MESSAGE; only the lineage for SPOOLED */
+  uint64_t spooled_messages;   /* SPOOLED */
+  uint64_t spooled_sends;      /* SPOOLED */
 } hitless_event;
 
 /* Returns NULL, and writes the reason to `error`, if the options are wrong. */
@@ -134,6 +149,11 @@ hitless_status hitless_shutdown(hitless_client* client, uint64_t association, ui
 hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket);
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms);
 hitless_status hitless_finish(hitless_client* client, int timeout_ms);
+
+/* Reads at most `limit` events of the spool, for hitless_event_at, and writes how many to `count`. They take the place
+ * of those that hitless_receive has returned. */
+hitless_status hitless_read_spool(hitless_client* client, size_t limit, int timeout_ms, size_t* count);
+hitless_status hitless_release_spool(hitless_client* client, int timeout_ms);
 
 const char* hitless_describe(hitless_status status);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <compare>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -54,9 +55,12 @@ enum class Status {
   kQueueFull,      // try again after a Writable event
   kNoAssociation,  // it has ended, or is shutting down
   kInvalid,        // no such stream, an empty message, or one of the limits above
-  kNotOwner,       // this instance has not received Resumed, or has been deposed since
+  kNotOwner,       // this instance has not received Resumed, or has received Deposed or Lost since
   kTimedOut,
   kStateLost,  // no gateway has the request; the notices that follow Lost account for it
+  kNoSpool,    // none has been announced, or one of its machines has gone; Spooled comes again for what is left
+  kEndOfSpool,
+  kSpoolDamaged,  // its end, and some of it could not be read
 };
 
 // A request that is not kOk has had no effect.
@@ -78,12 +82,24 @@ struct Up {
   Association restart_of = 0;  // the association that the peer's restart ended, if any
 };
 
+// Tells one message from every other that a pair has ever received. Unlike an association's id it is the same in every
+// copy of the gateway's state, so a message that comes again, live or from a spool, comes under the same name.
+struct MessageName {
+  uint64_t lineage = 0;  // an unbroken history of associations; a new one begins after each Lost
+  uint32_t local_tag = 0;
+  uint32_t peer_tag = 0;
+  uint64_t tsn = 0;  // of its first fragment, and widened so that it never wraps
+
+  friend auto operator<=>(const MessageName&, const MessageName&) = default;
+};
+
 struct Message {
   Association association = 0;
   std::vector<uint8_t> payload;
   uint16_t stream = 0;
   uint32_t payload_protocol = 0;
   bool unordered = false;
+  MessageName name;  // all zero in SendFailed
 
   Outgoing AsOutgoing() const { return {association, payload, stream, payload_protocol, unordered}; }
 };
@@ -127,15 +143,23 @@ struct Resumed {
 // accepted took effect either wholly or not at all; the next owner's checkpoint shows which.
 struct Deposed {};
 
-// The gateway has lost its state. SendFailed and Down follow for all that this instance knows of; of any other
-// association, too, messages may be missing.
+// More has failed than the pair can hide, and every association has ended. SendFailed and Down follow for all that this
+// instance knows of, and need no commit. Keep what a Commit has returned kOk for, and wait for Resumed: the messages
+// that no Commit covered come again from the spool. Lost is never in one batch with the messages before it.
 struct Lost {};
 
-// A machine has come back with state that was lost, and that another instance owned last. It is as of that state's last
-// commit; what came after follows, flagged as late.
-struct Recovered {
-  std::vector<uint8_t> checkpoint;
-  std::vector<Up> associations;
+// What was left of a lost lineage waits to be read with Client::ReadSpool. Only the mailbox's owner is told.
+struct Spooled {
+  uint64_t lineage = 0;
+  std::vector<uint8_t> checkpoint;  // of the last commit that is known of in that lineage
+  // At most: the library leaves out what this instance has had, and what two machines both have.
+  uint64_t messages = 0;
+  uint64_t sends = 0;
+  // It is the lineage's last whole state: nothing is missing, and nothing was committed. Otherwise messages may be
+  // missing, and another instance may have had some.
+  bool exact = false;
+  bool late = false;     // another spool of this lineage may have been read, with later messages of the same streams
+  bool damaged = false;  // some of it cannot be read
 };
 
 // Every request up to `ticket` is safe from the failure of any one machine; or, if it was open at the time of a Lost
@@ -156,9 +180,8 @@ struct Refused {
 };
 
 struct Event {
-  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Recovered, Accepted, Writable, Refused> what;
+  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused> what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
-  bool late = false;        // from state that was Lost: its association takes no sends, and may be Down already
 
   template <typename T>
   const T* As() const {

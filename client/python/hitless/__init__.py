@@ -1,6 +1,17 @@
 """The Hitless client library. docs/writing-an-application.md is the guide."""
 
-from .client import Client, Error, InvalidRequest, NoAssociation, NotOwner, QueueFull, StateLost, TimedOut
+from .client import (
+    Client,
+    Error,
+    InvalidRequest,
+    NoAssociation,
+    NoSpool,
+    NotOwner,
+    QueueFull,
+    SpoolDamaged,
+    StateLost,
+    TimedOut,
+)
 from .events import (
     Accepted,
     CloseReason,
@@ -9,10 +20,11 @@ from .events import (
     Event,
     Lost,
     Message,
-    Recovered,
+    MessageName,
     Refused,
     Resumed,
     SendFailed,
+    Spooled,
     Up,
     Writable,
 )
@@ -28,13 +40,16 @@ __all__ = [
     "InvalidRequest",
     "Lost",
     "Message",
+    "MessageName",
     "NoAssociation",
+    "NoSpool",
     "NotOwner",
     "QueueFull",
-    "Recovered",
     "Refused",
     "Resumed",
     "SendFailed",
+    "SpoolDamaged",
+    "Spooled",
     "StateLost",
     "TimedOut",
     "Up",

@@ -29,11 +29,19 @@ class InvalidRequest(Error):
 
 
 class NotOwner(Error):
-    """This instance has not received Resumed, or has been deposed since."""
+    """This instance has not received Resumed, or has received Deposed or Lost since."""
 
 
 class StateLost(Error):
     """No gateway has the request; the notices that follow Lost account for it."""
+
+
+class NoSpool(Error):
+    """None has been announced, or one of its machines has gone. Spooled comes again for what is left."""
+
+
+class SpoolDamaged(Error):
+    """The spool has been read to its end, but some of it could not be read. It can be released."""
 
 
 class TimedOut(Error):
@@ -47,6 +55,8 @@ _ERRORS = {
     native.NOT_OWNER: NotOwner,
     native.TIMED_OUT: TimedOut,
     native.STATE_LOST: StateLost,
+    native.NO_SPOOL: NoSpool,
+    native.SPOOL_DAMAGED: SpoolDamaged,
 }
 
 
@@ -62,7 +72,7 @@ def _persist(attempt, timeout: float | None) -> None:
         status = attempt(wait_ms)
         if status not in (native.QUEUE_FULL, native.TIMED_OUT):
             break
-    if status != native.OK:
+    if status not in (native.OK, native.END_OF_SPOOL):
         raise _ERRORS[status](native.describe(status).decode())
 
 
@@ -136,7 +146,7 @@ class Client:
     def receive(self, timeout: float | None = None, limit: int = 1024) -> list[events.Event]:
         for wait_ms in _waits_ms(timeout):
             if count := native.receive(self._handle, limit, wait_ms):
-                return [events.from_native(native.event_at(self._handle, index).contents) for index in range(count)]
+                return self._events(count)
         return []
 
     def send(self, message: events.Message, timeout: float | None = 0) -> int:
@@ -163,6 +173,18 @@ class Client:
 
     def finish(self, timeout: float | None = None) -> None:
         self.await_acceptance(self.commit(timeout=timeout), timeout)
+
+    def read_spool(self, timeout: float | None = None, limit: int = 1024) -> list[events.Event]:
+        """After Spooled: the spool's next events, or none at its end."""
+        count = ctypes.c_size_t()
+        _persist(lambda wait_ms: native.read_spool(self._handle, limit, wait_ms, count), timeout)
+        return self._events(count.value)
+
+    def release_spool(self, timeout: float | None = None) -> None:
+        _persist(lambda wait_ms: native.release_spool(self._handle, wait_ms), timeout)
+
+    def _events(self, count: int) -> list[events.Event]:
+        return [events.from_native(native.event_at(self._handle, index).contents) for index in range(count)]
 
     def _end(self, function, association: int) -> int:
         ticket = ctypes.c_uint64()

@@ -3,6 +3,7 @@
 import ctypes
 import enum
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from . import native
 
@@ -18,10 +19,18 @@ class CloseReason(enum.Enum):
     OPERATOR_ABORTED = 7
 
 
+class MessageName(NamedTuple):
+    """The same whenever a message comes again, live or from a spool."""
+
+    lineage: int
+    local_tag: int
+    peer_tag: int
+    tsn: int
+
+
 @dataclass
 class Event:
     maybe_seen: bool = field(default=False, kw_only=True)
-    late: bool = field(default=False, kw_only=True)
 
 
 @dataclass
@@ -34,6 +43,7 @@ class Message(Event):
     payload_protocol: int = 0
     unordered: bool = False
     context: int = 0
+    name: MessageName | None = field(default=None, compare=False)  # of one that has been received
 
 
 @dataclass
@@ -79,9 +89,14 @@ class Lost(Event):
 
 
 @dataclass
-class Recovered(Event):
+class Spooled(Event):
+    lineage: int
     checkpoint: bytes
-    associations: list[Up]
+    messages: int
+    sends: int
+    exact: bool
+    late: bool
+    damaged: bool
 
 
 @dataclass
@@ -103,7 +118,11 @@ class Refused(Event):
 def _message(event: native.Event) -> Message:
     flat = event.message
     payload = ctypes.string_at(flat.payload, flat.size)
-    return Message(flat.association, payload, flat.stream, flat.payload_protocol, bool(flat.unordered), flat.context)
+    name = event.name
+    name = MessageName(name.lineage, name.local_tag, name.peer_tag, name.tsn) if event.type == native.MESSAGE else None
+    return Message(
+        flat.association, payload, flat.stream, flat.payload_protocol, bool(flat.unordered), flat.context, name
+    )
 
 
 def _associations(event: native.Event) -> list[Up]:
@@ -142,7 +161,15 @@ _CONVERTERS = {
     native.RESUMED: lambda flat: Resumed(_checkpoint(flat), _associations(flat), _has(flat, native.FRESH)),
     native.DEPOSED: lambda flat: Deposed(),
     native.LOST: lambda flat: Lost(),
-    native.RECOVERED: lambda flat: Recovered(_checkpoint(flat), _associations(flat)),
+    native.SPOOLED: lambda flat: Spooled(
+        flat.name.lineage,
+        _checkpoint(flat),
+        flat.spooled_messages,
+        flat.spooled_sends,
+        _has(flat, native.EXACT),
+        _has(flat, native.LATE),
+        _has(flat, native.DAMAGED),
+    ),
     native.ACCEPTED: lambda flat: Accepted(flat.ticket),
     native.WRITABLE: lambda flat: Writable(flat.association),
     native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
@@ -152,5 +179,4 @@ _CONVERTERS = {
 def from_native(flat: native.Event) -> Event:
     event = _CONVERTERS[flat.type](flat)
     event.maybe_seen = _has(flat, native.MAYBE_SEEN)
-    event.late = _has(flat, native.LATE)
     return event

@@ -6,8 +6,10 @@ from pathlib import Path
 
 MANUAL_COMMIT, REPORT_ACCEPTANCE = 1, 2
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
-MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, RECOVERED, ACCEPTED, WRITABLE, REFUSED = range(11)
+EXACT, DAMAGED = 64, 128
+MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED = range(11)
 OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT, STATE_LOST = range(7)
+NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED = range(7, 10)
 
 
 class Options(ctypes.Structure):
@@ -50,6 +52,10 @@ class Association(ctypes.Structure):
     ]
 
 
+class Name(ctypes.Structure):
+    _fields_ = [("lineage", c_uint64), ("local_tag", c_uint32), ("peer_tag", c_uint32), ("tsn", c_uint64)]
+
+
 class Event(ctypes.Structure):
     _fields_ = [
         ("type", c_int),
@@ -64,6 +70,9 @@ class Event(ctypes.Structure):
         ("endpoint", c_char_p),
         ("refusal", c_char_p),
         ("reason", c_int),
+        ("name", Name),
+        ("spooled_messages", c_uint64),
+        ("spooled_sends", c_uint64),
     ]
 
 
@@ -87,4 +96,6 @@ commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char
 shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
 abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
 await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_int)
+read_spool = _function("read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t))
+release_spool = _function("release_spool", c_int, c_void_p, c_int)
 describe = _function("describe", c_char_p, c_int)

@@ -59,6 +59,8 @@ class SingleGateway(Subject):
         setting, hosts = self.setting, self.application_hosts()
         self.application_records = [APPLICATION_RECORDS]
         command = application_command(setting) + (["--twin"] if len(hosts) > 1 else [])
+        if setting.workload.expect.restarts != "none":
+            command.append("--keep-names")
         for host in hosts:
             gateways = [word for endpoint in self.endpoints(host) for word in ("--gateway", endpoint)]
             name = "application" if host is self.topology.application else f"application on {host.name}"

@@ -126,7 +126,7 @@ void Ledger::EnterReceived(const peer::Record& record) {
   if ((message.flags & drill::kMaybeSeen) == 0 && account.glimpsed.Contains(message.id)) {
     Find(Defect::kSeenButNotFlagged, record);
   }
-  if ((message.flags & peer::kUnordered) == 0) CheckOrder(record);
+  if ((message.flags & (peer::kUnordered | drill::kFromLateSpool)) == 0) CheckOrder(record);
   waits_.Add(message, TimeOf(record.time_ns));
 }
 

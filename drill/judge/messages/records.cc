@@ -66,7 +66,7 @@ class TenureReader {
  private:
   // A fork begins with its library's notices. Earlier sends were taken over by the heir, or never took effect.
   bool IsHeirsBusiness(const peer::Entry& entry) {
-    in_new_lineage_ = in_new_lineage_ || entry.kind == Kind::kUp || entry.kind == drill::kRecovered;
+    in_new_lineage_ = in_new_lineage_ || entry.kind == Kind::kUp || entry.kind == drill::kSpooled;
     if (in_new_lineage_) return false;
     if (entry.kind == Kind::kSent) own_sends_.emplace(entry.association, entry.id);
     return entry.kind == Kind::kSendFailed && !own_sends_.contains({entry.association, entry.id});

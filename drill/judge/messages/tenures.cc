@@ -30,24 +30,17 @@ bool Names(const Entry& checkpoint, const Tenure& tenure) {
   return static_cast<uint64_t>(checkpoint.due_ns) == tenure.resumed.entry.id;
 }
 
-std::optional<uint64_t> FindRecoveredCommit(const Run& run, const Tenure& lost, std::span<const Tenure> later) {
+std::optional<uint64_t> FindSpooledCommit(const Run& run, const Tenure& lost, std::span<const Tenure> later) {
   std::optional<uint64_t> best;
   const auto improves = [&](const Entry& entry) {
-    return entry.kind == drill::kRecovered && Names(entry, lost) && entry.size > best;
+    return entry.kind == drill::kSpooled && Names(entry, lost) && entry.size > best;
   };
   for (const Tenure& tenure : later) {
-    while (const std::optional<Record> recovered = FindRecord(tenure, improves)) best = recovered->entry.size;
+    while (const std::optional<Record> spooled = FindRecord(tenure, improves)) best = spooled->entry.size;
   }
   // With every good copy destroyed, a stale one may come back. It says nothing of the commits that came after it.
   const bool stale = best && LastDestruction(run) >= TimeOf(lost.resumed.time_ns) && HasConfirmedCommit(lost, *best);
   return stale ? std::nullopt : best;
-}
-
-// It was given no checkpoint; or one from a stale copy, and was told so before anything else.
-bool IsToldOfLoss(const Tenure& heir) {
-  if (heir.resumed.entry.due_ns == 0) return true;
-  const auto first = FindRecord(heir, [](const Entry& entry) { return entry.kind != drill::kResumed; });
-  return first && first->entry.kind == drill::kStateLost;
 }
 
 // Only a new lineage starts without the checkpoint. A gateway with no arbiter leaves no record to hold it to.
@@ -92,9 +85,9 @@ void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
     const Record& resumed = tenures[heir].resumed;
     tenure.succeeded = TimeOf(resumed.time_ns);
     const uint64_t named_commit = Names(resumed.entry, tenure) ? resumed.entry.size : 0;
-    if (IsToldOfLoss(tenures[heir]) && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure, named_commit)) {
+    if (resumed.entry.due_ns == 0 && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure, named_commit)) {
       tenures[heir].starts_afresh = true;
-      tenure.inherited = FindRecoveredCommit(run, tenure, tenures.subspan(heir));
+      tenure.inherited = FindSpooledCommit(run, tenure, tenures.subspan(heir));
       heir = index;
     } else if (Names(resumed.entry, tenure)) {
       tenure.inherited = resumed.entry.size;

@@ -55,7 +55,7 @@ class JsonArbiter : public Arbiter {
     NamedRecord named{record, machines_, std::chrono::system_clock::now()};
     Swap swap{expected.arbiter, expected.revision, ToJson(named)};
     if (!expected.record || expected.record->epoch != record.epoch) {
-      named.record.spent = {};  // The history has no use for it, and a datagram no room for two.
+      named.record.former.reset();  // The history has no use for it, and a datagram little room.
       swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), ToJson(named)};
     }
     return swap;

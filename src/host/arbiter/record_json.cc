@@ -31,29 +31,12 @@ pair::Reason ReasonFromJson(const Json& json) {
   return found == kReasons.end() ? pair::Reason::kTakeover : static_cast<pair::Reason>(found - kReasons.begin());
 }
 
-uint64_t LineageToJson(const Lineage& lineage) { return uint64_t{lineage.realm} << 32 | lineage.first_epoch.value; }
-
 Lineage LineageFromJson(uint64_t lineage) {
   return {static_cast<uint32_t>(lineage >> 32), {static_cast<uint32_t>(lineage)}};
 }
 
-// Little is named here, so that the fullest record fits in one datagram.
-Json LeadToJson(const pair::Lead& lead) {
-  Json json = {{"lineage", LineageToJson(lead.lineage)}, {"journal", {lead.journal.id, lead.journal.position}}};
-  if (lead.side) json["side"] = Index(*lead.side);
-  for (const auto& [key, through, end] : lead.horizons) json["horizons"].push_back({key.value, through, end});
-  return json;
-}
-
-pair::Lead LeadFromJson(const Json& json) {
-  pair::Lead lead{.lineage = LineageFromJson(json.at("lineage")),
-                  .journal = {json.at("journal").at(0), json.at("journal").at(1)}};
-  if (json.contains("side")) lead.side = json["side"] == 0 ? Side::kA : Side::kB;
-  for (const Json& horizon : json.value("horizons", Json::array())) {
-    lead.horizons.push_back({{horizon.at(0)}, horizon.at(1), horizon.at(2)});
-  }
-  return lead;
-}
+Json JournalToJson(const pair::JournalMark& mark) { return {{"id", mark.id}, {"position", mark.position}}; }
+pair::JournalMark JournalFromJson(const Json& json) { return {json.at("id"), json.at("position")}; }
 
 NamedRecord Decode(const Json& json) {
   NamedRecord named;
@@ -70,11 +53,11 @@ NamedRecord Decode(const Json& json) {
   record.lineage = LineageFromJson(json.at("lineage"));
   record.primary = MemberFromJson(json.at("primary"), named.machines);
   if (!json.at("standby").is_null()) record.standby = MemberFromJson(json.at("standby"), named.machines);
-  record.journal = {json.at("journal").at("id"), json.at("journal").at("position")};
+  record.journal = JournalFromJson(json.at("journal"));
   record.reason = ReasonFromJson(json.at("reason"));
-  record.last_takeover = {json.value("last_takeover", Epoch{}.value)};
-  for (const Json& lead : json.value("leads", Json::array())) record.spent.leads.push_back(LeadFromJson(lead));
-  record.spent.deposed = json.value("deposed", std::vector<uint64_t>());
+  if (json.contains("former")) {
+    record.former = {LineageFromJson(json["former"].at("lineage")), JournalFromJson(json["former"].at("journal"))};
+  }
   return named;
 }
 
@@ -88,17 +71,17 @@ std::string ToJson(const NamedRecord& named) {
       {"sequence", record.sequence},
       {"arbiter", record.arbiter},
       {"epoch", record.epoch.value},
-      {"lineage", LineageToJson(record.lineage)},
+      {"lineage", record.lineage.number()},
       {"primary", MemberToJson(record.primary, machines)},
       {"standby", record.standby ? MemberToJson(*record.standby, machines) : Json()},
-      {"journal", {{"id", record.journal.id}, {"position", record.journal.position}}},
+      {"journal", JournalToJson(record.journal)},
       {"reason", NameOf(record.reason)},
-      {"last_takeover", record.last_takeover.value},
       {"written_ms", std::chrono::floor<milliseconds>(written_at.time_since_epoch()).count()},
   };
   for (const Machine& machine : machines) json["nodes"].push_back({{"name", machine.name}, {"admin", machine.admin}});
-  for (const pair::Lead& lead : record.spent.leads) json["leads"].push_back(LeadToJson(lead));
-  if (!record.spent.deposed.empty()) json["deposed"] = record.spent.deposed;
+  if (const auto& former = record.former) {
+    json["former"] = {{"lineage", former->lineage.number()}, {"journal", JournalToJson(former->journal)}};
+  }
   return json.dump();
 }
 

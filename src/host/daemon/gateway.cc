@@ -39,6 +39,10 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
                     [this](uint64_t segment, std::string why) {
                       loop_.Post([this, segment, why] { node_.OnJournalFailed(Now(), segment, why); });
                     }}),
+      spools_(SpoolPath(config.state_dir), log,
+              [this](spool::Report report) {
+                loop_.Post([this, report = std::move(report)] { node_.OnSpoolReport(Now(), report); });
+              }),
       peers_(config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); }),
       connections_(config.shards, loop, log, *this),
       node_(config.node, *this, Now()) {}

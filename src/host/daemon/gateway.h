@@ -6,6 +6,7 @@
 #include "host/journal/journal.h"
 #include "host/kernel/kernel.h"
 #include "host/packets/peer_network.h"
+#include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
 #include "host/system/secure_random.h"
 #include "node/node.h"
@@ -59,7 +60,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void Close(ConnectionId connection) override { connections_.Close(connection); }
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
-  void RemoveJournalBefore(uint64_t segment) override { journal_.RemoveBefore(segment); }
+  void RemoveJournal(uint64_t first, uint64_t end) override { journal_.Remove(first, end); }
+  void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }
   void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }
 
   void OnOpened(Party party, ConnectionId id, std::string identity) override;
@@ -73,6 +75,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   SecureRandom random_;
   Worker<std::shared_ptr<void>> disposal_;
   Journal journal_;
+  SpoolThread spools_;
   PeerNetwork peers_;
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway

@@ -51,7 +51,9 @@ void Journal::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
   writer_.Push(Appending{segment, Bytes(bytes.begin(), bytes.end()), ticket});
 }
 
-void Journal::RemoveBefore(uint64_t segment) { writer_.Push(Removing{segment}); }
+void Journal::Remove(uint64_t first_segment, uint64_t end_segment) {
+  writer_.Push(Removing{first_segment, end_segment});
+}
 
 void Journal::Perform(const Appending& appending) {
   if (appending.bytes) waiting_bytes_ -= appending.bytes->size();
@@ -72,9 +74,10 @@ void Journal::Perform(const Appending& appending) {
 // Oldest first, so that what a crash leaves has no hole.
 void Journal::Perform(const Removing& removing) {
   Sync();
-  for (; !segments_.empty() && *segments_.begin() < removing.before; segments_.erase(segments_.begin())) {
-    if (current_ == *segments_.begin()) file_.reset();
-    remover_.Push(SegmentPath(folder_, *segments_.begin()));
+  auto segment = segments_.lower_bound(removing.first);
+  for (; segment != segments_.end() && *segment < removing.end; segment = segments_.erase(segment)) {
+    if (current_ == *segment) file_.reset();
+    remover_.Push(SegmentPath(folder_, *segment));
   }
 }
 

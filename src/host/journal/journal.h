@@ -28,7 +28,7 @@ class Journal {
                        const std::function<void()>& on_unreadable);
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
-  void RemoveBefore(uint64_t segment);
+  void Remove(uint64_t first_segment, uint64_t end_segment);
 
  private:
   struct Appending {
@@ -37,7 +37,8 @@ class Journal {
     uint64_t ticket;
   };
   struct Removing {
-    uint64_t before;
+    uint64_t first;
+    uint64_t end;
   };
   using Operation = std::variant<Appending, Removing>;
 

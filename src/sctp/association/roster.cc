@@ -76,10 +76,6 @@ void Roster::Enqueue(Entry& entry) {
 }
 
 void Roster::Close(const Tcb& tcb, const Ending& ending) {
-  // The journal may have forgotten that this dial succeeded, and all that it then carried. Only a Down can say so.
-  if (tcb.state == State::kCookieEchoed && tcb.probation.inbound) {
-    return Close(Establish(tcb.ToImage(), context_.stamp()), ending);
-  }
   const AssociationId id = tcb.id;
   if (ending.objection && tcb.state != State::kCookieWait) {
     const Association* const association = Find(id);

@@ -18,8 +18,6 @@ class Acceptor {
   const Tcb* OnInit(const Incoming& incoming);
   // Returns the association that the rest of the packet is for, if there is one.
   const Tcb* OnCookieEcho(const Incoming& incoming);
-  // For a packet from an endpoint that has no association.
-  void ReportIfForgotten(const Incoming& incoming);
 
   // Whether the packet's sender may be waiting for our COOKIE ACK.
   bool MayBeOpening(const Incoming& incoming) const {
@@ -56,7 +54,6 @@ class Acceptor {
   Context& context_;
   Roster& roster_;
   RecentTags offered_;
-  absl::flat_hash_set<uint64_t> forgotten_;  // reported already, by Identity::key()
   Bytes scratch_;
 };
 

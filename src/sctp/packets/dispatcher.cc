@@ -99,7 +99,6 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
 
   const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
   const wire::Chunk chunk = incoming.chunks.front();
-  if (!tcb) acceptor_.ReportIfForgotten(incoming);
   // While our INIT is unanswered, the packet is of an earlier association. Until the peer drops that, usrsctp may send
   // its INIT ACK to that one's primary address, which may be dead.
   if (!tcb || tcb->state == State::kCookieWait || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) {

@@ -6,7 +6,7 @@ namespace {
 // The fragments stay where they are. A copy would need fresh memory while the pages of the fragments are still pinned
 // by those of other messages: when gigabytes of holes fill at once, 40% more. Only crumbs, which cost far more apart
 // than the message is charged, are copied together.
-Payload JoinFragments(ReassemblyQueue::Chunks::iterator begin, ReassemblyQueue::Chunks::iterator end) {
+Payload JoinFragments(ReassemblyQueue::Chunks::const_iterator begin, ReassemblyQueue::Chunks::const_iterator end) {
   constexpr size_t kCrumb = 512;
   const size_t count = std::prev(end)->first - begin->first + 1;
   std::vector<Payload> fragments;
@@ -67,12 +67,17 @@ std::optional<size_t> ReassemblyQueue::MessageSize(Extent extent) const {
   return std::nullopt;
 }
 
+Message ReassemblyQueue::MessageAt(Extent extent) const {
+  const auto begin = chunks_.find(extent.first);
+  const HeldChunk& first = begin->second;
+  return {first.is_whole() ? first.payload : JoinFragments(begin, chunks_.upper_bound(extent.last)),
+          first.payload_protocol, first.stream, first.unordered};
+}
+
 Message ReassemblyQueue::Take(Extent extent) {
+  Message message = MessageAt(extent);
   const auto begin = chunks_.find(extent.first);
   const auto end = chunks_.upper_bound(extent.last);
-  const HeldChunk& first = begin->second;
-  Message message{first.payload, first.payload_protocol, first.stream, first.unordered};
-  if (!first.is_whole()) message.payload = JoinFragments(begin, end);
   Erase(begin, end);
   return message;
 }

@@ -26,14 +26,6 @@ struct HeldChunk {
   }
 };
 
-// The consecutive TSNs of one message (RFC 9260, 6.9).
-struct Extent {
-  Tsn first;
-  Tsn last;
-
-  static void Fields(auto& self, auto&& visit) { visit(self.first, self.last); }
-};
-
 // Held chunks, indexed so that no order of arrival makes finding a complete message slow.
 class ReassemblyQueue {
  public:
@@ -48,6 +40,7 @@ class ReassemblyQueue {
   std::optional<Tsn> BeginningOf(uint16_t stream, Ssn ssn) const;
   // The size of the message in `extent`, if its chunks are all here and agree that they make exactly one.
   std::optional<size_t> MessageSize(Extent extent) const;
+  Message MessageAt(Extent extent) const;
   Message Take(Extent extent);
   void Erase(Extent extent);
 

@@ -163,7 +163,9 @@ AssociationInfo Store::InfoOf(AssociationId id) const {
                        .inbound_streams = static_cast<uint16_t>(tcb->inbound.next_ssn.size()),
                        .outbound_streams = static_cast<uint16_t>(tcb->outbound.position().next_ssn.size()),
                        .send_buffer = tcb->group.send_buffer,
-                       .restart_of = tcb->restart_of};
+                       .restart_of = tcb->restart_of,
+                       .local_tag = tcb->identity.local_tag,
+                       .peer_tag = tcb->identity.peer_tag};
   for (const PeerAddress& address : tcb->addresses.list) info.peer_addresses.push_back(address.ip);
   return info;
 }

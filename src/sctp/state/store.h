@@ -87,7 +87,7 @@ class Store {
   bool On(const SendsAcknowledged& fact);
   Tcb* TouchIfUp(AssociationId id);
   void Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk);
-  void Deliver(Tcb& tcb, Message message);
+  void Deliver(Tcb& tcb, Message message, Extent tsns);
   bool ChangeSendQueue(Tcb* tcb, auto&& change);
 
   User& user_;
@@ -110,12 +110,12 @@ const Tcb* AddresseeOf(const Store& store, const Datagram& incoming);
 // Whether a packet of ours bears either tag of an association that is up, so that the peer would act on it.
 bool ReachesAssociation(const Store& store, const Datagram& outgoing);
 
+// The messages that are held whole, each stream's in its order.
+std::vector<Extent> StrandedMessages(const Tcb& tcb);
+
 // Records the end of an association. A message that was acknowledged and waits behind a lost one is delivered first,
 // because the peer has been told that we have it.
-void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool salvaged = false);
-
-// Closes up to `limit` associations as kGatewayFailed, sending nothing, and returns whether none is left.
-// `salvaged` says that the state is stale or incomplete: any send may have left, and inbound messages may be missing.
-bool CloseSome(Store& store, Recorder& recorder, size_t limit, bool salvaged);
+// `in_doubt` says that the peer may know of more than the store: any send may have left, and messages may be missing.
+void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt = false);
 
 }  // namespace hitless::sctp

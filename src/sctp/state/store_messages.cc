@@ -21,14 +21,14 @@ Tcb* Store::TouchIfUp(AssociationId id) {
   return tcb && tcb->is_up() ? tcb : nullptr;
 }
 
-void Store::Deliver(Tcb& tcb, Message message) {
+void Store::Deliver(Tcb& tcb, Message message, Extent tsns) {
   if (!message.unordered) {
     Ssn& next_ssn = tcb.inbound.next_ssn[message.stream];
     next_ssn = next_ssn.next();
   }
   ++tcb.account->counters.messages_received;
   tcb.account->counters.bytes_received += message.payload.size();
-  user_.OnMessage(tcb.application, tcb.id, std::move(message));
+  user_.OnMessage(tcb.application, tcb.id, std::move(message), tsns);
 }
 
 void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk) {
@@ -41,7 +41,7 @@ void Store::Hold(Tcb& tcb, Tsn tsn, const HeldChunk& chunk) {
 bool Store::On(const MessageReceived& fact) {
   Tcb* const tcb = TouchIfUp(fact.id);
   if (!tcb || !Fits(*tcb, fact.message.stream, fact.message.payload) || !Receive(*tcb, fact.tsn)) return false;
-  Deliver(*tcb, fact.message);
+  Deliver(*tcb, fact.message, {fact.tsn, fact.tsn});
   return true;
 }
 
@@ -69,7 +69,7 @@ bool Store::On(const MessageAssembled& fact) {
   Message message = tcb->held.Take(fact.extent);
   held_bytes_ -= before - tcb->held.bytes();
   tcb->account->held_bytes -= before - tcb->held.bytes();
-  Deliver(*tcb, std::move(message));
+  Deliver(*tcb, std::move(message), fact.extent);
   return true;
 }
 

@@ -9,6 +9,15 @@ using Tsn = Strong<struct UnwrappedTsnTag, uint64_t>;
 using wire::Ssn;
 using wire::VerificationTag;
 
+// The consecutive TSNs of one message (RFC 9260, 6.9).
+struct Extent {
+  Tsn first;
+  Tsn last;
+
+  friend bool operator==(const Extent&, const Extent&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.first, self.last); }
+};
+
 // Counting starts one lap up, so that whatever lies before an initial TSN is still positive.
 constexpr Tsn FirstLap(wire::Tsn initial) { return {(uint64_t{1} << 32) + initial.value}; }
 

@@ -22,15 +22,25 @@ void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
   sctp::PacketSink& sink = *this;
   EventLog& events = *this;
   engine_.emplace(config, epoch, replica->associations, *replica, sink, random_, events, sctp_counters_, now);
-  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, &*engine_,
-                     first_since_journal, deposed});
+  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, *engine_, first_since_journal,
+                     former});
 }
 
-void Gateway::Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, std::optional<Salvaged> salvaged) {
-  Load(now, lineage, log);
-  if (salvaged) replica->Record(*salvaged);
-  sctp::CloseSome(replica->associations, *replica, SIZE_MAX, salvaged.has_value());
-  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, nullptr});
+void Gateway::Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact) {
+  const auto copy = std::make_shared<Replica>();
+  copy->Replay(log);
+  const SpoolId id{random_.Next()};
+  shelf_.Execute(spool::Keep{{id.value}, id, {{copy, &copy->mailboxes, &copy->associations, lineage, epoch, exact}}});
+  while (shelf_.wants_step()) shelf_.Step();
+  Turn(now);
+}
+
+SpoolListing Gateway::List(const std::string& application) const {
+  SpoolListing listing{.known = true, .to_come = to_come};
+  for (const spool::Status& spool : spools_) {
+    if (spool.application == application) listing.offers.push_back({spool.id, spool.lineage});
+  }
+  return listing;
 }
 
 void Gateway::Withdraw(Instant now) {
@@ -48,6 +58,14 @@ ConnectionId Gateway::Accept(std::string authenticated) {
 }
 
 void Gateway::Turn(Instant now) {
+  if (now >= inspect_at_) {
+    inspect_at_ = now + 1s;
+    shelf_.Execute(spool::Inspect{});
+  }
+  shelf_.Step();
+  const spool::Report report = shelf_.TakeReport();
+  if (std::exchange(spools_, report.spools).size() != report.spools.size()) server.OnSpoolsChanged();
+  for (const spool::Report::Answer& answer : report.answers) server.OnSpoolAnswer(answer.connection, answer.frame);
   server.Flush(now);
   if (!gate_shut && replica) {
     replicated_ = replica->log.size();

@@ -5,6 +5,8 @@
 #include "mailbox/server.h"
 #include "replica.h"
 #include "sctp/engine.h"
+#include "spool/shelf.h"
+#include "world/spool_folder.h"
 
 namespace hitless::mailbox::testing {
 
@@ -18,7 +20,7 @@ class SeededRandom : public Random {
 };
 
 // A server with as little of a node around it as will do.
-class Gateway : Outbox, EventLog, sctp::PacketSink {
+class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
  public:
   struct Pipe {
     Bytes to_client;
@@ -30,7 +32,8 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
 
   // Each takes its state from `log`, and starts afresh if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
-  void Retire(Instant now, Lineage lineage, Epoch epoch, ByteView log, std::optional<Salvaged> salvaged);
+  // Hands the state in `log` to the shelf.
+  void Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact);
   void Withdraw(Instant now);
 
   bool serving() const { return engine_.has_value(); }
@@ -43,12 +46,16 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
 
   sctp::Config config;
   Counters counters;
-  Server server{config, *this, *this, counters};
+  Server server{config, *this, *this, *this, counters};
   std::unique_ptr<Replica> replica;
   std::map<ConnectionId, Pipe> pipes;
   bool gate_shut = false;
   std::optional<AssociationId> first_since_journal;  // for the next Serve
-  std::vector<InstanceId> deposed;                   // likewise
+  std::optional<Lineage> former;                     // likewise
+  sim::SpoolFolder folder;
+  std::vector<Lineage> to_come;  // of which it claims to have a copy still
+  std::vector<std::string> alarms;
+  const std::vector<spool::Status>& spools() const { return spools_; }
   ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
 
  private:
@@ -59,13 +66,22 @@ class Gateway : Outbox, EventLog, sctp::PacketSink {
   GateMark passed() override { return passed_; }
   void SendNow(ConnectionId id, ByteView frames) override { Append(pipes[id].to_client, frames); }
   void Close(ConnectionId id) override { pipes[id].closed = true; }
-  void Write(Severity, std::string_view, std::string_view) override {}
+  SpoolListing List(const std::string& application) const override;
+  void Ask(ConnectionId id, const std::string& application, const frame::SpoolRequest& request) override {
+    shelf_.Execute(spool::Request{id, application, request});
+  }
+  void Write(Severity severity, std::string_view event, std::string_view) override {
+    if (severity == Severity::kAlarm) alarms.emplace_back(event);
+  }
   void Send(const sctp::Datagram&) override {}
   void SendAfterBarrier(const sctp::Datagram&) override {}
 
   SeededRandom random_{1};
   sctp::Counters sctp_counters_;
   std::optional<sctp::Engine> engine_;
+  spool::Shelf shelf_{folder, *this};
+  std::vector<spool::Status> spools_;
+  Instant inspect_at_;
   size_t replicated_ = 0;
   GateMark passed_;
   ConnectionId last_connection_;

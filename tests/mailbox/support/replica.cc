@@ -28,7 +28,7 @@ AssociationId Replica::Open(const std::string& application, uint32_t send_buffer
   const auto port = static_cast<uint16_t>(id.value);
   const sctp::Control control{.id = id,
                               .state = sctp::State::kEstablished,
-                              .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {2}},
+                              .identity = {.local_port = 2905, .peer_port = port, .local_tag = {1}, .peer_tag = {port}},
                               .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
                               .local_addresses = {*IpAddress::Parse("192.0.2.1")},
                               .application = application,

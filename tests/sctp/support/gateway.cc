@@ -12,7 +12,7 @@ void Inbox::OnUp(const std::string& application, const AssociationInfo& info) {
   ups.push_back(info);
 }
 
-void Inbox::OnMessage(const std::string&, AssociationId id, Message message) {
+void Inbox::OnMessage(const std::string&, AssociationId id, Message message, Extent) {
   if (!reading) {
     unread[id] += Charge(message.payload.size());
     store->ChargeUnread(id, Charge(message.payload.size()));

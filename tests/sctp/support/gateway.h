@@ -21,7 +21,7 @@ struct Inbox : User {
   };
 
   void OnUp(const std::string& application, const AssociationInfo& info) override;
-  void OnMessage(const std::string& application, AssociationId id, Message message) override;
+  void OnMessage(const std::string& application, AssociationId id, Message message, Extent) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) override;
   void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) override;

@@ -41,19 +41,16 @@ void AssociationBook::OnEnded(Conversation conversation, Ending ending) {
 
 void AssociationBook::OnUp(const client::Up& up, const Occasion& occasion) {
   ApplicationAccount& account = associations_[up.association];
-  run_.Require(!occasion.Repeats(account.up_in, circumstances_), "a second Up for association {:x}", up.association);
+  run_.Require(!account.up_in.Add(occasion, circumstances_), "a second Up for association {:x}", up.association);
   account.up = run_.now();
-  account.up_in = occasion.transaction;
-  account.came_late = occasion.event.late;
+  account.owner_since = occasion.owner_since;
   account.port = up.peer_port;
 }
 
 void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion) {
   ApplicationAccount& account = associations_[down.association];
-  run_.Require(account.up || circumstances_.state_destroyed, "association {:x} is down before it is up",
-               down.association);
-  run_.Require(!occasion.Repeats(account.down_in, circumstances_), "a second Down for association {:x}",
-               down.association);
+  run_.Require(account.up || circumstances_.rolled_back, "association {:x} is down before it is up", down.association);
+  run_.Require(!account.down_in.Add(occasion, circumstances_), "a second Down for association {:x}", down.association);
   run_.Require(down.reason != CloseReason::kProtocolViolation, "a conforming peer was accused of a violation");
   run_.Require(!circumstances_.single_faults || !IsFailure(down.reason), "promise 3: association {:x} went down: {}",
                down.association, Describe(down.reason));
@@ -61,31 +58,23 @@ void AssociationBook::OnDown(const client::Down& down, const Occasion& occasion)
   account.sends_may_be_missing |= down.sends_may_be_missing;
   if (!account.down) account.down = down;
   account.down_at = run_.now();
-  account.down_in = occasion.transaction;
-}
-
-void AssociationBook::OnRecovered(const client::Up& up) {
-  ApplicationAccount& account = associations_[up.association];
-  // A salvaged mailbox records what is consumed, but no checkpoint.
-  if (!account.up && circumstances_.lineage_broken()) {
-    account.up = run_.now();
-    account.port = up.peer_port;
-  }
 }
 
 void AssociationBook::OnInherited(const client::Up& up) {
-  OnRecovered(up);
+  ApplicationAccount& account = associations_[up.association];
+  if (!account.up && circumstances_.rolled_back) {
+    account.up = account.owner_since = run_.now();
+    account.port = up.peer_port;
+  }
   OnStillUp(up.association);
 }
 
 void AssociationBook::OnStillUp(client::Association association) {
   ApplicationAccount& account = associations_[association];
-  // A lineage that had been given up can come back, if the arbiter forgets or its primary never hears; and so can an
-  // association, if a journal forgets.
-  const bool may_come_back = circumstances_.arbiter_resets > 0 || circumstances_.lineage_outlived_its_end;
-  if (!account.down || (!may_come_back && !circumstances_.MayBeForgotten(account.down_at))) return;
+  // An association can come back if a journal forgets its end.
+  if (!account.down || !circumstances_.MayBeForgotten(account.down_at)) return;
   account.revived = true;
-  account.down_in = 0;
+  account.down_in = {};
 }
 
 void AssociationBook::Bind(Conversation conversation, client::Association association) {
@@ -101,9 +90,11 @@ void AssociationBook::Bind(Conversation conversation, client::Association associ
 
 void AssociationBook::CheckIsUp(client::Association association, const Occasion& occasion) {
   const ApplicationAccount& account = associations_[association];
-  run_.Require(account.up || circumstances_.state_destroyed, "association {:x} is used before its Up", association);
-  run_.Require(account.down_in == 0 || occasion.event.late || !occasion.remembers(account.down_in),
-               "association {:x} is used after its Down", association);
+  run_.Require(account.up || circumstances_.rolled_back, "association {:x} is used before its Up", association);
+  const Consumption& down = account.down_in;
+  run_.Require(
+      down.transaction == 0 || down.written_off || occasion.written_off || !occasion.remembers(down.transaction),
+      "association {:x} is used after its Down", association);
 }
 
 bool AssociationBook::AnyMatch(Conversation conversation,
@@ -156,9 +147,8 @@ std::optional<std::string> AssociationBook::Disagreement(const std::vector<Conve
   std::vector<client::Association> up;
   for (const auto& [id, account] : associations_) {
     if (account.up && circumstances_.MayBeForgotten(*account.up)) continue;
-    const bool forgotten = account.up &&
-                           (circumstances_.state_destroyed || *account.up <= circumstances_.last_commit_unknown) &&
-                           (account.came_late || ToldOfLossSince(*account.up));
+    // The instance that would have listed it may have died with its lineage.
+    const bool forgotten = circumstances_.lineage_broken() && ToldOfLossSince(account.owner_since + 1ns);
     if (account.up && !account.down && !account.down_from_library && !forgotten) up.push_back(id);
   }
   if (up.size() > established.size()) return fmt::format("one of {:x} has ended without a Down", fmt::join(up, ", "));

@@ -14,11 +14,29 @@ using TransactionNumber = uint32_t;
 struct Occasion {
   TransactionNumber transaction;
   const client::Event& event;
-  // Whether the application must be held to what it did in that earlier transaction.
+  Instant owner_since;
+  // No gateway has the transaction, and the instance was told so. It may have been deposed without hearing of it.
+  bool written_off;
+  // Whether the application must be held to what it did in that earlier transaction. Only a rollback says no.
   std::function<bool(TransactionNumber)> remembers;
+};
 
-  bool Repeats(TransactionNumber earlier, const Circumstances& circumstances) const {
-    return earlier != 0 && remembers(earlier) && !(circumstances.lineage_broken() && event.maybe_seen);
+// The last time that an event was consumed.
+struct Consumption {
+  TransactionNumber transaction = 0;
+  bool flagged = false;
+  bool written_off = false;
+
+  // Notes another, and returns whether that is a repeat. A commit that was written off has not taken effect, so a
+  // successor, which is told that the event may have been seen, may consume it too.
+  bool Add(const Occasion& occasion, const Circumstances& circumstances) {
+    const Consumption earlier = *this;
+    const Consumption later{occasion.transaction, occasion.event.maybe_seen, occasion.written_off};
+    if (earlier.transaction == 0 || !later.written_off) *this = later;
+    if (earlier.transaction == 0 || (earlier.written_off && later.flagged) || (later.written_off && earlier.flagged)) {
+      return false;
+    }
+    return occasion.remembers(earlier.transaction) && !(circumstances.rolled_back && later.flagged);
   }
 };
 
@@ -34,7 +52,6 @@ class AssociationBook {
   void OnUp(const client::Up& up, const Occasion& occasion);
   void OnDown(const client::Down& down, const Occasion& occasion);
   void OnLibraryDown(client::Association association) { associations_[association].down_from_library = true; }
-  void OnRecovered(const client::Up& up);
   void OnInherited(const client::Up& up);
   // The owner has it up, though another line of checkpoints may have had its Down.
   void OnStillUp(client::Association association);
@@ -46,6 +63,7 @@ class AssociationBook {
   void Bind(Conversation conversation, client::Association association);
   void CheckIsUp(client::Association association, const Occasion& occasion);
 
+  uint16_t PortOf(Conversation conversation) const { return conversations_[conversation].port; }
   bool MayBeForgotten(Conversation conversation) const {
     return circumstances_.MayBeForgotten(conversations_[conversation].established);
   }
@@ -69,9 +87,9 @@ class AssociationBook {
     std::optional<Instant> up;
     std::optional<client::Down> down;
     Instant down_at = kNever;
-    TransactionNumber up_in = 0;
-    TransactionNumber down_in = 0;
-    bool came_late = false;  // from a lineage that was known to be lost
+    Instant owner_since;  // of the instance that had its Up
+    Consumption up_in;
+    Consumption down_in;
     bool down_from_library = false;
     bool sends_may_be_missing = false;
     bool revived = false;  // inherited by one line of checkpoints after its Down in another

@@ -15,29 +15,17 @@ struct Circumstances {
   // The gateway may rightly refuse new associations.
   bool short_of_memory = false;
 
-  // The last good copy of some lineage's state was destroyed. Nothing else excuses a lost message.
-  bool state_destroyed = false;
-  // A lineage was given up, so its associations may end, and what is handed over may repeat if it is flagged.
+  // A lineage was given up, so its associations may end. It excuses neither a loss nor a repeat: for a loss, see
+  // Custody.
   bool lineage_ended = false;
-
-  // A disk was damaged, or the arbiter could not keep what a lone primary had committed. Nothing else excuses
-  // consuming a message again after a confirmed commit.
-  bool commits_may_be_forgotten = false;
-
-  // For about as long as the library waits, a primary has served a lineage that was given up: it had not heard so, or
-  // the arbiter had forgotten.
-  bool lineage_outlived_its_end = false;
-  // However briefly: from the end of the lineage to its primary's last turn.
+  // From the end of a lineage to the last turn of its primary, which had not heard of that.
   std::map<Instant, Instant> afterlives;
 
-  // When each of these last happened. Neither excuses anything that began later.
-  // A retired node may have taken a commit, and left without anybody living to learn so.
-  Instant last_commit_unknown = kLongAgo;
-  // A node salvaged state that it had shared with its mate, and the application could not hear that mate. The mate may
-  // have what fills a hole, so what waits behind one is kept back.
-  Instant salvaged_in_doubt = kLongAgo;
-  size_t arbiter_resets = 0;
-
+  // An old copy of a journal was put back, so a spool may wrongly be called exact.
+  bool disk_put_back = false;
+  // One so recent that the record cannot tell. This is the one excuse for a repeat, and only the class `rollback` has
+  // it.
+  bool rolled_back = false;
   // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the
   // second. It excuses only what no peer can bear witness to.
   Instant forgotten_from = kNever;
@@ -55,7 +43,7 @@ struct Circumstances {
     }
     return instant;
   }
-  bool lineage_broken() const { return state_destroyed || lineage_ended; }
+  bool lineage_broken() const { return lineage_ended || rolled_back; }
 };
 
 }  // namespace hitless::sim

@@ -2,9 +2,23 @@
 
 #include <utility>
 
+#include "base/codec.h"
+
 namespace hitless::sim {
 
 constexpr Duration kLongestStall = 3s;
+
+TransactionNumber TransactionIn(ByteView checkpoint) {
+  TransactionNumber number = 0;
+  Decoder{checkpoint}(number);
+  return number;
+}
+
+std::optional<uint32_t> LetterIn(const client::Event& event) {
+  const auto* const failure = event.As<client::SendFailed>();
+  const client::Message* const message = failure ? &failure->message : event.As<client::Message>();
+  return message ? Arrival{message->payload}.number() : std::nullopt;
+}
 
 Ledger::Ledger(Run& run, const Circumstances& circumstances)
     : run_(run), circumstances_(circumstances), book_(run, circumstances) {
@@ -63,20 +77,13 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
 }
 
 void Ledger::OnSeen(const client::Event& event) {
-  // A notice from the library's own records is in no mailbox, so it cannot come again for an instance's successor.
-  if (circumstances_.lineage_broken() && !event.late && !event.maybe_seen) {
-    const auto* down = event.As<client::Down>();
-    if (down && down->reason == client::CloseReason::kGatewayFailed) book_.OnLibraryDown(down->association);
-    if (const auto* failure = event.As<client::SendFailed>())
-      Identify(failure->message, false).failed_by_library = true;
-  }
   if (const auto* failure = event.As<client::SendFailed>()) Identify(failure->message, false).seen = true;
   const auto* message = event.As<client::Message>();
   if (!message) return;
   Entry& entry = Identify(*message, true);
   const uint32_t number = entry.letter.number;
-  run_.Trace("ledger", "letter {} is seen{}{}", number, event.maybe_seen ? ", maybe again" : "",
-             event.late ? ", late" : "");
+  run_.Trace("ledger", "letter {} is seen{}", number, event.maybe_seen ? ", maybe again" : "");
+  CheckName(entry, message->name);
   book_.Bind(entry.conversation, message->association);
   entry.seen ? run_.Count("application: saw a message again") : CheckStall(entry);
   entry.seen = true;
@@ -89,22 +96,32 @@ void Ledger::OnSeen(const client::Event& event) {
                "promise 1: letter {} comes again, and is not flagged", number);
 }
 
-TransactionNumber Ledger::Propose(TransactionNumber parent, std::vector<client::Event> events,
+TransactionNumber Ledger::Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
                                   std::vector<uint32_t> sends) {
   const TransactionNumber number = next_transaction();
   for (const uint32_t letter : sends) entries_[letter].transaction = number;
-  transactions_.push_back({parent, std::move(events)});
+  transactions_.push_back({.parent = parent, .events = std::move(events), .owner_since = owner_since});
   return number;
 }
 
-void Ledger::OnConfirmed(TransactionNumber number) {
-  transactions_[number].confirmed = true;
-  OnAccepted(number);
+// The instance keeps what it has done, and the library leaves those messages out of the spool.
+void Ledger::OnWrittenOff(TransactionNumber number) {
+  run_.Require(circumstances_.lineage_broken(), "transaction {} is written off, though no lineage has ended", number);
+  transactions_[number].written_off = true;
+  ConsumeAll(number);
 }
 
-void Ledger::OnAccepted(TransactionNumber number) {
-  transactions_[number].accepted = true;
-  OnReal(number);
+void Ledger::OnLibraryNotice(const client::Event& event) {
+  if (const auto* down = event.As<client::Down>()) {
+    run_.Require(down->reason == client::CloseReason::kGatewayFailed && down->inbound_may_be_missing,
+                 "the library's Down for {:x} hides the loss", down->association);
+    return book_.OnLibraryDown(down->association);
+  }
+  const auto* const failure = event.As<client::SendFailed>();
+  run_.Require(failure != nullptr, "an event of an ended lineage has followed Lost");
+  Entry& entry = Identify(failure->message, false);
+  CheckNotice(entry, *failure);
+  run_.Require(!std::exchange(entry.failed_by_library, true), "letter {} failed twice", entry.letter.number);
 }
 
 void Ledger::OnReal(TransactionNumber number) {
@@ -114,28 +131,31 @@ void Ledger::OnReal(TransactionNumber number) {
   for (auto next = chain.rbegin(); next != chain.rend(); ++next) {
     Transaction& transaction = transactions_[*next];
     const bool forks = std::exchange(transactions_[transaction.parent].continued, true);
-    run_.Require(!forks || circumstances_.lineage_broken(), "transaction {} and another both follow {}", *next,
-                 transaction.parent);
+    const bool begins_lineage = transaction.parent == 0 && circumstances_.lineage_ended;
+    run_.Require(!forks || begins_lineage || circumstances_.rolled_back, "transaction {} and another both follow {}",
+                 *next, transaction.parent);
     transaction.real = run_.now();
-    const auto remembers = [&](TransactionNumber earlier) { return Remembers(*next, earlier); };
-    for (const client::Event& event : std::exchange(transaction.events, {})) Consume({*next, event, remembers});
+    ConsumeAll(*next);
   }
 }
 
-// While a lineage lasts, real transactions form one line. Once it is lost, two instances may each go on from their own
-// checkpoint: one may have been deposed by a history that it never heard of. Each line must still be exact.
+// Real transactions form one line in each lineage, unless a journal forgets some. Each line must then still be exact.
 bool Ledger::Remembers(TransactionNumber later, TransactionNumber earlier) const {
-  if (!circumstances_.lineage_broken()) return true;
+  if (!circumstances_.rolled_back) return true;
   while (later > earlier) later = transactions_[later].parent;
   return later == earlier;
 }
 
-void Ledger::Consume(const Occasion& occasion) {
-  const client::Event& event = occasion.event;
-  if (const auto* message = event.As<client::Message>()) ConsumeMessage(*message, occasion);
-  if (const auto* failure = event.As<client::SendFailed>()) ConsumeFailure(*failure, occasion);
-  if (const auto* up = event.As<client::Up>()) book_.OnUp(*up, occasion);
-  if (const auto* down = event.As<client::Down>()) book_.OnDown(*down, occasion);
+void Ledger::ConsumeAll(TransactionNumber number) {
+  Transaction& transaction = transactions_[number];
+  const auto remembers = [&](TransactionNumber earlier) { return Remembers(number, earlier); };
+  for (const client::Event& event : std::exchange(transaction.events, {})) {
+    const Occasion occasion{number, event, transaction.owner_since, transaction.written_off, remembers};
+    if (const auto* message = event.As<client::Message>()) ConsumeMessage(*message, occasion);
+    if (const auto* failure = event.As<client::SendFailed>()) ConsumeFailure(*failure, occasion);
+    if (const auto* up = event.As<client::Up>()) book_.OnUp(*up, occasion);
+    if (const auto* down = event.As<client::Down>()) book_.OnDown(*down, occasion);
+  }
 }
 
 void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occasion) {
@@ -143,40 +163,36 @@ void Ledger::ConsumeMessage(const client::Message& message, const Occasion& occa
   const uint32_t number = entry.letter.number;
   book_.CheckIsUp(message.association, occasion);
   entry.arrived = true;
-  run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
-               "promise 1: letter {} was consumed twice", number);
-  // A deposed primary's salvaged checkpoint may be from a commit that it never accepted, and that is all that is left.
-  const bool unearthed = !transactions_[occasion.transaction].accepted && !occasion.event.maybe_seen;
-  run_.Require(!entry.committed || unearthed || circumstances_.commits_may_be_forgotten,
-               "promise 1: letter {} was consumed again after a commit that was confirmed", number);
-  entry.committed = entry.committed || (transactions_[occasion.transaction].confirmed && !occasion.event.late);
-  // An association that fails hands over what it has acknowledged, skipping only what it never got or what was
-  // destroyed.
+  run_.Require(!entry.consumed_in.Add(occasion, circumstances_), "promise 1: letter {} was consumed twice", number);
+  entry.committed = entry.committed || !occasion.written_off;
+  // An association that fails hands over what it has acknowledged, skipping only what it never got.
   run_.Require(entry.skipped_in == 0 || !occasion.remembers(entry.skipped_in),
                "promise 1: letter {} came after a later one", number);
   for (uint32_t earlier = entry.previous; earlier != 0 && !entries_[earlier].arrived;
        earlier = entries_[earlier].previous) {
-    // Another instance may have taken it, in a commit that is yet to come to light. If none does, that fails at the
-    // end.
-    const bool excused = circumstances_.state_destroyed || (circumstances_.lineage_ended && entries_[earlier].seen);
-    run_.Require(!entries_[earlier].acknowledged || excused, "promise 1: letter {} overtook {}", number, earlier);
+    run_.Require(!entries_[earlier].acknowledged || circumstances_.rolled_back, "promise 1: letter {} overtook {}",
+                 number, earlier);
     entries_[earlier].skipped_in = occasion.transaction;
   }
 }
 
-void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion) {
-  Entry& entry = Identify(failure.message, false);
+void Ledger::CheckNotice(const Entry& entry, const client::SendFailed& failure) {
   const uint32_t number = entry.letter.number;
   const bool never_sent = failure.outcome == client::SendOutcome::kNeverSent;
   run_.Count(never_sent ? "application: send failed, never sent" : "application: send failed, outcome unknown");
   run_.Require(entry.transaction != 0 && failure.context == number && failure.message.association == entry.association,
                "the notice for letter {} does not match the send", number);
-  run_.Require(!occasion.Repeats(std::exchange(entry.consumed_in, occasion.transaction), circumstances_),
-               "letter {} failed twice", number);
   run_.Require(!never_sent || !entry.arrived, "promise 2: letter {} arrived, but is said to be never sent", number);
+}
+
+void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion) {
+  Entry& entry = Identify(failure.message, false);
+  CheckNotice(entry, failure);
+  run_.Require(!entry.consumed_in.Add(occasion, circumstances_), "letter {} failed twice", entry.letter.number);
+  entry.committed = entry.committed || !occasion.written_off;
   entry.failure = failure.outcome;
   entry.failed_at = run_.now();
-  OnReal(entry.transaction);
+  if (!transactions_[entry.transaction].written_off) OnReal(entry.transaction);  // The library may have returned it.
 }
 
 void Ledger::CheckStall(const Entry& entry) {
@@ -188,31 +204,19 @@ void Ledger::CheckStall(const Entry& entry) {
 }
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
-  if (entry.arrived || (!entry.acknowledged && entry.skipped_in == 0)) return true;
-  if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
+  if (entry.arrived || entry.released || entry.in_spooled_checkpoint) return true;
+  if (!entry.acknowledged && entry.skipped_in == 0) return true;
   if (book_.MayBeForgotten(entry.conversation) && entry.written <= circumstances_.forgotten_until) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  return told && (!entry.acknowledged || circumstances_.state_destroyed ||
-                  (entry.written <= circumstances_.salvaged_in_doubt && IsBehindAHole(entry)));
-}
-
-bool Ledger::IsBehindAHole(const Entry& entry) const {
-  uint32_t earlier = entry.previous;
-  while (earlier != 0 && !entries_[earlier].arrived && entries_[earlier].acknowledged)
-    earlier = entries_[earlier].previous;
-  return earlier != 0 && !entries_[earlier].arrived;
+  return told && (!entry.acknowledged || custody_.IsDestroyed(entry.letter.number));
 }
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
   if (!IsSent(entry) || entry.arrived || entry.failure || entry.failed_by_library) return true;
-  if (entry.seen && entry.written <= circumstances_.last_commit_unknown) return true;
+  if (entry.released || entry.in_spooled_checkpoint) return true;
   if (circumstances_.MayBeForgotten(*transactions_[entry.transaction].real)) return true;  // and no peer has had it
-  // A deposed primary's salvaged state can hold a commit that was never accepted, and take the peer's SACK of its
-  // successor's DATA for a confirmation of that commit's sends.
-  const bool unearthed = circumstances_.lineage_ended && !transactions_[entry.transaction].accepted;
-  if (unearthed && book_.ToldSendsMayBeMissing(entry.association)) return true;
-  return circumstances_.state_destroyed &&
-         (book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written));
+  const bool told = book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written);
+  return told && custody_.IsDestroyed(entry.letter.number);
 }
 
 std::optional<std::string> Ledger::Outstanding() const {

@@ -3,8 +3,12 @@
 #include <deque>
 
 #include "check/association_book.h"
+#include "check/custody.h"
 
 namespace hitless::sim {
+
+TransactionNumber TransactionIn(ByteView checkpoint);
+std::optional<uint32_t> LetterIn(const client::Event& event);  // a message, or a send that failed
 
 // Follows every message from its sender to its end: promises 1 and 2, and the 3 s of promise 3.
 //
@@ -27,10 +31,29 @@ class Ledger : public Witness {
   Letter WriteOutbound(client::Association association, Letter form);
   void OnSeen(const client::Event& event);
   TransactionNumber next_transaction() const { return transactions_.size(); }
-  TransactionNumber Propose(TransactionNumber parent, std::vector<client::Event> events, std::vector<uint32_t> sends);
+  TransactionNumber Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
+                            std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
-  void OnAccepted(TransactionNumber number);
-  void OnConfirmed(TransactionNumber number);  // accepted, by a gateway of the lineage that it consumed from
+  void OnWrittenOff(TransactionNumber number);
+  // One of those that follow Lost, which no commit covers.
+  void OnLibraryNotice(const client::Event& event);
+
+  // One announcement of a spool, and what has been read since.
+  struct Reading {
+    uint64_t lineage = 0;
+    bool exact = false;
+    bool late = false;
+    client::Up association;
+    std::map<std::pair<Conversation, uint16_t>, uint32_t> latest;  // letter, by stream
+  };
+  Reading OnSpooled(const client::Spooled& spooled);
+  void OnReadFromSpool(Reading& reading, const client::Event& event);
+  void OnEndOfSpool(const Reading& reading);
+  void OnReleased(uint32_t letter) { entries_[letter].released = true; }
+  // The letters and notices in that transaction and its forerunners, as far as these are not known to be real.
+  std::vector<uint32_t> ConsumedUnnoticed(TransactionNumber last) const;
+
+  Custody& custody() { return custody_; }
   const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }
   const AssociationBook& book() const { return book_; }
@@ -50,11 +73,15 @@ class Ledger : public Witness {
     bool seen = false;                    // by some instance: the message if inbound, its failure notice if outbound
     std::optional<Instant> seen_unflagged;
     bool acknowledged = false;
-    bool arrived = false;              // at the peer, or in a real transaction
+    bool arrived = false;              // at the peer, or in a transaction that is real or written off
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
-    bool committed = false;            // in a confirmed transaction, while its lineage was served
+    bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound
     bool failed_by_library = false;
-    TransactionNumber consumed_in = 0;  // as a message, or as a failure notice
+    Consumption consumed_in;  // as a message, or as a failure notice
+    std::optional<client::MessageName> name;
+    bool read_from_spool = false;
+    bool released = false;  // from a spool
+    bool in_spooled_checkpoint = false;
     std::optional<client::SendOutcome> failure;
     Instant failed_at;
   };
@@ -62,8 +89,8 @@ class Ledger : public Witness {
     TransactionNumber parent = 0;
     std::vector<client::Event> events;
     std::optional<Instant> real;  // since when that is known
-    bool accepted = false;
-    bool confirmed = false;
+    Instant owner_since;
+    bool written_off = false;
     bool continued = false;
   };
 
@@ -74,12 +101,14 @@ class Ledger : public Witness {
     return entry.transaction != 0 && transactions_[entry.transaction].real.has_value();
   }
   bool Remembers(TransactionNumber later, TransactionNumber earlier) const;
-  void Consume(const Occasion& occasion);
+  void ConsumeAll(TransactionNumber number);
+  void CheckName(Entry& entry, const client::MessageName& name);
+  void CheckSpooledMessage(Reading& reading, Entry& entry, const client::Event& event);
+  void CheckNotice(const Entry& entry, const client::SendFailed& failure);
   void ConsumeMessage(const client::Message& message, const Occasion& occasion);
   void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
   void CheckStall(const Entry& entry);
   bool IsInboundSettled(const Entry& entry) const;
-  bool IsBehindAHole(const Entry& entry) const;
   bool IsOutboundSettled(const Entry& entry) const;
 
   Run& run_;
@@ -88,6 +117,9 @@ class Ledger : public Witness {
   std::deque<Entry> entries_{1};  // by letter number, from 1
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
+  Custody custody_;
+  std::map<client::MessageName, uint32_t> letters_by_name_;
+  std::map<std::pair<Conversation, uint16_t>, uint32_t> latest_from_spools_;  // letter, by stream
   Duration worst_stall_{};
 };
 

@@ -16,12 +16,6 @@ client::Options MakeOptions(size_t machines, Place place, bool commits, Dice& di
           .receive_buffer = dice.OneOf({16 * kKiB, 4 * kMiB})};
 }
 
-TransactionNumber ReadCheckpoint(ByteView checkpoint) {
-  TransactionNumber number = 0;
-  Decoder{checkpoint}(number);
-  return number;
-}
-
 }  // namespace
 
 Letter Correspondence::Draw(Dice& dice, uint16_t streams) const {
@@ -91,65 +85,61 @@ Instant Application::Turn() {
   if (reading_) core_.Receive(events, run_.dice.Spread(1, 256));
   for (client::Event& event : events) Handle(std::move(event));
   EndBatch();
-  if (ledger_.circumstances().lineage_ended) endpoints_.NoteDoubt();
+  if (reading_ && spool_) ReadSpool();
   const Instant deadline = core_.Flush(run_.now());
   return reading_ && core_.readable() ? run_.now() : deadline;
 }
 
 void Application::Handle(client::Event event) {
   ledger_.OnSeen(event);
-  if (event.late) run_.Count("application: late event");
-  const bool to_commit = std::visit(
-      Overloaded{[&](const client::Message& message) {
-                   if (run_.dice.Percent(correspondence_.answer_percent)) to_write_.push_back(message.association);
-                   return true;
-                 },
-                 [&](const client::Up& up) {
-                   run_.Trace(name_, "up {:x}, port {}{}", up.association, up.peer_port, event.late ? ", late" : "");
-                   if (!event.late) streams_[up.association] = up.outbound_streams;
-                   return true;
-                 },
-                 [&](const client::Down& down) {
-                   run_.Trace(name_, "down {:x}, reason {}, missing {} in {} out{}", down.association, int(down.reason),
-                              down.inbound_may_be_missing, down.sends_may_be_missing, event.late ? ", late" : "");
-                   streams_.erase(down.association);
-                   return true;
-                 },
-                 [&](const client::SendFailed& failure) {
-                   run_.Trace(name_, "letter {} failed, outcome {}{}{}", failure.context, int(failure.outcome),
-                              event.maybe_seen ? ", maybe again" : "", event.late ? ", late" : "");
-                   return true;
-                 },
-                 [&](const auto&) {
-                   HandleNews(event);
-                   return event.As<client::Recovered>() || event.As<client::Lost>();
-                 }},
-      event.what);
-  if (to_commit && owner_) consumed_.push_back(std::move(event));
+  const bool to_commit =
+      std::visit(Overloaded{[&](const client::Message& message) {
+                              if (run_.dice.Percent(correspondence_.answer_percent))
+                                to_write_.push_back(message.association);
+                              return true;
+                            },
+                            [&](const client::Up& up) {
+                              run_.Trace(name_, "up {:x}, port {}", up.association, up.peer_port);
+                              streams_[up.association] = up.outbound_streams;
+                              return true;
+                            },
+                            [&](const client::Down& down) {
+                              run_.Trace(name_, "down {:x}, reason {}, missing {} in {} out", down.association,
+                                         int(down.reason), down.inbound_may_be_missing, down.sends_may_be_missing);
+                              streams_.erase(down.association);
+                              return true;
+                            },
+                            [&](const client::SendFailed& failure) {
+                              run_.Trace(name_, "letter {} failed, outcome {}{}", failure.context, int(failure.outcome),
+                                         event.maybe_seen ? ", maybe again" : "");
+                              return true;
+                            },
+                            [&](const auto&) {
+                              HandleNews(event);
+                              return false;
+                            }},
+                 event.what);
+  if (!to_commit) return;
+  if (!owner_) return ledger_.OnLibraryNotice(event);
+  if (!commits_ && event.As<client::Message>()) had_.insert(*LetterIn(event));
+  consumed_.push_back(std::move(event));
 }
 
 void Application::HandleNews(const client::Event& event) {
   if (const auto* resumed = event.As<client::Resumed>()) TakeOwnership(*resumed);
   if (const auto* accepted = event.As<client::Accepted>()) OnAccepted(accepted->ticket);
-  if (const auto* recovered = event.As<client::Recovered>()) {
-    run_.Trace(name_, "recovered transaction {}", ReadCheckpoint(recovered->checkpoint));
-    run_.Count("application: recovered");
-    ledger_.OnReal(ReadCheckpoint(recovered->checkpoint));
-    for (const client::Up& up : recovered->associations) ledger_.book().OnRecovered(up);
+  if (const auto* spooled = event.As<client::Spooled>()) {
+    run_.Trace(name_, "is told of a spool of {:x} with {} messages and {} sends after transaction {}{}{}",
+               spooled->lineage, spooled->messages, spooled->sends, TransactionIn(spooled->checkpoint),
+               spooled->exact ? ", exact" : "", spooled->late ? ", late" : "");
+    run_.Require(owner_, "an instance that is not the owner is told of a spool");
+    spool_ = ledger_.OnSpooled(*spooled);
   }
-  if (event.As<client::Lost>()) {
-    run_.Trace(name_, "is told that the state is lost");
-    run_.Count("application: lost");
-    carried_over_ = ledger_.next_transaction();
-    ledger_.book().OnLossAnnounced();
-  }
+  if (event.As<client::Lost>()) OnLost();
   if (event.As<client::Deposed>()) {
     run_.Trace(name_, "is deposed");
     run_.Count("application: deposed");
-    // The library may have to return to a lineage that it had given up. Nothing orders two realms that both serve.
-    const Circumstances& circumstances = ledger_.circumstances();
-    const bool unordered = circumstances.arbiter_resets >= (circumstances.afterlives.empty() ? 2 : 1);
-    run_.Require(commits_ || unordered || circumstances.lineage_outlived_its_end, "the only instance was deposed");
+    run_.Require(commits_ || ledger_.circumstances().rolled_back, "the only instance was deposed");
     DropOwnersState();
   }
   if (const auto* refused = event.As<client::Refused>()) throw Violation{"refused: " + refused->reason};
@@ -158,7 +148,8 @@ void Application::HandleNews(const client::Event& event) {
 void Application::TakeOwnership(const client::Resumed& resumed) {
   DropOwnersState();
   owner_ = true;
-  head_ = ReadCheckpoint(resumed.checkpoint);
+  owner_since_ = run_.now();
+  head_ = TransactionIn(resumed.checkpoint);
   run_.Trace(name_, "resumes from transaction {}{}", head_, resumed.fresh ? ", fresh" : "");
   if (head_ != 0) run_.Count("application: resumed from a checkpoint");
   if (resumed.fresh) ledger_.book().OnLossAnnounced();
@@ -170,12 +161,50 @@ void Application::TakeOwnership(const client::Resumed& resumed) {
 }
 
 void Application::OnAccepted(client::Ticket ticket) {
-  for (; !unaccepted_.empty() && unaccepted_.front().first <= ticket; unaccepted_.pop_front()) {
-    run_.Trace(name_, "transaction {} is accepted", unaccepted_.front().second);
-    const auto [its_ticket, transaction] = unaccepted_.front();
-    transaction > carried_over_&& core_.Acceptance(its_ticket) == client::Status::kOk ? ledger_.OnConfirmed(transaction)
-                                                                                      : ledger_.OnAccepted(transaction);
+  for (; !unaccepted_.empty() && unaccepted_.front().ticket <= ticket; unaccepted_.pop_front()) {
+    const Unaccepted& commit = unaccepted_.front();
+    const bool written_off = core_.Acceptance(commit.ticket) == client::Status::kStateLost;
+    run_.Trace(name_, "transaction {} is {}", commit.transaction, written_off ? "written off" : "accepted");
+    written_off ? ledger_.OnWrittenOff(commit.transaction) : ledger_.OnReal(commit.transaction);
+    had_.insert(commit.messages.begin(), commit.messages.end());
   }
+}
+
+void Application::OnLost() {
+  run_.Trace(name_, "is told that the state is lost");
+  run_.Count("application: lost");
+  run_.Require(owner_ && ledger_.circumstances().lineage_broken(), "a Lost is not due");
+  ledger_.book().OnLossAnnounced();
+  if (!unaccepted_.empty()) {
+    run_.Require(core_.Acceptance(unaccepted_.back().ticket) != client::Status::kTimedOut,
+                 "a commit is open after Lost");
+    OnAccepted(unaccepted_.back().ticket);
+  }
+  DropOwnersState();
+}
+
+// It releases now and then, and has dealt with a letter only once it has.
+void Application::ReadSpool() {
+  std::vector<client::Event> events;
+  const client::Status status = core_.ReadSpool(events, run_.dice.Spread(1, 64));
+  for (const client::Event& event : events) {
+    ledger_.OnReadFromSpool(*spool_, event);
+    if (const auto letter = LetterIn(event)) {
+      run_.Require(!had_.contains(*letter) && unreleased_.insert(*letter).second,
+                   "the spool gives letter {} to an instance that has had it", *letter);
+    }
+  }
+  if (status == client::Status::kTimedOut) return;
+  if (status == client::Status::kEndOfSpool) ledger_.OnEndOfSpool(*spool_);
+  if (status != client::Status::kOk || run_.dice.Percent(30)) ReleaseSpool();
+  if (status != client::Status::kOk) spool_.reset();
+}
+
+void Application::ReleaseSpool() {
+  if (core_.ReleaseSpool() != client::Status::kOk) return;
+  run_.Trace(name_, "releases {} letters", unreleased_.size());
+  for (const uint32_t letter : unreleased_) ledger_.OnReleased(letter);
+  had_.merge(unreleased_);
 }
 
 void Application::DropOwnersState() {
@@ -184,6 +213,8 @@ void Application::DropOwnersState() {
   consumed_.clear();
   to_write_.clear();
   unaccepted_.clear();
+  spool_.reset();
+  unreleased_.clear();
 }
 
 // Sends that the library has no room for are given up.
@@ -200,7 +231,7 @@ void Application::EndBatch() {
     if (commits_ || core_.Send(send)) sends.push_back(send);
   }
   if (sends.empty() && consumed_.empty()) return;
-  if (!commits_) return ledger_.OnAccepted(Propose(sends));
+  if (!commits_) return ledger_.OnReal(Propose(sends));
   if (TryCommit(sends)) return;
   run_.Count("application: commit refused");
   if (!consumed_.empty()) TryCommit({});
@@ -212,14 +243,18 @@ bool Application::TryCommit(std::span<const client::Outgoing> sends) {
   const client::Result result = core_.Commit(sends, checkpoint);
   if (!result) return false;
   run_.Trace(name_, "commits transaction {} after {}", ledger_.next_transaction(), head_);
-  unaccepted_.emplace_back(result.ticket, Propose(sends));
+  std::vector<uint32_t> messages;
+  for (const client::Event& event : consumed_) {
+    if (event.As<client::Message>()) messages.push_back(*LetterIn(event));
+  }
+  unaccepted_.push_back({result.ticket, Propose(sends), std::move(messages)});
   return true;
 }
 
 TransactionNumber Application::Propose(std::span<const client::Outgoing> sends) {
   std::vector<uint32_t> letters;
   for (const client::Outgoing& send : sends) letters.push_back(send.context);
-  return head_ = ledger_.Propose(head_, std::exchange(consumed_, {}), std::move(letters));
+  return head_ = ledger_.Propose(head_, owner_since_, std::exchange(consumed_, {}), std::move(letters));
 }
 
 }  // namespace hitless::sim

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "check/ledger.h"
 #include "site/endpoints.h"
 
@@ -32,10 +34,15 @@ class Application final : public Program, private Random {
 
   Place place() const { return place_; }
   bool owner() const { return owner_; }
-  bool awaits_acceptance() const { return !unaccepted_.empty(); }
-  bool idle() const { return unaccepted_.empty() && to_write_.empty() && consumed_.empty(); }
+  bool idle() const { return unaccepted_.empty() && to_write_.empty() && consumed_.empty() && !spool_; }
 
  private:
+  struct Unaccepted {
+    client::Ticket ticket;
+    TransactionNumber transaction;
+    std::vector<uint32_t> messages;
+  };
+
   Instant Turn() override;
   uint64_t Next() override { return run_.dice.Next(); }
 
@@ -43,6 +50,9 @@ class Application final : public Program, private Random {
   void HandleNews(const client::Event& event);
   void TakeOwnership(const client::Resumed& resumed);
   void OnAccepted(client::Ticket ticket);
+  void OnLost();
+  void ReadSpool();
+  void ReleaseSpool();
   void DropOwnersState();
   std::optional<client::Association> AnyAssociation();
   void EndBatch();
@@ -59,12 +69,16 @@ class Application final : public Program, private Random {
   bool reading_ = true;
 
   bool owner_ = false;
-  TransactionNumber carried_over_ = 0;  // the last that may consume in one lineage and be accepted in the next
+  Instant owner_since_;
   TransactionNumber head_ = 0;
   std::map<client::Association, uint16_t> streams_;  // of those that are up
   std::vector<client::Event> consumed_;              // since the last commit
   std::vector<client::Association> to_write_;
-  std::deque<std::pair<client::Ticket, TransactionNumber>> unaccepted_;
+  std::deque<Unaccepted> unaccepted_;
+
+  std::set<uint32_t> had_;  // letters that the library must leave out of a spool
+  std::optional<Ledger::Reading> spool_;
+  std::set<uint32_t> unreleased_;
 };
 
 }  // namespace hitless::sim

@@ -1,110 +1,126 @@
 #include "site/copies.h"
 
-#include "replication/journal_format.h"
+#include "replication/segment_reader.h"
 #include "site/gateway.h"
+#include "spool/file.h"
 
 namespace hitless::sim {
 namespace {
 
-bool HoldsJournal(const Disk& disk, uint64_t id) {
-  for (const auto& [segment, file] : disk.files()) {
-    ByteView bytes = file.bytes;
-    const auto first = TakeRecord(bytes);
-    const auto entry = first ? replication::DecodeEntry(segment, *first) : std::nullopt;
-    const auto* header = entry ? std::get_if<replication::SegmentHeader>(&*entry) : nullptr;
-    if (header && header->name.id == id) return true;
-  }
-  return false;
+spool::Copy ViewOf(const node::Replica& replica) {
+  return {nullptr, &replica.mailboxes, &replica.associations, replica.lineage, replica.epoch};
+}
+
+void Note(Custody::Holdings& holdings, uint32_t letter, Custody::Source source) {
+  Custody::Source& known = holdings.try_emplace(letter, source).first->second;
+  known.epoch = std::max(known.epoch, source.epoch);
+}
+
+uint32_t LetterIn(const sctp::Message& message) {
+  const Payload flat = message.payload.Flat();
+  return Arrival{flat.view()}.number().value();
 }
 
 }  // namespace
 
-void Copies::BeforeKill(const Machine& machine) {
-  const node::Status status = machine.gateway()->status();
-  Journal& journal = journals_[Index(machine.side())];
-  const bool whole = status.journal == node::JournalState::kComplete;
-  if (machine.config.pair.single && status.reading.record) lone_record_ = status.reading.record;
-
-  if (status.role == node::Role::kRetired) {
-    if (whole) journal = {.of_retiree = true};
-    const auto records = LastRecords();
-    const auto names_it = [&](const pair::Record& record) { return record.journal.id == journal.id; };
-    if (!journal.of_retiree && std::none_of(records.begin(), records.end(), names_it)) NoteDestroyed();
-    return;
-  }
-  if (status.role != node::Role::kJoining) journal.of_retiree = false;
-  const bool stepped_aside = status.role == node::Role::kJoining && status.associations + status.inbound_bytes > 0;
-  if (const auto id = machine.gateway()->whole_journal()) journal.id = id;
-  const pair::Config& config = machine.config.pair;
-  const bool alone = status.role == node::Role::kPrimary && !config.single && !status.reading.record->standby;
-  run_.Require(!alone || config.journal_optional || status.journal != node::JournalState::kOff,
-               "a lone primary was serving without its journal");
-  for (const pair::Record& record : LastRecords()) {
-    const pair::Member member{machine.side(), status.incarnation};
-    if (record.primary == member || record.standby == member || stepped_aside) Audit(record, &machine);
-  }
+// Under single faults nothing at all may be lost, so there is no need to look.
+void Copies::Look(Machine& machine) {
+  if (!circumstances_.single_faults) Survey(machine);
 }
 
-// It may have erased that journal since, to follow its mate. But what it has now, it must keep until it has another.
-void Copies::OnRetired(const Machine& machine) {
-  std::optional<uint64_t>& id = journals_[Index(machine.side())].id;
-  if (id && !HoldsJournal(machine.disk, *id)) id.reset();
-}
-
-void Copies::BeforeDiskDamage(const Machine& machine) {
-  const Journal journal = std::exchange(journals_[Index(machine.side())], {});
-  if (journal.of_retiree) NoteDestroyed();
-  for (const pair::Record& record : LastRecords()) {
-    if (record.journal.id == journal.id) Audit(record, nullptr);
+void Copies::Strike(Machine& machine, const Action& fault) {
+  if (const Gateway* gateway = machine.gateway(); gateway && gateway->role() == node::Role::kPrimary) {
+    const node::Status status = gateway->status();
+    const pair::Config& config = machine.config.pair;
+    run_.Require(config.single || config.journal_optional || status.reading.record->standby ||
+                     status.journal != node::JournalState::kOff,
+                 "a lone primary was serving without its journal");
   }
+  if (circumstances_.single_faults) return fault();
+  const Custody::Holdings before = Survey(machine);
+  fault();
+  ledger_.custody().OnFault(machine.side(), before, Survey(machine));
 }
 
-// A swap that lands after its sender has died can leave the record naming nothing but the dead.
-void Copies::OnSwap() {
-  const pair::Record& record = *arbiter_.reading().record;
-  const auto is_earlier_record = [&](const pair::Reading& earlier) {
-    return earlier.record && earlier.record->lineage == record.lineage &&
-           earlier.record->reason != pair::Reason::kEnded;
-  };
-  const bool continues = std::any_of(arbiter_.history().begin(), arbiter_.history().end() - 1, is_earlier_record);
-  if (continues) Audit(record, nullptr);
-  if (LastRecords().size() == 1) return;
+void Copies::OnLineage(const Lineage& lineage) {
+  if (!first_lineage_) first_lineage_ = lineage;
+  if (lineage == first_lineage_) return;
   circumstances_.lineage_ended = true;
   run_.Require(!circumstances_.single_faults, "promise 3: a node started afresh");
 }
 
-std::vector<pair::Record> Copies::LastRecords() const {
-  std::vector<pair::Record> last;
-  if (lone_record_) last.push_back(*lone_record_);
-  for (const pair::Reading& reading : arbiter_.history()) {
-    if (!reading.record || reading.record->arbiter != reading.arbiter) continue;
-    std::erase_if(last, [&](const pair::Record& record) { return record.lineage == reading.record->lineage; });
-    last.push_back(*reading.record);
+Custody::Holdings Copies::Survey(Machine& machine) {
+  Custody::Holdings holdings;
+  SurveyJournal(machine.disk, holdings);
+  SurveySpools(machine.disk, holdings);
+  if (const Gateway* gateway = machine.gateway()) {
+    for (const spool::Copy& copy : gateway->spool_thread().copies()) Add(copy, holdings);
+    for (const node::Replica* copy : gateway->copies()) Add(ViewOf(*copy), holdings);
+    for (const node::Replica* copy : gateway->copies()) {
+      if (copy->whole) ledger_.custody().OnWholeCopy(machine.side(), {copy->lineage, copy->epoch}, holdings);
+    }
   }
-  return last;
+  ledger_.custody().OnHeld(machine.side(), holdings);
+  return holdings;
 }
 
-bool Copies::HasInMemory(const Machine& machine, const pair::Record& record) const {
-  if (!machine.gateway()) return false;
-  const node::Status status = machine.gateway()->status();
-  const pair::Member member{machine.side(), status.incarnation};
-  const bool promised = status.promised && status.reading.record == record;
-  return record.primary == member || (record.standby == member && !promised);
-}
-
-void Copies::Audit(const pair::Record& record, const Machine* lost) {
-  for (const Machine* machine : machines_) {
-    if (machine != lost && HasInMemory(*machine, record)) return;
-    if (journals_[Index(machine->side())].id == record.journal.id) return;
+// Each segment by itself, so that whatever node::Recovery passes over counts as given up.
+void Copies::SurveyJournal(const Disk& disk, Custody::Holdings& holdings) const {
+  for (const auto& [segment, file] : disk.files()) {
+    node::Replica replica;
+    replication::SegmentReader reader(segment);
+    reader.Feed(file.bytes);
+    while (const auto entry = reader.Next()) {
+      if (const auto* header = std::get_if<replication::SegmentHeader>(&*entry)) {
+        replica.lineage = header->name.lineage;
+        replica.epoch = header->name.epoch;
+      } else {
+        run_.Require(replica.Apply(std::get<replication::JournalBatch>(*entry).facts),
+                     "a segment does not stand alone");
+      }
+    }
+    Add(ViewOf(replica), holdings);
   }
-  NoteDestroyed();
 }
 
-void Copies::NoteDestroyed() {
-  if (std::exchange(circumstances_.state_destroyed, true)) return;
-  run_.Trace("copies", "the last good copy of a lineage is gone");
-  run_.Count("runs that destroyed every copy");
-  run_.Require(!circumstances_.single_faults, "a single fault destroyed every copy");
+void Copies::SurveySpools(Disk& disk, Custody::Holdings& holdings) const {
+  for (const auto& [name, bytes] : disk.spools.files) {
+    const auto id = spool::IdOfFile(name);
+    if (!id) continue;
+    const spool::Index index = spool::ReadIndex(disk.spools, *id);
+    const Custody::Source source{index.label.lineage, index.label.epoch};
+    AddConsumed(index.summary.checkpoint, source, holdings);
+    for (const auto& [number, entry] : index.blocks) {
+      if (number < index.cursor.block) continue;
+      const size_t from = number == index.cursor.block ? index.cursor.item : 0;
+      Add(spool::ReadBlock(disk.spools, *id, entry.offset).value(), from, source, holdings);
+    }
+  }
+}
+
+// A letter that an Extract overlooks is never seen to be destroyed, so its loss has no excuse.
+void Copies::Add(const spool::Copy& copy, Custody::Holdings& holdings) const {
+  for (const std::string& application : spool::Extract::ApplicationsOf(copy)) {
+    const spool::Extract extract(copy, application);
+    AddConsumed(extract.summary().checkpoint, {copy.lineage, copy.epoch}, holdings);
+    for (uint32_t block = 1; block <= extract.blocks(); ++block) {
+      Add(extract.Block(block), 0, {copy.lineage, copy.epoch}, holdings);
+    }
+  }
+}
+
+void Copies::Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source source,
+                 Custody::Holdings& holdings) const {
+  const size_t messages = block.messages.size();
+  for (size_t item = from; item < block.size(); ++item) {
+    Note(holdings, LetterIn(item < messages ? block.messages[item].message : block.sends[item - messages].message),
+         source);
+  }
+}
+
+// A commit of which no instance has heard lives on only in its checkpoint.
+void Copies::AddConsumed(ByteView checkpoint, Custody::Source source, Custody::Holdings& holdings) const {
+  for (const uint32_t letter : ledger_.ConsumedUnnoticed(TransactionIn(checkpoint))) Note(holdings, letter, source);
 }
 
 }  // namespace hitless::sim

@@ -1,42 +1,38 @@
 #pragma once
 
-#include "check/circumstances.h"
+#include "check/ledger.h"
 #include "site/machine.h"
+#include "spool/extract.h"
 
 namespace hitless::sim {
 
-// Decides whether the faults have destroyed the last good copy of a lineage, which alone excuses a loss.
-//
-// A good copy is the memory of a node that the lineage's last record names, unless that is a standby which has
-// promised; a whole journal that the record names; or what a retired node is handing over.
+// Looks into each machine's memory, journal and spools, and tells the ledger's Custody which letters are there. It
+// looks around each fault, and whenever a node is about to do something with its copies.
 class Copies {
  public:
-  Copies(Run& run, const Arbiter& arbiter, const std::vector<Machine*>& machines, Circumstances& circumstances)
-      : run_(run), arbiter_(arbiter), machines_(machines), circumstances_(circumstances) {}
+  Copies(Run& run, const Arbiter& arbiter, Ledger& ledger, Circumstances& circumstances)
+      : run_(run), arbiter_(arbiter), ledger_(ledger), circumstances_(circumstances) {}
 
-  void BeforeKill(const Machine& machine);
-  void OnRetired(const Machine& machine);
-  void BeforeDiskDamage(const Machine& machine);
-  void OnSwap();
+  void Look(Machine& machine);
+  // Carries out a fault that may destroy something on the machine.
+  void Strike(Machine& machine, const Action& fault);
+  void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
+  // It is in the record, or a primary serves it.
+  void OnLineage(const Lineage& lineage);
 
  private:
-  struct Journal {
-    std::optional<uint64_t> id;
-    bool of_retiree = false;
-  };
-
-  std::vector<pair::Record> LastRecords() const;
-  bool HasInMemory(const Machine& machine, const pair::Record& record) const;
-  // `lost` does not count as having it in memory.
-  void Audit(const pair::Record& record, const Machine* lost);
-  void NoteDestroyed();
+  Custody::Holdings Survey(Machine& machine);
+  void SurveyJournal(const Disk& disk, Custody::Holdings& holdings) const;
+  void SurveySpools(Disk& disk, Custody::Holdings& holdings) const;
+  void Add(const spool::Copy& copy, Custody::Holdings& holdings) const;
+  void Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source source, Custody::Holdings& holdings) const;
+  void AddConsumed(ByteView checkpoint, Custody::Source source, Custody::Holdings& holdings) const;
 
   Run& run_;
   const Arbiter& arbiter_;
-  const std::vector<Machine*>& machines_;
+  Ledger& ledger_;
   Circumstances& circumstances_;
-  std::array<Journal, 2> journals_;          // by Side, as of the last death
-  std::optional<pair::Record> lone_record_;  // a single gateway keeps its own
+  std::optional<Lineage> first_lineage_;
 };
 
 }  // namespace hitless::sim

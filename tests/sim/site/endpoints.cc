@@ -27,10 +27,7 @@ void Endpoints::Connect(size_t endpoint, const Path& path) {
 
   const auto [near, far] = StreamEnd::Connect(run_, fabric_, path);
   const auto on_bytes = [=, this](Bytes bytes) {
-    Tell(endpoint, attempt, [=, this, bytes = std::move(bytes)] {
-      endpoints_[endpoint].heard_at = run_.now();
-      core_->OnBytes(run_.now(), endpoint, bytes);
-    });
+    Tell(endpoint, attempt, [=, this, bytes = std::move(bytes)] { core_->OnBytes(run_.now(), endpoint, bytes); });
   };
   near->SetReader({on_bytes, on_closed});
   endpoints_[endpoint].end = near;
@@ -51,24 +48,6 @@ void Endpoints::Write(size_t endpoint, ByteView bytes) {
 void Endpoints::HangUp(size_t endpoint) {
   ++endpoints_[endpoint].attempt;
   if (const auto end = std::exchange(endpoints_[endpoint].end, nullptr)) end->Close();
-}
-
-void Endpoints::NoteDoubt() const {
-  constexpr Duration kNearlyTheLibrarysWait = 200ms;
-  constexpr Duration kSilence = 150ms;
-  if (endpoints_.size() < 2) return;
-  for (size_t index = 0; index < 2; ++index) {
-    const Machine& machine = *endpoints_[index].machine;
-    const Gateway* const retiree = machine.gateway();
-    if (!retiree || retiree->role() != node::Role::kRetired || !machine.shares_state) continue;
-    const Gateway* const mate = machine.mate->gateway();
-    const bool shows_its_state = mate &&
-                                 (mate->role() == node::Role::kPrimary || mate->role() == node::Role::kRetired) &&
-                                 run_.now() - endpoints_[1 - index].heard_at < kSilence;
-    if (!shows_its_state && retiree->in_role_for() >= kNearlyTheLibrarysWait) {
-      machine.around.circumstances.salvaged_in_doubt = run_.now();
-    }
-  }
 }
 
 void Endpoints::OnDeath(bool with_machine) {

@@ -18,15 +18,12 @@ class Endpoints final : public client::Transport {
   void Dial(size_t endpoint) override;
   void Write(size_t endpoint, ByteView bytes) override;
   void HangUp(size_t endpoint) override;
-  // Notes whether a node is handing over state that it shared, while the library cannot hear what the mate has.
-  void NoteDoubt() const;
   void OnDeath(bool with_machine);
 
  private:
   struct Endpoint {
     Machine* machine;
     std::shared_ptr<StreamEnd> end;
-    Instant heard_at = kLongAgo;
     size_t attempt = 0;
   };
 

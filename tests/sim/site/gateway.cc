@@ -12,7 +12,13 @@ Bytes Copy(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 }  // namespace
 
 Gateway::Gateway(Machine& machine)
-    : Program(machine.around.run), machine_(machine), fabric_(machine.around.fabric), name_(Name(machine.side())) {
+    : Program(machine.around.run),
+      machine_(machine),
+      fabric_(machine.around.fabric),
+      name_(Name(machine.side())),
+      spool_thread_(run_, machine.disk, name_, [this](spool::Report report) {
+        Post(Source::kDisk, [this, report] { node_->OnSpoolReport(machine_.now(), report); });
+      }) {
   run_.Trace(name_, "starts");
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
   Recover();
@@ -40,6 +46,7 @@ void Gateway::Kill() {
   links_.clear();
   held_.clear();
   trap_.reset();
+  spool_thread_.Kill();
   node_.reset();
 }
 
@@ -56,9 +63,6 @@ void Gateway::ReportCounters() const {
 
 Instant Gateway::Turn() {
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks()});
-  if (std::exchange(has_just_retired_, false) && role() != node::Role::kRetired) {
-    machine_.around.circumstances.last_commit_unknown = run_.now();
-  }
   if (role() == node::Role::kPrimary) WatchLineage();
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
@@ -68,17 +72,12 @@ Instant Gateway::Turn() {
 }
 
 void Gateway::WatchLineage() {
-  constexpr Duration kLibrarysPatience = 4500ms;  // a little under its 5 s
   if (!lineage_) {
-    const pair::Record record = node_->status().reading.record.value();
-    lineage_ = record.lineage;
-    machine_.shares_state = record.standby.has_value();
+    lineage_ = node_->status().reading.record.value().lineage;
+    machine_.around.copies.OnLineage(*lineage_);
   }
   const std::optional<Instant> ended_at = machine_.around.arbiter.EndOf(*lineage_);
-  if (!ended_at) return;
-  machine_.around.circumstances.afterlives[*ended_at] = run_.now();
-  outliving_since_ = std::min(outliving_since_, run_.now());
-  if (run_.now() - outliving_since_ >= kLibrarysPatience) machine_.around.circumstances.lineage_outlived_its_end = true;
+  if (ended_at) machine_.around.circumstances.afterlives[*ended_at] = run_.now();
 }
 
 bool Gateway::Wants(Source source) const {
@@ -119,22 +118,7 @@ void Gateway::OnJournalSynced(uint64_t ticket) {
 }
 
 void Gateway::OnJournalFailed(uint64_t segment) {
-  Post(Source::kDisk, [this, segment] {
-    NoteWholeJournal();
-    node_->OnJournalFailed(machine_.now(), segment, "No space left on device");
-  });
-}
-
-void Gateway::NoteWholeJournal() {
-  const node::Status now = status();
-  if (now.role == node::Role::kPrimary && now.journal == node::JournalState::kComplete) {
-    whole_journal_ = now.reading.record->journal.id;
-  }
-}
-
-std::optional<uint64_t> Gateway::whole_journal() {
-  NoteWholeJournal();
-  return whole_journal_;
+  Post(Source::kDisk, [this, segment] { node_->OnJournalFailed(machine_.now(), segment, "No space left on device"); });
 }
 
 void Gateway::SetOverload(node::Overload overload) {
@@ -266,27 +250,9 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Trace(name_, "{}: {}", event, message);
   run_.Count(fmt::format("event: {}", event));
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
-  if (event == "role_changed") OnRoleChanged();
-  if (event == "protected" || event == "unprotected") machine_.shares_state = event == "protected";
-  if (event == "ahead_of_record") {
-    run_.Require(!status().arbiter_reachable, "a lone primary ran ahead of an arbiter that it could reach");
-    machine_.around.circumstances.commits_may_be_forgotten = true;
-  }
+  if (event == "role_changed") lineage_.reset();
+  if (event == "role_changed" || event == "lineage_ended") machine_.around.copies.Look(machine_);
   Do(Effect::kEvent, [] {});
-}
-
-void Gateway::OnRoleChanged() {
-  Circumstances& circumstances = machine_.around.circumstances;
-  if (role() == node::Role::kRetired) {
-    has_just_retired_ = circumstances.lineage_ended = true;
-    machine_.around.copies.OnRetired(machine_);
-    // A primary whose standby has promised, and then ended the lineage, confirms commits that no record can mention.
-    if (lineage_ && machine_.shares_state) circumstances.commits_may_be_forgotten = true;
-  }
-  if (role() == node::Role::kStandby || role() == node::Role::kCatchingUp) machine_.shares_state = true;
-  role_began_at_ = run_.now();
-  outliving_since_ = kNever;
-  lineage_.reset();
 }
 
 void Gateway::SendPacket(const sctp::Datagram& datagram) {
@@ -356,7 +322,6 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   if (const auto forged = ForgeReply(machine_.around.defect, request)) {
     return Post(Source::kArbiter, [this, forged] { node_->OnArbiterReply(machine_.now(), *forged); });
   }
-  if (request.replacement && request.replacement->standby) machine_.shares_state = true;  // It may land unseen.
   Do(request.replacement ? Effect::kSwap : Effect::kAny, [this, request] {
     machine_.around.arbiter.Ask(machine_.side(), request, [this](const pair::ArbiterReply& reply) {
       Post(Source::kArbiter, [this, reply] { node_->OnArbiterReply(machine_.now(), reply); });
@@ -368,8 +333,13 @@ void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
   Do(Effect::kJournal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
 }
 
-void Gateway::RemoveJournalBefore(uint64_t segment) {
-  Do(Effect::kJournal, [this, segment] { machine_.disk.RemoveBefore(segment); });
+void Gateway::RemoveJournal(uint64_t first_segment, uint64_t end_segment) {
+  Do(Effect::kJournal, [=, this] { machine_.disk.Remove(first_segment, end_segment); });
+}
+
+void Gateway::OrderSpool(spool::Order order) {
+  spool_thread_.Expect(order);
+  Do(Effect::kJournal, [this, order = std::move(order)] { spool_thread_.Push(order); });
 }
 
 }  // namespace hitless::sim

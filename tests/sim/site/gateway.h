@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "site/machine.h"
+#include "site/spool_thread.h"
 #include "world/link.h"
 #include "world/program.h"
 #include "world/stream.h"
@@ -32,16 +33,15 @@ class Gateway final : public Program, private node::Environment {
   // From the `count`th next such effect on, nothing that the node does in that turn happens until it is resumed.
   // `spring` is called at the end of the turn, to pause or kill it. So a fault can fall between a check and a send.
   void SetTrap(Effect effect, size_t count, Action spring);
-  Duration in_role_for() const { return run_.now() - role_began_at_; }
   bool has_trap() const { return trap_.has_value(); }
   // Springs it now, between two turns.
   void SpringTrap();
   void Kill();
 
-  // The last that was whole. A disk that has failed since has kept all that it took.
-  std::optional<uint64_t> whole_journal();
   node::Role role() const { return node_->role(); }
   node::Status status() const { return node_->status(); }
+  std::vector<const node::Replica*> copies() const { return node_->copies(); }
+  const SpoolThread& spool_thread() const { return spool_thread_; }
   // Adds the node's own counters to the run's coverage.
   void ReportCounters() const;
 
@@ -57,8 +57,6 @@ class Gateway final : public Program, private node::Environment {
   bool Wants(Source source) const override;
   void OnResumed() override;
   void Recover();
-  void NoteWholeJournal();
-  void OnRoleChanged();
   void WatchLineage();
   template <typename Function>
   void Do(Effect effect, Function function);
@@ -85,21 +83,19 @@ class Gateway final : public Program, private node::Environment {
   void Close(ConnectionId connection) override;
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
-  void RemoveJournalBefore(uint64_t segment) override;
+  void RemoveJournal(uint64_t first_segment, uint64_t end_segment) override;
+  void OrderSpool(spool::Order order) override;
   void Dispose(std::shared_ptr<void>) override {}
 
   Machine& machine_;
   Fabric& fabric_;
   std::string name_;
+  SpoolThread spool_thread_;
   std::optional<Trap> trap_;
-  std::optional<uint64_t> whole_journal_;
   std::map<pair::Network, Bytes> last_heartbeats_;
   int loop_hold_ups_ = 0;
   bool holding_ = false;
-  bool has_just_retired_ = false;
-  Instant role_began_at_;
   std::optional<Lineage> lineage_;  // of a primary
-  Instant outliving_since_ = kNever;
   std::vector<Action> held_;
   ConnectionId last_connection_;
   std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;  // for the link, these are the lifelines

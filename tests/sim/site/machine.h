@@ -56,7 +56,6 @@ class Machine {
   Machine* mate = nullptr;
   Disk disk;
   Instant fence = kLongAgo;
-  bool shares_state = false;              // its state is a follower's, or that of a primary with a standby
   std::array<bool, 2> holds_addresses{};  // by Side
 
  private:

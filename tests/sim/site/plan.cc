@@ -25,7 +25,6 @@ pair::Config DrawPair(Dice& dice, Class kind) {
   pair.adoption = !pair.single && (pair.shadowing || dice.Percent(25));
   pair.journal_always = dice.Percent(pair.single ? 80 : 25);
   pair.journal_optional = dice.Percent(50);
-  pair.least_spent_step = dice.OneOf<uint64_t>({1, 1, 8, 1024});
   return pair;
 }
 

@@ -39,20 +39,15 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
 
 void Site::KillGateway(Machine& machine) {
   if (!machine.gateway()) return;
-  copies.BeforeKill(machine);
-  machine.KillGateway();
+  copies.Strike(machine, [&] { machine.KillGateway(); });
 }
 
 void Site::PowerOff(Machine& machine) {
-  if (machine.gateway()) copies.BeforeKill(machine);
-  machine.PowerOff();
+  copies.Strike(machine, [&] { machine.PowerOff(); });
   if (Application* twin = application(PlaceOf(machine.side()))) KillApplication(*twin, /*with_machine=*/true);
 }
 
-void Site::KillApplication(Application& application, bool with_machine) {
-  if (circumstances.lineage_ended && application.awaits_acceptance()) circumstances.last_commit_unknown = run.now();
-  application.Kill(with_machine);
-}
+void Site::KillApplication(Application& application, bool with_machine) { application.Kill(with_machine); }
 
 void Site::LoseMachine() {
   lost_ = machines[run.dice.Below(machines.size())];
@@ -114,6 +109,16 @@ bool Site::IsServing() const {
          std::all_of(peers.begin(), peers.end(), is_answered);
 }
 
+// One of the living lineage has to wait for its end, and one of which nothing can be read is the operator's.
+bool Site::HasSpoolToRead() const {
+  return std::ranges::any_of(machines, [](const Machine* machine) {
+    const node::Status status = machine->gateway()->status();
+    return std::ranges::any_of(status.spools, [&](const spool::Status& spool) {
+      return !spool.application.empty() && spool.lineage != status.reading.record->lineage;
+    });
+  });
+}
+
 std::optional<std::string> Site::Unsettled() const {
   if (!IsProtected()) return "the pair has not regained its redundancy";
   const std::vector<Application*> running = applications();
@@ -123,6 +128,7 @@ std::optional<std::string> Site::Unsettled() const {
   if (!std::all_of(running.begin(), running.end(), [](const auto* one) { return one->idle(); })) {
     return "a commit is not accepted";
   }
+  if (HasSpoolToRead()) return "a spool has not been released";
   std::vector<Conversation> established;
   for (const Peer& peer : peers) {
     const PeerAssociation* association = peer.association();

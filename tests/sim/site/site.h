@@ -40,10 +40,12 @@ class Site {
   Arbiter arbiter{run, fabric, [this] { copies.OnSwap(); }};
   Segment segment{run, fabric};
   std::vector<Machine*> machines;
-  Copies copies{run, arbiter, machines, circumstances};
+  Copies copies{run, arbiter, ledger, circumstances};
   std::deque<Peer> peers;
 
  private:
+  bool HasSpoolToRead() const;
+
   std::deque<Machine> machines_;
   Machine* lost_ = nullptr;
   std::vector<std::unique_ptr<Application>> applications_;  // the dead too

@@ -6,7 +6,9 @@ void Disk::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
   Queue({.segment = segment, .bytes = Bytes(bytes.begin(), bytes.end()), .ticket = ticket});
 }
 
-void Disk::RemoveBefore(uint64_t segment) { Queue({.segment = segment, .removal = true}); }
+void Disk::Remove(uint64_t first_segment, uint64_t end_segment) {
+  Queue({.segment = first_segment, .removal = true, .end_segment = end_segment});
+}
 
 void Disk::Queue(Operation operation) {
   queue_.push_back(std::move(operation));
@@ -15,7 +17,7 @@ void Disk::Queue(Operation operation) {
 
 // One sync covers what is queued when it begins.
 void Disk::SyncLater() {
-  run_.After(run_.dice.Between(latency_ / 2, latency_), [this, covered = queue_.size(), process = processes_died_] {
+  run_.After(DrawLatency(), [this, covered = queue_.size(), process = processes_died_] {
     if (process != processes_died_) return;
     for (size_t done = 0; done < covered; ++done) {
       Complete(queue_.front());
@@ -27,7 +29,7 @@ void Disk::SyncLater() {
 
 void Disk::Complete(const Operation& operation) {
   if (operation.removal) {
-    files_.erase(files_.begin(), files_.lower_bound(operation.segment));
+    files_.erase(files_.lower_bound(operation.segment), files_.lower_bound(operation.end_segment));
     return;
   }
   File& file = files_[operation.segment];

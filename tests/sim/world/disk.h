@@ -4,10 +4,11 @@
 
 #include "base/bytes.h"
 #include "world/run.h"
+#include "world/spool_folder.h"
 
 namespace hitless::sim {
 
-// A machine's journal folder, and the thread that writes to it.
+// A machine's disk, and the thread that writes its journal.
 class Disk {
  public:
   struct File {
@@ -25,7 +26,7 @@ class Disk {
   Disk(Run& run, Writer writer) : run_(run), writer_(std::move(writer)) {}
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
-  void RemoveBefore(uint64_t segment);
+  void Remove(uint64_t first_segment, uint64_t end_segment);
   const Files& files() const { return files_; }
 
   // As the host does before it reads a journal, which a process that crashed may have left in the page cache.
@@ -38,8 +39,11 @@ class Disk {
   void OnPowerLost();
 
   void SetLatency(Duration latency) { latency_ = latency; }
-  void SetFull(bool full) { full_ = full; }
+  void SetFull(bool full) { full_ = spools.full = full; }
+  Duration DrawLatency() { return run_.dice.Between(latency_ / 2, latency_); }
   void Replace(Files files) { files_ = std::move(files); }
+
+  SpoolFolder spools;
 
  private:
   struct Operation {
@@ -47,6 +51,7 @@ class Disk {
     Bytes bytes;
     uint64_t ticket = 0;
     bool removal = false;
+    uint64_t end_segment = 0;  // of a removal
   };
 
   void Queue(Operation operation);

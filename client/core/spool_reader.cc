@@ -1,0 +1,209 @@
+#include "core/spool_reader.h"
+
+namespace hitless::client {
+namespace {
+
+// So that opening them all stays within frame::kMaxSpoolRequests. Any more are read afterwards.
+constexpr size_t kMostSourcesOnMachine = 8;
+constexpr size_t kMostSendsRemembered = 1 << 20;
+
+// Whether a machine that answers has a copy of the lineage that it does not offer yet. That copy may have the earlier
+// messages.
+bool HasMoreToCome(Instant now, const Link& link, const Lineage& lineage) {
+  const mailbox::SpoolListing& spools = link.role().spools;
+  return link.untried() || (link.IsAlive(now) && (!spools.known || std::ranges::count(spools.to_come, lineage) > 0));
+}
+
+auto Recency(const SpoolSource& source) {
+  const mailbox::SpoolSummary& summary = source.opened()->summary;
+  return std::tuple(source.opened()->epoch, summary.last_request, summary.last, summary.committed, summary.exact);
+}
+
+}  // namespace
+
+bool SpoolReader::OnFrame(const Link& link, const frame::FromGateway& frame) {
+  const auto pass_on = [&](const auto& answer) {
+    if constexpr (requires { answer.handle; }) {
+      for (SpoolSource& source : sources_) {
+        if (source.Expects(link, answer.handle)) source.On(answer);
+      }
+      return true;
+    }
+    return false;
+  };
+  return std::visit(pass_on, frame);
+}
+
+void SpoolReader::Flush(Instant now, std::span<Link> links, const Session* owner) {
+  if (!owner) return;
+  if (release_status_ == Status::kTimedOut && std::ranges::all_of(sources_, &SpoolSource::release_recorded)) {
+    release_status_ = Status::kOk;
+  }
+  const bool finished = state_ == State::kOpen && std::ranges::all_of(sources_, &SpoolSource::finished);
+  // The older copies that were skipped may have what an exact one turns out to lack.
+  const bool no_longer_exact = exact_ && std::ranges::any_of(sources_, &SpoolSource::damaged) && sources_.size() > 1;
+  if (finished || no_longer_exact || std::ranges::any_of(sources_, &SpoolSource::broken)) Close();
+  if (state_ == State::kIdle) Open(now, links, owner->lineage());
+  const auto is_open = [](const SpoolSource& source) { return source.opened().has_value(); };
+  if (state_ == State::kOpening && std::ranges::all_of(sources_, is_open)) Announce(*owner);
+  for (SpoolSource& source : sources_) source.Flush();
+}
+
+// The oldest lineage first, as far as lineages have an order.
+void SpoolReader::Open(Instant now, std::span<Link> links, const Lineage& current) {
+  std::optional<Lineage> oldest;
+  for (const Link& link : links) {
+    for (const auto& [id, lineage] : link.role().spools.offers) {
+      const auto holds_it_up = [&, &lineage = lineage](const Link& other) {
+        return HasMoreToCome(now, other, lineage);
+      };
+      if (!link.IsAlive(now) || lineage == current || std::ranges::any_of(links, holds_it_up)) continue;
+      if (!oldest || lineage.number() < oldest->number()) oldest = lineage;
+    }
+  }
+  if (!oldest) return;
+  state_ = State::kOpening;
+  lineage_ = *oldest;
+  ++readings_;
+  for (Link& link : links) {
+    const size_t limit = sources_.size() + kMostSourcesOnMachine;
+    for (const auto& [id, lineage] : link.role().spools.offers) {
+      const bool belongs = lineage == lineage_ && link.IsAlive(now) && sources_.size() < limit;
+      if (belongs) sources_.emplace_back(link, frame::SpoolHandle{id, readings_});
+    }
+  }
+}
+
+void SpoolReader::Announce(const Session& owner) {
+  state_ = State::kOpen;
+  const SpoolSource& latest = *std::ranges::max_element(sources_, {}, Recency);
+  const mailbox::SpoolSummary& summary = latest.opened()->summary;
+  const bool is_first = owner.directly_follows() == lineage_ && !std::exchange(has_read_former_, true);
+  may_have_been_read_ = !is_first;
+  const bool damaged = std::ranges::any_of(sources_, &SpoolSource::damaged);
+  exact_ = summary.exact && !damaged;
+  Spooled spooled{.lineage = lineage_.number(),
+                  .checkpoint = summary.checkpoint,
+                  .exact = exact_,
+                  .late = !is_first,
+                  .damaged = damaged};
+  // What this instance has had is left out, so the checkpoint must be the one that accounts for it.
+  const LostOwnership* const loss = FindLoss();
+  if (loss && (summary.owner == loss->instance || summary.last_request <= loss->accepted)) {
+    spooled.checkpoint = loss->checkpoint;
+  }
+  for (SpoolSource& source : sources_) {
+    // All that an older copy has beyond an exact one was committed, or was never acknowledged.
+    if (exact_ && &source != &latest) source.SkipAll();
+    if (source.at_end()) continue;
+    spooled.messages += source.opened()->unreleased.messages;
+    spooled.sends += source.opened()->unreleased.sends;
+  }
+  inbox_.SetSpooled(std::move(spooled));
+}
+
+void SpoolReader::Close() {
+  state_ = State::kIdle;
+  sources_.clear();
+  introduced_ = {};
+  exact_ = false;
+  inbox_.SetSpooled(std::nullopt);
+  if (release_status_ == Status::kTimedOut) release_status_ = Status::kNoSpool;
+}
+
+void SpoolReader::OnOwnershipEnded() {
+  Close();
+  unreleased_ = {};
+  unreleased_sends_.clear();
+  has_read_former_ = false;
+}
+
+Status SpoolReader::Readiness() const {
+  if (!inbox_.owner()) return Status::kNotOwner;
+  return state_ == State::kOpen && !inbox_.has_spooled_waiting() ? Status::kOk : Status::kNoSpool;
+}
+
+Status SpoolReader::Read(std::vector<Event>& events, size_t limit) {
+  if (const Status status = Readiness(); status != Status::kOk) return status;
+  const size_t start = events.size();
+  while (events.size() - start < limit) {
+    SpoolSource* const source = NextInOrder();
+    if (!source) break;
+    if (!IsNew(*source)) {
+      source->Pop();
+    } else if (std::exchange(introduced_, source->association().id) != source->association().id) {
+      events.push_back({ToUp(source->association())});
+    } else {
+      events.push_back(Take(*source));
+    }
+  }
+  if (events.size() > start) return Status::kOk;
+  if (!std::ranges::all_of(sources_, &SpoolSource::at_end)) return Status::kTimedOut;
+  return std::ranges::any_of(sources_, &SpoolSource::damaged) ? Status::kSpoolDamaged : Status::kEndOfSpool;
+}
+
+// Nothing, at the end or while any source's next item is on its way.
+SpoolSource* SpoolReader::NextInOrder() {
+  SpoolSource* next = nullptr;
+  bool complete = true;
+  for (SpoolSource& source : sources_) {
+    if (source.HasItem()) {
+      if (!next || source.key() < next->key()) next = &source;
+    } else if (!source.at_end()) {
+      complete = false;
+    }
+  }
+  return complete ? next : nullptr;
+}
+
+SpoolReader::SendName SpoolReader::NameOfSend(const sctp::Send& send) const {
+  return {lineage_.number(), send.number, send.context, Crc32c(send.message.payload.view())};
+}
+
+bool SpoolReader::IsNew(const SpoolSource& source) const {
+  if (const mailbox::SpooledMessage* spooled = source.message()) {
+    const MessageName name = NameOf(lineage_, source.association().tags(), spooled->tsns);
+    return !inbox_.had().Contains(name) && !unreleased_.Contains(name);
+  }
+  // Each send of our own has been confirmed, or has come back in the event stream.
+  const sctp::Send& send = source.send();
+  const LostOwnership* const loss = FindLoss();
+  if (loss && send.number >= loss->first_request &&
+      (send.number <= loss->accepted || source.opened()->summary.owner == loss->instance)) {
+    return false;
+  }
+  const SendName name = NameOfSend(send);
+  return !released_sends_.contains(name) && !unreleased_sends_.contains(name);
+}
+
+Event SpoolReader::Take(SpoolSource& source) {
+  const AssociationId id = source.association().id;
+  Event event{.maybe_seen = true};
+  if (const mailbox::SpooledMessage* spooled = source.message()) {
+    const MessageName name = NameOf(lineage_, source.association().tags(), spooled->tsns);
+    unreleased_.Add(name, spooled->tsns.last.value);
+    event = {ToMessage(id, spooled->message, name), spooled->offered || !exact_ || may_have_been_read_};
+  } else {
+    unreleased_sends_.insert(NameOfSend(source.send()));
+    event.what = SendFailed{ToMessage(id, source.send().message), source.send().context, SendOutcome::kUnknown};
+  }
+  source.Pop();
+  return event;
+}
+
+Status SpoolReader::Release() {
+  if (const Status status = Readiness(); status != Status::kOk) return status;
+  inbox_.had().AddAll(std::exchange(unreleased_, {}));
+  if (released_sends_.size() > kMostSendsRemembered) released_sends_.clear();
+  released_sends_.merge(unreleased_sends_);
+  for (SpoolSource& source : sources_) source.Release();
+  release_status_ = std::ranges::all_of(sources_, &SpoolSource::release_recorded) ? Status::kOk : Status::kTimedOut;
+  return Status::kOk;
+}
+
+const LostOwnership* SpoolReader::FindLoss() const {
+  const auto found = std::ranges::find(losses_, lineage_, &LostOwnership::lineage);
+  return found == losses_.end() ? nullptr : &*found;
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "core/session.h"
+#include "core/spool_source.h"
+
+namespace hitless::client {
+
+// Reads the spools of one ended lineage at a time, for the owner of the present one's mailbox. It merges those of both
+// machines, and leaves out what this instance has had.
+//
+//   idle --> opening --> open --> idle, once all is released, a machine has gone, or the ownership has ended
+class SpoolReader {
+ public:
+  SpoolReader(Inbox& inbox, const std::deque<LostOwnership>& losses) : inbox_(inbox), losses_(losses) {}
+
+  // Returns whether the frame was about a spool.
+  bool OnFrame(const Link& link, const frame::FromGateway& frame);
+  // `owner` is null unless the application has been told that it owns the mailbox, and still does.
+  void Flush(Instant now, std::span<Link> links, const Session* owner);
+  bool wants_flush() const { return std::ranges::any_of(sources_, &SpoolSource::wants_flush); }
+  void OnOwnershipEnded();
+
+  Status Read(std::vector<Event>& events, size_t limit);
+  Status Release();
+  Status release_status() const { return release_status_; }
+
+ private:
+  enum class State { kIdle, kOpening, kOpen };
+  // A deposed primary's copy may have another instance's send under the same number.
+  using SendName = std::tuple<uint64_t, RequestNumber, uint64_t, uint32_t>;
+  using SendNames = absl::flat_hash_set<SendName>;
+
+  void Open(Instant now, std::span<Link> links, const Lineage& current);
+  void Announce(const Session& owner);
+  void Close();
+  Status Readiness() const;
+  SpoolSource* NextInOrder();
+  SendName NameOfSend(const sctp::Send& send) const;
+  bool IsNew(const SpoolSource& source) const;
+  Event Take(SpoolSource& source);
+  const LostOwnership* FindLoss() const;
+
+  Inbox& inbox_;
+  const std::deque<LostOwnership>& losses_;
+
+  State state_ = State::kIdle;
+  uint32_t readings_ = 0;
+  Lineage lineage_;
+  std::vector<SpoolSource> sources_;
+  AssociationId introduced_;  // by the last Up
+  bool exact_ = false;
+  bool may_have_been_read_ = false;  // by another instance
+  Status release_status_ = Status::kNoSpool;
+
+  // What the application has read, and not released, while it has been the owner. Its successor gets that again.
+  NameSet unreleased_;
+  SendNames unreleased_sends_;
+  SendNames released_sends_;
+  bool has_read_former_ = false;  // of the lineage that the present one directly follows
+};
+
+}  // namespace hitless::client

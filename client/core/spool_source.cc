@@ -1,0 +1,70 @@
+#include "core/spool_source.h"
+
+namespace hitless::client {
+
+SpoolSource::SpoolSource(Link& link, frame::SpoolHandle handle)
+    : link_(&link), connection_(link.connection()), handle_(handle) {
+  AppendRecord(link.output(), frame::OpenSpool{handle});
+}
+
+void SpoolSource::On(const frame::SpoolOpened& opened) {
+  opened_ = opened;
+  damaged_ = opened.damaged;
+  next_block_ = opened.cursor.block;
+}
+
+void SpoolSource::On(const frame::SpoolBlocks& blocks) {
+  if (!std::exchange(fetching_, false)) return;
+  if (!blocks.blocks.empty() && blocks.blocks.front().number == opened_->cursor.block) item_ = opened_->cursor.item;
+  blocks_.insert(blocks_.end(), blocks.blocks.begin(), blocks.blocks.end());
+  last_fetched_ = blocks.blocks.size();
+  next_block_ = blocks.next;
+  damaged_ = blocks.damaged;
+  DropSpentBlocks();
+}
+
+// One answer ahead of the application.
+bool SpoolSource::wants_blocks() const {
+  return wanted_ && !fetching_ && next_block_ <= opened_->blocks && blocks_.size() <= last_fetched_;
+}
+
+void SpoolSource::Flush() {
+  if (wants_blocks()) {
+    fetching_ = true;
+    AppendRecord(link_->output(), frame::ReadSpool{handle_, next_block_});
+  }
+  if (wants_release()) {
+    requested_ = released_;
+    AppendRecord(link_->output(), frame::ReleaseSpool{handle_, *requested_});
+  }
+}
+
+bool SpoolSource::HasItem() {
+  wanted_ = true;
+  return !blocks_.empty();
+}
+
+SpoolSource::Key SpoolSource::key() const {
+  const mailbox::SpooledMessage* const spooled = message();
+  return {association().tags(), !spooled, spooled ? spooled->tsns.first.value : send().number.value};
+}
+
+const mailbox::SpooledMessage* SpoolSource::message() const {
+  const auto& messages = blocks_.front().messages;
+  return item_ < messages.size() ? &messages[item_] : nullptr;
+}
+
+void SpoolSource::Pop() {
+  ++item_;
+  DropSpentBlocks();
+}
+
+void SpoolSource::DropSpentBlocks() {
+  for (; !blocks_.empty() && item_ >= blocks_.front().size(); item_ = 0) blocks_.pop_front();
+}
+
+mailbox::SpoolPlace SpoolSource::place() const {
+  return std::max(opened_->cursor, {blocks_.empty() ? next_block_ : blocks_.front().number, item_});
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+
+#include "core/link.h"
+
+namespace hitless::client {
+
+// One spool on one machine, as the library reads it: a few blocks at a time, and an item at a time from those.
+class SpoolSource {
+ public:
+  // The order of items in every spool: by association, then its messages by TSN, then its sends.
+  using Key = std::tuple<uint64_t, bool, uint64_t>;
+
+  // Asks to be the spool's reader.
+  SpoolSource(Link& link, frame::SpoolHandle handle);
+
+  bool Expects(const Link& link, const frame::SpoolHandle& handle) const { return &link == link_ && handle == handle_; }
+  void On(const frame::SpoolOpened& opened);
+  void On(const frame::SpoolBlocks& blocks);
+  void On(const frame::SpoolReleased& released) { recorded_ = released.before; }
+  void On(const frame::SpoolGone&) { gone_ = true; }
+
+  bool wants_flush() const { return wants_blocks() || wants_release(); }
+  void Flush();
+
+  const std::optional<frame::SpoolOpened>& opened() const { return opened_; }
+  bool broken() const { return !finished() && (gone_ || link_->connection() != connection_); }
+  bool damaged() const { return damaged_; }
+  bool at_end() const { return blocks_.empty() && next_block_ > opened_->blocks; }
+
+  // Whether the next item is here. If not, it is asked for.
+  bool HasItem();
+  // These four are about that item. It is either a message or a send.
+  Key key() const;
+  const sctp::AssociationInfo& association() const { return blocks_.front().association; }
+  const mailbox::SpooledMessage* message() const;
+  const sctp::Send& send() const { return blocks_.front().sends[item_ - blocks_.front().messages.size()]; }
+  void Pop();
+  // Before anything has been read: pops everything, without fetching it.
+  void SkipAll() { next_block_ = opened_->blocks + 1; }
+
+  // All that has been popped.
+  void Release() { released_ = place(); }
+  bool release_recorded() const { return recorded_ == released_; }
+  bool finished() const { return recorded_ && recorded_->block > opened_->blocks; }  // and so removed
+
+ private:
+  mailbox::SpoolPlace place() const;
+  bool wants_blocks() const;
+  bool wants_release() const { return released_ != requested_ && requested_ == recorded_; }
+  void DropSpentBlocks();
+
+  Link* link_;
+  uint64_t connection_;
+  frame::SpoolHandle handle_;
+  std::optional<frame::SpoolOpened> opened_;
+  bool gone_ = false;
+  bool damaged_ = false;
+
+  bool wanted_ = false;  // Nothing is fetched for an application that does not read.
+  bool fetching_ = false;
+  uint32_t next_block_ = 0;
+  std::deque<mailbox::SpoolBlock> blocks_;
+  size_t last_fetched_ = 0;  // blocks
+  uint32_t item_ = 0;        // in the first of them
+
+  // The cursor, as the application has moved it, as the node has been asked to, and as it has answered.
+  std::optional<mailbox::SpoolPlace> released_;
+  std::optional<mailbox::SpoolPlace> requested_;
+  std::optional<mailbox::SpoolPlace> recorded_;
+};
+
+}  // namespace hitless::client

@@ -1,0 +1,72 @@
+#include "host/spool/disk_folder.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "host/system/errors.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+namespace {
+
+using Error = spool::Folder::Error;
+
+Error Failure(const char* action, const std::filesystem::path& path) {
+  const int error = errno;
+  return std::string(SystemError(action + (" " + path.string()), error).message());
+}
+
+// Makes the names in a folder durable.
+Error SyncNames(const std::filesystem::path& path) {
+  const FileDescriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return folder.valid() && fsync(folder.get()) == 0 ? Error() : Failure("sync", path);
+}
+
+}  // namespace
+
+std::optional<std::vector<std::string>> DiskFolder::List() {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) return std::nullopt;
+  return names;
+}
+
+std::optional<Bytes> DiskFolder::Read(const std::string& name, uint64_t offset, size_t size) {
+  const FileDescriptor file(open((path_ / name).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.valid()) return std::nullopt;
+  Bytes bytes(size);
+  const ssize_t count = pread(file.get(), bytes.data(), size, static_cast<off_t>(offset));
+  if (count < 0) return std::nullopt;
+  bytes.resize(static_cast<size_t>(count));
+  return bytes;
+}
+
+// A file's name counts only once it has been renamed, which makes the name durable.
+Error DiskFolder::Append(const std::string& name, ByteView bytes) {
+  if (mkdir(path_.c_str(), 0700) != 0 && errno != EEXIST) return Failure("make", path_);
+  const std::filesystem::path path = path_ / name;
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!file.valid()) return Failure("create", path);
+  while (!bytes.empty()) {
+    const ssize_t written = write(file.get(), bytes.data(), bytes.size());
+    if (written < 0) return Failure("write", path);
+    bytes = bytes.subspan(static_cast<size_t>(written));
+  }
+  return fdatasync(file.get()) == 0 ? Error() : Failure("sync", path);
+}
+
+Error DiskFolder::Rename(const std::string& from, const std::string& to) {
+  if (rename((path_ / from).c_str(), (path_ / to).c_str()) != 0) return Failure("rename", path_ / from);
+  const Error error = SyncNames(path_);
+  return error ? error : SyncNames(path_.parent_path());
+}
+
+Error DiskFolder::Remove(const std::string& name) {
+  if (unlink((path_ / name).c_str()) == 0) return SyncNames(path_);
+  return errno == ENOENT ? Error() : Failure("remove", path_ / name);
+}
+
+}  // namespace hitless::host

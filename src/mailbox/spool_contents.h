@@ -1,0 +1,79 @@
+#pragma once
+
+#include "base/codec.h"
+#include "mailbox/names.h"
+#include "sctp/user.h"
+
+// A spool is what one copy of an ended lineage held for one application. It is a summary and then numbered blocks, the
+// same on the disk and in the application protocol.
+namespace hitless::mailbox {
+
+using SpoolId = Strong<struct SpoolIdTag, uint64_t>;  // drawn at random
+
+// Where the application stood in that copy.
+struct SpoolSummary {
+  bool exact = false;  // the copy was its lineage's last whole state
+  InstanceId owner;
+  DeliveryNumber committed;
+  DeliveryNumber last;
+  RequestNumber last_request;
+  Bytes checkpoint;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.exact, self.owner, self.committed, self.last, self.last_request, self.checkpoint);
+  }
+};
+
+struct SpooledMessage {
+  sctp::Extent tsns;
+  bool offered = false;  // to some instance, as far as the copy knew
+  sctp::Message message;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.tsns, self.offered, self.message); }
+};
+
+// Some of what one association left. Associations come in the order of their tags, and each one's messages in the order
+// of their TSNs, before its sends. That is the same order in every copy, so spools can be merged as they are read.
+struct SpoolBlock {
+  uint32_t number = 0;                // from 1
+  sctp::AssociationInfo association;  // only the id, for sends that failed after its Down was committed
+  std::vector<SpooledMessage> messages;
+  std::vector<sctp::Send> sends;
+
+  size_t size() const { return messages.size() + sends.size(); }
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.messages, self.sends); }
+};
+
+// A reader's cursor: all that comes before this message or send has been released.
+struct SpoolPlace {
+  uint32_t block = 1;
+  uint32_t item = 0;
+
+  friend auto operator<=>(const SpoolPlace&, const SpoolPlace&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.block, self.item); }
+};
+
+struct SpoolCount {
+  uint64_t messages = 0;
+  uint64_t sends = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.messages, self.sends); }
+};
+
+struct SpoolOffer {
+  SpoolId id;
+  Lineage lineage;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.lineage); }
+};
+
+// What a node says to an application about its spools.
+struct SpoolListing {
+  bool known = false;  // it has read its folder
+  std::vector<SpoolOffer> offers;
+  std::vector<Lineage> to_come;  // it holds a copy of these, which it offers no spool of yet
+
+  static void Fields(auto& self, auto&& visit) { visit(self.known, self.offers, self.to_come); }
+};
+
+}  // namespace hitless::mailbox

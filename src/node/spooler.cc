@@ -1,0 +1,69 @@
+#include "node/spooler.h"
+
+namespace hitless::node {
+namespace {
+
+constexpr Duration kInspectEvery = 1s;
+
+}  // namespace
+
+Spooler::Spooler(Context& context) : context_(context) {}
+
+void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_journal) {
+  EndTurn();  // The shelf must have read its folder first.
+  last_ = last_.next();
+  Consignment& consignment = unsafe_[last_];
+  consignment.first_segment = std::exchange(context_.first_segment, end_of_journal);
+  consignment.end_segment = end_of_journal;
+  spool::Keep order{last_, {context_.environment.Next()}};
+  for (Ended& ended : copies) {
+    const std::shared_ptr<const Replica> copy = std::move(ended.copy);
+    HITLESS_ASSERT(copy->whole || !ended.exact);
+    order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact});
+    consignment.lineages.push_back(copy->lineage);
+    consignment.bytes += order.copies.back().bytes();
+  }
+  context_.environment.OrderSpool(std::move(order));
+}
+
+void Spooler::OnReport(const spool::Report& report) {
+  spools_ = report.spools;
+  listed_ = report.seen;
+  for (const spool::Consignment number : report.safe) {
+    const Consignment safe = std::move(unsafe_.extract(number).mapped());
+    context_.environment.RemoveJournal(safe.first_segment, safe.end_segment);
+  }
+}
+
+void Spooler::EndTurn() {
+  const bool due =
+      listed_ ? !spools_.empty() && context_.watch.awake() >= inspected_at_ + kInspectEvery : inspected_at_ == kLongAgo;
+  if (!due) return;
+  inspected_at_ = context_.watch.awake();
+  context_.environment.OrderSpool(spool::Inspect{});
+}
+
+mailbox::SpoolListing Spooler::List(const std::string& application, std::optional<Lineage> held) const {
+  mailbox::SpoolListing listing{.known = listed_.has_value()};
+  if (held) listing.to_come.push_back(*held);
+  for (const auto& [number, consignment] : unsafe_) {
+    if (number > listed_) std::ranges::copy(consignment.lineages, std::back_inserter(listing.to_come));
+  }
+  for (const spool::Status& spool : spools_) {
+    if (spool.application != application) continue;
+    if (spool.state == spool::State::kWriting) {
+      listing.to_come.push_back(spool.lineage);
+    } else {
+      listing.offers.push_back({spool.id, spool.lineage});
+    }
+  }
+  return listing;
+}
+
+size_t Spooler::bytes_in_memory() const {
+  size_t total = 0;
+  for (const auto& [number, consignment] : unsafe_) total += consignment.bytes;
+  return total;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "mailbox/service.h"
+#include "node/context.h"
+#include "node/replica.h"
+
+namespace hitless::node {
+
+// The node's side of the spools. It hands the copies of an ended lineage to the shelf, and keeps what stands in for
+// them until the shelf has them safe: their journal's segments, and their share of the receive memory. So the node
+// itself can go on to the next lineage at once.
+class Spooler {
+ public:
+  struct Ended {
+    std::unique_ptr<Replica> copy;
+    bool exact = false;
+  };
+
+  explicit Spooler(Context& context);
+
+  // Takes the journal's segments before `end_of_journal` too.
+  void Keep(std::vector<Ended> copies, uint64_t end_of_journal);
+  void OnReport(const spool::Report& report);
+  void EndTurn();
+
+  // `held` is the lineage of the copies that the node itself still has, if it has any.
+  mailbox::SpoolListing List(const std::string& application, std::optional<Lineage> held) const;
+  const std::vector<spool::Status>& spools() const { return spools_; }
+  size_t bytes_in_memory() const;
+
+ private:
+  struct Consignment {
+    std::vector<Lineage> lineages;
+    size_t bytes = 0;
+    uint64_t first_segment = 0;
+    uint64_t end_segment = 0;
+  };
+
+  Context& context_;
+  std::map<spool::Consignment, Consignment> unsafe_;
+  spool::Consignment last_;
+  std::optional<spool::Consignment> listed_;  // nothing until the shelf has read its folder
+  std::vector<spool::Status> spools_;
+  Instant inspected_at_ = kLongAgo;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,117 @@
+#include "spool/extract.h"
+
+#include "base/overloaded.h"
+
+namespace hitless::spool {
+namespace {
+
+// A block is checked, and so lost to damage, as a whole.
+constexpr size_t kBlockSize = 64 * kKiB;
+
+// Takes about a block's worth, and at least one, off the front.
+template <typename Item>
+std::span<const Item> TakeSome(std::span<const Item>& items, auto&& size_of) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < items.size() && bytes < kBlockSize; ++count) {
+    bytes += sctp::Charge(size_of(items[count]));
+  }
+  return std::exchange(items, items.subspan(count)).first(count);
+}
+
+}  // namespace
+
+std::vector<std::string> Extract::ApplicationsOf(const Copy& copy) {
+  std::vector<std::string> names;
+  for (const auto& [name, mailbox] : copy.mailboxes->mailboxes()) names.push_back(name);
+  return names;
+}
+
+Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(copy)) {
+  const mailbox::Mailbox& mailbox = *copy_.mailboxes->Find(application);
+  const mailbox::Position& position = mailbox.position();
+  summary_ = {copy_.exact,   position.owner,        position.committed,
+              position.last, position.last_request, position.checkpoint};
+  TakeDeliveries(mailbox);
+  const sctp::TcbTable& table = copy_.associations->table();
+  for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
+    if (tcb->is_up() && tcb->application == application) TakeAssociation(*tcb);
+  }
+
+  std::vector<Remnant*> by_tags;
+  for (auto& [id, remnant] : remnants_) {
+    remnant.info.id = id;
+    by_tags.push_back(&remnant);
+  }
+  std::ranges::stable_sort(by_tags, {}, [](const Remnant* remnant) { return remnant->info.tags(); });
+  for (Remnant* remnant : by_tags) {
+    Sort(*remnant);
+    Cut(*remnant);
+  }
+}
+
+// A partial copy lacks the oldest. But a Down follows its association's messages, so none of them is without a name.
+void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
+  for (const sctp::AssociationInfo& info : mailbox.moved_downs()) remnants_[info.id].info = info;
+  const mailbox::Position& position = mailbox.position();
+  for (auto number = mailbox.before_first().next(); number <= position.last; number = number.next()) {
+    mailbox.at(number).Visit(Overloaded{
+        [&](const mailbox::Received& received) {
+          remnants_[received.association].messages.push_back(
+              {received.tsns, &received.message, number <= position.offered});
+        },
+        [&](const mailbox::SendFailed& failed) { remnants_[failed.association].sends.push_back(&failed.send); },
+        [&](const mailbox::Down& down) { remnants_[down.info.id].info = down.info; }, [](const auto&) {}});
+  }
+}
+
+void Extract::TakeAssociation(const sctp::Tcb& tcb) {
+  Remnant& remnant = remnants_[tcb.id];
+  remnant.info = copy_.associations->InfoOf(tcb.id);
+  for (const sctp::Extent extent : sctp::StrandedMessages(tcb)) {
+    remnant.messages.push_back({extent, &assembled_.emplace_back(tcb.held.MessageAt(extent)), /*offered=*/false});
+  }
+  const auto& sends = tcb.outbound.sends();
+  for (size_t index = 0; index < sends.size(); ++index) remnant.sends.push_back(&sends[index].send);
+}
+
+// The messages are in stream order already. The order of the TSNs is one too, unless the peer has numbered a stream
+// against them. So the TSNs only decide whose turn it is, and each stream's messages keep their order.
+void Extract::Sort(Remnant& remnant) {
+  std::map<uint16_t, std::deque<Message>> streams;
+  for (const Message& one : remnant.messages) {
+    if (!one.message->unordered) streams[one.message->stream].push_back(one);
+  }
+  std::ranges::sort(remnant.messages, {}, [](const Message& one) { return one.tsns.first; });
+  for (Message& turn : remnant.messages) {
+    if (turn.message->unordered) continue;
+    std::deque<Message>& stream = streams[turn.message->stream];
+    turn = stream.front();
+    stream.pop_front();
+  }
+  std::ranges::sort(remnant.sends, {}, &sctp::Send::number);
+}
+
+void Extract::Cut(const Remnant& remnant) {
+  for (std::span<const Message> rest = remnant.messages; !rest.empty();) {
+    slices_.push_back({&remnant, TakeSome(rest, [](const Message& one) { return one.message->payload.size(); }), {}});
+  }
+  for (std::span<const sctp::Send* const> rest = remnant.sends; !rest.empty();) {
+    slices_.push_back(
+        {&remnant, {}, TakeSome(rest, [](const sctp::Send* one) { return one->message.payload.size(); })});
+  }
+}
+
+mailbox::SpoolCount Extract::CountIn(uint32_t block) const {
+  const Slice& slice = slices_.at(block - 1);
+  return {slice.messages.size(), slice.sends.size()};
+}
+
+mailbox::SpoolBlock Extract::Block(uint32_t number) const {
+  const Slice& slice = slices_.at(number - 1);
+  mailbox::SpoolBlock block{.number = number, .association = slice.of->info};
+  for (const Message& one : slice.messages) block.messages.push_back({one.tsns, one.offered, *one.message});
+  for (const sctp::Send* send : slice.sends) block.sends.push_back(*send);
+  return block;
+}
+
+}  // namespace hitless::spool

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+
+#include "mailbox/spool_contents.h"
+#include "mailbox/store.h"
+#include "sctp/state/store.h"
+
+namespace hitless::spool {
+
+// A copy of an ended lineage's state, whole or partial. Nothing changes it any more.
+struct Copy {
+  std::shared_ptr<const void> owner;  // of the two stores
+  const mailbox::Store* mailboxes = nullptr;
+  const sctp::Store* associations = nullptr;
+  Lineage lineage;
+  Epoch epoch;
+  bool exact = false;
+
+  size_t bytes() const { return associations->inbound_bytes() + associations->outbound_bytes(); }
+};
+
+// What a copy holds for one application, laid out as a spool: every message that is whole and not committed, whether or
+// not its turn had come, and every send that is neither confirmed nor committed as failed. It copies no payload.
+class Extract {
+ public:
+  Extract(Copy copy, const std::string& application);
+  static std::vector<std::string> ApplicationsOf(const Copy& copy);
+
+  const mailbox::SpoolSummary& summary() const { return summary_; }
+  bool empty() const { return slices_.empty() && summary_.checkpoint.empty(); }
+  uint32_t blocks() const { return static_cast<uint32_t>(slices_.size()); }
+  mailbox::SpoolCount CountIn(uint32_t block) const;
+  mailbox::SpoolBlock Block(uint32_t number) const;
+
+ private:
+  struct Message {
+    sctp::Extent tsns;
+    const sctp::Message* message;
+    bool offered;
+  };
+  struct Remnant {
+    sctp::AssociationInfo info;
+    std::vector<Message> messages;
+    std::vector<const sctp::Send*> sends;
+  };
+  struct Slice {
+    const Remnant* of;
+    std::span<const Message> messages;
+    std::span<const sctp::Send* const> sends;
+  };
+
+  void TakeDeliveries(const mailbox::Mailbox& mailbox);
+  void TakeAssociation(const sctp::Tcb& tcb);
+  static void Sort(Remnant& remnant);
+  void Cut(const Remnant& remnant);
+
+  Copy copy_;
+  mailbox::SpoolSummary summary_;
+  std::map<AssociationId, Remnant> remnants_;
+  std::deque<sctp::Message> assembled_;  // from held chunks
+  std::vector<Slice> slices_;
+};
+
+}  // namespace hitless::spool

@@ -1,0 +1,153 @@
+#include "spool/file.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace hitless::spool {
+namespace {
+
+constexpr std::string_view kPartialSuffix = ".partial";
+constexpr size_t kPrefixSize = sizeof(SpoolId) + 2 * sizeof(uint32_t);
+constexpr size_t kMaxBodySize = 4 * kMiB;  // well above a block that ends in the largest message
+
+enum class Kind : uint8_t { kSummary, kBlock };
+
+void AppendChecked(Bytes& out, SpoolId id, const auto&... fields) {
+  const size_t start = out.size();
+  out.resize(start + kPrefixSize);
+  Encoder{out}(fields...);
+  const ByteView body = ByteView(out).subspan(start + kPrefixSize);
+  Bytes prefix;
+  Encoder{prefix}(id, static_cast<uint32_t>(body.size()), Crc32c(body));
+  std::ranges::copy(prefix, out.data() + start);
+}
+
+// The body of the frame at `offset`, if it is sound.
+std::optional<Bytes> ReadChecked(Folder& folder, const std::string& name, SpoolId id, uint64_t offset) {
+  const Bytes prefix = folder.Read(name, offset, kPrefixSize).value_or(Bytes());
+  SpoolId marker;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+  Decoder decoder(prefix);
+  decoder(marker, size, checksum);
+  if (!decoder.ok() || marker != id || size == 0 || size > kMaxBodySize) return std::nullopt;
+  std::optional<Bytes> body = folder.Read(name, offset + kPrefixSize, size);
+  return body && body->size() == size && Crc32c(*body) == checksum ? std::move(body) : std::nullopt;
+}
+
+// The next place from `offset` on where a frame may begin. What the disk will not give up is stepped over.
+std::optional<uint64_t> FindFrame(Folder& folder, SpoolId id, uint64_t offset) {
+  constexpr size_t kWindow = 4 * kKiB;
+  constexpr int kMostUnreadableWindows = 1024;
+  Bytes marker;
+  Encoder{marker}(id);
+  for (int unreadable = 0; unreadable < kMostUnreadableWindows; offset += kWindow - marker.size()) {
+    const std::optional<Bytes> window = folder.Read(FileName(id), offset, kWindow);
+    unreadable = window ? 0 : unreadable + 1;
+    if (!window) continue;
+    if (const auto found = std::ranges::search(*window, marker)) return offset + (found.begin() - window->begin());
+    if (window->size() < kWindow) break;
+  }
+  return std::nullopt;
+}
+
+struct Frame {
+  Label label;
+  std::variant<mailbox::SpoolSummary, mailbox::SpoolBlock> content;
+  size_t size = 0;
+};
+
+std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
+  const std::optional<Bytes> body = ReadChecked(folder, FileName(id), id, offset);
+  if (!body) return std::nullopt;
+  Frame frame{.size = kPrefixSize + body->size()};
+  Kind kind{};
+  Decoder decoder(*body);
+  decoder(frame.label, kind);
+  if (frame.label.version != Label::kVersion) return std::nullopt;
+  if (kind == Kind::kBlock) frame.content.emplace<mailbox::SpoolBlock>();
+  std::visit(decoder, frame.content);
+  return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
+}
+
+}  // namespace
+
+mailbox::SpoolCount Index::Unreleased() const {
+  mailbox::SpoolCount total;
+  for (auto block = blocks.lower_bound(cursor.block); block != blocks.end(); ++block) {
+    const auto [messages, sends] = block->second.count;
+    const uint64_t released = block->first == cursor.block ? std::min<uint64_t>(cursor.item, messages + sends) : 0;
+    total.messages += messages - std::min(released, messages);
+    total.sends += sends - (released - std::min(released, messages));
+  }
+  return total;
+}
+
+std::string ToString(SpoolId id) { return fmt::format("{:016x}", id.value); }
+std::string FileName(SpoolId id) { return ToString(id) + ".spool"; }
+std::string CursorName(SpoolId id) { return ToString(id) + ".cursor"; }
+std::string PartialName(const std::string& name) { return name + std::string(kPartialSuffix); }
+bool IsPartial(std::string_view name) { return name.ends_with(kPartialSuffix); }
+
+std::optional<SpoolId> IdOfFile(std::string_view name) {
+  SpoolId id;
+  std::from_chars(name.data(), name.data() + name.size(), id.value, 16);
+  return name == FileName(id) ? std::optional(id) : std::nullopt;
+}
+
+void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolSummary& summary) {
+  AppendChecked(out, label.id, label, Kind::kSummary, summary);
+}
+
+void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
+  AppendChecked(out, label.id, label, Kind::kBlock, block);
+}
+
+Index ReadIndex(Folder& folder, SpoolId id) {
+  Index index{.label = {.id = id}};
+  bool has_summary = false;
+  for (std::optional<uint64_t> offset = 0; offset;) {
+    const std::optional<Frame> frame = ReadFrame(folder, id, *offset);
+    if (!frame) {
+      offset = FindFrame(folder, id, *offset + 1);
+      continue;
+    }
+    index.label = frame->label;
+    if (const auto* block = std::get_if<mailbox::SpoolBlock>(&frame->content)) {
+      index.blocks[block->number] = {{block->messages.size(), block->sends.size()}, *offset};
+    } else {
+      index.summary = std::get<mailbox::SpoolSummary>(frame->content);
+      has_summary = true;
+    }
+    index.file_size = *offset += frame->size;
+  }
+  index.damaged = !has_summary || index.blocks.size() < index.label.blocks;
+  // Without a sound cursor, the reader gets again what it has released.
+  if (const auto cursor = ReadChecked(folder, CursorName(id), id, 0)) Decoder{*cursor}(index.cursor);
+  return index;
+}
+
+std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset) {
+  std::optional<Frame> frame = ReadFrame(folder, id, offset);
+  auto* const block = frame ? std::get_if<mailbox::SpoolBlock>(&frame->content) : nullptr;
+  return block ? std::optional(std::move(*block)) : std::nullopt;
+}
+
+Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor) {
+  const std::string partial = PartialName(CursorName(id));
+  Bytes frame;
+  AppendChecked(frame, id, cursor);
+  Folder::Error error = folder.Append(partial, frame);
+  if (!error) error = folder.Rename(partial, CursorName(id));
+  if (error) folder.Remove(partial);
+  return error;
+}
+
+// The spool first: without its cursor it would be read from the start.
+Folder::Error RemoveFiles(Folder& folder, SpoolId id) {
+  const Folder::Error error = folder.Remove(FileName(id));
+  return error ? error : folder.Remove(CursorName(id));
+}
+
+}  // namespace hitless::spool

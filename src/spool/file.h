@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "mailbox/spool_contents.h"
+#include "spool/folder.h"
+
+// A spool on the disk is ID.spool, which never changes, and ID.cursor once some of it has been released.
+//
+// The first is a series of frames: the summary, and then each block. A frame begins with the spool's id, its length and
+// its CRC32c, and repeats the label. So damage costs only the frames that it touches, and always shows.
+namespace hitless::spool {
+
+using mailbox::SpoolId;
+
+struct Label {
+  static constexpr uint16_t kVersion = 1;
+
+  uint16_t version = kVersion;
+  SpoolId id;
+  std::string application;  // empty if no frame could be read
+  Lineage lineage;
+  Epoch epoch;
+  uint32_t blocks = 0;
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.version, self.id, self.application, self.lineage, self.epoch, self.blocks);
+  }
+};
+
+// All that is known of a spool without reading its messages.
+struct Index {
+  struct Entry {
+    mailbox::SpoolCount count;
+    uint64_t offset = 0;  // of its frame
+  };
+
+  Label label;
+  mailbox::SpoolSummary summary;
+  std::map<uint32_t, Entry> blocks;  // those that are sound
+  mailbox::SpoolPlace cursor;
+  uint64_t file_size = 0;
+  bool damaged = false;
+
+  mailbox::SpoolCount Unreleased() const;
+};
+
+std::string ToString(SpoolId id);
+std::string FileName(SpoolId id);
+std::string CursorName(SpoolId id);
+std::string PartialName(const std::string& name);  // until it is whole
+bool IsPartial(std::string_view name);
+std::optional<SpoolId> IdOfFile(std::string_view name);
+
+void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolSummary& summary);
+void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block);
+
+// Reads and checks the whole file.
+Index ReadIndex(Folder& folder, SpoolId id);
+std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
+Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor);
+Folder::Error RemoveFiles(Folder& folder, SpoolId id);
+
+}  // namespace hitless::spool

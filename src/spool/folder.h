@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace hitless::spool {
+
+// The folder that holds a machine's spools: a real one, or the simulator's. Every call may block, and a change that has
+// returned without an error survives a loss of power.
+class Folder {
+ public:
+  using Error = std::optional<std::string>;
+
+  virtual ~Folder() = default;
+  virtual std::optional<std::vector<std::string>> List() = 0;
+  // Less than `size` at the end of the file, and nothing if it cannot be read.
+  virtual std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) = 0;
+  virtual Error Append(const std::string& name, ByteView bytes) = 0;  // creates the file if need be
+  virtual Error Rename(const std::string& from, const std::string& to) = 0;
+  virtual Error Remove(const std::string& name) = 0;  // one that is not there is no error
+};
+
+}  // namespace hitless::spool

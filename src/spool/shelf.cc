@@ -1,0 +1,240 @@
+#include "spool/shelf.h"
+
+#include <fmt/core.h>
+
+namespace hitless::spool {
+namespace {
+
+namespace frame = mailbox::frame;
+
+// Each step is synced by itself, so the journal's syncs never wait behind more than this.
+constexpr size_t kWrittenPerStep = 4 * kMiB;
+constexpr size_t kReadPerAnswer = 512 * kKiB;
+// An attempt that fills the disk for a moment can fail the journal too, so attempts get rarer.
+constexpr int kMostDoublingsOfRest = 6;
+
+size_t SizeOf(const mailbox::SpoolBlock& block) {
+  size_t size = 0;
+  for (const mailbox::SpooledMessage& one : block.messages) size += sctp::Charge(one.message.payload.size());
+  for (const sctp::Send& one : block.sends) size += sctp::Charge(one.message.payload.size());
+  return size;
+}
+
+std::string Describe(const Index& index) {
+  const auto [messages, sends] = index.Unreleased();
+  return fmt::format("Spool {} of '{}', with {} messages and {} sends,", ToString(index.label.id),
+                     index.label.application, messages, sends);
+}
+
+}  // namespace
+
+Status StatusOf(const Index& index, State state) {
+  return {.id = index.label.id,
+          .application = index.label.application,
+          .lineage = index.label.lineage,
+          .epoch = index.label.epoch,
+          .state = state,
+          .exact = index.summary.exact && !index.damaged,
+          .damaged = index.damaged,
+          .unreleased = index.Unreleased(),
+          .file_size = index.file_size};
+}
+
+void Shelf::Execute(Order order) {
+  std::visit([this](auto& alternative) { On(alternative); }, order);
+}
+
+void Shelf::On(Keep& keep) {
+  SpoolId id = keep.first_id;
+  for (const Copy& copy : keep.copies) {
+    for (const std::string& application : Extract::ApplicationsOf(copy)) {
+      auto extract = std::make_unique<Extract>(copy, application);
+      if (extract->empty()) continue;
+      Spool& spool = spools_[id];
+      spool.index.label = {.id = id,
+                           .application = application,
+                           .lineage = copy.lineage,
+                           .epoch = copy.epoch,
+                           .blocks = extract->blocks()};
+      spool.index.summary = extract->summary();
+      for (uint32_t block = 1; block <= extract->blocks(); ++block)
+        spool.index.blocks[block] = {extract->CountIn(block)};
+      spool.draft = Draft{std::move(extract), keep.number};
+      id = id.next();
+    }
+  }
+  report_.seen = keep.number;
+  NoteIfSafe(keep.number);
+}
+
+void Shelf::On(const Inspect&) {
+  const std::optional<std::vector<std::string>> names = folder_.List();
+  if (!names) {
+    log_.Write(Severity::kAlarm, "spool_damaged", "The folder of the spools cannot be read. Check the disk.");
+  } else if (!std::exchange(loaded_, true)) {
+    Load(*names);
+  }
+  std::erase_if(spools_, [&](const auto& entry) {
+    const bool removed = names && !entry.second.draft && std::ranges::count(*names, FileName(entry.first)) == 0;
+    if (removed) log_.Write(Severity::kWarning, "spool_removed", Describe(entry.second.index) + " was removed unread.");
+    return removed;
+  });
+  for (auto& [id, spool] : spools_) {
+    if (spool.draft && spool.draft->rest > 0) --spool.draft->rest;
+  }
+}
+
+void Shelf::Load(const std::vector<std::string>& names) {
+  const bool writing = std::ranges::any_of(spools_, [](const auto& entry) { return entry.second.draft.has_value(); });
+  for (const std::string& name : names) {
+    if (IsPartial(name) && !writing) folder_.Remove(name);
+    const std::optional<SpoolId> id = IdOfFile(name);
+    if (!id || spools_.contains(*id)) continue;
+    Spool& spool = spools_[*id] = {.index = ReadIndex(folder_, *id)};
+    if (spool.index.damaged) NoteDamage(spool);
+  }
+}
+
+bool Shelf::wants_step() const {
+  return std::ranges::any_of(spools_,
+                             [](const auto& entry) { return entry.second.draft && entry.second.draft->rest == 0; });
+}
+
+void Shelf::Step() {
+  for (auto& [id, spool] : spools_) {
+    if (!spool.draft || spool.draft->rest > 0) continue;
+    if (const Folder::Error error = WriteSome(spool)) OnWriteFailed(spool, *error);
+    return;
+  }
+}
+
+Folder::Error Shelf::WriteSome(Spool& spool) {
+  Index& index = spool.index;
+  Draft& draft = *spool.draft;
+  const std::string name = FileName(index.label.id);
+  Bytes frames;
+  if (index.file_size == 0) AppendFrame(frames, index.label, index.summary);
+  while (draft.written < index.label.blocks && frames.size() < kWrittenPerStep) {
+    index.blocks[++draft.written].offset = index.file_size + frames.size();
+    AppendFrame(frames, index.label, draft.extract->Block(draft.written));
+  }
+  index.file_size += frames.size();
+  if (Folder::Error error = folder_.Append(PartialName(name), frames)) return error;
+  if (draft.written < index.label.blocks) return {};
+
+  if (index.cursor != mailbox::SpoolPlace{}) {
+    if (Folder::Error error = WriteCursor(folder_, index.label.id, index.cursor)) return error;
+  }
+  if (Folder::Error error = folder_.Rename(PartialName(name), name)) return error;
+  log_.Write(Severity::kWarning, "spooled", Describe(index) + " is on the disk, and waits to be read.");
+  DropDraft(spool);
+  return {};
+}
+
+void Shelf::OnWriteFailed(Spool& spool, const std::string& why) {
+  log_.Write(Severity::kAlarm, "spool_failed",
+             fmt::format("{} cannot be written: {}. It is kept in memory, so do not stop this gateway.",
+                         Describe(spool.index), why));
+  folder_.Remove(PartialName(FileName(spool.index.label.id)));
+  Draft& draft = *spool.draft;
+  spool.index.file_size = draft.written = 0;
+  draft.rest = 1 << std::min(draft.failures++, kMostDoublingsOfRest);
+}
+
+void Shelf::DropDraft(Spool& spool) { NoteIfSafe(std::exchange(spool.draft, std::nullopt)->consignment); }
+
+void Shelf::NoteIfSafe(Consignment consignment) {
+  const auto awaited = [&](const auto& entry) {
+    return entry.second.draft && entry.second.draft->consignment == consignment;
+  };
+  if (std::ranges::none_of(spools_, awaited)) report_.safe.push_back(consignment);
+}
+
+void Shelf::NoteDamage(Spool& spool) {
+  const Label& label = spool.index.label;
+  spool.index.damaged = true;
+  const std::string extent =
+      label.application.empty()
+          ? "None of it can be read"
+          : fmt::format("{} of its {} blocks can be read, and '{}' is told that messages are lost",
+                        spool.index.blocks.size(), label.blocks, label.application);
+  log_.Write(Severity::kAlarm, "spool_damaged",
+             fmt::format("Spool {} is damaged. {}. Check the disk.", ToString(label.id), extent));
+}
+
+// Whoever opened a spool last is its one reader.
+void Shelf::On(const Request& request) {
+  Bytes& answer = report_.answers.emplace_back(Report::Answer{request.connection}).frame;
+  const auto serve = [&]<typename Frame>(const Frame& asked) {
+    const auto found = spools_.find(asked.handle.id);
+    Spool* const spool = found == spools_.end() ? nullptr : &found->second;
+    const bool offered =
+        spool && spool->index.label.application == request.application && spool->state() != State::kWriting;
+    if (offered && std::is_same_v<Frame, frame::OpenSpool>) spool->reader = request.connection;
+    if (!offered || spool->reader != request.connection) return AppendRecord(answer, frame::SpoolGone{asked.handle});
+    Serve(*spool, asked, answer);
+  };
+  std::visit(serve, request.frame);
+}
+
+void Shelf::Serve(Spool& spool, const frame::OpenSpool& open, Bytes& answer) {
+  const Index& index = spool.index;
+  AppendRecord(answer, frame::SpoolOpened{.handle = open.handle,
+                                          .epoch = index.label.epoch,
+                                          .summary = index.summary,
+                                          .cursor = index.cursor,
+                                          .blocks = index.label.blocks,
+                                          .unreleased = index.Unreleased(),
+                                          .damaged = index.damaged});
+}
+
+void Shelf::Serve(Spool& spool, const frame::ReadSpool& read, Bytes& answer) {
+  Index& index = spool.index;
+  frame::SpoolBlocks blocks{.handle = read.handle};
+  auto next = index.blocks.lower_bound(read.from);
+  for (size_t size = 0; next != index.blocks.end() && size < kReadPerAnswer;) {
+    std::optional<mailbox::SpoolBlock> block = spool.draft ? spool.draft->extract->Block(next->first)
+                                                           : ReadBlock(folder_, index.label.id, next->second.offset);
+    if (!block) {
+      next = index.blocks.erase(next);
+      NoteDamage(spool);
+      continue;
+    }
+    size += SizeOf(blocks.blocks.emplace_back(*std::move(block)));
+    ++next;
+  }
+  blocks.next = next == index.blocks.end() ? index.label.blocks + 1 : next->first;
+  blocks.damaged = index.damaged;
+  AppendRecord(answer, blocks);
+}
+
+// If the disk fails a release, a later reader gets those messages again, under the same names. That is no reason to
+// hold up this one.
+void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answer) {
+  const SpoolId id = spool.index.label.id;
+  const bool moves = release.before > spool.index.cursor;
+  if (moves) spool.index.cursor = release.before;
+  Folder::Error error;
+  if (release.before.block > spool.index.label.blocks) {
+    error = spool.draft ? folder_.Remove(PartialName(FileName(id))) : RemoveFiles(folder_, id);
+    if (spool.draft) DropDraft(spool);
+    spools_.erase(id);
+    log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} has been read to its end.", ToString(id)));
+  } else if (moves && !spool.draft) {
+    error = WriteCursor(folder_, id, release.before);
+  }
+  if (error) {
+    log_.Write(Severity::kAlarm, "spool_failed",
+               fmt::format("A release of spool {} cannot be written: {}. After a restart, its messages come again.",
+                           ToString(id), *error));
+  }
+  AppendRecord(answer, frame::SpoolReleased{release.handle, release.before});
+}
+
+Report Shelf::TakeReport() {
+  Report report = std::exchange(report_, {.seen = report_.seen});
+  for (const auto& [id, spool] : spools_) report.spools.push_back(StatusOf(spool.index, spool.state()));
+  return report;
+}
+
+}  // namespace hitless::spool

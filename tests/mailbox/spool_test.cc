@@ -1,0 +1,273 @@
+#include "lineages.h"
+#include "mailbox/snapshot.h"
+#include "sctp/state/snapshot.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using client::Status;
+using ::testing::Contains;
+using ::testing::SizeIs;
+
+class Spools : public Lineages {
+ protected:
+  Spools() { Begin({.auto_commit = false}); }
+
+  // They reach the gateway, and not the library.
+  Bytes Strand(const Lines& texts) {
+    for (const std::string& text : texts) a().replica->Arrive(id, text);
+    return a().replica->log;
+  }
+  void Lose() {
+    StartAfresh();
+    Run();
+    while (!application->Receive().empty()) continue;
+  }
+  void ComeBack(const Bytes& log, bool exact) {
+    Reboot(0);
+    a().Spool(now, kFirst, {1}, log, exact);
+    Run(600ms);
+  }
+  void RestartWith(const sim::SpoolFolder& folder) {
+    Reboot(0);
+    a().folder = folder;
+    Run(600ms);
+  }
+  void Succeed() {
+    Kill(*application);
+    application = &StartOwner({.auto_commit = false});
+    Run(600ms);
+  }
+
+  // Until the status is another than kOk, which is then in `status`.
+  Lines Read(size_t limit = SIZE_MAX) {
+    std::vector<client::Event> events;
+    for (int waits = 0; waits < 1000 && events.size() < limit; Run(1ms)) {
+      status = application->core.ReadSpool(events, limit - events.size());
+      if (status != Status::kOk && status != Status::kTimedOut) break;
+      ++waits;
+    }
+    Lines lines;
+    for (client::Event& event : events) {
+      event.maybe_seen = false;
+      lines.push_back(Line(event));
+      if (const auto* message = event.As<client::Message>()) names.push_back(message->name);
+    }
+    return lines;
+  }
+  void Release() {
+    ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+    Run();
+    EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  }
+
+  Status status = Status::kOk;
+  std::vector<client::MessageName> names;
+};
+
+TEST_F(Spools, NothingEntersTheEventStreamAndTheSpoolIsGoneOnceReleased) {
+  const Bytes journal = Strand({"one", "two"});
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
+  EXPECT_EQ(status, Status::kEndOfSpool);
+  EXPECT_THAT(a().folder.files, SizeIs(1));
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
+TEST_F(Spools, MessageBehindAHoleIsNotHeldBack) {
+  a().replica->ArriveBehindHole(id, "held");
+  const Bytes copy = a().replica->log;
+  Lose();
+  ComeBack(copy, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "held"));
+}
+
+TEST_F(Spools, StreamKeepsItsOrderThoughThePeerNumberedItAgainstTheTsns) {
+  const sctp::InboundPosition inbound = a().replica->associations.table().Find(id)->inbound;
+  for (const int turn : {1, 2}) {
+    const sctp::HeldChunk chunk{.payload = Payload(AsBytes(std::to_string(turn))),
+                                .ssn = inbound.next_ssn[0] + turn,
+                                .beginning = true,
+                                .ending = true};
+    a().replica->Record(sctp::ChunkHeld{id, inbound.received.cumulative() + (9 - turn), chunk});
+  }
+  const Bytes copy = a().replica->log;
+  Lose();
+  ComeBack(copy, /*exact=*/true);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "1", "2"));
+}
+
+TEST_F(Spools, InstanceIsSparedWhatItCommittedAndGetsWhatItOnlyReceived) {
+  const Bytes journal = Strand({"committed", "received"});
+  Run();
+  application->Receive(1);
+  application->Commit({}, "unaccepted");
+  application->Receive(1);
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'unaccepted' exact"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "received"));
+}
+
+TEST_F(Spools, SuccessorGetsTheCheckpointTheSendsAndARepeatUnderTheSameName) {
+  const Bytes stale = Strand({"once"});
+  Run();
+  std::vector<client::Event> live;
+  application->core.Receive(live, 1);
+  application->Commit({}, "later");
+  Run();
+  Lose();
+  Succeed();
+  ComeBack(stale, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "once", "unknown accepted"));
+  EXPECT_THAT(names, ElementsAre(live.at(0).As<client::Message>()->name));
+}
+
+// A stale standby has the oldest messages, and a journal that was still filling the newest.
+class TwoSpools : public Spools {
+ protected:
+  TwoSpools() : stale(Strand({"one", "two"})) {
+    Replica journal;
+    sctp::Snapshot associations(a().replica->associations, journal);
+    while (associations.StepControl()) continue;
+    const Snapshot mailboxes(a().replica->mailboxes, journal);
+    const DeliveryNumber last = a().replica->mailboxes.PositionOf("app").last;
+    a().replica->mailboxes.Find("app")->at(last).Visit([&]<typename Content>(const Content& content) {
+      journal.Record(Restated<Content>{"app", last, content});
+    });
+    journal.Arrive(id, "three");
+    filling = journal.log;
+    Lose();
+  }
+
+  Bytes stale;
+  Bytes filling;
+};
+
+TEST_F(TwoSpools, AreMergedInStreamOrderOnceBothMachinesOfferThem) {
+  b().to_come = {kFirst};
+  Run(frame::kRoleInterval);
+  ComeBack(filling, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  b().to_come.clear();
+  b().Spool(now, kFirst, {1}, stale, /*exact=*/false);
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two", "three"));
+  Release();
+  EXPECT_TRUE(a().folder.files.empty() && b().folder.files.empty());
+}
+
+TEST_F(TwoSpools, OneThatTurnsUpLaterIsFlaggedAndRepeatsNothing) {
+  b().Spool(now, kFirst, {1}, filling, /*exact=*/false);
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two", "three"));
+  Release();
+  ComeBack(stale, /*exact=*/false);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+}
+
+TEST_F(Spools, CursorOutlastsBothTheGatewayAndTheReader) {
+  const Bytes journal = Strand({"released", "read", "unread"});
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  application->Receive();
+  Read(2);
+  Release();
+  Read(1);
+  RestartWith(sim::SpoolFolder(a().folder));
+  EXPECT_EQ(a().spools().at(0).unreleased.messages, 2u);
+  Succeed();
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "read", "unread", "unknown accepted"));
+}
+
+TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnWithoutARepeat) {
+  const Bytes journal = Strand({"read", "unread"});
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  application->Receive();
+  Read(2);
+  RestartWith(sim::SpoolFolder(a().folder));
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kNoSpool);
+  EXPECT_THAT(application->Receive(), SizeIs(1));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unread"));
+}
+
+TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritten) {
+  const Bytes journal = Strand({"one", "two"});
+  Lose();
+  Reboot(0);
+  a().folder.full = true;
+  a().Spool(now, kFirst, {1}, journal, /*exact=*/true);
+  Run(600ms);
+  EXPECT_THAT(a().alarms, Contains("spool_failed"));
+  EXPECT_EQ(a().spools().at(0).state, spool::State::kInMemory);
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  application->Receive();
+  EXPECT_THAT(Read(2), ElementsAre("up 1", "one"));
+  Release();
+
+  a().folder.full = false;
+  Run(5s);
+  RestartWith(sim::SpoolFolder(a().folder));
+  EXPECT_EQ(a().spools().at(0).unreleased.messages, 1u);
+}
+
+TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
+  const Bytes journal = Strand(Lines(5, std::string(70'000, 'x')));
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  const sim::SpoolFolder sound = a().folder;
+  const size_t size = sound.files.begin()->second.size();
+  for (const size_t position : {size_t{0}, size_t{9}, size_t{40}, size / 2, size - 1, size}) {
+    sim::SpoolFolder folder = sound;
+    Bytes& file = folder.files.begin()->second;
+    position < size ? void(file[position] ^= 1) : file.resize(size - 1000);
+    RestartWith(folder);
+    EXPECT_THAT(a().alarms, ElementsAre("spool_damaged"));
+    Succeed();
+    EXPECT_THAT(application->Receive(), ElementsAre(::testing::EndsWith("' late damaged")));
+    names.clear();
+    Read();
+    EXPECT_EQ(status, Status::kSpoolDamaged);
+    EXPECT_GE(names.size(), 4u);
+  }
+}
+
+TEST_F(Spools, OneThatTheOperatorRemovesIsNoLongerOffered) {
+  const Bytes journal = Strand({"one"});
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  a().folder.files.clear();
+  Run(1s);
+  EXPECT_THAT(a().spools(), IsEmpty());
+}
+
+TEST_F(Spools, AnotherApplicationIsNotOfferedIt) {
+  const Bytes journal = Strand({"one"});
+  Lose();
+  Application& other = StartOwner({.application = "other"});
+  ComeBack(journal, /*exact=*/true);
+  EXPECT_THAT(other.Receive(), IsEmpty());
+}
+
+TEST(NameSet, JoinsRangesInAnyOrderAndKnowsItsHoles) {
+  client::NameSet set;
+  for (const uint64_t first : {20, 10, 40, 30}) set.Add({1, 2, 3, first}, first + (first == 30 ? 8 : 9));
+  for (uint64_t tsn = 0; tsn < 60; ++tsn) EXPECT_EQ(set.Contains({1, 2, 3, tsn}), tsn >= 10 && tsn < 50 && tsn != 39);
+  EXPECT_FALSE(set.Contains({2, 2, 3, 10}));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "base/names.h"
+
+namespace hitless::sim {
+
+// Which machines have had a copy of each letter, and how each came to be without it.
+//
+// A letter is destroyed only if a fault took it from every machine that had it. A machine that lets go of one by
+// itself, other than for a whole copy of a later epoch, has given it up, and nothing excuses that.
+class Custody {
+ public:
+  struct Source {
+    Lineage lineage;
+    Epoch epoch;
+  };
+  using Holdings = std::map<uint32_t, Source>;  // by letter
+
+  void OnHeld(Side side, const Holdings& holdings) {
+    for (const auto& [letter, source] : holdings) holders_[Index(side)][letter] = {source};
+  }
+  // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed.
+  void OnWholeCopy(Side side, Source whole, const Holdings& holdings) {
+    std::erase_if(holders_[Index(side)], [&](const auto& entry) {
+      const auto& [source, destroyed] = entry.second;
+      return !destroyed && source.lineage == whole.lineage && source.epoch < whole.epoch &&
+             !holdings.contains(entry.first);
+    });
+  }
+  void OnFault(Side side, const Holdings& before, const Holdings& after) {
+    for (const auto& [letter, source] : before) holders_[Index(side)][letter] = {source, !after.contains(letter)};
+  }
+
+  bool IsDestroyed(uint32_t letter) const {
+    bool destroyed = false;
+    for (const auto& holder : holders_) {
+      const auto found = holder.find(letter);
+      if (found != holder.end() && !found->second.destroyed) return false;
+      destroyed = destroyed || found != holder.end();
+    }
+    return destroyed;
+  }
+  bool WasHeldIn(uint32_t letter, uint64_t lineage) const {
+    return std::ranges::any_of(holders_, [&](const auto& holder) {
+      return holder.contains(letter) && holder.at(letter).source.lineage.number() == lineage;
+    });
+  }
+
+ private:
+  struct Held {
+    Source source;
+    bool destroyed = false;
+  };
+
+  std::array<std::map<uint32_t, Held>, 2> holders_;  // by Side
+};
+
+}  // namespace hitless::sim

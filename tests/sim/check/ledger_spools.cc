@@ -1,0 +1,86 @@
+// What the ledger demands of spools, and of the names by which an application tells a repeat.
+#include "check/ledger.h"
+
+namespace hitless::sim {
+
+void Ledger::CheckName(Entry& entry, const client::MessageName& name) {
+  const uint32_t number = entry.letter.number;
+  run_.Require(entry.name.value_or(name) == name, "letter {} has come under two names", number);
+  const uint32_t bearer = letters_by_name_.try_emplace(name, number).first->second;
+  run_.Require(bearer == number, "letters {} and {} have the same name", bearer, number);
+  entry.name = name;
+}
+
+std::vector<uint32_t> Ledger::ConsumedUnnoticed(TransactionNumber last) const {
+  std::vector<uint32_t> letters;
+  for (; !transactions_.at(last).real; last = transactions_[last].parent) {
+    for (const client::Event& event : transactions_[last].events) {
+      if (const auto letter = LetterIn(event)) letters.push_back(*letter);
+    }
+  }
+  return letters;
+}
+
+Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled) {
+  run_.Require(circumstances_.lineage_broken(), "there is a spool, though no lineage has ended");
+  run_.Count(spooled.exact ? "application: exact spool" : "application: inexact spool");
+  if (spooled.late) run_.Count("application: late spool");
+  if (spooled.damaged) run_.Count("application: damaged spool");
+  for (const uint32_t letter : ConsumedUnnoticed(TransactionIn(spooled.checkpoint))) {
+    entries_[letter].in_spooled_checkpoint = true;
+  }
+  // A journal that was put back passes for the last.
+  return {.lineage = spooled.lineage, .exact = spooled.exact && !circumstances_.disk_put_back, .late = spooled.late};
+}
+
+void Ledger::OnReadFromSpool(Reading& reading, const client::Event& event) {
+  if (const auto* up = event.As<client::Up>()) {
+    reading.association = *up;
+    return;
+  }
+  const auto* const failure = event.As<client::SendFailed>();
+  run_.Require(failure || event.As<client::Message>(), "a spool has an event of the wrong kind");
+  const client::Message& message = failure ? failure->message : *event.As<client::Message>();
+  Entry& entry = Identify(message, !failure);
+  const uint32_t number = entry.letter.number;
+  run_.Trace("ledger", "letter {} is read from the spool{}", number, event.maybe_seen ? ", maybe again" : "");
+  run_.Require(message.association == reading.association.association, "letter {} comes without its Up", number);
+  run_.Require(!reading.exact || !entry.committed, "letter {} was committed, yet is in an exact spool", number);
+  if (failure) {
+    run_.Count("application: send in a spool");
+    run_.Require(failure->outcome == client::SendOutcome::kUnknown && failure->context == number,
+                 "the spool's notice for letter {} does not match the send", number);
+  } else {
+    CheckSpooledMessage(reading, entry, event);
+  }
+  entry.seen = entry.read_from_spool = true;
+}
+
+void Ledger::CheckSpooledMessage(Reading& reading, Entry& entry, const client::Event& event) {
+  const uint32_t number = entry.letter.number;
+  run_.Count(entry.arrived ? "application: repeat in a spool" : "application: message in a spool");
+  CheckName(entry, event.As<client::Message>()->name);
+  run_.Require(
+      entry.name->lineage == reading.lineage && book_.PortOf(entry.conversation) == reading.association.peer_port,
+      "the spool says wrongly whose letter {} is", number);
+  run_.Require(event.maybe_seen || !entry.seen || circumstances_.disk_put_back,
+               "letter {} comes again from a spool, and is not flagged", number);
+  if (entry.letter.unordered) return;
+  const std::pair stream(entry.conversation, entry.letter.stream);
+  uint32_t& latest_of_all = latest_from_spools_[stream];
+  const uint32_t latest = std::exchange(reading.latest[stream], number);
+  run_.Require(number > latest && (reading.late || circumstances_.rolled_back || number > latest_of_all),
+               "promise 1: letter {} comes from a spool after a later one", number);
+  latest_of_all = std::max(latest_of_all, number);
+}
+
+void Ledger::OnEndOfSpool(const Reading& reading) {
+  if (!reading.exact) return;
+  for (const Entry& entry : entries_) {
+    const bool accounted = entry.arrived || entry.read_from_spool || entry.in_spooled_checkpoint;
+    run_.Require(!entry.acknowledged || accounted || !custody_.WasHeldIn(entry.letter.number, reading.lineage),
+                 "letter {} is missing from an exact spool", entry.letter.number);
+  }
+}
+
+}  // namespace hitless::sim

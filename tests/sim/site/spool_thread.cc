@@ -1,0 +1,51 @@
+#include "site/spool_thread.h"
+
+namespace hitless::sim {
+
+void SpoolThread::Push(spool::Order order) {
+  orders_.push_back(std::move(order));
+  WorkLater();
+}
+
+void SpoolThread::Kill() {
+  orders_.clear();
+  copies_.clear();
+  shelf_.reset();
+}
+
+void SpoolThread::WorkLater() {
+  if (std::exchange(busy_, true)) return;
+  run_.After(disk_.DrawLatency(), [this] {
+    if (!shelf_) return;
+    busy_ = false;
+    const bool had_orders = !orders_.empty();
+    for (spool::Order& order : std::exchange(orders_, {})) shelf_->Execute(std::move(order));
+    if (!had_orders || run_.dice.Percent(50)) shelf_->Step();
+    report_(shelf_->TakeReport());
+    if (shelf_->wants_step()) WorkLater();
+  });
+}
+
+void SpoolThread::Expect(const spool::Order& order) {
+  const auto* const keep = std::get_if<spool::Keep>(&order);
+  if (!keep) return;
+  for (spool::Copy copy : keep->copies) {
+    const std::weak_ptr<const void> owner = std::exchange(copy.owner, nullptr);
+    copies_.emplace_back(owner, copy);
+  }
+}
+
+std::vector<spool::Copy> SpoolThread::copies() const {
+  std::vector<spool::Copy> alive;
+  for (const auto& [owner, copy] : copies_) {
+    if (!owner.expired()) alive.push_back(copy);
+  }
+  return alive;
+}
+
+void SpoolThread::Write(Severity, std::string_view event, std::string_view message) {
+  run_.Trace(name_, "{}: {}", event, message);
+  run_.Count(fmt::format("event: {}", event));
+}
+
+}  // namespace hitless::sim

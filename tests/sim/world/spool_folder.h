@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "spool/folder.h"
+
+namespace hitless::sim {
+
+// The spools' part of a machine's disk. A call is synced when it returns, and a process dies only between two.
+class SpoolFolder final : public spool::Folder {
+ public:
+  std::optional<std::vector<std::string>> List() override {
+    std::vector<std::string> names;
+    for (const auto& [name, bytes] : files) names.push_back(name);
+    return names;
+  }
+  std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override {
+    const auto found = files.find(name);
+    if (found == files.end()) return std::nullopt;
+    const ByteView rest = ByteView(found->second).subspan(std::min<size_t>(offset, found->second.size()));
+    return Bytes(rest.begin(), rest.begin() + std::min(size, rest.size()));
+  }
+  Error Append(const std::string& name, ByteView bytes) override {
+    hitless::Append(files[name], full ? bytes.first(bytes.size() / 2) : bytes);
+    return full ? Error("No space left on device") : Error();
+  }
+  Error Rename(const std::string& from, const std::string& to) override {
+    files[to] = std::move(files.extract(from).mapped());
+    return {};
+  }
+  Error Remove(const std::string& name) override {
+    files.erase(name);
+    return {};
+  }
+
+  std::map<std::string, Bytes> files;
+  bool full = false;
+};
+
+}  // namespace hitless::sim

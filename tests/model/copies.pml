@@ -1,0 +1,223 @@
+/* What becomes of each copy of one lineage's state: demotion, catching up, reuse and freeing.
+
+   pair.pml shows that the record names one primary, and only a standby that output has waited for. So here the record
+   changes at once, and the detail is in the copies. A copy is a row of messages by their index in the log, where zero
+   is one that it lacks. After a takeover or a resumption, an index may be given to another message.
+
+   The properties:
+     1. A follower that is whole has the primary's message at every index that it has reached.
+     2. Only a fault takes from a node a message that has been revealed. When the lineage ends, it can spool them all.
+     3. A journal is erased only when the working copy in memory has every revealed message that is in it.
+
+   Each DEFECT_ macro removes one rule. check.sh shows that a property then fails. */
+
+#define LENGTH 3
+
+#define JOINING 0
+#define CATCHING_UP 1
+#define STANDBY 2
+#define PRIMARY 3
+
+typedef Copy { byte at[LENGTH] }
+
+typedef Node {
+  byte role;
+  Copy working;
+  byte epoch;  /* with `reached`, its place in the log */
+  byte reached;
+  Copy kept;    /* set aside to catch up */
+  Copy partial; /* left by a catch-up that was abandoned */
+  Copy journal;
+  byte journal_reached;
+  byte had; /* ghost: the set of messages that it has held since its last fault */
+}
+
+Node node[2];
+byte epoch = 1;
+bit log_is_kept;      /* the primary has its log from the follower's place on */
+bit journal_is_named; /* by the record, as the journal of its primary */
+bit recorded_primary;
+byte messages;
+byte crashes;
+byte revealed; /* ghost: a set of messages */
+
+#define self node[me]
+#define mate node[1 - me]
+
+#define One(message) ((1 << (message)) >> 1)
+#define In(copy) (One(copy.at[0]) | One(copy.at[1]) | One(copy.at[2]))
+#define Holds(n) (In(n.working) | In(n.kept) | In(n.partial) | In(n.journal))
+#define Lacks(copy, reached, index) (index < reached && copy.at[index] == 0)
+#define IsWhole(copy, reached) (!Lacks(copy, reached, 0) && !Lacks(copy, reached, 1) && !Lacks(copy, reached, 2))
+#define Follows (self.role == CATCHING_UP || self.role == STANDBY)
+#define Agrees(index) (index >= self.reached || self.working.at[index] == mate.working.at[index])
+
+inline Clear(copy) { copy.at[0] = 0; copy.at[1] = 0; copy.at[2] = 0 }
+inline Assign(to, from) { to.at[0] = from.at[0]; to.at[1] = from.at[1]; to.at[2] = from.at[2] }
+
+inline Audit(n) {
+  n.had = n.had | Holds(n);
+  assert((n.had & revealed & ~Holds(n)) == 0)
+}
+#define Step(guard, action) d_step { guard -> action; Audit(self); Audit(mate) }
+
+inline EraseJournal() {
+  assert((In(self.journal) & revealed & ~In(self.working)) == 0);
+  Clear(self.journal);
+  self.journal_reached = 0
+}
+
+/* The primary. */
+
+#define MayReceive (self.role == PRIMARY && self.reached < LENGTH && messages < MESSAGES)
+inline Receive() { messages++; self.working.at[self.reached] = messages; self.reached++ }
+
+/* A journal gets the live log first, and older payloads behind it. It may be written beside a standby too. */
+#define Journals (self.role == PRIMARY && journal_is_named)
+#define MayStartJournal (self.role == PRIMARY && !journal_is_named)
+inline StartJournal() { EraseJournal(); self.journal_reached = self.reached; journal_is_named = true }
+#define MayLog (Journals && self.journal_reached < self.reached)
+inline Log() { self.journal.at[self.journal_reached] = self.working.at[self.journal_reached]; self.journal_reached++ }
+#define MayFill(index) (Journals && Lacks(self.journal, self.journal_reached, index))
+#define MayStopJournal (Journals && mate.role == STANDBY)
+inline StopJournal() { EraseJournal(); journal_is_named = false }
+
+#define MayReveal(index) (self.role == PRIMARY && index < self.reached && (mate.role == STANDBY || journal_is_named) && \
+                          (mate.role != STANDBY || index < mate.reached) && (!journal_is_named || index < self.journal_reached))
+
+#define MayDemote (self.role == PRIMARY && mate.role == STANDBY)
+inline Demote() {
+  mate.role = CATCHING_UP;
+#ifdef DEFECT_ERASE_ON_DEMOTION
+  Clear(mate.working)
+#endif
+}
+#define MayDropLog (self.role == PRIMARY && mate.role != STANDBY && log_is_kept)
+
+/* The follower. Every new epoch may be a branch, so a place is good only in its own. */
+
+#ifdef DEFECT_TRUST_PLACE_IN_ANY_EPOCH
+#define IsFed (Follows && mate.role == PRIMARY && (log_is_kept || self.epoch != epoch) && self.reached <= mate.reached)
+#else
+#define IsFed (Follows && mate.role == PRIMARY && log_is_kept && self.epoch == epoch)
+#endif
+#define MayApply (IsFed && self.reached < mate.reached)
+inline Apply() { self.working.at[self.reached] = mate.working.at[self.reached]; self.reached++ }
+
+#define MayStepAside (self.role == CATCHING_UP && !IsFed)
+
+/* The model has room for two earlier copies. With no room, the node does not try again. */
+#define MayBegin (self.role == JOINING && mate.role == PRIMARY && (In(self.kept) == 0 || In(self.partial) == 0))
+inline Begin() {
+  if
+#ifdef DEFECT_DROP_PARTIAL_COPY
+  :: !IsWhole(self.working, self.reached) -> skip
+#endif
+  :: else ->
+     if
+     :: In(self.kept) == 0 -> Assign(self.kept, self.working)
+     :: else -> Assign(self.partial, self.working)
+     fi
+  fi;
+  Clear(self.working);
+#ifdef DEFECT_ERASE_JOURNAL_TO_FOLLOW
+  EraseJournal();
+#endif
+  self.role = CATCHING_UP;
+  self.epoch = epoch;
+  self.reached = mate.reached;
+  log_is_kept = true
+}
+
+#define MayRestate(index) (IsFed && Lacks(self.working, self.reached, index))
+/* Messages are compared where the code compares their digests. */
+#ifdef DEFECT_REUSE_UNCHECKED
+#define MayReuse(copy, index) (MayRestate(index) && copy.at[index] != 0)
+#else
+#define MayReuse(copy, index) (MayRestate(index) && copy.at[index] == mate.working.at[index])
+#endif
+inline Reuse(copy, index) { self.working.at[index] = copy.at[index]; copy.at[index] = 0 }
+
+#define HasEarlierCopies (In(self.kept) | In(self.partial) | In(self.journal) | self.journal_reached)
+#ifdef DEFECT_FREE_BEFORE_WHOLE
+#define MayFree (Follows && HasEarlierCopies)
+#else
+#define MayFree (Follows && HasEarlierCopies && IsWhole(self.working, self.reached))
+#endif
+inline Free() { Clear(self.kept); Clear(self.partial); EraseJournal() }
+
+#define MayBeAdmitted (self.role == CATCHING_UP && IsFed && IsWhole(self.working, self.reached) && !HasEarlierCopies && \
+                       (revealed & ~In(self.working)) == 0)
+
+#define IsWrong (IsFed && IsWhole(self.working, self.reached) && !(Agrees(0) && Agrees(1) && Agrees(2)))
+
+/* Changes of epoch, and faults. */
+
+inline BecomePrimary() { epoch++; self.epoch = epoch; self.role = PRIMARY; recorded_primary = me; log_is_kept = false }
+
+#define MayTakeOver (self.role == STANDBY && epoch < EPOCHS)
+inline TakeOver() {
+  BecomePrimary();
+  journal_is_named = false;
+  mate.role = JOINING;
+#ifdef DEFECT_ERASE_WHEN_DEPOSED
+  Clear(mate.working)
+#endif
+}
+
+#define MayResume (self.role == JOINING && recorded_primary == me && journal_is_named && epoch < EPOCHS && \
+                   IsWhole(self.journal, self.journal_reached))
+inline Resume() {
+  BecomePrimary();
+  mate.role = (mate.role == STANDBY -> CATCHING_UP : mate.role)
+}
+
+inline Crash() {
+  crashes++;
+  self.role = JOINING;
+  Assign(self.working, self.journal);
+  self.reached = self.journal_reached;
+  Clear(self.kept);
+  Clear(self.partial);
+  self.had = 0
+}
+
+#define ForIndex(index) \
+  :: Step(MayFill(index), self.journal.at[index] = self.working.at[index]) \
+  :: Step(MayReveal(index), revealed = revealed | One(self.working.at[index])) \
+  :: Step(MayRestate(index), self.working.at[index] = mate.working.at[index]) \
+  :: Step(MayReuse(self.kept, index), Reuse(self.kept, index)) \
+  :: Step(MayReuse(self.partial, index), Reuse(self.partial, index))
+
+proctype Machine(bit me) {
+end:
+  do
+  ForIndex(0)
+  ForIndex(1)
+  ForIndex(2)
+  :: Step(MayReceive, Receive())
+  :: Step(MayStartJournal, StartJournal())
+  :: Step(MayLog, Log())
+  :: Step(MayStopJournal, StopJournal())
+  :: Step(MayDemote, Demote())
+  :: Step(MayDropLog, log_is_kept = false)
+  :: Step(MayApply, Apply())
+  :: Step(MayStepAside, self.role = JOINING)
+  :: Step(MayBegin, Begin())
+  :: Step(MayFree, Free())
+  :: Step(MayBeAdmitted, self.role = STANDBY)
+  :: Step(MayTakeOver, TakeOver())
+  :: Step(MayResume, Resume())
+  :: Step(crashes < CRASHES, Crash())
+  :: IsWrong -> assert(false)
+  od
+}
+
+init {
+  atomic {
+    node[0].role = PRIMARY;
+    node[0].epoch = epoch;
+    run Machine(0);
+    run Machine(1)
+  }
+}

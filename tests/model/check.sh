@@ -2,7 +2,7 @@
 # check.sh REVISIONS CRASHES RESETS [DEFECT]
 #
 # Explores every behaviour of the model within those bounds. Without a defect, succeeds if none breaks the property;
-# with one, only if some behaviour does.
+# with one, only if some behaviour does. The model is pair.pml, unless MODEL names another.
 set -eu
 
 model=$(cd "$(dirname "$0")" && pwd)
@@ -17,7 +17,7 @@ else
   defect='' optimise=-O1 verdict='errors: 0'
 fi
 
-spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" $defect pair.pml
+spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" $defect "${MODEL:-pair}.pml"
 cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
 ./pan -n -b -w23 > report
 grep -E 'assertion violated|errors:|states, stored' report

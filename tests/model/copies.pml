@@ -11,7 +11,9 @@
 
    Each DEFECT_ macro removes one rule. check.sh shows that a property then fails. */
 
-#define LENGTH 3
+#define LENGTH 2
+#define MESSAGES 3
+#define EPOCHS REVISIONS
 
 #define JOINING 0
 #define CATCHING_UP 1
@@ -45,15 +47,15 @@ byte revealed; /* ghost: a set of messages */
 #define mate node[1 - me]
 
 #define One(message) ((1 << (message)) >> 1)
-#define In(copy) (One(copy.at[0]) | One(copy.at[1]) | One(copy.at[2]))
+#define In(copy) (One(copy.at[0]) | One(copy.at[1]))
 #define Holds(n) (In(n.working) | In(n.kept) | In(n.partial) | In(n.journal))
 #define Lacks(copy, reached, index) (index < reached && copy.at[index] == 0)
-#define IsWhole(copy, reached) (!Lacks(copy, reached, 0) && !Lacks(copy, reached, 1) && !Lacks(copy, reached, 2))
+#define IsWhole(copy, reached) (!Lacks(copy, reached, 0) && !Lacks(copy, reached, 1))
 #define Follows (self.role == CATCHING_UP || self.role == STANDBY)
 #define Agrees(index) (index >= self.reached || self.working.at[index] == mate.working.at[index])
 
-inline Clear(copy) { copy.at[0] = 0; copy.at[1] = 0; copy.at[2] = 0 }
-inline Assign(to, from) { to.at[0] = from.at[0]; to.at[1] = from.at[1]; to.at[2] = from.at[2] }
+inline Clear(copy) { copy.at[0] = 0; copy.at[1] = 0 }
+inline Assign(to, from) { to.at[0] = from.at[0]; to.at[1] = from.at[1] }
 
 inline Audit(n) {
   n.had = n.had | Holds(n);
@@ -149,7 +151,7 @@ inline Free() { Clear(self.kept); Clear(self.partial); EraseJournal() }
 #define MayBeAdmitted (self.role == CATCHING_UP && IsFed && IsWhole(self.working, self.reached) && !HasEarlierCopies && \
                        (revealed & ~In(self.working)) == 0)
 
-#define IsWrong (IsFed && IsWhole(self.working, self.reached) && !(Agrees(0) && Agrees(1) && Agrees(2)))
+#define IsWrong (IsFed && IsWhole(self.working, self.reached) && !(Agrees(0) && Agrees(1)))
 
 /* Changes of epoch, and faults. */
 
@@ -194,7 +196,6 @@ end:
   do
   ForIndex(0)
   ForIndex(1)
-  ForIndex(2)
   :: Step(MayReceive, Receive())
   :: Step(MayStartJournal, StartJournal())
   :: Step(MayLog, Log())

@@ -5,34 +5,39 @@
 namespace hitless {
 
 // A 64-bit hash of values that have an encoding. It is the same in every process, so that two nodes can compare.
+// A payload counts by its size and its checksum, so its bytes are not read.
 class Digest {
  public:
-  void Add(const auto&... values) { FieldWalker<Sink&>{sink_}(values...); }
-  uint64_t Finish() { return sink_.Flush(); }
+  // Gathers them, as a CRC is quick only over many bytes at once.
+  [[gnu::flatten]] void Add(const auto&... values) {
+    size_t size = 0;
+    FieldWalker<Measure>{{size}}(values...);
+    if (size > gathered_.size() - size_) MakeRoom(size);
+    uint8_t* to = gathered_.data() + std::exchange(size_, size_ + size);
+    FieldWalker<Copy>{{to}}(values...);
+  }
+  uint64_t Finish() { return crc_ = Crc64({gathered_.data(), std::exchange(size_, 0)}, crc_); }
 
  private:
-  // Gathers small fields, as a checksum is only quick over many bytes at once.
-  class Sink {
-   public:
-    static constexpr bool kTakesChecksums = true;  // in place of the bytes of payloads
-
-    void operator()(const void* from, size_t size) {
-      if (size > gathered_.size() - size_) Flush();
-      if (size > gathered_.size()) {
-        crc_ = Crc64({static_cast<const uint8_t*>(from), size}, crc_);
-      } else {
-        std::memcpy(gathered_.data() + std::exchange(size_, size_ + size), from, size);
-      }
-    }
-    uint64_t Flush() { return crc_ = Crc64({gathered_.data(), std::exchange(size_, 0)}, crc_); }
-
-   private:
-    std::array<uint8_t, 4 * kKiB> gathered_;
-    size_t size_ = 0;
-    uint64_t crc_ = 0;
+  struct Measure {
+    static constexpr bool kTakesChecksums = true;
+    size_t& size;
+    void operator()(const void*, size_t more) { size += more; }
+  };
+  struct Copy {
+    static constexpr bool kTakesChecksums = true;
+    uint8_t* to;
+    void operator()(const void* from, size_t size) { std::memcpy(std::exchange(to, to + size), from, size); }
   };
 
-  Sink sink_;
+  void MakeRoom(size_t size) {
+    Finish();
+    gathered_.resize(std::max({size, gathered_.size(), 4 * kKiB}));
+  }
+
+  Bytes gathered_;
+  size_t size_ = 0;
+  uint64_t crc_ = 0;
 };
 
 }  // namespace hitless

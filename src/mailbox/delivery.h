@@ -68,6 +68,9 @@ class Delivery {
     notice_ = std::make_unique<const Notice>(std::move(notice));
   }
 
+  // For a walk over millions that reads each payload's size or checksum, and little else.
+  static constexpr ptrdiff_t kPrefetchDistance = 24;
+  void Prefetch() const { received_.message.payload.Prefetch(); }
   void PrefetchBytes() const { received_.message.payload.PrefetchBytes(); }
   void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
 

@@ -69,7 +69,9 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   const size_t count = last - first + 1;
   const auto begin = earlier.deliveries_.begin() + static_cast<ptrdiff_t>(first - earlier.before_first() - 1);
   const auto end = begin + static_cast<ptrdiff_t>(count);
+  auto ahead = end - std::min(Delivery::kPrefetchDistance, end - begin);
   for (auto delivery = end; delivery != begin;) {
+    if (ahead != begin) (--ahead)->Prefetch();
     earlier.Leave(*--delivery);
     delivery->Visit(
         Overloaded{[&](const Down& down) { earlier.moved_downs_.push_back(down.info); }, [](const auto&) {}});

@@ -34,6 +34,7 @@ class Mailbox {
   const Position& position() const { return position_; }
   size_t size() const { return deliveries_.size(); }
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
+  const std::deque<Delivery>& deliveries() const { return deliveries_; }
   const Delivery& at(DeliveryNumber number) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
 

@@ -6,7 +6,7 @@ namespace {
 // Of ranges. The payloads of any more are sent again.
 constexpr size_t kMostRanges = 1 << 21;
 // To check an entry here, and to move it on the mate, takes about as long as to restate this many bytes.
-constexpr size_t kEffortOfAnEntry = 8;
+constexpr size_t kEffortOfAnEntry = 4;
 
 }  // namespace
 

@@ -7,6 +7,8 @@ namespace {
 
 using Kind = QueueName::Kind;
 
+constexpr ptrdiff_t kLookAhead = mailbox::Delivery::kPrefetchDistance;
+
 class Summariser {
  public:
   explicit Summariser(const SummaryLimit& limit) : limit_(limit) {}
@@ -35,10 +37,14 @@ class Summariser {
 };
 
 void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& summariser) {
+  const std::deque<mailbox::Delivery>& deliveries = mailbox.deliveries();
   const uint64_t last = mailbox.position().last.value;
-  for (uint64_t number = std::max(from, last - mailbox.size() + 1); number <= last && summariser.Wants(number);
-       ++number) {
-    mailbox.at({number}).Visit([&]<typename Content>(const Content& content) {
+  uint64_t number = std::clamp(from, last - deliveries.size() + 1, last + 1);
+  auto delivery = deliveries.end() - static_cast<ptrdiff_t>(last + 1 - number);
+  auto ahead = delivery + std::min(kLookAhead, deliveries.end() - delivery);
+  for (; number <= last && summariser.Wants(number); ++number, ++delivery) {
+    if (ahead != deliveries.end()) ahead++->Prefetch();
+    delivery->Visit([&]<typename Content>(const Content& content) {
       summariser.Add(number, mailbox::SizeOf(content), Content::kKind, content);
     });
   }
@@ -47,6 +53,7 @@ void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& s
 void AddSends(const sctp::SendQueue& queue, uint64_t from, Summariser& summariser) {
   const sctp::Ring<sctp::QueuedSend>& sends = queue.sends();
   for (size_t i = queue.CountBefore({from}); i < sends.size() && summariser.Wants(sends[i].first_tsn.value); ++i) {
+    if (i + kLookAhead < sends.size()) sends[i + kLookAhead].send.message.payload.Prefetch();
     summariser.Add(sends[i].first_tsn.value, sctp::Charge(sends[i].send.message.payload.size()), sends[i]);
   }
 }

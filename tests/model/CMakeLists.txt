@@ -27,3 +27,16 @@ model_catches(ANYONE_HAS_LAST_WORD 4 1 0)
 model_catches(FORGET_SWAPS_ON_STRAYING 4 0 1)
 model_catches(RESTORE_ON_OLD_PROMISE 5 0 1)
 model_catches(TRUST_RESTORED_RECORD 4 1 1)
+
+# What becomes of each copy. Here the arguments bound the epochs and the crashes.
+function(copies_test name)
+  model_test(${name} ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES ENVIRONMENT MODEL=copies)
+endfunction()
+
+copies_test(copies_are_kept_and_reused_rightly 3 1 0)
+foreach(defect ERASE_ON_DEMOTION ERASE_WHEN_DEPOSED ERASE_JOURNAL_TO_FOLLOW FREE_BEFORE_WHOLE DROP_PARTIAL_COPY
+               TRUST_PLACE_IN_ANY_EPOCH REUSE_UNCHECKED)
+  string(TOLOWER ${defect} name)
+  copies_test(catches_${name} 2 1 0 ${defect})
+endforeach()

@@ -13,7 +13,7 @@
 
 #define LENGTH 2
 #define MESSAGES 3
-#define EPOCHS REVISIONS
+#define EPOCHS REVISIONS /* the first bound of check.sh */
 
 #define JOINING 0
 #define CATCHING_UP 1

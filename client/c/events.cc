@@ -11,7 +11,7 @@ constexpr bool kIs = std::is_same_v<std::variant_alternative_t<kType, decltype(E
 static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLESS_DOWN, Down> &&
               kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
-              kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused>);
+              kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
@@ -42,19 +42,23 @@ void Carry(hitless_event& flat, const Spooled& spooled) {
 
 void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   std::vector<hitless_association>& list = lists_.emplace_back();
+  std::vector<uint64_t>& contexts = contexts_.emplace_back();
   for (const Up& up : associations) {
+    contexts.push_back(up.context);
     std::string& addresses = addresses_.emplace_back();
     for (const std::string& address : up.peer_addresses) addresses += (addresses.empty() ? "" : " ") + address;
     list.push_back({up.association, up.restart_of, addresses.c_str(), up.peer_port, up.local_port, up.inbound_streams,
                     up.outbound_streams});
   }
   flat.associations = list.data();
+  flat.contexts = contexts.data();
   flat.association_count = list.size();
 }
 
 void FlatEvents::Assign(const std::vector<Event>& events) {
   events_.clear();
   lists_.clear();
+  contexts_.clear();
   addresses_.clear();
   for (const Event& event : events) {
     hitless_event& flat = events_.emplace_back();
@@ -86,6 +90,10 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
                           [&](const Refused& refused) {
                             flat.endpoint = refused.endpoint.c_str();
                             flat.refusal = refused.reason.c_str();
+                          },
+                          [&](const Answered& answered) {
+                            flat.answer = static_cast<hitless_answer>(answered.answer);
+                            flat.contexts = &answered.context;
                           },
                           [](const Deposed&) {}, [](const Lost&) {}},
                event.what);

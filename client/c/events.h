@@ -18,6 +18,7 @@ class FlatEvents {
 
   std::vector<hitless_event> events_;
   std::deque<std::vector<hitless_association>> lists_;
+  std::deque<std::vector<uint64_t>> contexts_;
   std::deque<std::string> addresses_;
 };
 

@@ -1,4 +1,6 @@
+#include <bit>
 #include <cstdio>
+#include <sstream>
 
 #include "c/events.h"
 #include "hitless/client.h"
@@ -43,6 +45,8 @@ Options ToOptions(const hitless_options& given) {
   if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
   return options;
 }
+
+Tuning ToTuning(const hitless_tuning* tuning) { return tuning ? std::bit_cast<Tuning>(*tuning) : Tuning{}; }
 
 hitless_status Report(Result result, uint64_t* ticket) {
   if (ticket) *ticket = result.ticket;
@@ -90,6 +94,28 @@ hitless_status hitless_shutdown(hitless_client* client, uint64_t association, ui
 
 hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket) {
   return Report(client->client->Abort(association), ticket);
+}
+
+hitless_status hitless_listen(hitless_client* client, uint16_t port, uint64_t context, const hitless_tuning* tuning,
+                              uint64_t* ticket) {
+  return Report(client->client->Listen(port, context, ToTuning(tuning)), ticket);
+}
+
+hitless_status hitless_stop_listening(hitless_client* client, uint16_t port, uint64_t* ticket) {
+  return Report(client->client->StopListening(port), ticket);
+}
+
+hitless_status hitless_connect(hitless_client* client, const char* addresses, uint16_t port, uint64_t context,
+                               uint16_t local_port, const hitless_tuning* tuning, uint64_t* ticket) {
+  Peer peer{.port = port};
+  std::istringstream words(addresses);
+  for (std::string word; words >> word;) peer.addresses.push_back(word);
+  return Report(client->client->Connect(peer, context, local_port, ToTuning(tuning)), ticket);
+}
+
+hitless_status hitless_hold_dial(hitless_client* client, const char* address, uint16_t port, int held, uint64_t context,
+                                 uint64_t* ticket) {
+  return Report(client->client->HoldDial(address, port, held != 0, context), ticket);
 }
 
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms) {

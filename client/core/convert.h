@@ -28,10 +28,28 @@ inline Message ToMessage(AssociationId id, const sctp::Message& message, const M
 }
 
 inline Up ToUp(const sctp::AssociationInfo& info) {
-  Up up{info.id.value,        {}, info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,
-        info.restart_of.value};
+  Up up{
+      info.id.value,         {},          info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,
+      info.restart_of.value, info.context};
   for (const IpAddress& address : info.peer_addresses) up.peer_addresses.push_back(address.ToString());
   return up;
+}
+
+// It is not valid if an address is not.
+inline sctp::Order ToOrder(sctp::Order::Kind kind, uint64_t context, uint16_t local_port, const Peer& peer = {},
+                           const Tuning& tuning = {}) {
+  sctp::Order order{kind, context, local_port, {}, peer.port, std::bit_cast<sctp::Tuning>(tuning)};
+  for (const std::string& text : peer.addresses) {
+    const std::optional<IpAddress> address = IpAddress::Parse(text);
+    if (!address) return {};
+    order.addresses.push_back(*address);
+  }
+  return order;
+}
+
+inline Answered ToAnswered(const mailbox::Answered& answered) {
+  static_assert(static_cast<int>(sctp::Answer::kCancelled) == static_cast<int>(Answer::kCancelled));
+  return {answered.context, std::min(static_cast<Answer>(answered.answer), Answer::kCancelled)};
 }
 
 // A reason from a later version is still a failure.

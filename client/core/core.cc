@@ -192,6 +192,16 @@ Result Core::Close(Association association, bool abort) {
   return result;
 }
 
+Result Core::Order(const sctp::Order& order) {
+  if (!inbox_.owner()) return {Status::kNotOwner};
+  if (!order.IsValid()) return {Status::kInvalid};
+  if (inbox_.losses_waiting() > 0) return {Status::kNotOwner};
+  if (const Status status = current_->HasRoom(/*for_sends=*/false); status != Status::kOk) return {status};
+  const Result result = Issue();
+  current_->Order(result.ticket, order);
+  return result;
+}
+
 Status Core::Acceptance(Ticket ticket) const {
   if (ticket > last_ticket_) return Status::kInvalid;
   if (ticket <= last_ticket_before_deposition_) return Status::kNotOwner;

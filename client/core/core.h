@@ -28,6 +28,7 @@ class Core {
   Result Send(const Outgoing& message);
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
   Result Close(Association association, bool abort);
+  Result Order(const sctp::Order& order);
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends

@@ -227,4 +227,9 @@ void Session::Close(Ticket ticket, AssociationId id, bool abort) {
   backlog_.Add(frame::Close{last_request_, id, abort}, {last_request_, ticket});
 }
 
+void Session::Order(Ticket ticket, const sctp::Order& order) {
+  last_request_ = last_request_.next();
+  backlog_.Add(frame::Order{last_request_, order}, {last_request_, ticket});
+}
+
 }  // namespace hitless::client

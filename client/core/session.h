@@ -38,6 +38,7 @@ class Session {
   void Send(Ticket ticket, const Outgoing& outgoing);
   void Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
   void Close(Ticket ticket, AssociationId id, bool abort);
+  void Order(Ticket ticket, const sctp::Order& order);
 
   const Lineage& lineage() const { return lineage_; }
   mailbox::InstanceId instance() const { return instance_; }
@@ -79,6 +80,7 @@ class Session {
   Event ToEvent(const mailbox::Up& up);
   Event ToEvent(const mailbox::SendFailed& failed);
   Event ToEvent(const mailbox::Down& down);
+  static Event ToEvent(const mailbox::Answered& answered) { return {ToAnswered(answered)}; }
 
   Lineage lineage_;
   mailbox::InstanceId instance_;

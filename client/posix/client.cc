@@ -87,6 +87,17 @@ class ThreadedClient : public Client {
   Result Abort(Association association) override {
     return Request(0s, [&] { return core_.Close(association, /*abort=*/true); });
   }
+  Result Listen(uint16_t port, uint64_t context, const Tuning& tuning) override {
+    return Place(ToOrder(sctp::Order::Kind::kListen, context, port, {}, tuning));
+  }
+  Result StopListening(uint16_t port) override { return Place(ToOrder(sctp::Order::Kind::kStopListening, 0, port)); }
+  Result Connect(const Peer& peer, uint64_t context, uint16_t local_port, const Tuning& tuning) override {
+    return Place(ToOrder(sctp::Order::Kind::kConnect, context, local_port, peer, tuning));
+  }
+  Result HoldDial(const std::string& address, uint16_t port, bool held, uint64_t context) override {
+    using enum sctp::Order::Kind;
+    return Place(ToOrder(held ? kHoldDial : kReleaseDial, context, 0, {{address}, port}));
+  }
 
   Status AwaitAcceptance(Ticket ticket, Duration timeout) override {
     std::unique_lock lock(mutex_);
@@ -125,6 +136,10 @@ class ThreadedClient : public Client {
       return status != Status::kTimedOut;
     });
     return status;
+  }
+
+  Result Place(const sctp::Order& order) {
+    return Request(0s, [&] { return core_.Order(order); });
   }
 
   Result Request(Duration timeout, auto&& attempt) {

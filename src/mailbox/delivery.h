@@ -52,7 +52,17 @@ struct Down {
   }
 };
 
-using Notice = std::variant<Up, SendFailed, Down>;
+// What came of an order to listen, to connect or to hold a dial.
+struct Answered {
+  static constexpr uint8_t kKind = 9;
+  uint64_t context = 0;
+  sctp::Answer answer = sctp::Answer::kDone;
+
+  friend bool operator==(const Answered&, const Answered&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.context, self.answer); }
+};
+
+using Notice = std::variant<Up, SendFailed, Down, Answered>;
 
 // Roughly what it takes to restate.
 inline size_t SizeOf(const Received& received) { return sctp::Charge(received.message.payload.size()); }

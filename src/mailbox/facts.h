@@ -67,6 +67,13 @@ struct Returned {
   }
 };
 
+struct OrderAnswered {
+  static constexpr uint8_t kType = 90;
+  std::string application;
+  Answered answered;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.answered); }
+};
+
 // Only in snapshots.
 struct PositionRestated {
   static constexpr uint8_t kType = 70;
@@ -85,7 +92,7 @@ struct Restated {
 };
 
 using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
-                          Restated<Received>, Restated<SendFailed>, Restated<Down>>;
+                          Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, Restated<Answered>>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -98,7 +98,7 @@ void Mailbox::Enter(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
     const Cost cost = CostOf(content);
     associations_->ChargeUnread(cost.window, cost.bytes);
-    Overloaded{[](const Received&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
+    Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
                [&](const SendFailed&) { failed_send_bytes_ += cost.bytes; },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
@@ -118,7 +118,7 @@ void Mailbox::Leave(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
     const Cost cost = CostOf(content);
     associations_->RefundUnread(cost.window, cost.bytes);
-    Overloaded{[](const Received&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
+    Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
                [&](const SendFailed&) { failed_send_bytes_ -= cost.bytes; },
                [&](const Down& down) { closing_.erase(down.info.id); }}(content);
   });

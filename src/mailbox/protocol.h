@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "mailbox/delivery.h"
 #include "mailbox/spool_contents.h"
+#include "sctp/state/standing_orders.h"
 
 // The frames between the client library and a gateway, as records of base/codec.h. See docs/application-protocol.md.
 namespace hitless::mailbox::frame {
@@ -102,6 +103,13 @@ struct Close {
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.abort); }
 };
 
+struct Order {
+  static constexpr uint8_t kType = 16;
+  RequestNumber number;
+  sctp::Order order;
+  static void Fields(auto& self, auto&& visit) { visit(self.number, self.order); }
+};
+
 // Names a spool in a request, and again in the answer.
 struct SpoolHandle {
   SpoolId id;
@@ -142,8 +150,8 @@ struct LineageEnded {
   static void Fields(auto& self, auto&& visit) { visit(self.term); }
 };
 
-using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Attach, Hello, OpenSpool, ReadSpool,
-                                 ReleaseSpool, LineageEnded>;
+using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
+                                 ReadSpool, ReleaseSpool, LineageEnded>;
 
 // From the gateway.
 
@@ -265,8 +273,8 @@ struct SpoolGone {
   static void Fields(auto& self, auto&& visit) { visit(self.handle); }
 };
 
-using FromGateway =
-    std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
-                 Inherited, Attached, Deposed, Refusal, SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone>;
+using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
+                                 Delivered<Down>, Delivered<Answered>, Inherited, Attached, Deposed, Refusal,
+                                 SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone>;
 
 }  // namespace hitless::mailbox::frame

@@ -83,6 +83,22 @@ Requests::Outcome Requests::Execute(const frame::Close& close) {
   return {};
 }
 
+Requests::Outcome Requests::Execute(const frame::Order& request) {
+  if (IsSpent(request.number)) return {};
+  if (Outcome refusal = CheckNext(request.number)) return refusal;
+  const sctp::Order& order = request.order;
+  if (!order.IsValid()) return Refusal{Fault::kMalformed, "an order lacks a port, an address or a context"};
+  if (service_.associations.inbound_bytes() >= config_.receive_memory + kSendMemorySlack && order.context != 0 &&
+      mailbox_.size() > frame::kMaxUncommitted) {
+    return Refusal{Fault::kOverrun, "too many answers are not committed"};
+  }
+  last_ = request.number;
+  const sctp::Answer answer = service_.engine.Take(application_, order);
+  const bool under_way = order.kind == sctp::Order::Kind::kConnect && answer == sctp::Answer::kDone;
+  if (order.context != 0 && !under_way) service_.recorder.Record(OrderAnswered{application_, {order.context, answer}});
+  return {};
+}
+
 void Requests::Settle() {
   if (last_ > mailbox_.position().last_request) service_.recorder.Record(Requested{application_, last_});
 }

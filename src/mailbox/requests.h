@@ -19,6 +19,7 @@ class Requests {
   Outcome Execute(const frame::Commit& commit);
   Outcome Execute(const frame::Consumed& consumed);
   Outcome Execute(const frame::Close& close);
+  Outcome Execute(const frame::Order& request);
   // Records how far the requests have got. It must come in the turn that executed them.
   void Settle();
 

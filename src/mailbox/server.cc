@@ -23,6 +23,7 @@ std::set<std::string> ApplicationsOf(const sctp::Config& config) {
   std::set<std::string> names;
   for (const sctp::Listener& listener : config.listeners) names.insert(listener.application);
   for (const sctp::Dial& dial : config.dials) names.insert(dial.application);
+  for (const sctp::Permit& permit : config.permits) names.insert(permit.application);
   return names;
 }
 
@@ -125,7 +126,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   const bool has_mailbox =
       (service_ && service_->store.Find(hello.application)) || !spools_.List(hello.application).offers.empty();
   if (!authenticated && !has_mailbox && !ApplicationsOf(config_).contains(hello.application)) {
-    return Refusal{Fault::kApplication, "no listener or dial names this application"};
+    return Refusal{Fault::kApplication, "no listener, dial or permit names this application"};
   }
   connection.application = hello.application;
   connection.greeted = true;

@@ -79,6 +79,16 @@ void Store::OnDown(const std::string& application, AssociationId id, sctp::Close
       .Append(Delivery(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends}));
 }
 
+void Store::OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) {
+  Open(application).Append(Delivery(Answered{context, answer}));
+}
+
+bool Store::Change(const OrderAnswered& fact) {
+  if (!Find(fact.application)) return false;
+  Open(fact.application).Append(Delivery(fact.answered));
+  return true;
+}
+
 Mailbox& Store::Open(const std::string& application) {
   if (const auto found = mailboxes_.find(application); found != mailboxes_.end()) return found->second;
   return mailboxes_.try_emplace(application, *associations_, Position{}).first->second;

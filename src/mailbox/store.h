@@ -37,6 +37,7 @@ class Store : public sctp::User {
                     sctp::SendOutcome outcome) override;
   void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
               sctp::MayBeMissing missing) override;
+  void OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) override;
 
   friend bool operator==(const Store& a, const Store& b) { return a.mailboxes_ == b.mailboxes_; }
 
@@ -47,6 +48,7 @@ class Store : public sctp::User {
   bool Change(const Requested& fact);
   bool Change(const Committed& fact);
   bool Change(const Returned& fact);
+  bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);
   template <typename Content>
   bool Change(const Restated<Content>& fact);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,7 +25,8 @@ struct PeerGroup {
   uint16_t path_max_retransmissions = 5;
   uint16_t association_max_retransmissions = 10;
   uint16_t init_max_retransmissions = 8;
-  uint16_t streams = 256;  // each way, at most; each that the peer agrees to costs two bytes
+  uint16_t streams = 256;        // each way, at most; each that the peer agrees to costs two bytes
+  uint16_t inbound_streams = 0;  // if an application has asked for another number than `streams`
   uint16_t path_mtu = 1500;
   uint32_t receive_window = 2 * kMiB;
   uint32_t send_buffer = 2 * kMiB;
@@ -32,11 +34,14 @@ struct PeerGroup {
   Duration peer_failover = 0s;
   uint8_t dscp = 0;  // RFC 2474
 
+  uint16_t inbound() const { return inbound_streams != 0 ? inbound_streams : streams; }
+
   friend bool operator==(const PeerGroup&, const PeerGroup&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.name, self.rto_initial, self.rto_min, self.rto_max, self.heartbeat_interval, self.cookie_lifetime,
           self.path_max_retransmissions, self.association_max_retransmissions, self.init_max_retransmissions,
-          self.streams, self.path_mtu, self.receive_window, self.send_buffer, self.peer_failover, self.dscp);
+          self.streams, self.path_mtu, self.receive_window, self.send_buffer, self.peer_failover, self.dscp,
+          self.inbound_streams);
   }
 };
 
@@ -79,6 +84,23 @@ struct NamedPeer {
   PeerLimits limits;
 };
 
+// What an application may listen on, and connect to, at run time. The first that fits gives the terms.
+struct Permit {
+  std::string application;
+  Transport transport = Transport::kUdp;
+  uint16_t first_port = 1;  // of ours
+  uint16_t last_port = UINT16_MAX;
+  uint16_t udp_port = 9899;      // the peer's, when we connect
+  std::vector<IpNetwork> allow;  // empty allows all
+  PeerGroup group;
+  std::vector<IpAddress> local_addresses;  // of the service addresses; empty for all
+
+  bool Covers(uint16_t port) const { return first_port <= port && port <= last_port; }
+  bool Allows(const IpAddress& peer) const {
+    return allow.empty() || std::ranges::any_of(allow, [&](const IpNetwork& each) { return each.Contains(peer); });
+  }
+};
+
 struct Config {
   Side side = Side::kA;
   // The service addresses by Side. A single gateway has none for kB.
@@ -86,6 +108,7 @@ struct Config {
   std::vector<IpNetwork> subnets;  // the same addresses with their prefix lengths, as far as those are known
   std::vector<Listener> listeners;
   std::vector<Dial> dials;
+  std::vector<Permit> permits;
   size_t max_associations = 200'000;
   size_t receive_memory = 8192 * kMiB;  // over all associations
   size_t send_memory = 8192 * kMiB;

@@ -4,7 +4,7 @@
 
 #include "sctp/association/takeover_sweep.h"
 #include "sctp/containers/prefetch.h"
-#include "sctp/handshake/dialer.h"
+#include "sctp/handshake/order_desk.h"
 #include "sctp/multihoming/addresses.h"
 #include "sctp/multihoming/invitation_sweep.h"
 #include "sctp/packets/dispatcher.h"
@@ -22,6 +22,7 @@ struct Engine::Parts {
   Roster roster{context, [this](AssociationId id) { dialer.OnClosed(id); }};
   Initiator initiator{context, roster};
   Dialer dialer{context, initiator};
+  OrderDesk orders{context, roster, initiator, dialer};
   Dispatcher dispatcher{context, roster, initiator};
   TakeoverSweep sweep{context, roster, initiator};
   InvitationSweep invitation_sweep{context, roster};
@@ -70,6 +71,11 @@ void Engine::Send(AssociationId id, sctp::Send send) {
   ++parts_->context.counters.messages_sent;
   parts_->context.recorder.Record(SendQueued{id, std::move(send)});
   parts_->roster.Attend(*tcb);
+}
+
+Answer Engine::Take(const std::string& application, const Order& order) {
+  HITLESS_ASSERT(order.IsValid());
+  return parts_->orders.Take(application, order);
 }
 
 void Engine::Shutdown(AssociationId id) {

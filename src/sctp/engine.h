@@ -36,6 +36,9 @@ class Engine {
   // message is of 1 byte to kMaxMessageSize.
   void Send(AssociationId id, sctp::Send send);
 
+  // The order must be valid. For a connect, kDone says only that the handshake has begun.
+  Answer Take(const std::string& application, const Order& order);
+
   // These three do nothing for an association that has closed.
   void Shutdown(AssociationId id);
   void Abort(AssociationId id);

@@ -47,12 +47,13 @@ struct AssociationInfo {
   // Unlike the id, these are the same in every copy of the state.
   VerificationTag local_tag;
   VerificationTag peer_tag;
+  uint64_t context = 0;  // of the order to connect, if it came of one
 
   uint64_t tags() const { return uint64_t{local_tag.value} << 32 | peer_tag.value; }
   friend bool operator==(const AssociationInfo&, const AssociationInfo&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.peer_addresses, self.peer_port, self.local_port, self.inbound_streams, self.outbound_streams,
-          self.send_buffer, self.restart_of, self.local_tag, self.peer_tag);
+          self.send_buffer, self.restart_of, self.local_tag, self.peer_tag, self.context);
   }
 };
 
@@ -68,6 +69,9 @@ enum class CloseReason : uint8_t {
   kGatewayFailed,    // more failed than the pair can hide
   kOperatorAborted,  // blocked or reset
 };
+
+// What came of an order. A connect that succeeds is answered by its association.
+enum class Answer : uint8_t { kDone, kNotPermitted, kInUse, kNoRoom, kRefused, kUnreachable, kCancelled };
 
 // What an association's notices cannot account for.
 struct MayBeMissing {
@@ -86,6 +90,8 @@ class User {
   // Once for each unconfirmed send, in order, before OnDown.
   virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
   virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) = 0;
+  // For a handshake that an order began.
+  virtual void OnConnectFailed(const std::string& /*application*/, uint64_t /*context*/, Answer) {}
 };
 
 }  // namespace hitless::sctp

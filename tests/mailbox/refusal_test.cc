@@ -81,7 +81,7 @@ TEST_F(Refusals, RequestsBeforeTheBadOneStillCount) {
 TEST_F(Refusals, LibraryReportsTheReasonOncePerEndpoint) {
   Application& application = Start({.application = "misspelt"});
   Run(5s);
-  EXPECT_EQ(application.Receive(), Lines(2, "refused: no listener or dial names this application"));
+  EXPECT_EQ(application.Receive(), Lines(2, "refused: no listener, dial or permit names this application"));
 }
 
 }  // namespace

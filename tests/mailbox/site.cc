@@ -38,6 +38,9 @@ std::string Line(const client::Event& event) {
       [](const client::Lost&) { return std::string("lost"); },
       [](const client::Accepted& accepted) { return fmt::format("accepted {}", accepted.ticket); },
       [](const client::Writable& writable) { return fmt::format("writable {}", Short(writable.association)); },
+      [](const client::Answered& answered) {
+        return fmt::format("answered {} {}", answered.context, static_cast<int>(answered.answer));
+      },
       [](const client::Refused& refused) { return "refused: " + refused.reason; }};
   return std::visit(describe, event.what) + (event.maybe_seen ? " (seen?)" : "");
 }

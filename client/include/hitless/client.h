@@ -36,6 +36,15 @@ class Client {
   virtual Result Shutdown(Association association) = 0;  // once what is queued has been confirmed
   virtual Result Abort(Association association) = 0;
 
+  // These need a [[permit]] at the gateway. Listening and holds outlast takeovers and this instance, but not Lost.
+  // Each `context` is the application's own and comes back in Answered; with zero there is no answer.
+  virtual Result Listen(uint16_t port, uint64_t context, const Tuning& tuning = {}) = 0;
+  virtual Result StopListening(uint16_t port) = 0;  // its associations stay
+  // One attempt, which is not repeated when the association ends. `context` must not be zero; `local_port` may be.
+  virtual Result Connect(const Peer& peer, uint64_t context, uint16_t local_port = 0, const Tuning& tuning = {}) = 0;
+  // While it is held, a configured [[dial]] to that address and port is not opened. One that is up stays so.
+  virtual Result HoldDial(const std::string& address, uint16_t port, bool held, uint64_t context = 0) = 0;
+
   // kOk once the request is safe from the failure of any one machine. kStateLost if the gateway lost its state first:
   // a commit's checkpoint is then in this process alone.
   virtual Status AwaitAcceptance(Ticket ticket, std::chrono::nanoseconds timeout = kForever) = 0;

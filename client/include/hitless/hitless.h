@@ -40,6 +40,7 @@ typedef enum {
   HITLESS_ACCEPTED = 8,
   HITLESS_WRITABLE = 9,
   HITLESS_REFUSED = 10,
+  HITLESS_ANSWERED = 11,
 } hitless_event_type;
 
 typedef enum {
@@ -52,6 +53,16 @@ typedef enum {
   HITLESS_GATEWAY_FAILED = 6,
   HITLESS_OPERATOR_ABORTED = 7,
 } hitless_close_reason;
+
+typedef enum {
+  HITLESS_ANSWER_DONE = 0,
+  HITLESS_ANSWER_NOT_PERMITTED = 1,
+  HITLESS_ANSWER_IN_USE = 2,
+  HITLESS_ANSWER_NO_ROOM = 3,
+  HITLESS_ANSWER_REFUSED = 4,
+  HITLESS_ANSWER_UNREACHABLE = 5,
+  HITLESS_ANSWER_CANCELLED = 6,
+} hitless_answer;
 
 /* hitless_options.flags */
 enum {
@@ -113,6 +124,19 @@ typedef struct {
   uint64_t tsn;
 } hitless_name;
 
+/* Zero leaves the peer group's value. */
+typedef struct {
+  uint16_t outbound_streams;
+  uint16_t inbound_streams;
+  uint16_t path_max_retransmissions;
+  uint16_t association_max_retransmissions;
+  uint16_t init_max_retransmissions;
+  uint32_t rto_initial_ms;
+  uint32_t rto_min_ms;
+  uint32_t rto_max_ms;
+  uint32_t heartbeat_interval_ms;
+} hitless_tuning;
+
 /* Fields that do not concern the type are zero. */
 typedef struct {
   hitless_event_type type;
@@ -130,6 +154,8 @@ typedef struct {
   hitless_name name;           /* MESSAGE; only the lineage for SPOOLED */
   uint64_t spooled_messages;   /* SPOOLED */
   uint64_t spooled_sends;      /* SPOOLED */
+  hitless_answer answer;       /* ANSWERED */
+  const uint64_t* contexts;    /* one for ANSWERED, and one for each of `associations` */
 } hitless_event;
 
 /* Returns NULL, and writes the reason to `error`, if the options are wrong. */
@@ -147,6 +173,14 @@ hitless_status hitless_commit(hitless_client* client, const hitless_message* sen
                               const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
 hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket);
 hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket);
+/* `tuning` may be NULL. `addresses` are separated by spaces. */
+hitless_status hitless_listen(hitless_client* client, uint16_t port, uint64_t context, const hitless_tuning* tuning,
+                              uint64_t* ticket);
+hitless_status hitless_stop_listening(hitless_client* client, uint16_t port, uint64_t* ticket);
+hitless_status hitless_connect(hitless_client* client, const char* addresses, uint16_t port, uint64_t context,
+                               uint16_t local_port, const hitless_tuning* tuning, uint64_t* ticket);
+hitless_status hitless_hold_dial(hitless_client* client, const char* address, uint16_t port, int held, uint64_t context,
+                                 uint64_t* ticket);
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms);
 hitless_status hitless_finish(hitless_client* client, int timeout_ms);
 

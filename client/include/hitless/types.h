@@ -50,6 +50,26 @@ struct Outgoing {
   uint64_t context = 0;  // the application's own, returned if the send fails
 };
 
+// The application's own values for some of its peer group's (docs/configuration.md). Zero leaves the group's.
+struct Tuning {
+  uint16_t outbound_streams = 0;  // these two, no more than the group's
+  uint16_t inbound_streams = 0;
+  uint16_t path_max_retransmissions = 0;
+  uint16_t association_max_retransmissions = 0;
+  uint16_t init_max_retransmissions = 0;
+  uint32_t rto_initial_ms = 0;
+  uint32_t rto_min_ms = 0;
+  uint32_t rto_max_ms = 0;
+  uint32_t heartbeat_interval_ms = 0;
+
+  friend bool operator==(const Tuning&, const Tuning&) = default;
+};
+
+struct Peer {
+  std::vector<std::string> addresses;  // 1 to 8, numeric
+  uint16_t port = 0;
+};
+
 enum class Status {
   kOk,
   kQueueFull,      // try again after a Writable event
@@ -80,6 +100,7 @@ struct Up {
   uint16_t inbound_streams = 0;
   uint16_t outbound_streams = 0;
   Association restart_of = 0;  // the association that the peer's restart ended, if any
+  uint64_t context = 0;        // of the Connect that opened it, or the one that it restarts; otherwise zero
 };
 
 // Tells one message from every other that a pair has ever received. Unlike an association's id it is the same in every
@@ -179,8 +200,25 @@ struct Refused {
   std::string reason;
 };
 
+enum class Answer {
+  kDone,
+  kNotPermitted,  // by the gateway's configuration
+  kInUse,         // another application listens on that port, or there is such an association already
+  kNoRoom,
+  kRefused,  // by the peer
+  kUnreachable,
+  kCancelled,  // by a later Connect between the same ports, or by a failure of the gateway
+};
+
+// What came of Listen, HoldDial or Connect. A Connect that succeeds is answered by Up instead.
+struct Answered {
+  uint64_t context = 0;
+  Answer answer = Answer::kDone;
+};
+
 struct Event {
-  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused> what;
+  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered>
+      what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
 
   template <typename T>

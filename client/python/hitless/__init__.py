@@ -14,6 +14,8 @@ from .client import (
 )
 from .events import (
     Accepted,
+    Answer,
+    Answered,
     CloseReason,
     Deposed,
     Down,
@@ -31,6 +33,8 @@ from .events import (
 
 __all__ = [
     "Accepted",
+    "Answer",
+    "Answered",
     "Client",
     "CloseReason",
     "Deposed",

@@ -94,6 +94,19 @@ def _flatten(message: events.Message) -> native.Message:
     return flat
 
 
+def _port(port: int) -> int:
+    if not 0 <= port < 2**16:
+        raise InvalidRequest("the port is out of range")
+    return port
+
+
+def _tuning(values: dict[str, int]) -> native.Tuning:
+    tuning, known = native.Tuning(**values), dict(native.Tuning._fields_)
+    if any(name not in known or getattr(tuning, name) != value for name, value in values.items()):
+        raise InvalidRequest("a tuning value is unknown or out of range")
+    return tuning
+
+
 class Client:
     """Timeouts are in seconds, and None is for ever. A request returns its ticket or raises an Error."""
 
@@ -163,10 +176,24 @@ class Client:
         return ticket.value
 
     def shutdown(self, association: int) -> int:
-        return self._end(native.shutdown, association)
+        return self._request(native.shutdown, association)
 
     def abort(self, association: int) -> int:
-        return self._end(native.abort, association)
+        return self._request(native.abort, association)
+
+    def listen(self, port: int, context: int = 0, **tuning: int) -> int:
+        """The keywords are the fields of hitless::client::Tuning."""
+        return self._request(native.listen, _port(port), context, _tuning(tuning))
+
+    def stop_listening(self, port: int) -> int:
+        return self._request(native.stop_listening, _port(port))
+
+    def connect(self, addresses: Iterable[str], port: int, context: int, local_port: int = 0, **tuning: int) -> int:
+        listed = (addresses if isinstance(addresses, str) else " ".join(addresses)).encode()
+        return self._request(native.connect, listed, _port(port), context, _port(local_port), _tuning(tuning))
+
+    def hold_dial(self, address: str, port: int, held: bool = True, context: int = 0) -> int:
+        return self._request(native.hold_dial, address.encode(), _port(port), held, context)
 
     def await_acceptance(self, ticket: int, timeout: float | None = None) -> None:
         _persist(lambda wait_ms: native.await_acceptance(self._handle, ticket, wait_ms), timeout)
@@ -186,9 +213,9 @@ class Client:
     def _events(self, count: int) -> list[events.Event]:
         return [events.from_native(native.event_at(self._handle, index).contents) for index in range(count)]
 
-    def _end(self, function, association: int) -> int:
+    def _request(self, function, *arguments) -> int:
         ticket = ctypes.c_uint64()
-        _persist(lambda _: function(self._handle, association, ticket), 0)
+        _persist(lambda _: function(self._handle, *arguments, ticket), 0)
         return ticket.value
 
     @property

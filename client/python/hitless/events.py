@@ -28,6 +28,16 @@ class MessageName(NamedTuple):
     tsn: int
 
 
+class Answer(enum.Enum):
+    DONE = 0
+    NOT_PERMITTED = 1
+    IN_USE = 2
+    NO_ROOM = 3
+    REFUSED = 4
+    UNREACHABLE = 5
+    CANCELLED = 6
+
+
 @dataclass
 class Event:
     maybe_seen: bool = field(default=False, kw_only=True)
@@ -55,6 +65,7 @@ class Up(Event):
     inbound_streams: int
     outbound_streams: int
     restart_of: int
+    context: int = 0
 
 
 @dataclass
@@ -115,6 +126,12 @@ class Refused(Event):
     reason: str
 
 
+@dataclass
+class Answered(Event):
+    context: int
+    answer: Answer
+
+
 def _message(event: native.Event) -> Message:
     flat = event.message
     payload = ctypes.string_at(flat.payload, flat.size)
@@ -135,8 +152,9 @@ def _associations(event: native.Event) -> list[Up]:
             flat.inbound_streams,
             flat.outbound_streams,
             flat.restart_of,
+            event.contexts[index],
         )
-        for flat in event.associations[: event.association_count]
+        for index, flat in enumerate(event.associations[: event.association_count])
     ]
 
 
@@ -172,6 +190,7 @@ _CONVERTERS = {
     ),
     native.ACCEPTED: lambda flat: Accepted(flat.ticket),
     native.WRITABLE: lambda flat: Writable(flat.association),
+    native.ANSWERED: lambda flat: Answered(flat.contexts[0], Answer(flat.answer)),
     native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
 }
 

@@ -7,7 +7,7 @@ from pathlib import Path
 MANUAL_COMMIT, REPORT_ACCEPTANCE = 1, 2
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
 EXACT, DAMAGED = 64, 128
-MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED = range(11)
+MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED, ANSWERED = range(12)
 OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT, STATE_LOST = range(7)
 NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED = range(7, 10)
 
@@ -56,6 +56,20 @@ class Name(ctypes.Structure):
     _fields_ = [("lineage", c_uint64), ("local_tag", c_uint32), ("peer_tag", c_uint32), ("tsn", c_uint64)]
 
 
+class Tuning(ctypes.Structure):
+    _fields_ = [
+        ("outbound_streams", c_uint16),
+        ("inbound_streams", c_uint16),
+        ("path_max_retransmissions", c_uint16),
+        ("association_max_retransmissions", c_uint16),
+        ("init_max_retransmissions", c_uint16),
+        ("rto_initial_ms", c_uint32),
+        ("rto_min_ms", c_uint32),
+        ("rto_max_ms", c_uint32),
+        ("heartbeat_interval_ms", c_uint32),
+    ]
+
+
 class Event(ctypes.Structure):
     _fields_ = [
         ("type", c_int),
@@ -73,6 +87,8 @@ class Event(ctypes.Structure):
         ("name", Name),
         ("spooled_messages", c_uint64),
         ("spooled_sends", c_uint64),
+        ("answer", c_int),
+        ("contexts", POINTER(c_uint64)),
     ]
 
 
@@ -95,6 +111,10 @@ send = _function("send", c_int, c_void_p, POINTER(Message), c_int, _TICKET)
 commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char_p, c_size_t, c_int, _TICKET)
 shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
 abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
+listen = _function("listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning), _TICKET)
+stop_listening = _function("stop_listening", c_int, c_void_p, c_uint16, _TICKET)
+connect = _function("connect", c_int, c_void_p, c_char_p, c_uint16, c_uint64, c_uint16, POINTER(Tuning), _TICKET)
+hold_dial = _function("hold_dial", c_int, c_void_p, c_char_p, c_uint16, c_int, c_uint64, _TICKET)
 await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_int)
 read_spool = _function("read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t))
 release_spool = _function("release_spool", c_int, c_void_p, c_int)

@@ -102,10 +102,12 @@ void ReadLocalAddresses(Section& section, const sctp::Config& sctp, std::vector<
   }
 }
 
-// What listeners and dials have in common.
+// What listeners, dials and permits have in common.
 void ReadService(Section& section, const Config& config, const Groups& groups, auto& service) {
-  section.Require("port", "2905");
-  section.ReadPort("port", service.port);
+  if constexpr (requires { service.port; }) {
+    section.Require("port", "2905");
+    section.ReadPort("port", service.port);
+  }
   section.ReadChoice("transport", service.transport, {"udp", "ip"});
 
   section.Require("application", R"("echo")");
@@ -171,6 +173,19 @@ void ReadDials(Section& file, const Groups& groups, Config& config) {
   });
 }
 
+void ReadPermits(Section& file, const Groups& groups, Config& config) {
+  file.Each("permit", [&](Section& section) {
+    sctp::Permit& permit = config.node.sctp.permits.emplace_back();
+    ReadService(section, config, groups, permit);
+    section.ReadPort("first_port", permit.first_port);
+    section.ReadPort("last_port", permit.last_port);
+    section.ReadPort("udp_port", permit.udp_port);
+    ReadAllowed(section, config.node.sctp.peers, permit.allow);
+    ReadLocalAddresses(section, config.node.sctp, permit.local_addresses);
+    if (permit.last_port < permit.first_port) section.Reject("last_port", "must be no lower than `first_port`");
+  });
+}
+
 }  // namespace
 
 void ReadPeers(Section& file, Config& config) {
@@ -185,6 +200,7 @@ void ReadPeers(Section& file, Config& config) {
                  [&](std::string_view name, Section& section) { ReadNamedPeer(section, name, config.node.sctp); });
   ReadListeners(file, groups, config);
   ReadDials(file, groups, config);
+  ReadPermits(file, groups, config);
 }
 
 }  // namespace hitless::host

@@ -62,6 +62,10 @@ class Digest {
     (*this)(each.addresses, each.port, each.local_port, each.udp_port, each.transport, each.application,
             each.redial_after, each.group, each.local_addresses);
   }
+  void Add(const sctp::Permit& each) {
+    (*this)(each.application, each.transport, each.first_port, each.last_port, each.udp_port, each.allow, each.group,
+            each.local_addresses);
+  }
   template <typename T>
   void Add(const std::vector<T>& list) {
     Add(list.size());
@@ -135,6 +139,7 @@ Settings SettingsOf(const Config& config) {
       {"application_tls", DigestOf(config.application_tls)},
       {"listener", DigestOf(sctp.listeners)},
       {"dial", DigestOf(sctp.dials)},
+      {"permit", DigestOf(sctp.permits)},
       {"limits", DigestOf(sctp.max_associations, sctp.receive_memory, sctp.send_memory, sctp.peer_limits)},
       {"peer", DigestOf(sctp.peers)},
   };

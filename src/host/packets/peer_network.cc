@@ -22,7 +22,8 @@ constexpr Duration kRationEvery = 4ms;
 bool UsesBareIp(const sctp::Config& config) {
   const auto bare = [](const auto& service) { return service.transport == sctp::Transport::kIp; };
   return std::any_of(config.listeners.begin(), config.listeners.end(), bare) ||
-         std::any_of(config.dials.begin(), config.dials.end(), bare);
+         std::any_of(config.dials.begin(), config.dials.end(), bare) ||
+         std::any_of(config.permits.begin(), config.permits.end(), bare);
 }
 
 }  // namespace

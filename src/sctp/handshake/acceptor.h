@@ -29,7 +29,7 @@ class Acceptor {
   // Who gets an association, and on what terms.
   struct Owner {
     const std::string& application;
-    const PeerGroup& group;
+    PeerGroup group;
     std::span<const IpAddress> local_addresses;  // empty for all
   };
 

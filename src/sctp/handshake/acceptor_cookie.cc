@@ -47,6 +47,7 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
 
   Image image = Propose(cookie.proposal, owner->application, owner->group);
   Control& control = image.control;
+  if (existing && existing->application == owner->application) control.connect_context = existing->connect_context;
   Accept(image, context_, cookie.offer, incoming.route.remote_udp_port, cookie.written_to);
   if (cookie.written_to != incoming.route.local) control.steering.peer_primary.reset();
   if (!context_.store.table().IsFree(existing ? existing->id : AssociationId{}, control.identity, control.addresses)) {

@@ -22,14 +22,31 @@ std::optional<Acceptor::Owner> Acceptor::FindOwner(const Identity& identity, con
                                                    const IpAddress& written_to) const {
   if (existing && !existing->is_up()) return Owner{existing->application, existing->group};
   const auto has_peer = [&](const IpNetwork& network) { return network.Contains(offer.addresses.front()); };
+  const auto& orders = context_.store.orders().listening;
+  const auto ordered = orders.find(identity.local_port);
+  const auto is_ordered_by = [&](const std::string& application) {
+    return ordered != orders.end() && ordered->second.application == application;
+  };
+  const auto owner_of = [&](const auto& entry) {
+    return Owner{entry.application,
+                 is_ordered_by(entry.application) ? ordered->second.tuning.AppliedTo(entry.group) : entry.group,
+                 entry.local_addresses};
+  };
+  const auto names_ours = [&](const auto& entry) {
+    return entry.local_addresses.empty() || absl::c_linear_search(entry.local_addresses, written_to);
+  };
   bool port_is_served = false;
   for (const Listener& listener : context_.config.listeners) {
     if (listener.port != identity.local_port || listener.transport != identity.transport) continue;
-    if (!listener.local_addresses.empty() && !absl::c_linear_search(listener.local_addresses, written_to)) continue;
-    if (listener.allow.empty() || absl::c_any_of(listener.allow, has_peer)) {
-      return Owner{listener.application, listener.group, listener.local_addresses};
-    }
+    if (!names_ours(listener)) continue;
+    if (listener.allow.empty() || absl::c_any_of(listener.allow, has_peer)) return owner_of(listener);
     port_is_served = true;
+  }
+  for (const Permit& permit : context_.config.permits) {
+    if (!port_is_served && is_ordered_by(permit.application) && permit.transport == identity.transport &&
+        permit.Covers(identity.local_port) && names_ours(permit) && permit.Allows(offer.addresses.front())) {
+      return owner_of(permit);
+    }
   }
   // A peer that we dialled may restart, although nobody listens on that port.
   if (existing && !port_is_served) return Owner{existing->application, existing->group, existing->local_addresses};

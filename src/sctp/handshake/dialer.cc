@@ -14,6 +14,15 @@ void Dialer::OnReconfigured() {
   first_unvisited_ = 0;
   open_.clear();
   redials_.clear();
+  held_.clear();
+}
+
+void Dialer::OnReleased() {
+  std::erase_if(held_, [&](size_t index) {
+    const bool released = !context_.store.orders().Holds(context_.config.dials[index]);
+    if (released) redials_.emplace(context_.now, index);
+    return released;
+  });
 }
 
 void Dialer::OnClosed(AssociationId id) {
@@ -48,8 +57,10 @@ void Dialer::Visit(size_t index) {
       return;
     }
   }
-  if (table.size() < context_.config.max_associations &&
-      Admit(context_, dial.addresses, dial.port, dial.local_port) == Admission::kGranted) {
+  if (context_.store.orders().Holds(dial)) {
+    held_.push_back(index);
+  } else if (table.size() < context_.config.max_associations &&
+             Admit(context_, dial.addresses, dial.port, dial.local_port) == Admission::kGranted) {
     open_.emplace(initiator_.Open(dial), index);
   } else {
     redials_.emplace(context_.now + dial.redial_after + kRound, index);

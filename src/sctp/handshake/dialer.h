@@ -12,6 +12,7 @@ class Dialer {
       : context_(context), initiator_(initiator), next_round_(context.started + context.startup.dial_after) {}
 
   void OnReconfigured();
+  void OnReleased();  // some hold
   void OnClosed(AssociationId id);
   Instant Flush();
 
@@ -24,6 +25,7 @@ class Dialer {
   size_t first_unvisited_ = 0;
   absl::btree_multimap<AssociationId, size_t> open_;
   absl::btree_set<std::pair<Instant, size_t>> redials_;
+  std::vector<size_t> held_;
   Instant next_round_;
 };
 

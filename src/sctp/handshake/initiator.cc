@@ -39,10 +39,11 @@ Initiator::Initiator(Context& context, Roster& roster) : context_(context), rost
   for (const Dial& dial : context.config.dials) leftovers_.insert(EndpointOf(dial));
 }
 
-AssociationId Initiator::Open(const Dial& dial) {
+AssociationId Initiator::Open(const Dial& dial, uint64_t connect_context) {
   const LocalAddresses ours = Arrange(context_.config, dial.local_addresses, {});
   Image image = Propose(Proposal::Draw(context_, EndpointOf(dial), dial.group, ours), dial.application, dial.group);
   const AssociationId id = image.control.id = context_.store.next_id();
+  image.control.connect_context = connect_context;
   image.control.peer = Affiliation::Of(context_.config, dial.addresses.front());
   PeerAddresses& addresses = image.control.addresses;
   for (const IpAddress& ip : dial.addresses) {

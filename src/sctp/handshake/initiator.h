@@ -12,7 +12,7 @@ class Initiator {
  public:
   Initiator(Context& context, Roster& roster);
 
-  AssociationId Open(const Dial& dial);
+  AssociationId Open(const Dial& dial, uint64_t connect_context = 0);
   // Takes up a predecessor's handshake, unless that has been done.
   void Resume(const Tcb& tcb);
 

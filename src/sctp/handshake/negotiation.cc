@@ -23,7 +23,8 @@ void WriteAddresses(wire::Writer& writer, const LocalAddresses& addresses, const
 Proposal Proposal::Draw(Context& context, const PeerEndpoint& endpoint, const PeerGroup& group,
                         LocalAddresses addresses) {
   Proposal proposal{.identity = {endpoint.transport, endpoint.local_port, endpoint.peer_port},
-                    .streams = group.streams};
+                    .streams = group.streams,
+                    .inbound_streams = group.inbound()};
   proposal.addresses = std::move(addresses);
   const auto is_taken = [&](uint64_t key) {
     return context.store.table().FindByKey(key) || context.store.tombstones().Find(key);
@@ -40,6 +41,7 @@ Proposal Proposal::Of(const Tcb& tcb) {
   return {tcb.identity,
           Wrap(tcb.outbound.position().next),
           tcb.group.streams,
+          tcb.group.inbound(),
           {tcb.local_addresses.begin(), tcb.local_addresses.end()}};
 }
 
@@ -48,7 +50,7 @@ void WriteProposal(wire::Writer& writer, const Context& context, const Proposal&
   wire::Init{.initiate_tag = proposal.identity.local_tag,
              .window = group.receive_window,
              .outbound_streams = offer ? std::min(proposal.streams, offer->inbound_streams) : proposal.streams,
-             .inbound_streams = proposal.streams,
+             .inbound_streams = proposal.inbound_streams,
              .initial_tsn = proposal.initial_tsn}
       .WriteFixedFields(writer);
   WriteAddresses(writer, proposal.addresses, offer);
@@ -64,7 +66,7 @@ Image Propose(const Proposal& proposal, const std::string& application, const Pe
                       .steering = {.serial = {proposal.initial_tsn.value}},  // RFC 5061, 5.1 A2
                       .application = application,
                       .group = group},
-          .inbound = {ReceivedTsns(FirstLap({})), std::vector<Ssn>(proposal.streams)},
+          .inbound = {ReceivedTsns(FirstLap({})), std::vector<Ssn>(proposal.inbound_streams)},
           .outbound = {Previous(first), first, first, std::vector<Ssn>(proposal.streams)}};
 }
 

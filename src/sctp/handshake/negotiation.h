@@ -12,6 +12,7 @@ struct Proposal {
   Identity identity;
   wire::Tsn initial_tsn;
   uint16_t streams = 0;
+  uint16_t inbound_streams = 0;
   LocalAddresses addresses;
 
   // With a fresh tag and TSN.
@@ -20,7 +21,9 @@ struct Proposal {
   // The one that a dialled association has made.
   static Proposal Of(const Tcb& tcb);
 
-  static void Fields(auto& self, auto&& visit) { visit(self.identity, self.initial_tsn, self.streams, self.addresses); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.identity, self.initial_tsn, self.streams, self.inbound_streams, self.addresses);
+  }
 };
 
 // Writes the value of an INIT, or the start of that of an INIT ACK which answers `offer`.

@@ -127,7 +127,8 @@ struct Control {
   PeerAsconf peer_asconf;
   uint32_t peer_window = 0;  // as the handshake gave it
   AssociationId restart_of;
-  CookieStamp cookie_stamp;  // no cookie that could open it is younger
+  uint64_t connect_context = 0;  // zero unless an application ordered it, or the one that it restarts
+  CookieStamp cookie_stamp;      // no cookie that could open it is younger
   Affiliation peer;
   Duration opened_at{};  // in Unix time
   Bytes peer_cookie;     // only in COOKIE-ECHOED
@@ -144,7 +145,7 @@ struct Control {
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.state, self.identity, self.addresses, self.local_addresses, self.steering, self.application,
           self.group, self.authentication, self.peer_asconf, self.peer_window, self.restart_of, self.cookie_stamp,
-          self.peer, self.opened_at, self.peer_cookie);
+          self.peer, self.opened_at, self.peer_cookie, self.connect_context);
   }
 };
 

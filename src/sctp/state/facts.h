@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "sctp/peers/directives.h"
+#include "sctp/state/standing_orders.h"
 #include "sctp/state/tcb.h"
 #include "sctp/state/tombstones.h"
 
@@ -138,6 +139,21 @@ struct DirectivesChanged {
   static void Fields(auto& self, auto&& visit) { visit(self.directives); }
 };
 
+// These two concern no association. A snapshot restates the standing orders with them, too.
+struct ListeningChanged {
+  static constexpr uint8_t kType = 24;
+  uint16_t port = 0;
+  std::optional<Listening> listening;
+  static void Fields(auto& self, auto&& visit) { visit(self.port, self.listening); }
+};
+
+struct HoldChanged {
+  static constexpr uint8_t kType = 25;
+  DialHold hold;
+  bool held = false;
+  static void Fields(auto& self, auto&& visit) { visit(self.hold, self.held); }
+};
+
 // The rest occur only in snapshots. They tell the application nothing, and leave a store that knows them unchanged.
 
 struct TombstonesRestated {
@@ -172,7 +188,7 @@ struct SendRestated {
 using Fact = std::variant<MessageReceived, SendQueued, HorizonMoved, SendsAcknowledged, ChunkHeld, MessageAssembled,
                           ChunkDiscarded, Founded, Opened, StateChanged, Closed, AddressesChanged, SteeringChanged,
                           AsconfAnswered, Reaffiliated, DirectivesChanged, TombstonesRestated, ImageRestated,
-                          ChunkRestated, SendRestated>;
+                          ChunkRestated, SendRestated, ListeningChanged, HoldChanged>;
 
 class Recorder {
  public:

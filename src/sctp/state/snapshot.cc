@@ -13,6 +13,8 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
   return std::visit(Overloaded{[](const Founded&) -> Subject { return std::nullopt; },
                                [](const TombstonesRestated&) -> Subject { return std::nullopt; },
                                [](const DirectivesChanged&) -> Subject { return std::nullopt; },
+                               [](const ListeningChanged&) -> Subject { return std::nullopt; },
+                               [](const HoldChanged&) -> Subject { return std::nullopt; },
                                [](const Opened& opened) -> Subject { return opened.image.control.id; },
                                [](const ImageRestated& restated) -> Subject { return restated.image.control.id; },
                                [](const auto& other) -> Subject { return other.id; }},
@@ -28,6 +30,8 @@ Snapshot::Snapshot(const Store& store, Recorder& out, Reuser* reuser)
   if (!store.directives().empty()) out_.Record(DirectivesChanged{store.directives()});
   const auto& tombstones = store.tombstones().oldest_first();
   out_.Record(TombstonesRestated{store.tombstones().floor(), {tombstones.begin(), tombstones.end()}});
+  for (const auto& [port, listening] : store.orders().listening) out_.Record(ListeningChanged{port, listening});
+  for (const DialHold& hold : store.orders().holds) out_.Record(HoldChanged{hold, true});
 }
 
 void Snapshot::Before(const Fact& live) {

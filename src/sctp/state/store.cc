@@ -3,6 +3,16 @@
 #include "wire/packet.h"
 
 namespace hitless::sctp {
+namespace {
+
+Answer AnswerFor(CloseReason reason) {
+  if (reason == CloseReason::kPeerUnreachable) return Answer::kUnreachable;
+  const bool our_doing = reason == CloseReason::kApplicationAborted || reason == CloseReason::kOperatorAborted ||
+                         reason == CloseReason::kGatewayFailed;
+  return our_doing ? Answer::kCancelled : Answer::kRefused;
+}
+
+}  // namespace
 
 bool Store::Apply(const Fact& fact) {
   return std::visit([this](const auto& alternative) { return On(alternative); }, fact);
@@ -77,6 +87,8 @@ bool Store::On(const Closed& fact) {
     user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown});
     --associations_up_;
     tcb->account->counters.associations_failed += fact.reason != CloseReason::kShutdown;
+  } else if (tcb->connect_context != 0) {
+    user_.OnConnectFailed(tcb->application, tcb->connect_context, AnswerFor(fact.reason));
   }
   const bool graceful = fact.reason == CloseReason::kShutdown;
   const bool peer_knows =
@@ -140,6 +152,18 @@ bool Store::On(const TombstonesRestated& fact) {
   return true;
 }
 
+bool Store::On(const ListeningChanged& fact) {
+  orders_.listening.erase(fact.port);
+  if (fact.listening) orders_.listening.emplace(fact.port, *fact.listening);
+  return true;
+}
+
+bool Store::On(const HoldChanged& fact) {
+  orders_.holds.erase(fact.hold);
+  if (fact.held) orders_.holds.insert(fact.hold);
+  return true;
+}
+
 std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
   const Tcb* const tcb = table_.Find(id);
   if (!tcb || !tcb->is_up()) return std::nullopt;
@@ -165,7 +189,8 @@ AssociationInfo Store::InfoOf(AssociationId id) const {
                        .send_buffer = tcb->group.send_buffer,
                        .restart_of = tcb->restart_of,
                        .local_tag = tcb->identity.local_tag,
-                       .peer_tag = tcb->identity.peer_tag};
+                       .peer_tag = tcb->identity.peer_tag,
+                       .context = tcb->connect_context};
   for (const PeerAddress& address : tcb->addresses.list) info.peer_addresses.push_back(address.ip);
   return info;
 }
@@ -197,8 +222,8 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
 
 bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
-    return std::tie(store.secret_, store.next_id_, store.tombstones_, store.directives_, store.associations_up_,
-                    store.unread_bytes_, store.held_bytes_, store.outbound_bytes_);
+    return std::tie(store.secret_, store.next_id_, store.tombstones_, store.directives_, store.orders_,
+                    store.associations_up_, store.unread_bytes_, store.held_bytes_, store.outbound_bytes_);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;
   for (const Tcb* tcb = a.table_.After({}); tcb; tcb = a.table_.After(tcb->id)) {

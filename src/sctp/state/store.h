@@ -54,6 +54,7 @@ class Store {
   const Tombstones& tombstones() const { return tombstones_; }
   const PeerAccounts& accounts() const { return accounts_; }
   const Directives& directives() const { return directives_; }
+  const StandingOrders& orders() const { return orders_; }
   bool founded() const { return next_id_ != AssociationId{}; }
   const Secret& secret() const { return secret_; }
   AssociationId next_id() const { return next_id_; }
@@ -73,6 +74,8 @@ class Store {
   bool On(const DirectivesChanged& fact);
   bool On(const TombstonesRestated& fact);
   bool On(const ImageRestated& fact);
+  bool On(const ListeningChanged& fact);
+  bool On(const HoldChanged& fact);
   const Tcb* Put(const Image& image);
 
   // store_messages.cc: messages pass through them.
@@ -97,6 +100,7 @@ class Store {
   Tombstones tombstones_;
   PeerAccounts accounts_;
   Directives directives_;
+  StandingOrders orders_;
   size_t associations_up_ = 0;
   size_t unread_bytes_ = 0;
   size_t held_bytes_ = 0;

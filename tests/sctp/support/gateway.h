@@ -25,6 +25,7 @@ struct Inbox : User {
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) override;
   void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) override;
+  void OnConnectFailed(const std::string&, uint64_t context, Answer answer) override { answers[context] = answer; }
 
   std::vector<std::string> texts() const;
 
@@ -37,6 +38,7 @@ struct Inbox : User {
   RequestNumber confirmed;
   std::vector<std::pair<Send, SendOutcome>> failed_sends;
   std::vector<Down> downs;
+  std::map<uint64_t, Answer> answers;
 };
 
 // A store that is fed through the codec, as a follower's is.

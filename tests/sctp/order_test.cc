@@ -1,0 +1,110 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class Ordering : public EngineTest {
+ protected:
+  using enum Order::Kind;
+
+  Ordering() {
+    gateway.config.permits = {{.application = "program", .first_port = 3000, .last_port = 3009},
+                              {.application = "rival"}};
+    peer.gateway_port = 3000;
+  }
+
+  Answer Place(const Order& order, const std::string& application = "program") {
+    const Answer answer = gateway.engine().Take(application, order);
+    gateway.Flush();
+    return answer;
+  }
+  Order ToPeer(Order::Kind kind, uint64_t context = 7) { return {kind, context, 3000, {kPeer}, peer.port}; }
+  bool InitIsAnswered() {
+    peer.SendWithTag({}, peer.Init());
+    return peer.Take() == Lines{"INIT-ACK"};
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, Ordering, ::testing::Bool(), NameOfRun);
+
+TEST_P(Ordering, ListeningLastsUntilItIsStoppedAndReachesANewStandby) {
+  EXPECT_FALSE(InitIsAnswered());
+  EXPECT_EQ(Place({.kind = kListen, .local_port = 3000, .tuning = {2, 3}}), Answer::kDone);
+  MaybeHandOver();
+  MaybeHandOver();
+  Connect();
+  EXPECT_EQ(inbox().last_application, "program");
+  EXPECT_EQ(inbox().ups.at(0).outbound_streams, 2);
+  EXPECT_EQ(inbox().ups.at(0).inbound_streams, 3);
+
+  Place({.kind = kStopListening, .local_port = 3000}, "rival");
+  EXPECT_EQ(gateway.store().orders().listening.size(), 1u);
+  Place({.kind = kStopListening, .local_port = 3000});
+  MaybeHandOver();
+  peer.Take();
+  ++peer.port;
+  EXPECT_FALSE(InitIsAnswered());
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_P(Ordering, PermitsAndOtherApplicationsLimitPortsAndPeers) {
+  EXPECT_EQ(Place({.kind = kListen, .local_port = 3010}), Answer::kNotPermitted);
+  EXPECT_EQ(Place({.kind = kListen, .local_port = 3000}, "stranger"), Answer::kNotPermitted);
+  EXPECT_EQ(Place({.kind = kListen, .local_port = gateway.config.listeners[0].port}, "rival"), Answer::kInUse);
+  EXPECT_EQ(Place({.kind = kListen, .local_port = 3000}), Answer::kDone);
+  MaybeHandOver();
+  EXPECT_EQ(Place({.kind = kListen, .local_port = 3000}, "rival"), Answer::kInUse);
+  EXPECT_EQ(Place(ToPeer(kConnect), "rival"), Answer::kInUse);
+
+  gateway.config.permits[0].allow = {*IpNetwork::Parse("203.0.113.0/24")};
+  EXPECT_EQ(Place(ToPeer(kConnect)), Answer::kNotPermitted);
+  EXPECT_FALSE(InitIsAnswered());
+}
+
+TEST_P(Ordering, ConnectComesUpWithItsContextAndIsNotRepeated) {
+  EXPECT_EQ(Place(ToPeer(kConnect)), Answer::kDone);
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+  MaybeHandOver(0s);
+  peer.Send(peer.Init(kInitAck));
+  peer.Send(peer.Plain(kCookieAck));
+  EXPECT_EQ(inbox().ups.at(0).context, 7u);
+  EXPECT_EQ(Place(ToPeer(kConnect, 8)), Answer::kInUse);
+
+  peer.Send(peer.Plain(kAbort));
+  peer.Take();
+  gateway.Advance(5s);
+  EXPECT_EQ(peer.Take(), Lines{});
+  EXPECT_TRUE(inbox().answers.empty());
+}
+
+TEST_P(Ordering, ConnectThatFailsSaysWhy) {
+  Place(ToPeer(kConnect, 1));
+  Place(ToPeer(kConnect, 2));
+  peer.Take();
+  peer.Send(peer.Plain(kAbort));
+  Order brief = ToPeer(kConnect, 3);
+  brief.tuning = {.init_max_retransmissions = 1, .rto_max_ms = 100};
+  Place(brief);
+  MaybeHandOver(0s);
+  gateway.Advance(400ms);
+  const std::map<uint64_t, Answer> expected = {
+      {1, Answer::kCancelled}, {2, Answer::kRefused}, {3, Answer::kUnreachable}};
+  EXPECT_EQ(inbox().answers, expected);
+}
+
+TEST_P(Ordering, HeldDialStaysDownUntilItIsReleased) {
+  StartDialing();
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+  EXPECT_EQ(Place(ToPeer(kHoldDial)), Answer::kNotPermitted);
+  EXPECT_EQ(Place(ToPeer(kHoldDial), "dialer"), Answer::kDone);
+  MaybeHandOver(0s);
+  MaybeHandOver(0s);
+  gateway.Advance(10s);
+  EXPECT_EQ(peer.Take(), Lines{});
+
+  Place(ToPeer(kReleaseDial), "dialer");
+  gateway.Advance(10ms);
+  EXPECT_EQ(peer.Take(), Lines{"INIT"});
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

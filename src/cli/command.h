@@ -22,6 +22,7 @@ using Outcome = absl::StatusOr<Exit>;
 
 Outcome Run(const host::Config& config);
 Outcome Check(const host::Config& config);
+Outcome Clean(const host::Config& config, Format format);
 Outcome Bird(const host::Config& config);
 Outcome Status(const host::Config& config, bool watch, Format format);
 Outcome Switchover(const host::Config& config, const std::string& to, bool force, Format format);

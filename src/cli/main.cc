@@ -165,6 +165,8 @@ class CommandLine {
     Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check);
     Add("bird", "Print this machine's bird.conf, for a routed site.", Bird);
     Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over first. SIGHUP reloads.", Run);
+    WithJson(Add("clean", "Remove what a gateway that has stopped leaves in the kernel: addresses, fence and rules.",
+                 [this](Config config) { return Clean(config, format()); }));
   }
 
   void AddArbiter() {

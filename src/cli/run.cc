@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "host/daemon/daemon.h"
+#include "host/daemon/ownership.h"
 #include "host/log.h"
 #include "host/system/allocator.h"
 #include "host/system/process.h"
@@ -7,6 +8,7 @@
 namespace hitless::cli {
 
 Outcome Run(const host::Config& config) {
+  if (absl::Status status = host::CheckOwnership(config); !status.ok()) return status;
   const host::FileDescriptor signals = host::CatchSignals({SIGTERM, SIGINT, SIGHUP});
   const absl::StatusOr<host::FileDescriptor> state_lock = host::LockFolder(config.state_dir);
   if (!state_lock.ok()) return state_lock.status();

@@ -82,6 +82,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   const sctp::Store& store() const;
 
   Role role() const { return role_; }
+  bool hears_mate() const { return context_.mate.alive(); }
   Status status() const;
   // Empty unless this node is primary.
   std::vector<sctp::AssociationStatus> Describe(AssociationId after, size_t limit) const;

@@ -96,7 +96,7 @@ void SelfTest::Report() {
 
 pair::Testimony SelfTest::testimony() const {
   const pair::Hearing& hearing = context_.hearing;
-  const bool asks_peers = tests_peers() && has_peers_ && CanProbe();
+  const bool asks_peers = tests_peers() && has_peers_ && context_.steering.Holds(context_.config.pair.side);
   return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
           .peers_proven_at = hearing.proven_at(),
           .reads_applications = tests_applications(),

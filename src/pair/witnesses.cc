@@ -38,7 +38,8 @@ Witnesses::Doubt Witnesses::FindDoubt() const {
 
 // Longer than the jitter of two nodes' heartbeats can make it, and short enough for a probe to leave under the lease.
 Duration Witnesses::early_silence() const {
-  return std::min(context_.config.heartbeat_interval * 5 / 2, context_.config.suspect_after * 5 / 8);
+  const Duration interval = context_.config.heartbeat_interval;
+  return std::clamp(context_.config.suspect_after - interval * 7 / 4, interval * 3 / 2, interval * 5 / 2);
 }
 
 void Witnesses::Call(const Testimony& testimony) {

@@ -4,6 +4,7 @@
 #include <sys/signalfd.h>
 
 #include "host/daemon/maintenance.h"
+#include "host/daemon/ownership.h"
 #include "host/daemon/reload.h"
 #include "host/daemon/routes.h"
 #include "host/sentinels.h"
@@ -56,6 +57,7 @@ absl::Status Daemon::Run(int signals) {
     if (loop_.Dispatch(input_per_turn, [this] { gateway_.Turn(); })) loaded_at = woke;
     deadline = gateway_.Turn();
     ReportRole(ToString(gateway_.node().role()));
+    NoteOwnershipOnce();
     duty_cycle_->EndTurn(due, woke);
   }
   duty_cycle_.reset();  // Freeing everything is no work for a real-time thread.
@@ -97,6 +99,12 @@ void Daemon::ReportRole(std::string_view role) {
     const absl::Status status = RunCommand(command, kRoleHookPatience);
     if (!status.ok()) log_.Write(Severity::kWarning, "role_hook_failed", std::string(status.message()));
   });
+}
+
+void Daemon::NoteOwnershipOnce() {
+  if (ownership_noted_ || !gateway_.node().hears_mate()) return;
+  ownership_noted_ = true;
+  chores_.Push([folder = config_.state_dir, pair = config_.pair] { NoteOwnership(folder, pair); });
 }
 
 void Daemon::OnSignal(int signals) {

@@ -48,6 +48,7 @@ class Daemon {
   void OnSignal(int signals);
   void BeginStopping();
   void ReportRole(std::string_view role);
+  void NoteOwnershipOnce();
   bool MayStop(Instant now);
 
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
@@ -60,6 +61,7 @@ class Daemon {
   Instant relieved_at_ = kNever;            // while stopping: since when we have not been primary
   std::optional<std::string> maintenance_;  // its reason
   std::string_view reported_role_ = "stopped";
+  bool ownership_noted_ = false;
   AdminServer admin_;
   // What must not hold up the loop, in order: the operator's hook, and reloads.
   Worker<std::function<void()>> chores_{"chores", [](std::span<std::function<void()>> chores) {

@@ -61,7 +61,9 @@ static __always_inline int SideAt(State* state, struct __sk_buff* packet, __u32 
   return -1;
 }
 
-static __always_inline bool IsOpen(State* state) { return (__s64)bpf_ktime_get_ns() < state->deadline; }
+static __always_inline bool IsOpen(State* state) {
+  return (__s64)bpf_ktime_get_ns() + state->clock_offset < state->deadline;
+}
 
 static __always_inline int JudgeClaim(State* state, int side) {
   if (side < 0) return kPass;

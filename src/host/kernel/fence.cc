@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <fstream>
 #include <memory>
 
 #include "base/assert.h"
@@ -33,11 +34,21 @@ bpf_tc_hook EgressOf(int interface_index) {
   return hook;
 }
 
-bpf_tc_opts FilterOf(const Config& config) {
+// time_namespaces(7). The file is missing on a kernel without them.
+Duration MonotonicClockOffset() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (int64_t seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
+    if (clock == "monotonic") return seconds * 1s + nanoseconds * 1ns;
+  }
+  return 0s;
+}
+
+bpf_tc_opts FilterOf(uint32_t handle) {
   bpf_tc_opts filter;
   std::memset(&filter, 0, sizeof filter);
   filter.sz = sizeof filter;
-  filter.handle = FilterHandle(config);
+  filter.handle = handle;
   filter.priority = kFilterPriority;
   return filter;
 }
@@ -46,6 +57,7 @@ bpf_tc_opts FilterOf(const Config& config) {
 
 Fence::Fence(const Config& config) {
   unshared_.mark = BaseMark(config) | (RandomNumber() & kFenceGeneration);
+  unshared_.clock_offset = MonotonicClockOffset().count();
   size_t count = 0;
   for (const Side side : kSides) {
     for (const IpNetwork& network : config.service[Index(side)]) {
@@ -76,7 +88,7 @@ absl::Status Fence::Attach(const Config& config, std::span<const int> interface_
 
   for (const int index : interface_indices) {
     bpf_tc_hook hook = EgressOf(index);
-    bpf_tc_opts filter = FilterOf(config);
+    bpf_tc_opts filter = FilterOf(FilterHandle(config));
     filter.prog_fd = bpf_program__fd(bpf_object__next_program(object.get(), nullptr));
     filter.flags = BPF_TC_F_REPLACE;
     int error = -bpf_tc_hook_create(&hook);
@@ -93,13 +105,13 @@ absl::Status Fence::Attach(const Config& config, std::span<const int> interface_
 
 bool Fence::IsAttached(const Config& config, int interface_index) {
   const bpf_tc_hook hook = EgressOf(interface_index);
-  bpf_tc_opts filter = FilterOf(config);
+  bpf_tc_opts filter = FilterOf(FilterHandle(config));
   return bpf_tc_query(&hook, &filter) == 0;
 }
 
-void Fence::DetachStale(const Config& config, int interface_index) {
+void Fence::Detach(uint32_t handle, int interface_index) {
   const bpf_tc_hook hook = EgressOf(interface_index);
-  const bpf_tc_opts filter = FilterOf(config);
+  const bpf_tc_opts filter = FilterOf(handle);
   bpf_tc_detach(&hook, &filter);  // usually there is none
 }
 

@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "host/kernel/config.h"
 #include "host/kernel/fence_state.h"
+#include "host/kernel/identity.h"
 
 namespace hitless::host::kernel {
 
@@ -20,7 +21,8 @@ class Fence {
   // Replaces, in one step, each filter that an earlier process of this node left. The new ones are closed.
   absl::Status Attach(const Config& config, std::span<const int> interface_indices);
   static bool IsAttached(const Config& config, int interface_index);  // by any process
-  static void DetachStale(const Config& config, int interface_index);
+  static void DetachStale(const Config& config, int interface_index) { Detach(FilterHandle(config), interface_index); }
+  static void Detach(uint32_t handle, int interface_index);
 
   bool SetDeadline(Instant deadline, Instant now);  // true if that reopened it
   void Claim(Side side, bool claim);

@@ -11,7 +11,8 @@ inline std::string TableName(const Config& config) {
   return "hitless-" + config.pair + (config.side == Side::kA ? "-a" : "-b");
 }
 
-inline uint32_t FilterHandle(const Config& config) { return Crc32c(AsBytes(TableName(config))) | 1; }
+inline uint32_t FilterHandle(std::string_view table_name) { return Crc32c(AsBytes(table_name)) | 1; }
+inline uint32_t FilterHandle(const Config& config) { return FilterHandle(TableName(config)); }
 
 // Its low bits are the fence's generation. Pairs need not differ here, as their addresses do.
 inline uint32_t BaseMark(const Config& config) { return 0x48540000 | Index(config.side) << 8; }

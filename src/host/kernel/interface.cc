@@ -16,10 +16,6 @@
 namespace hitless::host::kernel {
 namespace {
 
-// Linux asks three times, a second apart, and queues about a hundred packets. We ask for one second in all.
-constexpr uint64_t kResolutionIntervalMs = 40;
-constexpr uint32_t kResolutionAttempts = 25;
-constexpr uint32_t kResolutionQueue = 4 * kMiB;
 constexpr Duration kLocalRouteWithin = 20ms;  // an interface that is down never gets one
 
 uint8_t AddressFamily(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }

@@ -16,6 +16,11 @@ namespace hitless::host::kernel {
 // A network interface, changed over netlink. Calls wait for the kernel's lock, so they are not for the loop's thread.
 class Interface {
  public:
+  // Linux asks three times, a second apart, and queues about a hundred packets. We ask for one second in all.
+  static constexpr uint64_t kResolutionIntervalMs = 40;
+  static constexpr uint32_t kResolutionAttempts = 25;
+  static constexpr uint32_t kResolutionQueue = 4 * kMiB;
+
   static absl::StatusOr<Interface> Open(const std::string& name);
 
   absl::Status AddAddress(const IpNetwork& network);     // succeeds if it is there already

@@ -5,6 +5,7 @@
 #include "host/kernel/announcer.h"
 #include "host/kernel/attachment.h"
 #include "host/kernel/hook.h"
+#include "host/kernel/leftovers.h"
 #include "host/kernel/rules.h"
 
 namespace hitless::host::kernel {
@@ -50,8 +51,9 @@ class Managed : public Kernel {
 
   absl::Status Start() {
     absl::Status status = OpenAttachments();
+    if (status.ok()) status = InstallRules(config_);  // first, since a later run finds our fence by them
     if (status.ok()) status = RaiseFence();
-    if (status.ok()) status = InstallRules(config_);
+    if (status.ok()) status = RemoveStaleFences(config_, log_);
     std::vector<int> descriptors;
     for (const auto& attachment : attachments_) {
       if (status.ok()) status = attachment->Prepare();
@@ -139,6 +141,17 @@ class Managed : public Kernel {
 };
 
 }  // namespace
+
+absl::Status Kernel::Clear(const Config& config, EventLog& log) {
+  const Fence unattached(config);
+  for (const Layout& layout : LayOut(config)) {
+    const auto attachment = Attachment::Open(config, layout, unattached, log);
+    const absl::Status status = attachment.ok() ? (*attachment)->RemoveAddresses() : attachment.status();
+    if (!status.ok()) return status;
+    Fence::DetachStale(config, (*attachment)->interface_index());
+  }
+  return RemoveRules(config);
+}
 
 absl::StatusOr<std::unique_ptr<Kernel>> Kernel::Start(const Config& config, EventLog& log,
                                                       std::function<void()> on_segment_answered) {

@@ -15,10 +15,12 @@ namespace hitless::host::kernel {
 // The methods are for one thread, and none of them blocks.
 class Kernel {
  public:
-  // Closes the fence, installs the rules and removes the addresses that an earlier process left, in that order.
+  // Installs the rules, closes the fence, and then removes the fences and addresses that earlier processes left.
   // `log` and `on_segment_answered` are called from other threads.
   static absl::StatusOr<std::unique_ptr<Kernel>> Start(const Config& config, EventLog& log,
                                                        std::function<void()> on_segment_answered);
+  // Removes all that a node with this configuration has left: addresses, fence and rules. None may be running.
+  static absl::Status Clear(const Config& config, EventLog& log);
   // Closes the fence and gives up the addresses. The fence and the rules stay.
   virtual ~Kernel() = default;
 

@@ -45,15 +45,21 @@ std::string Ruleset(const Config& config) {
   return fmt::format(kTable, TableName(config), rules);
 }
 
-}  // namespace
-
-absl::Status InstallRules(const Config& config) {
+absl::Status ChangeRules(const std::string& commands) {
   const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> nft(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
   nft_ctx_buffer_error(nft.get());
-  if (nft_run_cmd_from_buffer(nft.get(), Ruleset(config).c_str()) == 0) return absl::OkStatus();
+  if (nft_run_cmd_from_buffer(nft.get(), commands.c_str()) == 0) return absl::OkStatus();
   const std::string error = nft_ctx_get_error_buffer(nft.get());
   return absl::FailedPreconditionError("cannot install the nftables rules, which needs CAP_NET_ADMIN: " +
                                        error.substr(0, error.find('\n')));
+}
+
+}  // namespace
+
+absl::Status InstallRules(const Config& config) { return ChangeRules(Ruleset(config)); }
+
+absl::Status RemoveRules(const Config& config) {
+  return ChangeRules(fmt::format("add table inet {0}\ndelete table inet {0}", TableName(config)));
 }
 
 std::optional<bool> AreRulesInstalled(const Config& config) {

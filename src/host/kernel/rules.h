@@ -10,6 +10,8 @@ namespace hitless::host::kernel {
 // a gateway that is dead or frozen.
 absl::Status InstallRules(const Config& config);
 
+absl::Status RemoveRules(const Config& config);
+
 // Nothing, if we may not look.
 std::optional<bool> AreRulesInstalled(const Config& config);
 

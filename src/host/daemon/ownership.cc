@@ -1,0 +1,53 @@
+#include "host/daemon/ownership.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "host/kernel/inspection.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr char kPairFile[] = "pair";
+
+// A file that a power cut has left unfinished has no end of line, and says nothing.
+std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir) {
+  std::ifstream file(state_dir / kPairFile);
+  std::string pair;
+  return std::getline(file, pair) && !file.eof() && IsName(pair) ? std::optional(pair) : std::nullopt;
+}
+
+// One address is enough: the other network may still be coming up.
+bool IsHere(const Machine& machine) {
+  return kernel::IsLocalAddress(*machine.link) || kernel::IsLocalAddress(machine.management);
+}
+
+}  // namespace
+
+absl::Status CheckOwnership(const Config& config) {
+  if (const auto owner = ReadOwner(config.state_dir); owner && *owner != config.pair) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} belongs to the pair {}, but the configuration says pair = \"{}\". If the machine is to change "
+                    "pairs, run `hitless clean` first",
+                    config.state_dir.string(), *owner, config.pair));
+  }
+  if (config.node.pair.single || IsHere(config.self())) return absl::OkStatus();
+  const Machine& self = config.self();
+  const std::string cure = IsHere(config.mate()) ? fmt::format("It has those of {}, so mend `node`", config.mate().name)
+                                                 : "Mend the file, or bring the networks up first";
+  return absl::FailedPreconditionError(fmt::format("this machine is not node {}: it has neither {} nor {}. {}",
+                                                   self.name, self.link->ToString(), self.management.ToString(), cure));
+}
+
+// It is only a safeguard, so a disk that fails it must not stop the gateway.
+void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair) {
+  if (ReadOwner(state_dir) != pair) std::ofstream(state_dir / kPairFile) << pair << '\n';
+}
+
+void ForgetOwnership(const std::filesystem::path& state_dir) {
+  std::error_code never_written;
+  std::filesystem::remove(state_dir / kPairFile, never_written);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "host/config/config.h"
+
+// Whether a configuration is this machine's. A gateway that ran under a wrong name would hold an address that peers
+// use, and abort their associations.
+namespace hitless::host {
+
+// It looks, and changes nothing.
+absl::Status CheckOwnership(const Config& config);
+
+// Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out, so that a mistake in
+// the first configuration is not written down.
+void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair);
+void ForgetOwnership(const std::filesystem::path& state_dir);
+
+}  // namespace hitless::host

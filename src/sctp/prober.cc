@@ -63,7 +63,7 @@ std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant 
       PacketBuilder packet(*tcb, packets_.emplace_back());
       HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now}.WriteChunk(
           packet.WriterFor(wire::ChunkType::kHeartbeat), store.secret(), tcb->identity);
-      probes_.push_back({route, packet.Seal()});
+      probes_.push_back({.route = route, .packet = packet.Seal(), .dscp = tcb->group.dscp});
     }
   }
   return probes_;

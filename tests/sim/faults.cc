@@ -15,6 +15,7 @@ Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), 
       &Faults::Isolate,      &Faults::Storm,      &Faults::ResetConnections, &Faults::Switchover, &Faults::LoseArbiter,
       &Faults::ResetArbiter, &Faults::HamperDisk, &Faults::KillApplication,  &Faults::Overload,   &Faults::HalfIsolate,
       &Faults::CutManagement};
+  repertoire_.insert(repertoire_.end(), site.plan.signaling == Signaling::kOne ? 1 : 4, &Faults::CutPaths);
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
@@ -141,6 +142,31 @@ void Faults::Cut(Machine& machine) {
   const Wire wire = dice_.OneOf({Wire::kPeers, Wire::kLink, Wire::kLink, Wire::kManagement, Wire::kArbiter});
   const size_t ways = dice_.Below(3);
   CutWire(wire, machine.side(), ways != 0, ways != 1, DrawLength());
+}
+
+// A whole signaling network, one machine's way onto it, or one machine's way to some of the peers.
+void Faults::CutPaths(Machine& machine) {
+  Segment::Cut cut;
+  std::string_view fault = "way to some peers cut";
+  if (site_.plan.signaling != Signaling::kOne && dice_.Percent(70)) {
+    cut.network = dice_.Below(kMostNetworks);
+    if (dice_.Percent(40)) cut.side = machine.side();
+    fault = cut.side ? "way onto one network cut" : "network cut";
+  } else {
+    cut.side = machine.side();
+    for (const Peer& peer : site_.peers) {
+      if (cut.peers.empty() || dice_.Percent(30)) cut.peers.push_back(&peer);
+    }
+  }
+  if (dice_.Percent(40)) (dice_.Percent(50) ? cut.inbound : cut.outbound) = false;
+  Announce(fault, cut.side ? &machine : nullptr);
+  run_.Trace("fault", "network {}, {} peers, inbound {}, outbound {}", cut.network ? int(*cut.network) : -1,
+             cut.peers.size(), cut.inbound, cut.outbound);
+  // Long ones matter most here: a short one passes for loss.
+  MendAfter(dice_.Percent(50) ? dice_.Between(3s, 6s) : DrawLength(), [this, mend = site_.segment.Begin(cut)] {
+    run_.Trace("fault", "the cut of paths is mended");
+    mend();
+  });
 }
 
 void Faults::Isolate(Machine& machine) {

@@ -28,6 +28,7 @@ class Faults {
   void Pause(Machine& machine);
   void HoldUpLoop(Machine& machine);
   void Cut(Machine& machine);
+  void CutPaths(Machine& machine);
   void Isolate(Machine& machine);
   void HalfIsolate(Machine& machine);
   void CutManagement(Machine& machine);

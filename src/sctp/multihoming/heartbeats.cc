@@ -42,10 +42,11 @@ bool Heartbeats::IsDue(Path& path) {
   if (suspicion == kWorthAsking || !MayProbe(path)) path.suspicion = kNone;
   if (!MayProbe(path)) return false;
   if (suspicion == kDoubted) return true;
-  // DATA in flight probes a path just as well.
+  // DATA in flight probes a path just as well, except just after it has moved there: see Sender::OnPathAnswered.
   const Destination& destination = paths_.DestinationOf(path);
   const bool carried_data = destination.data_from == path.local;
-  if (carried_data && destination.retransmit_at != kNever) return false;
+  const bool just_moved = suspicion == kWorthAsking && path.errors < destination.errors;
+  if (carried_data && destination.retransmit_at != kNever && !just_moved) return false;
   if (suspicion == kWorthAsking) return true;
   if (path.heartbeat_lost_at != kNever) return false;
   const bool idle = !carried_data || context_.now - destination.last_data_at >= tcb_.group.heartbeat_interval;
@@ -118,7 +119,10 @@ std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   path->heartbeat_lost_at = kNever;
   path->suspicion = Path::Suspicion::kNone;
   paths_.OnAnswer(*path);
-  if (path == paths_.BestTo(path->destination)) paths_.DestinationOf(*path).rto.Measure(context_.now - info->sent_at);
+  RetransmissionTimeout& rto = paths_.DestinationOf(*path).rto;
+  if (path == paths_.BestTo(path->destination) || rto.smoothed_round_trip() == Duration{}) {
+    rto.Measure(context_.now - info->sent_at);
+  }
   // RFC 9260, 8.3: a peer that answers heartbeats but never DATA must still fail in the end.
   if (tcb_.outbound.all_acknowledged()) paths_.OnPeerHeard();
   return info->sent_at;

@@ -100,6 +100,7 @@ uint64_t Paths::RankOf(const Path& path) const {
   then(!IsUsable(path), 1);
   then(!IsConfirmed(path), 1);
   then(path.errors + untried, 24);
+  then(path.heartbeat_lost_at != kNever && path.heartbeat_sent_at < silent_at_, 1);  // unanswered for a whole timeout
   then(DestinationOf(path).errors, 24);
   then(untried, 1);
   then(untried && !path.on_link, 1);

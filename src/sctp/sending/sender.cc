@@ -160,9 +160,19 @@ void Sender::OnPeerHeartbeat() {
 void Sender::OnPathAnswered() {
   if (paths_.StateOf(paths_.Best()) != PathState::kActive) return;
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
-    if (outstanding_.flight(index) == 0 || paths_.DataPathTo(index).errors == 0) continue;
-    outstanding_.MarkLost(index);
-    paths_.destinations()[index].retransmit_at = kNever;
+    if (outstanding_.flight(index) == 0) continue;
+    Destination& destination = paths_.destinations()[index];
+    const Path& path = paths_.DataPathTo(index);
+    const auto failed_instead = [&](const Path& other) { return other.destination == index && other.errors > 0; };
+    if (path.errors > 0) {
+      outstanding_.MarkLost(index);
+      destination.retransmit_at = kNever;
+    } else if (timed_out_ && path.answered_at == context_.now && std::ranges::any_of(paths_.all(), failed_instead)) {
+      // The timeout was another path's failure, and not congestion. The retransmission has had no SACK, though the
+      // heartbeat behind it has had its answer: usrsctp sends the SACK for a duplicate to another address of ours,
+      // which is the dead one. Only more DATA will draw another.
+      destination.congestion.OnNewPath();
+    }
   }
 }
 

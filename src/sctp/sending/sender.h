@@ -35,7 +35,7 @@ class Sender {
   void RepeatProbe();
   // The peer may have been SACKing to the dead address because it thought ours dead too. Our answer will revive it.
   void OnPeerHeartbeat();
-  // What was sent into a failing path need not wait for its timer, once another is known to work.
+  // A heartbeat has been answered, which may spare DATA the wait for its timer.
   void OnPathAnswered();
   void OnPathsRenumbered();
 

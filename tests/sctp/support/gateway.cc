@@ -73,7 +73,8 @@ void Gateway::Record(const Fact& fact) {
 void Gateway::Send(const Datagram& datagram) {
   gated_.push_back({.route = datagram.route,
                     .bytes = {datagram.packet.begin(), datagram.packet.end()},
-                    .may_wait = datagram.may_wait});
+                    .may_wait = datagram.may_wait,
+                    .dscp = datagram.dscp});
 }
 
 void Gateway::SendAfterBarrier(const Datagram& datagram) {

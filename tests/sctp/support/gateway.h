@@ -56,6 +56,7 @@ struct SentPacket {
   Bytes bytes;
   bool after_barrier = false;
   bool may_wait = false;
+  uint8_t dscp = 0;
 };
 
 // A pair on virtual time: an engine, its store, and a standby's store that it can hand over to.

@@ -5,11 +5,6 @@ namespace {
 
 constexpr uint16_t kServicePort = 2905;
 
-IpAddress Address(bool ipv6, size_t subnet, size_t host) {
-  return *IpAddress::Parse(ipv6 ? fmt::format("2001:db8:{}::{}", subnet, host)
-                                : fmt::format("10.0.{}.{}", subnet, host));
-}
-
 // Most runs have slower heartbeats than the default, because those are most of the work of a run.
 pair::Config DrawPair(Dice& dice, Class kind) {
   pair::Config pair;
@@ -39,8 +34,8 @@ sctp::PeerGroup DrawGroup(Dice& dice, Class kind) {
           .send_buffer = dice.OneOf<uint32_t>({8 * kKiB, 2 * kMiB})};
 }
 
-PeerProfile DrawPeer(Dice& dice, Class kind, bool ipv6, size_t index) {
-  PeerProfile peer{.addresses = {Address(ipv6, 1, 10 + index)},
+PeerProfile DrawPeer(Dice& dice, Class kind, Signaling signaling, bool ipv6, size_t index) {
+  PeerProfile peer{.addresses = {Address(ipv6, 0, 1, 10 + index)},
                    .port = static_cast<uint16_t>(5000 + index),
                    .over_udp = dice.Percent(70),
                    .listens = dice.Percent(25),
@@ -49,7 +44,8 @@ PeerProfile DrawPeer(Dice& dice, Class kind, bool ipv6, size_t index) {
                    .fragment_size = dice.OneOf<size_t>({300, 1200}),
                    .chunks_in_flight = dice.OneOf<size_t>({8, 32}),
                    .sack_delay = dice.OneOf({0ms, 0ms, 60ms})};
-  if (dice.Percent(25)) peer.addresses.push_back(Address(ipv6, 2, 10 + index));
+  if (signaling != Signaling::kOne) peer.addresses.push_back(Address(ipv6, 1, 1, 10 + index));
+  if (signaling == Signaling::kOne && dice.Percent(25)) peer.addresses.push_back(Address(ipv6, 0, 2, 10 + index));
   if (kind == Class::kMultiple && dice.Percent(40)) {
     peer.heartbeat_interval = 300ms;
     peer.give_up_after = 1200ms;
@@ -58,17 +54,33 @@ PeerProfile DrawPeer(Dice& dice, Class kind, bool ipv6, size_t index) {
   return peer;
 }
 
+// Where the peers are behind routers, the subnets do not tell the gateway which of its addresses reach which of theirs.
+void DrawServiceAddresses(Dice& dice, Plan& plan, bool ipv6) {
+  const pair::Config& pair = plan.config.pair;
+  if (dice.Percent(35)) {
+    plan.signaling = pair.single || pair.adoption || dice.Percent(50) ? Signaling::kTwo : Signaling::kOneEach;
+  }
+  const bool on_link = dice.Percent(50);
+  for (const Side side : kSides) {
+    for (size_t network = 0; network < kMostNetworks; ++network) {
+      if (!IsOn(plan.signaling, side, network) || (pair.single && side == Side::kB)) continue;
+      const IpAddress address = Address(ipv6, network, 0, 1 + Index(side));
+      plan.config.sctp.addresses[Index(side)].push_back(address);
+      if (on_link) plan.config.sctp.subnets.push_back(WithPrefix(address));
+    }
+  }
+}
+
 void DrawAssociations(Dice& dice, Plan& plan) {
   const bool ipv6 = dice.Percent(15);
   sctp::Config& sctp = plan.config.sctp;
-  sctp.addresses[0] = {Address(ipv6, 0, 1)};
-  if (!plan.config.pair.single) sctp.addresses[1] = {Address(ipv6, 0, 2)};
+  DrawServiceAddresses(dice, plan, ipv6);
   const std::string application(kApplicationName);
   for (const auto transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
     sctp.listeners.push_back({kServicePort, transport, application, {}, DrawGroup(dice, plan.kind)});
   }
   for (size_t index = 0, count = dice.Between(1, 4); index < count; ++index) {
-    const PeerProfile& peer = plan.peers.emplace_back(DrawPeer(dice, plan.kind, ipv6, index));
+    const PeerProfile& peer = plan.peers.emplace_back(DrawPeer(dice, plan.kind, plan.signaling, ipv6, index));
     if (!peer.listens) continue;
     sctp.dials.push_back({.addresses = peer.addresses,
                           .port = peer.port,
@@ -172,9 +184,11 @@ std::string Plan::ToString() const {
                                  std::array{"single", "noisy single", "multiple"}[static_cast<size_t>(kind)],
                                  std::array{"survivor", "committer", "twins"}[static_cast<size_t>(style)], peers.size(),
                                  Milliseconds(pair.heartbeat_interval));
-  for (const auto& [on, name] : {std::pair(fenced, "fence"), std::pair(pair.single, "one machine"),
-                                 std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
-                                 std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
+  for (const auto& [on, name] :
+       {std::pair(fenced, "fence"), std::pair(signaling == Signaling::kTwo, "two networks"),
+        std::pair(signaling == Signaling::kOneEach, "one network each"), std::pair(pair.single, "one machine"),
+        std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
+        std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
     if (on) text += fmt::format(", {}", name);
   }
   return text;

@@ -3,6 +3,7 @@
 #include "peer/paths.h"
 #include "site/application.h"
 #include "site/machine.h"
+#include "site/signaling.h"
 
 namespace hitless::sim {
 
@@ -29,6 +30,7 @@ struct Plan {
   Class kind = Class::kSingle;
   Style style = Style::kSurvivor;
   node::Config config;  // of machine A
+  Signaling signaling = Signaling::kOne;
   bool fenced = true;
   std::array<LocalClock, 2> clocks;
   std::array<Weather, kWires> weather;

@@ -7,20 +7,32 @@ namespace hitless::sim {
 constexpr uint16_t kUdpPort = 9899;
 constexpr Duration kNeighbourTimeout = 1s;
 
-Side Segment::SideOf(const IpAddress& address) const {
-  return machines_.front()->config.sctp.addresses[0].front() == address ? Side::kA : Side::kB;
+Side Segment::SideOf(const IpAddress& address) const { return address.octets.back() == 1 ? Side::kA : Side::kB; }
+
+Action Segment::Begin(Cut cut) {
+  return [this, place = cuts_.insert(cuts_.end(), std::move(cut))] { cuts_.erase(place); };
+}
+
+bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound) const {
+  const auto stops = [&](const Cut& cut) {
+    const auto is_named = [&](const Peer* each) { return peer && each->profile().port == peer->port; };
+    return (inbound ? cut.inbound : cut.outbound) && cut.side.value_or(machine.side()) == machine.side() &&
+           cut.network.value_or(network) == network && (cut.peers.empty() || std::ranges::any_of(cut.peers, is_named));
+  };
+  return IsOn(signaling_, machine.side(), network) && std::ranges::none_of(cuts_, stops);
 }
 
 void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet) {
   if (first_loss_ > 0 && LosesFirst(packet)) return;
   const Side addresses = SideOf(to);
-  const sctp::Route route{to, peer.addresses[Index(addresses) % peer.addresses.size()],
-                          peer.over_udp ? kUdpPort : uint16_t{0},
+  const size_t network = NetworkOf(to);
+  const size_t source = signaling_ == Signaling::kOne ? Index(addresses) % peer.addresses.size() : network;
+  const sctp::Route route{to, peer.addresses[source], peer.over_udp ? kUdpPort : uint16_t{0},
                           peer.over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp};
-  const Machine* owner = Resolve(addresses);
+  const Machine* owner = Resolve(addresses, network);
   for (Machine* machine : machines_) {
     const bool shadowing = machine->config.pair.shadowing;
-    if (machine != owner && !shadowing) continue;
+    if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true)) continue;
     fabric_.Carry({Wire::kPeers, Place::kElsewhere, PlaceOf(machine->side())}, [=, bytes = packet.Build()] {
       if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;
       machine->gateway()->OnPacket(route, bytes);
@@ -41,6 +53,8 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   run_.Require(
       over_udp == (route.transport == sctp::Transport::kUdp) && (!over_udp || route.remote_udp_port == kUdpPort),
       "a packet went by the wrong transport");
+  // The kernel chooses the network by the destination, whatever the source.
+  if (!Passes(machine, NetworkOf(route.remote), &(*found)->profile(), /*inbound=*/false)) return;
   if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
   fabric_.Carry({Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere},
                 [peer = *found, from = route.local, bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {
@@ -60,6 +74,11 @@ bool Segment::LosesFirst(const Packet& packet) {
 }
 
 bool Segment::Answers(const Machine& machine, Side addresses) const {
+  return Answers(machine, addresses, 0) || Answers(machine, addresses, 1);
+}
+
+bool Segment::Answers(const Machine& machine, Side addresses, size_t network) const {
+  if (!Passes(machine, network, nullptr, true) || !Passes(machine, network, nullptr, false)) return false;
   const Path path{Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere};
   return machine.holds_addresses[Index(addresses)] && machine.FenceIsOpen() && fabric_.Connects(path) &&
          fabric_.Connects(path.reversed());
@@ -67,16 +86,19 @@ bool Segment::Answers(const Machine& machine, Side addresses) const {
 
 void Segment::Announce(Machine& machine, Side addresses) {
   if (!machine.FenceIsOpen() || !fabric_.Connects({Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere})) return;
-  neighbours_[Index(addresses)] = {&machine, run_.now()};
+  for (size_t network = 0; network < kMostNetworks; ++network) {
+    if (Passes(machine, network, nullptr, /*inbound=*/false))
+      neighbours_[Index(addresses)][network] = {&machine, run_.now()};
+  }
 }
 
 // An entry outlives its truth for a while, unless an announcement replaces it.
-Machine* Segment::Resolve(Side addresses) {
-  Neighbour& neighbour = neighbours_[Index(addresses)];
-  if (neighbour.machine && Answers(*neighbour.machine, addresses)) neighbour.confirmed = run_.now();
+Machine* Segment::Resolve(Side addresses, size_t network) {
+  Neighbour& neighbour = neighbours_[Index(addresses)][network];
+  if (neighbour.machine && Answers(*neighbour.machine, addresses, network)) neighbour.confirmed = run_.now();
   if (run_.now() - neighbour.confirmed < kNeighbourTimeout) return neighbour.machine;
   for (Machine* machine : machines_) {
-    if (Answers(*machine, addresses)) neighbour = {machine, run_.now()};
+    if (Answers(*machine, addresses, network)) neighbour = {machine, run_.now()};
   }
   return neighbour.machine;
 }

@@ -1,14 +1,17 @@
 #pragma once
 
+#include <list>
+
 #include "peer/peer.h"
 #include "site/machine.h"
+#include "site/signaling.h"
 
 namespace hitless::sim {
 
-// The network between the peers and the two machines, and its idea of which machine has which service address.
+// The networks between the peers and the two machines, and their idea of which machine has which service address.
 class Segment {
  public:
-  Segment(Run& run, Fabric& fabric) : run_(run), fabric_(fabric) {}
+  Segment(Run& run, Fabric& fabric, Signaling signaling) : run_(run), fabric_(fabric), signaling_(signaling) {}
 
   void Attach(Machine& machine) { machines_.push_back(&machine); }
   void Attach(Peer& peer) { peers_.push_back(&peer); }
@@ -16,11 +19,22 @@ class Segment {
   void FromPeer(const PeerProfile& peer, const IpAddress& to, const Packet& packet);
   void FromMachine(Machine& machine, const sctp::Datagram& datagram);
   void Announce(Machine& machine, Side addresses);
-  // Whether the machine's kernel would answer ARP for these addresses.
+  // Whether the machine's kernel would answer ARP for these addresses, on any network.
   bool Answers(const Machine& machine, Side addresses) const;
 
   // The chance that DATA is lost the first time that it is sent. That makes gaps, but no long run of timeouts.
   void SetFirstLoss(unsigned percent) { first_loss_ = percent; }
+
+  // A cut of some of the ways between the machines and the peers. What it does not name, it cuts all of.
+  struct Cut {
+    std::optional<Side> side;
+    std::optional<size_t> network;
+    std::vector<const Peer*> peers;
+    bool inbound = true;
+    bool outbound = true;
+  };
+  // Returns what mends it.
+  Action Begin(Cut cut);
 
  private:
   struct Neighbour {
@@ -29,14 +43,19 @@ class Segment {
   };
 
   Side SideOf(const IpAddress& address) const;
-  Machine* Resolve(Side addresses);
+  // Without a peer: whether the machine is on that network at all.
+  bool Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound) const;
+  bool Answers(const Machine& machine, Side addresses, size_t network) const;
+  Machine* Resolve(Side addresses, size_t network);
   bool LosesFirst(const Packet& packet);
 
   Run& run_;
   Fabric& fabric_;
+  const Signaling signaling_;
   std::vector<Machine*> machines_;
   std::vector<Peer*> peers_;
-  std::array<Neighbour, 2> neighbours_;  // by Side
+  std::list<Cut> cuts_;
+  std::array<std::array<Neighbour, kMostNetworks>, 2> neighbours_;  // by Side
   unsigned first_loss_ = 0;
   std::map<uint32_t, PeerTsn> highest_tsn_;  // by tag
 };

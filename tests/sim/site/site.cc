@@ -21,7 +21,7 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
     machine.disk.SetLatency(plan.disk_latency);
     machines.push_back(&machine);
     segment.Attach(machine);
-    addresses.push_back(config.sctp.addresses[Index(side)].front());
+    for (const IpAddress& address : config.sctp.addresses[Index(side)]) addresses.push_back(address);
   }
   machines.front()->mate = machines.back();
   machines.back()->mate = machines.front();

@@ -38,7 +38,7 @@ class Site {
   Ledger ledger{run, circumstances};
   Fabric fabric{run};
   Arbiter arbiter{run, fabric, [this] { copies.OnSwap(); }};
-  Segment segment{run, fabric};
+  Segment segment{run, fabric, plan.signaling};
   std::vector<Machine*> machines;
   Copies copies{run, arbiter, ledger, circumstances};
   std::deque<Peer> peers;

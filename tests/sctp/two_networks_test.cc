@@ -1,0 +1,224 @@
+#include <gmock/gmock.h>
+
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+const IpAddress kA1 = Ip("10.1.0.1"), kB1 = Ip("10.1.0.2"), kP1 = Ip("10.1.0.9");
+const IpAddress kA2 = Ip("10.2.0.1"), kB2 = Ip("10.2.0.2"), kP2 = Ip("10.2.0.9");
+
+using Ends = std::pair<IpAddress, IpAddress>;
+using Works = std::function<bool(const Route&)>;
+
+bool OnOneNetwork(const Route& route) { return route.local.bytes()[1] == route.remote.bytes()[1]; }
+
+// Both machines and the peer are on two networks, and the standby serves. No subnet tells which addresses go together.
+class TwoNetworks : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  TwoNetworks() {
+    gateway.config.addresses = {{{kA1, kA2}, {kB1, kB2}}};
+    peer.route = {kA1, kP1, 9899};
+    peer.other_addresses = {kP2};
+    gateway.engine().SetMateServes(gateway.now(), true);
+  }
+
+  // Lets time pass, with the heartbeats answered on the paths that work.
+  void Live(Duration duration, const Works& works = OnOneNetwork) {
+    for (; duration > 0s; duration -= 10ms) {
+      peer.AnswerEveryHeartbeat(works);
+      gateway.Advance(10ms);
+    }
+  }
+  void ConnectAndLearn() {
+    Connect();
+    gateway.sent.insert(gateway.sent.end(), peer.taken.begin(), peer.taken.end());
+    Live(10s);
+    peer.Take();
+  }
+  Ends PathOf(wire::ChunkType type) {
+    peer.Take();
+    const Route& route = peer.LastPacketWith(type).route;
+    return {route.local, route.remote};
+  }
+  std::set<Ends> PathsThatAre(PathState state) {
+    std::set<Ends> found;
+    for (const PathStatus& path : Status().paths) {
+      if (path.state == state) found.emplace(path.local, path.address);
+    }
+    return found;
+  }
+  void SendData(uint32_t number, Ends ends) {
+    std::tie(peer.route.local, peer.route.remote) = ends;
+    peer.Send(peer.Data(number, "x"), ends.first == kB1 || ends.first == kB2 ? Arrival::kRelayed : Arrival::kDirect);
+  }
+  std::vector<IpAddress> NamedInInitAck() {
+    peer.SendWithTag({}, peer.Init());
+    peer.Take();
+    std::vector<IpAddress> named;
+    for (const wire::Parameter parameter : wire::Init::Parse(peer.Last(kInitAck)).value().parameters) {
+      if (const auto address = wire::ParseAddress(parameter)) named.push_back(*address);
+    }
+    return named;
+  }
+};
+
+TEST_F(TwoNetworks, AddressAfterThePeersPrimaryIsOnTheOtherMachineAndNetwork) {
+  EXPECT_EQ(NamedInInitAck(), (std::vector{kA1, kB2, kA2, kB1}));
+  peer.route = {kB1, kP1, 9899};
+  EXPECT_EQ(NamedInInitAck(), (std::vector{kB1, kA2, kB2, kA1}));
+}
+
+TEST_F(TwoNetworks, ListenerNamesAndUsesOnlyTheAddressesThatItHasChosen) {
+  gateway.config.listeners[0].local_addresses = {kA1, kB2};
+  peer.route.local = kA2;
+  peer.SendWithTag({}, peer.Init());
+  EXPECT_EQ(peer.Take(kAbort).size(), 1u);
+  peer.route.local = kA1;
+  EXPECT_EQ(NamedInInitAck(), (std::vector{kA1, kB2}));
+  ConnectAndLearn();
+  for (const PathStatus& path : Status().paths) EXPECT_THAT(path.local, ::testing::AnyOf(kA1, kB2));
+}
+
+TEST_F(TwoNetworks, DialTriesEachOfItsPathsInTurn) {
+  gateway.config.subnets = {{kA2, 16}, {kB1, 16}};
+  gateway.config.dials = {{.addresses = {kP1, kP2}, .port = 1, .local_port = 2, .local_addresses = {kA2, kB1}}};
+  gateway.engine().Reconfigure(gateway.now());
+  gateway.Advance(2s);
+  ASSERT_EQ(gateway.sent.size(), 3u);
+  EXPECT_EQ(gateway.sent[0].route, (Route{kA2, kP2, 9899}));
+  EXPECT_EQ(gateway.sent[1].route, (Route{kB1, kP1, 9899}));
+}
+
+TEST_F(TwoNetworks, LearnsWhichAddressesReachWhichAndASuccessorKnowsIt) {
+  ConnectAndLearn();
+  EXPECT_EQ(PathsThatAre(PathState::kActive), (std::set<Ends>{{kA1, kP1}, {kA2, kP2}, {kB1, kP1}, {kB2, kP2}}));
+  EXPECT_EQ(gateway.counters.path_failures, 0u);
+  gateway.HandOver();
+  EXPECT_EQ(PathsThatAre(PathState::kActive), (std::set<Ends>{{kB1, kP1}, {kB2, kP2}}));
+  EXPECT_EQ(Status().reaches, (std::array{false, true}));
+}
+
+TEST_F(TwoNetworks, AddressThatThePeerOnlyNamedIsProbedByOnePathAtATime) {
+  Connect();
+  gateway.sent = peer.taken;
+  gateway.Advance(25s);
+  const auto to_victim = [](const SentPacket& packet) { return packet.route.remote == kP2; };
+  EXPECT_EQ(std::ranges::count_if(gateway.sent, to_victim), 1 + group().path_max_retransmissions);
+}
+
+TEST_F(TwoNetworks, DataLeavesALostNetworkAtTheFirstTimeoutAndReturnsWithIt) {
+  ConnectAndLearn();
+  const Works second_only = [](const Route& route) { return OnOneNetwork(route) && route.remote == kP2; };
+  Send(1);
+  EXPECT_EQ(PathOf(kData), Ends(kA1, kP1));
+  Live(310ms, second_only);
+  EXPECT_EQ(PathOf(kData), Ends(kA2, kP2));
+  peer.Send(peer.Sack(1));
+  Live(2s, second_only);
+  Live(3s);
+  Send(1);
+  EXPECT_EQ(PathOf(kData), Ends(kA1, kP1));
+}
+
+TEST_F(TwoNetworks, DataGoesThroughTheStandbyForAsLongAsOnlyItReachesThePeer) {
+  ConnectAndLearn();
+  const Works standby_only = [](const Route& route) { return route.local == kB2 && route.remote == kP2; };
+  Send(1);
+  Live(650ms, standby_only);
+  EXPECT_EQ(PathOf(kData), Ends(kB2, kP2));
+  peer.Send(peer.Sack(1));
+  Live(10min, standby_only);
+  EXPECT_EQ(PathsThatAre(PathState::kActive), (std::set<Ends>{{kB2, kP2}}));
+  EXPECT_EQ(Status().reaches, (std::array{false, true}));
+}
+
+TEST_F(TwoNetworks, RetransmissionWhoseSackGoesAstrayDoesNotHoldUpTheRest) {
+  peer.other_addresses.clear();
+  ConnectAndLearn();
+  Send(3, 1400);
+  peer.Take();
+  gateway.Advance(300ms);
+  EXPECT_EQ(peer.Take(kData).size(), 1u);
+  gateway.sent = peer.taken;
+  peer.AnswerEveryHeartbeat([](const Route& route) { return route.local == kB1; });
+  EXPECT_EQ(peer.Take(kData).size(), 3u);
+  EXPECT_EQ(peer.LastPacketWith(kData).route.local, kB1);
+}
+
+TEST_F(TwoNetworks, SilenceOnManyPathsAtOnceCountsOnce) {
+  ConnectAndLearn();
+  Send(1);
+  Live(10s, [](const Route&) { return false; });
+  EXPECT_TRUE(inbox().downs.empty());
+  gateway.Advance(2min);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerUnreachable));
+  EXPECT_EQ(gateway.counters.retransmission_timeouts, 1u + group().association_max_retransmissions);
+}
+
+TEST_F(TwoNetworks, SackGoesBackThroughTheStandbyUntilOurOwnPathHasShownThatItWorks) {
+  ConnectAndLearn();
+  SendData(1, {kB1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kB1, kP1));
+  gateway.Advance(1ms);
+  Send(1);
+  peer.Send(peer.Sack(1));
+  SendData(2, {kB1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
+  gateway.Advance(1s);
+  SendData(3, {kB1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kB1, kP1));
+}
+
+TEST_F(TwoNetworks, DuplicateTakesSacksOffTheLastPathUntilThatHasAnswered) {
+  ConnectAndLearn();
+  SendData(1, {kA1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
+  SendData(1, {kA1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kB1, kP1));
+  EXPECT_EQ(peer.LastPacketWith(kHeartbeat).route, peer.route);
+  peer.AnswerHeartbeat();
+  SendData(2, {kA1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
+}
+
+TEST_F(TwoNetworks, NothingIsSentThroughAStandbyThatDoesNotServeAndItsReturnIsTestedAtOnce) {
+  gateway.engine().SetMateServes(gateway.now(), false);
+  ConnectAndLearn();
+  SendData(1, {kB1, kP1});
+  EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
+  gateway.engine().SetMateServes(gateway.now(), true);
+  gateway.Flush();
+  Live(20ms);
+  EXPECT_EQ(Status().reaches, (std::array{true, true}));
+}
+
+TEST_F(TwoNetworks, PeerThatObeysIsSteeredOffALostNetwork) {
+  peer.offers_asconf = true;
+  Connect();
+  gateway.sent = peer.taken;
+  gateway.Receive({kB1, kP1, 9899}, peer.Build(peer.gateway_tag, peer.Heartbeat()), Arrival::kAnsweredByStandby);
+  Live(10s);
+  const Works second_only = [](const Route& route) { return OnOneNetwork(route) && route.remote == kP2; };
+  Send(1);
+  Live(310ms, second_only);
+  peer.Send(peer.Sack(1));
+  peer.Take();
+  Live(700ms, second_only);
+  EXPECT_THAT(peer.Take(kAsconf), ::testing::ElementsAre(::testing::HasSubstr(kA2.ToString())));
+  EXPECT_EQ(peer.LastPacketWith(kAsconf).route.local, kA2);
+}
+
+TEST_F(TwoNetworks, EveryPacketOfAnAssociationBearsItsGroupsDscp) {
+  group().dscp = 46;
+  Connect();
+  Send(1);
+  peer.Send(peer.Data(1, "x") + peer.Heartbeat());
+  gateway.engine().Abort(id);
+  gateway.Flush();
+  for (const SentPacket& packet : gateway.sent) EXPECT_EQ(packet.dscp, 46);
+  for (const SentPacket& packet : peer.taken) EXPECT_EQ(packet.dscp, 46);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

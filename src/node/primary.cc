@@ -86,8 +86,8 @@ mailbox::Service Primary::service() {
 
 // With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
 void Primary::OnPacket(const sctp::Datagram& datagram) {
-  const bool answered =
-      context_.config.pair.shadowing && sctp::IsLoneHeartbeat(datagram) && !IsOwn(datagram.route.local) && MateServes();
+  const bool answered = context_.config.pair.shadowing && sctp::IsLoneHeartbeat(datagram) &&
+                        !IsOwn(datagram.route.local) && MateServes() && !IsMateCutOff();
   Receive(datagram, answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kDirect);
 }
 
@@ -186,6 +186,9 @@ Instant Primary::ProcessQueued() {
 }
 
 Instant Primary::FlushEngine() {
+  // A mate that has found the peers again is as good as one that has returned.
+  if (std::exchange(mate_was_cut_off_, IsMateCutOff()) && !mate_was_cut_off_)
+    engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), MateServes());
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
   if (context_.overload.backlogged) return kNever;
@@ -269,26 +272,28 @@ bool Primary::Release() {
 // A packet leaves by the machine that has its source address. If the mate cannot take it after all, an address of ours
 // will do, but only if there is just one: the association may not have named another, and its peer would abort.
 void Primary::Transmit(sctp::Datagram datagram) {
+  if (IsOwn(datagram.route.local)) return context_.environment.SendPacket(datagram);
   const Side side = context_.config.pair.side;
-  if (!IsOwn(datagram.route.local)) {
-    if (MateServes() && context_.link.Offer(session()->connection, link::Emit{term_.epoch, datagram})) {
-      ++context_.counters.packets_sent_through_mate;
-      return;
-    }
-    if (!context_.steering.Holds(Other(side))) {
-      const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
-      if (!own) return;
-      datagram.route.local = *own;
-    }
+  const IpAddress* const own = sctp::OnlyAddress(context_.config.sctp, side, datagram.route.remote.family());
+  const bool held_here = context_.steering.Holds(Other(side));
+  // A mate that seems cut off may only be waiting for us to confirm the one address that it can reach.
+  const bool hopeless = (own || held_here) && IsMateCutOff() && !sctp::IsLoneHeartbeat(datagram);
+  if (MateServes() && !hopeless && context_.link.Offer(session()->connection, link::Emit{term_.epoch, datagram})) {
+    ++context_.counters.packets_sent_through_mate;
+  } else if (held_here) {
+    context_.environment.SendPacket(datagram);
+  } else if (own) {
+    datagram.route.local = *own;
+    context_.environment.SendPacket(datagram);
   }
-  context_.environment.SendPacket(datagram);
 }
 
 bool Primary::MateServes() const {
   const pair::Stance& mate = context_.mate.stance();
-  return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address &&
-         mate.fitness.reach != pair::Reach::kCutOff;
+  return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
 }
+
+bool Primary::IsMateCutOff() const { return context_.mate.stance().fitness.reach == pair::Reach::kCutOff; }
 
 bool Primary::IsOwn(const IpAddress& address) const {
   return sctp::SideOf(context_.config.sctp, address) == context_.config.pair.side;

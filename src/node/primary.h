@@ -79,6 +79,7 @@ class Primary final : private sctp::PacketSink {
   bool Release();
   void Transmit(sctp::Datagram datagram);
   bool MateServes() const;
+  bool IsMateCutOff() const;
   bool IsOwn(const IpAddress& address) const;
 
   pair::PrimaryRules& rules() const { return *context_.membership.primary(); }
@@ -100,6 +101,7 @@ class Primary final : private sctp::PacketSink {
   size_t relayed_count_ = 0;
   bool took_queued_ = false;  // in the last turn
   bool leased_ = false;
+  bool mate_was_cut_off_ = false;
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
   Instant received_at_ = kLongAgo;
   std::optional<Instant> predecessor_heard_at_;  // until our first output

@@ -193,6 +193,25 @@ TEST_F(TwoNetworks, NothingIsSentThroughAStandbyThatDoesNotServeAndItsReturnIsTe
   EXPECT_EQ(Status().reaches, (std::array{true, true}));
 }
 
+TEST_F(TwoNetworks, ShutdownFindsAPathThoughThePeersRepeatsKeepItsTimerFromExpiring) {
+  ConnectAndLearn();
+  SendData(1, {kA1, kP1});
+  gateway.engine().Shutdown(id);
+  for (int repeat = 0; repeat < 15; ++repeat) {
+    Live(100ms, [](const Route& route) { return route.local == kB2 && route.remote == kP2; });
+    SendData(1, {kB2, kP2});
+  }
+  EXPECT_EQ(PathOf(kShutdown), Ends(kB2, kP2));
+}
+
+TEST_F(TwoNetworks, RepeatedShutdownIsAnsweredByAnotherPath) {
+  ConnectAndLearn();
+  peer.Send(peer.Shutdown(0));
+  const Ends first = PathOf(kShutdownAck);
+  peer.Send(peer.Shutdown(0));
+  EXPECT_NE(PathOf(kShutdownAck), first);
+}
+
 TEST_F(TwoNetworks, PeerThatObeysIsSteeredOffALostNetwork) {
   peer.offers_asconf = true;
   Connect();
@@ -205,7 +224,9 @@ TEST_F(TwoNetworks, PeerThatObeysIsSteeredOffALostNetwork) {
   peer.Send(peer.Sack(1));
   peer.Take();
   Live(700ms, second_only);
-  EXPECT_THAT(peer.Take(kAsconf), ::testing::ElementsAre(::testing::HasSubstr(kA2.ToString())));
+  ASSERT_EQ(peer.Take(kAsconf).size(), 1u);
+  const auto request = wire::Asconf::Parse(peer.Last(kAsconf))->parameters.Find(wire::ParameterType::kSetPrimary);
+  EXPECT_EQ(wire::ParseAddress(wire::Parameters::Parse(wire::AsconfParameter::Parse(*request)->body)->front()), kA2);
   EXPECT_EQ(peer.LastPacketWith(kAsconf).route.local, kA2);
 }
 

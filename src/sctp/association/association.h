@@ -78,7 +78,11 @@ class Association {
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }
-  bool sends_heartbeats() const { return !tcb_.has_said_goodbye(); }  // RFC 9260, 8.3
+  // RFC 9260, 8.3 ends them at our SHUTDOWN. But a peer that repeats DATA cannot hear us, and only they can find a
+  // path.
+  bool sends_heartbeats() const {
+    return !tcb_.has_said_goodbye() || (tcb_.state == State::kShutdownSent && peer_repeats_);
+  }
 
   Context& context_;
   const Tcb& tcb_;
@@ -92,6 +96,7 @@ class Association {
   Instant repeat_at_ = kNever;
   uint8_t repeats_left_ = 0;
   bool more_to_send_ = false;
+  bool peer_repeats_ = false;  // DATA, since our SHUTDOWN
 };
 
 }  // namespace hitless::sctp

@@ -91,6 +91,10 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
                   Objection{CauseCode::kNoUserData, chunk.value().first(sizeof data->tsn)}};
   }
   reading.had_data = true;
+  if (tcb_.state == State::kShutdownSent && !reading.incoming.may_be_a_copy()) {
+    const ReceivedTsns& received = tcb_.inbound.received;
+    peer_repeats_ = received.Contains(Unwrap(data->tsn, received.cumulative()));
+  }
   if (Outcome outcome = receiver_.OnData(*data, reading.incoming, reading.replies)) return outcome;
   if (probation_) HearTestimony(data->tsn);
   return std::nullopt;

@@ -14,6 +14,8 @@ void Closer::Begin() {
 }
 
 void Closer::OnShutdown() {
+  // A peer whose timer is shorter than ours would otherwise keep our answer on a dead path.
+  if (tcb_.state == State::kShutdownAckSent && retransmit_at_ != kNever) paths_.OnLoss(paths_.Best());
   if (tcb_.state < State::kShutdownReceived) Enter(State::kShutdownReceived);
   Remind();
 }

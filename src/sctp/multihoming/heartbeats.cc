@@ -16,7 +16,7 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
   // Where there are two networks, half of the pairs of addresses may lead nowhere.
   constexpr uint32_t kTriesOfUntriedPath = 3;
   const uint32_t limit = tcb_.group.path_max_retransmissions;
-  if (!paths_.IsConfirmed(path)) return paths_.DestinationOf(path).errors <= limit;
+  if (!paths_.IsConfirmed(path)) return paths_.DestinationOf(path).errors <= limit || path.errors == 0;
   if (paths_.NeedsProof(path) && &path != &paths_.Best()) return path.errors < kTriesOfUntriedPath;
   return paths_.NeedsProof(path) ? path.errors <= limit : path.errors > 0 && path.errors <= limit;
 }

@@ -45,7 +45,7 @@ std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers) {
   for (size_t draw = 0; draw < std::min(table.size(), kMostDraws) && acquainted.size() < peers; ++draw) {
     const Tcb& tcb = table.At((table.size() > kMostDraws ? random_.Next() : start / 2 + draw) % table.size());
     const IpAddress& peer = tcb.addresses.list.front().ip;
-    if (!MayBeProbed(tcb) || RoutesFrom(config_, config_.side, tcb).empty()) continue;
+    if (!MayBeProbed(tcb) || RoutesToProbe(config_, config_.side, tcb).empty()) continue;
     std::vector<const Tcb*>& drawn = tcb.steering.HasReached(config_.side) ? acquainted : others;
     const auto has_that_peer = [&](const Tcb* other) { return other->addresses.list.front().ip == peer; };
     if (absl::c_none_of(drawn, has_that_peer)) drawn.push_back(&tcb);
@@ -59,7 +59,7 @@ std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant 
   packets_.clear();
   probes_.clear();
   for (const Tcb* tcb : Draw(store.table(), peers)) {
-    for (const Route& route : RoutesFrom(config_, config_.side, *tcb)) {
+    for (const Route& route : RoutesToProbe(config_, config_.side, *tcb)) {
       PacketBuilder packet(*tcb, packets_.emplace_back());
       HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now}.WriteChunk(
           packet.WriterFor(wire::ChunkType::kHeartbeat), store.secret(), tcb->identity);

@@ -49,4 +49,17 @@ absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const 
   return proven.empty() ? untried : proven;
 }
 
+absl::InlinedVector<Route, 2> RoutesToProbe(const Config& config, Side side, const Control& control) {
+  absl::InlinedVector<Route, 2> routes = RoutesFrom(config, side, control);
+  absl::InlinedVector<Route, 2> unconfirmed;
+  for (const PathEnds& path : PathsOf(config, control)) {
+    if (path.side != side) continue;
+    if (HasWorked(control, path)) return routes;
+    if (!control.addresses.list[path.destination].confirmed) unconfirmed.push_back(RouteOf(control, path));
+  }
+  const auto nearness = [](const Route& route) { return CommonPrefixLength(route.local, route.remote); };
+  if (!unconfirmed.empty()) routes.push_back(std::ranges::max(unconfirmed, {}, nearness));
+  return routes;
+}
+
 }  // namespace hitless::sctp

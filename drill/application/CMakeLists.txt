@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(hitless-drill-application ${sources})
 target_include_directories(hitless-drill-application PRIVATE ${PROJECT_SOURCE_DIR}/drill ${PROJECT_SOURCE_DIR}/reference-peer)
-target_link_libraries(hitless-drill-application PRIVATE hitless_client absl::flat_hash_map absl::strings CLI11::CLI11 fmt::fmt)
+target_link_libraries(hitless-drill-application PRIVATE hitless_client absl::flat_hash_map absl::flat_hash_set absl::strings CLI11::CLI11 fmt::fmt)
 set_source_files_properties(main.cc PROPERTIES COMPILE_OPTIONS -O0)

@@ -13,8 +13,9 @@
 namespace hitless::drill {
 
 Application::Application(client::Client& client, const std::string& table, const std::string& schedule,
-                         std::filesystem::path records, bool keeps_names)
+std::filesystem::path records, bool keeps_names, std::string rogue_address)
     : client_(client),
+      guests_(client, std::move(rogue_address)),
       directory_(table),
       outbox_(MapSchedule(schedule), directory_.size()),
       records_(std::move(records)),
@@ -46,6 +47,7 @@ void Application::ReceiveEvents() {
     if (const auto* resumed = event.As<client::Resumed>()) {
       if (tenure_ && tenure_->GoesOnWith(*resumed)) continue;
       EndTenure();
+      guests_.OnResumed(*resumed);
       tenure_.emplace(Tenure::Surroundings{client_, directory_, outbox_, orders_, records_}, *resumed);
       now_ns = NowNs();
     } else if (event.As<client::Deposed>() != nullptr) {
@@ -53,7 +55,7 @@ void Application::ReceiveEvents() {
     } else if (const auto* refused = event.As<client::Refused>()) {
       std::cerr << refused->endpoint << " refuses us: " << refused->reason << '\n';
     } else if (tenure_) {
-      tenure_->OnEvent(event, now_ns);
+      guests_.Serve(event) ? tenure_->OnUnrecordedEvent() : tenure_->OnEvent(event, now_ns);
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "application/guests.h"
 #include "application/tenure.h"
 
 namespace hitless::drill {
@@ -9,7 +10,7 @@ namespace hitless::drill {
 class Application {
  public:
   Application(client::Client& client, const std::string& table, const std::string& schedule,
-              std::filesystem::path records, bool keeps_names);
+std::filesystem::path records, bool keeps_names, std::string rogue_address);
 
   // Returns after `quit`.
   void Run();
@@ -24,6 +25,7 @@ class Application {
   void PrintStatus() const;
 
   client::Client& client_;
+  Guests guests_;
   Directory directory_;
   Outbox outbox_;
   std::filesystem::path records_;

@@ -47,6 +47,7 @@ class Tenure {
   // Whether this is the lineage after one that it has lost, with nobody else's work in it.
   bool GoesOnWith(const client::Resumed& resumed);
   void OnEvent(const client::Event& event, int64_t now_ns);
+  void OnUnrecordedEvent() { uncommitted_ = true; }
   // Sends what is due and commits what was received. Returns when to call again, or nothing if it has been deposed.
   std::optional<int64_t> Work();
   // A call to the library has returned. If it was slow, the messages that it delayed are not late by our own doing.

@@ -7,7 +7,7 @@ import time
 from .errors import CannotRun, DrillFailed
 from .faults import timeline
 from .faults.injector import Injector
-from .players import peers, tally
+from .players import peers, rogues, tally
 from .site import cores
 from .site.instruments import Capture
 from .site.topology import Topology
@@ -30,7 +30,9 @@ class Drill:
 
     def __init__(self, setting, arbiter, announce):
         self.setting = setting
-        self.topology = Topology(setting, setting.workload.peers.count, arbiter and arbiter.host)
+        self.topology = Topology(
+            setting, setting.workload.peers.count, arbiter and arbiter.host, visitor=bool(setting.rogue)
+        )
         if setting.subject == "pair":
             self.subject = Pair(setting, self.topology, announce, arbiter)
         else:
@@ -41,6 +43,7 @@ class Drill:
             self.subject.install_application()
         self._peers, self._peer_descriptions = peers.install(setting, self.topology.peers)
         self._players = [*self._peers, *self.subject.applications.values()]
+        self._rogues = setting.rogue and rogues.Rogues(setting, self.topology)
         self._capture = Capture(
             setting,
             [
@@ -72,7 +75,8 @@ class Drill:
         self.load_end_ns = origin_ns + round(self.setting.workload.duration_s * 1e9)
         for player in self._players:
             player.begin(origin_ns)
-        self._used_cpu_s, _ = await asyncio.gather(self._measure(), play_faults(self))
+        mischief = [self._rogues.play(origin_ns, self.load_end_ns)] if self._rogues else []
+        self._used_cpu_s, *_ = await asyncio.gather(self._measure(), play_faults(self), *mischief)
         await self._drain()
         self._end_ns = time.time_ns()
         self._polling.cancel()
@@ -81,6 +85,7 @@ class Drill:
         """Stops everything, and writes the manifest."""
         programs = [*self.topology.programs, *self._instruments]
         crashes = [crash for program in programs for crash in program.crashes]
+        crashes += self._rogues.report() if self._rogues else []
         await self._tear_down()
         manifest = self.setting.heading | {"notes": self.setting.notes, "failures": crashes + self.subject.failures}
         self.setting.path("manifest.json").write_text(json.dumps(manifest | self._describe(), indent=1))

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from . import options as command_line
 from .errors import CannotRun, DrillFailed
+from .players import rogues
 from .progress import Progress
 from .setting import Setting
 from .site import cores, sandbox
@@ -72,6 +73,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
         pcap=options.pcap,
         machine_cores=machine_cores,
         via_standby=options.via_standby,
+        rogue=options.rogue and rogues.Plan(options.rogue, options.rogue_mbit_s),
     )
 
 

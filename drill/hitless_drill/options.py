@@ -5,10 +5,12 @@ import os
 import tomllib
 from pathlib import Path
 
+from .players import rogues
 from .site.sandbox import PRIVATE_MOUNT
 from .workload import schema
 
 _CORES_PER_MACHINE = 6
+_MISDEEDS = (*rogues.AS_PEER, *rogues.AS_STRANGER)
 _EPILOG = """Exits with 0 if the workload's expectations hold, with 1 if they do not, and with 2 for a bad file or a
 machine that cannot offer the load. docs/drill.md says more."""
 
@@ -41,6 +43,8 @@ def _add_workload_and_reports(add):
     add("--pcap", type=_output, metavar="OUT", help="writes the peers' network for Wireshark")
     add("--keep", type=_output, metavar="DIR", help="keeps records, logs and configuration in a new or empty folder")
     add("--status", type=_output, metavar="OUT", help="writes the primary's own status, as a line of JSON a second")
+    add("--rogue", type=_misdeeds, metavar="WHAT,...", help=f"adds a host that misbehaves: {', '.join(_MISDEEDS)}")
+    add("--rogue-mbit-s", type=_checked(float, schema.positive), default=100, metavar="N", help="towards each machine")
     add("--ipv6", action="store_true", help="puts the peers' network on IPv6")
 
 
@@ -78,6 +82,8 @@ def _check_combinations(options, refuse):
         refuse("name a workload, such as workloads/card-failure.toml")
     if special and options.subject != "pair":
         refuse(f"this kind of run needs the pair, not --{options.subject}")
+    if options.rogue and (options.subject == "baseline" or options.fleet or options.hold or options.plan):
+        refuse("--rogue needs one pair or gateway, on this machine, under load")
     if (options.address or options.gather) and not (options.plan and options.keep):
         refuse("--as and --gather need --plan and --keep")
     if options.keep and not options.plan and not _is_new_or_empty(options.keep):
@@ -96,6 +102,10 @@ def _checked(convert, check):
             raise argparse.ArgumentTypeError(str(error)) from None
 
     return parse_value
+
+
+def _misdeeds(text):
+    return tuple(dict.fromkeys(map(_checked(str, schema.one_of(*_MISDEEDS)), text.split(","))))
 
 
 def _scale(text):

@@ -28,6 +28,7 @@ class Setting:
     pcap: Path | None = None
     machine_cores: dict = field(default_factory=dict)  # For each machine that has cores of its own, which.
     via_standby: bool = False
+    rogue: object = None  # A rogues.Plan, if a host is to misbehave.
     notes: list = field(default_factory=list)  # For the report: what was left out, and why.
 
     def path(self, relative):
@@ -70,6 +71,11 @@ class Setting:
 
     def management(self, host):
         return addresses.management(self.member or 0, host)
+
+    @property
+    def rogue_option(self):
+        """For the instruments, which leave it out of the record."""
+        return ["--rogue", self.network.visitor] if self.rogue else []
 
     def note(self, sentence):
         if sentence not in self.notes:

@@ -20,7 +20,7 @@ class Capture(Instrument):
 
     def __init__(self, setting, machines, vantage):
         """`machines` pairs each machine with every port, or address, by which it is known from that vantage."""
-        command = [setting.tool("hitless-capture"), "--out", setting.path(self.FILE), *vantage]
+        command = [setting.tool("hitless-capture"), "--out", setting.path(self.FILE), *vantage, *setting.rogue_option]
         for name, mark in machines:
             command += ["--machine", f"{name}={mark}"]
         command += ["--ring-mib", _ring_mebibytes(setting.workload.traffic)]

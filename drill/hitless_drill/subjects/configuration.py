@@ -61,9 +61,10 @@ def _steering(setting):
 def associations_of(setting):
     """The [[listener]] or [[dial]] tables that meet the workload's peers."""
     common = {"transport": setting.workload.peers.transport, "application": APPLICATION}
+    listener = {"listener": [{"port": addresses.SCTP_PORT, **common}]}
     if setting.workload.peers.initiator == "peer":
-        return {"listener": [{"port": addresses.SCTP_PORT, **common}]}
-    return {
+        return listener
+    return (listener if setting.rogue else {}) | {
         "dial": [
             {"addresses": each.peer_addresses, "port": each.peer_port, "local_port": addresses.SCTP_PORT, **common}
             for each in peers.associations(setting)

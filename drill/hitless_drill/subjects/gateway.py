@@ -18,7 +18,7 @@ def application_command(setting):
     command = [setting.application(), "--name", configuration.APPLICATION, "--record", records]
     command += ["--key-file", configuration.key_file(setting, "application")]
     command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
-    return command + ["--schedule", peers.outbound_schedule(setting)]
+    return command + ["--schedule", peers.outbound_schedule(setting), *setting.rogue_option]
 
 
 class SingleGateway(Subject):

@@ -1,5 +1,6 @@
 #include "judge/capture/digester.h"
 
+#include <arpa/inet.h>
 #include <net/ethernet.h>
 #include <netinet/icmp6.h>
 #include <netinet/in.h>
@@ -58,6 +59,15 @@ Sighting::Data DigestData(Bytes chunk) {
 
 }  // namespace
 
+void Digester::Ignore(const std::string& address) {
+  const bool ipv6 = address.find(':') != std::string::npos;
+  IpAddress parsed;
+  if (inet_pton(ipv6 ? AF_INET6 : AF_INET, address.c_str(), parsed.data()) != 1) {
+    throw std::runtime_error(address + " is not an address");
+  }
+  ignored_ = ToAddress(Bytes(parsed).first(ipv6 ? 16 : 4));
+}
+
 void Digester::Digest(const Frame& frame) {
   frame_ = Sighting{.time_ns = frame.time_ns, .origin = frame.origin};
   if (frame.from_tunnel) return DigestIpv4(frame.bytes, frame.segment_size);
@@ -69,6 +79,7 @@ void Digester::Digest(const Frame& frame) {
 
 void Digester::DigestIpv4(Bytes packet, uint16_t segment_size) {
   if (packet.size() < kIpv4Header) return Add(Sighting::Kind::kUndecodable);
+  if (ignored_ == ToAddress(packet.subspan(16, 4))) return;
   frame_.source = NumberOf(ToAddress(packet.subspan(12, 4)));
   frame_.destination = NumberOf(ToAddress(packet.subspan(16, 4)));
   const size_t header = size_t{packet[0] & 0x0Fu} * 4;
@@ -81,6 +92,7 @@ void Digester::DigestIpv4(Bytes packet, uint16_t segment_size) {
 
 void Digester::DigestIpv6(Bytes packet, uint16_t segment_size) {
   if (packet.size() < kIpv6Header) return Add(Sighting::Kind::kUndecodable);
+  if (ignored_ == ToAddress(packet.subspan(24, 16))) return;
   frame_.source = NumberOf(ToAddress(packet.subspan(8, 16)));
   frame_.destination = NumberOf(ToAddress(packet.subspan(24, 16)));
   const size_t length = Read16(packet, 4);

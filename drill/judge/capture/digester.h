@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include <optional>
+#include <string>
 #include "judge/capture/sighting.h"
 
 namespace hitless::judge {
@@ -20,6 +22,8 @@ struct Frame {
 // Boils frames down to sightings. Anything that is not SCTP, UDP or an ICMP unreachable is of no interest.
 class Digester {
  public:
+  // Leaves out what is sent to this address.
+  void Ignore(const std::string& address);
   void Digest(const Frame& frame);
   std::vector<Sighting>& sightings() { return sightings_; }
 
@@ -35,6 +39,7 @@ class Digester {
   uint16_t NumberOf(const IpAddress& address);
   void Add(Sighting::Kind kind);
 
+  std::optional<IpAddress> ignored_;
   Sighting frame_{};  // What all sightings of the present frame have in common.
   uint8_t hop_limit_ = 0;
   absl::flat_hash_map<IpAddress, uint16_t> numbers_;

@@ -19,6 +19,7 @@ struct Options {
   std::string pcap;
   std::vector<std::string> machines;
   std::vector<std::string> peers;
+  std::string rogue;
   uint16_t udp_port = 0;
   size_t ring_mebibytes = 256;
 };
@@ -63,6 +64,7 @@ void Capture(const Options& options) {
       options.udp_port != 0 ? AtPeers(options.machines, options.udp_port) : InSwitch(options.machines, options.peers),
       options.ring_mebibytes);
   Digester digester;
+  if (!options.rogue.empty()) digester.Ignore(options.rogue);
   std::vector<Sighting>& sightings = digester.sightings();
   const auto write = [&] {
     if (const uint32_t dropped = ring.TakeDropCount(); dropped != 0) {
@@ -104,6 +106,7 @@ int main(int argc, char** argv) {
   vantage->add_option("--peers", options.peers, "The peers' ports")->delimiter(',');
   vantage->add_option("--at-peers", options.udp_port,
                       "Stand on the peers' machine: the gateway's UDP port. --machine then takes addresses");
+  app.add_option("--rogue", options.rogue, "Leave out what is sent to this address");
   app.add_option("--pcap", options.pcap, "Also write every frame to this pcap file");
   app.add_option("--ring-mib", options.ring_mebibytes, "The size of the ring")->capture_default_str();
   CLI11_PARSE(app, argc, argv);

@@ -2,10 +2,12 @@
 
 #include <net/ethernet.h>
 #include <netinet/in.h>
+#include <netinet/udp.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <system_error>
+#include <utility>
 
 #include "wire/ip.h"
 
@@ -42,7 +44,8 @@ bool HasDefaultRoute() {
 }  // namespace
 
 Cable::Cable(const IpAddress& gateway, uint16_t gateway_udp_port)
-    : has_ip_header_(gateway_udp_port == 0 && gateway.family() == Family::kIpv4),
+    : over_udp_(gateway_udp_port != 0),
+      has_ip_header_(gateway_udp_port == 0 && gateway.family() == Family::kIpv4),
       overhead_(ETHER_HDR_LEN + (gateway.family() == Family::kIpv4 ? wire::kIpv4HeaderSize : wire::kIpv6HeaderSize) +
                 (gateway_udp_port == 0 ? 0 : wire::kUdpHeaderSize)),
       socket_(gateway_udp_port == 0 ? socket(DomainOf(gateway), SOCK_RAW | SOCK_NONBLOCK, IPPROTO_SCTP)
@@ -65,23 +68,27 @@ void Cable::Queue(ByteView packet) {
   bits_queued_ += 8 * (overhead_ + packet.size());
 }
 
-// What the kernel refuses is lost, as when the gateway's machine is off.
+// Small UDP packets of one size go through the kernel together, or one core could not send enough of them. What it
+// refuses is lost, as when the gateway's machine is off.
 void Cable::Flush() {
-  std::vector<iovec> contents(waiting_.size());
-  std::vector<mmsghdr> messages(waiting_.size());
-  for (size_t i = 0; i < waiting_.size(); ++i) {
-    contents[i] = {waiting_[i].data(), waiting_[i].size()};
-    messages[i].msg_hdr = {.msg_iov = &contents[i], .msg_iovlen = 1};
-  }
-  for (size_t done = 0; done < messages.size();) {
-    done += std::max(1, sendmmsg(socket_, &messages[done], messages.size() - done, 0));
+  constexpr size_t kLargestTogether = 256;
+  constexpr size_t kMostTogether = 32;
+  for (size_t first = 0, count = 1; first < waiting_.size(); first += std::exchange(count, 1)) {
+    Bytes& bytes = waiting_[first];
+    const size_t size = bytes.size();
+    const size_t most = std::min(over_udp_ && size <= kLargestTogether ? kMostTogether : 1, waiting_.size() - first);
+    for (; count < most && waiting_[first + count].size() == size; ++count) Append(bytes, waiting_[first + count]);
+    const int segment = count > 1 ? static_cast<int>(size) : 0;
+    if (std::exchange(segment_, segment) != segment)
+      setsockopt(socket_, SOL_UDP, UDP_SEGMENT, &segment, sizeof segment);
+    send(socket_, bytes.data(), bytes.size(), 0);
   }
   waiting_.clear();
 }
 
 void Cable::Receive(const std::function<void(ByteView)>& on_packet) const {
   std::array<uint8_t, 2048> buffer;
-  for (int left = 256; left > 0; --left) {
+  for (int left = 64; left > 0; --left) {
     const ssize_t size = recv(socket_, buffer.data(), buffer.size(), 0);
     if (size <= 0) return;
     on_packet(ByteView(buffer).first(size).subspan(has_ip_header_ ? wire::kIpv4HeaderSize : 0));

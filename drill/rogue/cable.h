@@ -25,9 +25,11 @@ class Cable {
   uint64_t bits_queued() const { return bits_queued_; }
 
  private:
+  const bool over_udp_;
   const bool has_ip_header_;
   const size_t overhead_;
   int socket_;
+  int segment_ = 0;  // as UDP_SEGMENT was last set
   std::vector<Bytes> waiting_;
   uint64_t bits_queued_ = 0;
 };

@@ -56,7 +56,7 @@ bool PileUp(Caller& caller, uint64_t count, Instant now) {
 void Renege(Caller& caller, uint64_t count, Instant now) {
   if (!PileUp(caller, count, now)) return;
   wire::Sack sack{caller.GatewayTsn(caller.counts.confirmed), kOpenWindow};
-  if (count % 2 == 0) sack.gaps.push_back({2, kMostOutstanding});
+  sack.gaps.push_back({2, static_cast<uint16_t>(count % 2 == 0 ? kMostOutstanding : 2)});
   caller.Send([&](Writer& writer) { sack.Write(writer); });
 }
 
@@ -87,7 +87,8 @@ void Stray(Caller& caller, uint64_t count, Instant) {
 
 void ForgeAnswers(Caller& caller, uint64_t count, Instant) {
   caller.SendWithTag(GuessedTag(count), [&](Writer& writer) {
-    count % 2 == 0 ? writer.PutChunk(ChunkType::kHeartbeatAck) : wire::Sack{}.Write(writer);
+    count % 2 == 0 ? writer.PutChunk(ChunkType::kHeartbeatAck, Bytes(wire::Sack::kHeaderSize - wire::kTlvHeaderSize))
+                   : wire::Sack{}.Write(writer);
   });
 }
 

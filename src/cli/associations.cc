@@ -18,7 +18,8 @@ void AddRows(const Json& association, Table& table) {
   const auto cell = [&](const char* key) { return Text(association.at(key)); };
   const uint64_t inbound =
       association.at("unread_bytes").get<uint64_t>() + association.at("held_bytes").get<uint64_t>();
-  std::vector<std::string> before = {cell("id"), cell("application"), cell("state"),
+  std::vector<std::string> before = {cell("id"), IpAddress::Parse(cell("peer")) ? "-" : cell("peer"),
+                                     cell("application"), cell("state"),
                                      fmt::format("{}-{}/{}", cell("local_port"), cell("peer_port"), cell("transport"))};
   std::vector<std::string> after = {SizeText(inbound),
                                     SizeText(association.at("queued_bytes")),
@@ -35,7 +36,7 @@ void AddRows(const Json& association, Table& table) {
 }
 
 void Print(const Json& associations) {
-  Table table = {{"ID", "APPLICATION", "STATE", "PORTS", "LOCAL", "PEER", "PATH", "RTT", "INBOUND", "OUTBOUND",
+  Table table = {{"ID", "NAME", "APPLICATION", "STATE", "PORTS", "LOCAL", "PEER", "PATH", "RTT", "INBOUND", "OUTBOUND",
                   "SENDS TO", "PROBED", "COVER", "STALL"}};
   std::set<std::string> remedies;
   for (const Json& association : associations) {

@@ -37,7 +37,7 @@ Outcome Doctor(const host::Config& config, Format format);
 // Chooses the associations that match every part that is given.
 struct Selection {
   std::vector<uint64_t> ids;
-  std::string peer;   // an address or a network
+  std::string peer;   // a name, an address or a network
   uint16_t port = 0;  // at either end
   std::string application;
   std::string group;
@@ -46,6 +46,18 @@ struct Selection {
   friend bool operator==(const Selection&, const Selection&) = default;
 };
 Outcome Associations(const host::Config& config, const Selection& selection, Format format);
+
+Outcome Peers(const host::Config& config, Format format);
+
+// One association by its id, or a peer's: all of them, or those between certain ports.
+struct Target {
+  uint64_t id = 0;
+  std::string peer;  // a name or an address
+  uint16_t peer_port = 0;
+  uint16_t local_port = 0;
+};
+// `verb` is "block", "unblock" or "reset".
+Outcome Direct(const host::Config& config, const std::string& verb, const Target& target, Format format);
 
 struct CaptureOptions {
   std::string file;

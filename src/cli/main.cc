@@ -47,6 +47,7 @@ class CommandLine {
     AddLooking();
     AddChanging();
     AddMaintaining();
+    AddPeers();
     AddFleet();
   }
 
@@ -117,7 +118,8 @@ class CommandLine {
 
   CLI::App* WithSelection(CLI::App* command) {
     Option(command, "--id", "ID", selection_.ids, "Only these associations")->delimiter(',');
-    Option(command, "--peer", "NETWORK", selection_.peer, "Only peers with this address, or one in this network");
+    Option(command, "--peer", "NAME", selection_.peer,
+           "Only this peer, or those with this address or one in this network");
     Option(command, "--port", "PORT", selection_.port, "Only those with this SCTP port, at either end");
     Option(command, "--application", "NAME", selection_.application, "Only this application's");
     Option(command, "--group", "NAME", selection_.group, "Only this peer group's");
@@ -230,6 +232,24 @@ class CommandLine {
         ->required();
   }
 
+  void AddPeers() {
+    WithJson(Add("peers", "List peers by name: state, time up, counters, and the blocks in force.",
+                 [this](Config config) { return Peers(config, format()); }));
+    AddDirective("block", "Abort a peer's associations, or one, and refuse them until `unblock`.");
+    AddDirective("unblock", "Lift a block.");
+    AddDirective("reset", "Abort a peer's associations, or one, and let them open again.");
+  }
+
+  void AddDirective(const char* verb, const char* help) {
+    CLI::App* command =
+        WithJson(Add(verb, help, [this, verb](Config config) { return Direct(config, verb, target_, format()); }));
+    CLI::App* whom = command->add_option_group("Whom")->require_option(1);
+    CLI::Option* peer = Option(whom, "--peer", "NAME", target_.peer, "A peer, by its name or an address");
+    if (std::string_view(verb) != "unblock") Option(whom, "--id", "ID", target_.id, "Or one association");
+    Option(command, "--peer-port", "PORT", target_.peer_port, "Only with this SCTP port at the peer")->needs(peer);
+    Option(command, "--local-port", "PORT", target_.local_port, "Only with this one here")->needs(peer);
+  }
+
   CLI::App* WithEtcd(CLI::App* command) {
     host::ArbiterConfig& etcd = fleet_.etcd;
     Option(command, "--endpoints", "URL,...", etcd.endpoints, "etcd's members")
@@ -278,6 +298,7 @@ class CommandLine {
   bool watch_ = false;
   bool force_ = false;
   Selection selection_;
+  Target target_;
   CaptureOptions capture_;
   InitOptions init_;
   ArbiterOptions arbiter_;

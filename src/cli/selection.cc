@@ -16,7 +16,7 @@ bool HasPathIn(const Json& association, const IpNetwork& network) {
 bool Matches(const Json& association, const Selection& wanted, const std::optional<IpNetwork>& peer) {
   const uint64_t id = association.at("id");
   return (wanted.ids.empty() || std::count(wanted.ids.begin(), wanted.ids.end(), id)) &&
-         (!peer || HasPathIn(association, *peer)) &&
+         (peer ? HasPathIn(association, *peer) : wanted.peer.empty() || association.at("peer") == wanted.peer) &&
          (!wanted.port || association.at("local_port") == wanted.port || association.at("peer_port") == wanted.port) &&
          (wanted.application.empty() || association.at("application") == wanted.application) &&
          (wanted.group.empty() || association.at("group") == wanted.group) &&
@@ -27,8 +27,11 @@ bool Matches(const Json& association, const Selection& wanted, const std::option
 
 absl::StatusOr<Json> Select(const host::Config& config, const Selection& selection) {
   const std::optional<IpNetwork> peer = IpNetwork::Parse(selection.peer);
-  if (!peer && !selection.peer.empty()) {
-    return absl::InvalidArgumentError("--peer takes an address, or a network such as 192.0.2.0/24");
+  const std::vector<sctp::NamedPeer>& named = config.node.sctp.peers;
+  const auto is_meant = [&](const sctp::NamedPeer& each) { return each.name == selection.peer; };
+  if (!peer && !selection.peer.empty() && std::none_of(named.begin(), named.end(), is_meant)) {
+    return absl::InvalidArgumentError(
+        "--peer takes the name of a [peer.NAME], an address, or a network such as 192.0.2.0/24");
   }
   const Pair pair = Pair::Around(config);
   const absl::StatusOr<const Node*> primary = pair.Primary();

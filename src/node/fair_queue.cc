@@ -59,13 +59,13 @@ bool FairQueue::HasSlice(const Flow& flow) const {
 bool FairQueue::HasRate(const Flow& flow, Instant now) const {
   if (!flow.account) return flow.share.HasRate(now) && (!congested_ || all_strangers_.HasRate(now));
   const bool crowds_others = congested_ || flow.account->unread.messages > kCrowdingUnread;
-  return !crowds_others || flow.share.HasRate(now);
+  return !(crowds_others || flow.waste.wasteful()) || flow.share.HasRate(now);
 }
 
 void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const Duration work = process_(datagram, arrival);
   if (!IsAlone(flow)) flow.share.Charge(work, turn_, now);
-  if (!flow.account) all_strangers_.Charge(work, turn_, now);
+  flow.account ? flow.waste.Note(work, flow.account->counters) : all_strangers_.Charge(work, turn_, now);
 }
 
 void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {

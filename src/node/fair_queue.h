@@ -39,6 +39,7 @@ class FairQueue {
     Share share;
     std::shared_ptr<sctp::PeerAccount> account;  // none for a stranger
     IpAddress source;                            // of a stranger
+    WasteWatch waste;
     std::unique_ptr<PacketQueue> waiting;
     Instant waiting_since;
     Instant used_at = kLongAgo;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "sctp/peers/accounts.h"
 
 namespace hitless::node {
 
@@ -10,7 +10,7 @@ namespace hitless::node {
 // packet leaves a debt that later ones wait out.
 //
 // There are two limits. A slice of each turn keeps turns short, and costs a fast sender nothing while the machine has
-// time to spare. A part of each second is for when its work queues up behind the loop, in front of others'.
+// time to spare. A part of each second is for when its work queues up in front of others', or serves nobody.
 class Share {
  public:
   struct Rate {
@@ -34,6 +34,34 @@ class Share {
   Rate rate_;
   Duration slices_spent_{};
   Instant paid_until_ = kLongAgo;
+};
+
+// Whether a peer's work is out of all proportion to the messages that it carries, judged over a short while.
+class WasteWatch {
+ public:
+  bool wasteful() const { return wasteful_; }
+
+  void Note(Duration work, const sctp::PeerCounters& counters) {
+    work_ += work;
+    if (work_ < kSample) return;
+    const uint64_t messages = counters.messages_received + counters.messages_sent;
+    const uint64_t bytes = counters.bytes_received + counters.bytes_sent;
+    wasteful_ = work_ > kPerMessage * (messages - messages_) + kPerByte * (bytes - bytes_);
+    work_ = {};
+    messages_ = messages;
+    bytes_ = bytes;
+  }
+
+ private:
+  static constexpr Duration kSample = 50ms;
+  // Several times what an honest message can cost, even with loss.
+  static constexpr Duration kPerMessage = 50us;
+  static constexpr Duration kPerByte = 30ns;
+
+  Duration work_{};
+  uint64_t messages_ = 0;  // these two when the sample began
+  uint64_t bytes_ = 0;
+  bool wasteful_ = false;
 };
 
 }  // namespace hitless::node

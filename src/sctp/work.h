@@ -14,7 +14,7 @@ inline constexpr Duration kMessage = 2us;
 inline constexpr Duration kSignature = 2us;
 inline constexpr Duration kPacketSent = 5us;
 inline constexpr Duration kOpeningOrClosing = 10us;
-inline constexpr Duration kOutstandingChunk = 5ns;  // for each walk over them
+inline constexpr Duration kOutstandingChunk = 12ns;  // for each walk over them
 inline constexpr Duration kRetransmission = 2us;
 
 }  // namespace hitless::sctp::work

@@ -1,4 +1,5 @@
 #include "host/admin/client.h"
+#include "host/admin/request.h"
 #include "host/admin/server.h"
 #include "host/system/socket.h"
 #include "loopback_pair.h"
@@ -12,6 +13,7 @@ class AdminTest : public LoopbackPair {
     server_.AddQuery("/echo", [](const AdminRequest& request) {
       return AdminReply{.body = request.parameters.find("word")->second};
     });
+    server_.AddQuery("/large", [](const AdminRequest&) { return AdminReply{.body = std::string(8 * kMiB, 'x')}; });
     server_.AddCommand("/count", [this](const AdminRequest&) { return AdminReply{.body = std::to_string(++count_)}; });
     server_.AddCommand("/refuse", [](const AdminRequest&) { return AdminReply::Error(409, "not now"); });
     EXPECT_EQ(server_.Start(config_), absl::OkStatus());
@@ -69,6 +71,25 @@ TEST_F(AdminTest, RequestThatWouldBeAmplifiedIsRefused) {
     recv(stranger.get(), reply.data(), reply.size(), MSG_WAITALL);
     EXPECT_EQ(reply, "HTTP/1.1 400");
   }
+}
+
+TEST_F(AdminTest, LibraryNeverSeesAHeaderThatItWouldRecurseOn) {
+  std::string ranges = "bytes=-";
+  while (ranges.size() < 8000) ranges += ",-";
+  for (const std::string& head : {"Range: " + ranges, "rAnGe:" + ranges, "Hitless-Signature: x\nRange: " + ranges}) {
+    EXPECT_EQ(ScreenedRequest::Of("GET /echo HTTP/1.1\r\n" + head + "\r\n\r\n").verdict,
+              ScreenedRequest::Verdict::kRefused);
+  }
+  EXPECT_EQ(
+      ScreenedRequest::Of("POST /a HTTP/1.1\r\nX: y\nRange: " + ranges + "\r\ncontent-length: 2\r\n\r\n{}more").text,
+      "POST /a HTTP/1.1\r\nHitless-Signature:\r\nContent-Length: 2\r\n\r\n{}");
+}
+
+TEST_F(AdminTest, IdleCallersAndThoseWhoDoNotReadHoldUpNobody) {
+  std::vector<FileDescriptor> strangers;
+  for (int count = 0; count < 8; ++count) strangers.push_back(Begin("GET /large HTTP/1.1\r\n\r\n"));
+  for (int count = 0; count < 300; ++count) strangers.push_back(Begin("G"));
+  EXPECT_EQ(Remote(config_.key).Command("/count").value(), "1");
 }
 
 TEST(ChallengerTest, SignatureIsGoodOnceBrieflyAndForItsOwnCommand) {

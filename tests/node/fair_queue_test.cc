@@ -53,11 +53,14 @@ class Sharing : public ::testing::Test, EventLog {
   AssociationId greedy_id, modest_id;
   Instant now{1h};
   Duration cost = 10us;
+  bool carries_messages = true;
   std::map<IpAddress, int> processed;
   std::vector<std::string> log;
   Counters counters;
   FairQueue queue{gateway.store(), counters, *this, [this](const sctp::Datagram& datagram, sctp::Arrival) {
                     ++processed[datagram.route.remote];
+                    if (carries_messages)
+                      ++gateway.store().accounts().Find(greedy.route.remote)->counters.messages_received;
                     return cost;
                   }};
 };
@@ -90,6 +93,11 @@ TEST_F(Sharing, CostlyPacketLeavesADebt) {
 TEST_F(Sharing, FloodGetsWhatIsToSpareButOnlyAQuarterWhenWorkQueuesUp) {
   EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 1, 0.01);
   EXPECT_NEAR(ShareOfFlood(/*congested=*/true), 0.25, 0.01);
+}
+
+TEST_F(Sharing, FloodThatCarriesNoMessagesGetsOnlyAQuarter) {
+  carries_messages = false;
+  EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 0.25, 0.01);
 }
 
 TEST_F(Sharing, PeerWhoseMessagesCrowdTheApplicationGetsOnlyAQuarter) {

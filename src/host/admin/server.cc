@@ -2,37 +2,44 @@
 
 #include <fmt/format.h>
 #include <httplib.h>
+#include <sys/un.h>
 
 #include <nlohmann/json.hpp>
 
-#include "host/admin/rationed_stream.h"
+#include "host/admin/callers.h"
+#include "host/admin/peers_side.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
-#include "host/system/semaphore.h"
 #include "host/system/socket.h"
 
 namespace hitless::host {
 namespace {
 
-constexpr size_t kThreads = 2;
-constexpr unsigned kMaxConnections = 16;
-constexpr size_t kMaxRequestSize = 64 * kKiB;
-
-// Leaves further connections in the kernel's backlog. The library's own pool would accept until descriptors ran out.
-class BoundedPool : public httplib::TaskQueue {
+// A request that has arrived, and room for its reply.
+class Exchange : public httplib::Stream {
  public:
-  void enqueue(std::function<void()> task) override {
-    room_.Acquire();
-    pool_.enqueue([this, task] {
-      task();
-      room_.Release();
-    });
+  Exchange(std::string_view request, const std::string& source) : request_(request), source_(source) {}
+
+  bool is_readable() const override { return true; }
+  bool is_writable() const override { return true; }
+  ssize_t read(char* bytes, size_t size) override {
+    const size_t count = request_.copy(bytes, size);
+    request_.remove_prefix(count);
+    return static_cast<ssize_t>(count);
   }
-  void shutdown() override { pool_.shutdown(); }
+  ssize_t write(const char* bytes, size_t size) override {
+    reply.append(bytes, size);
+    return static_cast<ssize_t>(size);
+  }
+  void get_remote_ip_and_port(std::string& ip, int&) const override { ip = source_; }
+  void get_local_ip_and_port(std::string&, int&) const override {}
+  int socket() const override { return 0; }  // The library only checks that it is one that select() could take.
+
+  std::string reply;
 
  private:
-  Semaphore room_{kMaxConnections};
-  httplib::ThreadPool pool_{kThreads};
+  std::string_view request_;
+  const std::string& source_;
 };
 
 void Answer(const AdminReply& reply, httplib::Response& response) {
@@ -40,50 +47,37 @@ void Answer(const AdminReply& reply, httplib::Response& response) {
   response.set_content(reply.body, reply.content_type);
 }
 
-// With a compressed body or a list of ranges, a small request could make the library build gigabytes.
-httplib::Server::HandlerResponse RefuseAmplifiers(const httplib::Request& request, httplib::Response& response) {
-  if (!request.has_header("Content-Encoding") && !request.has_header("Range")) {
-    return httplib::Server::HandlerResponse::Unhandled;
+absl::StatusOr<FileDescriptor> ListenAt(const std::string& path) {
+  FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  sockaddr_un name = {.sun_family = AF_UNIX};
+  path.copy(name.sun_path, sizeof name.sun_path - 1);
+  unlink(path.c_str());
+  if (bind(listener.get(), reinterpret_cast<sockaddr*>(&name), sizeof name) != 0 || chmod(path.c_str(), 0660) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0) {
+    return SystemError("bind to " + path);
   }
-  Answer(AdminReply::Error(400, "Content-Encoding and Range are not supported"), response);
-  return httplib::Server::HandlerResponse::Handled;
+  return listener;
+}
+
+absl::StatusOr<FileDescriptor> ListenAt(const SocketAddress& address) {
+  absl::StatusOr<FileDescriptor> listener = BindSocket(address, SOCK_STREAM);
+  if (!listener.ok()) return listener;
+  PeersSide::Prepare(listener->get());
+  if (listen(listener->get(), SOMAXCONN) != 0) return SystemError("listen on " + address.ToString());
+  return listener;
 }
 
 }  // namespace
 
-class AdminServer::Listener : public httplib::Server {
+// The library, for parsing and routing alone.
+class AdminServer::Router : public httplib::Server {
  public:
-  Listener() {
-    new_task_queue = [] { return new BoundedPool; };
-    set_pre_routing_handler(RefuseAmplifiers);
-    set_tcp_nodelay(true);
-    set_socket_options([](int socket) {
-      SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-      SetOption(socket, IPPROTO_IP, IP_FREEBIND, 1);
-    });
-  }
-  ~Listener() override {
-    stop();
-    if (thread_.joinable()) thread_.join();
-  }
-
-  void Serve() {
-    thread_ = std::thread([this] {
-      pthread_setname_np(pthread_self(), "admin");
-      listen_after_bind();
-    });
-    while (!is_running()) std::this_thread::sleep_for(100us);  // Until then, stop() would be ignored.
-  }
-
- private:
-  bool process_and_close_socket(int socket) override {
-    const FileDescriptor owned(socket);
-    RationedStream stream(socket, kMaxRequestSize);
+  std::string Respond(const std::string& request, const std::string& source) {
+    Exchange exchange(request, source);
     bool closed_by_client = false;
-    return process_request(stream, /*close_connection=*/true, closed_by_client, nullptr);
+    process_request(exchange, /*close_connection=*/true, closed_by_client, nullptr);
+    return std::move(exchange.reply);
   }
-
-  std::thread thread_;
 };
 
 AdminReply AdminReply::Error(int status, std::string_view why) {
@@ -91,7 +85,7 @@ AdminReply AdminReply::Error(int status, std::string_view why) {
 }
 
 AdminServer::AdminServer(const Key& pair_key, EventLog& log)
-    : challenger_(pair_key), log_(log), local_(std::make_unique<Listener>()), remote_(std::make_unique<Listener>()) {
+    : challenger_(pair_key), log_(log), router_(std::make_unique<Router>()) {
   AddQuery("/challenge", [this](const AdminRequest&) {
     return AdminReply{.body = challenger_.Current(Now()), .content_type = "text/plain"};
   });
@@ -103,8 +97,7 @@ void AdminServer::AddQuery(const std::string& path, Handler handler) {
   const auto serve = [handler](const httplib::Request& request, httplib::Response& response) {
     Answer(handler({request.params, request.body}), response);
   };
-  local_->Get(path, serve);
-  remote_->Get(path, serve);
+  router_->Get(path, serve);
 }
 
 void AdminServer::AddCommand(const std::string& path, Handler handler) {
@@ -118,24 +111,25 @@ void AdminServer::AddCommand(const std::string& path, Handler handler) {
                fmt::format("{} from {} was not signed with the pair's key.", path, sender));
     Answer(AdminReply::Error(401, "the command is not signed with the pair's key; check `key_file`"), response);
   };
-  local_->Post(path, serve);
-  remote_->Post(path, serve);
+  router_->Post(path, serve);
 }
 
 absl::Status AdminServer::Start(const Config& config) {
-  const std::string path = config.admin_socket();
-  unlink(path.c_str());
-  local_->set_address_family(AF_UNIX);
-  constexpr int kAnyPortButZero = 1;  // Given zero, the library looks for the port that it was dealt.
-  if (!local_->bind_to_port(path, kAnyPortButZero) || chmod(path.c_str(), 0660) != 0) {
-    return SystemError("bind to " + path);
-  }
-  const IpAddress& address = config.self().management;
-  if (!remote_->bind_to_port(address.ToString(), config.ports.admin)) {
-    return SystemError("bind to " + SocketAddress(address, config.ports.admin).ToString());
-  }
-  local_->Serve();
-  remote_->Serve();
+  absl::StatusOr<FileDescriptor> local = ListenAt(config.admin_socket());
+  if (!local.ok()) return local.status();
+  absl::StatusOr<FileDescriptor> remote = ListenAt(SocketAddress(config.self().management, config.ports.admin));
+  if (!remote.ok()) return remote.status();
+
+  const auto from_elsewhere = [this, peers_side = PeersSide(config.self())](int connection) mutable {
+    if (!peers_side.Contains(connection)) return true;
+    log_.Write(Severity::kWarning, "admin_refused",
+               "Hung up on a connection to the admin port from the peers' network.");
+    return false;
+  };
+  const auto respond = std::bind_front(&Router::Respond, router_.get());
+  local_ = std::make_unique<Callers>(
+      *std::move(local), [](int) { return true; }, respond);
+  remote_ = std::make_unique<Callers>(*std::move(remote), from_elsewhere, respond);
   return absl::OkStatus();
 }
 

@@ -8,6 +8,8 @@
 
 namespace hitless::host {
 
+class Callers;
+
 struct AdminRequest {
   std::multimap<std::string, std::string> parameters;
   std::string body;
@@ -38,12 +40,13 @@ class AdminServer {
   absl::Status Start(const Config& config);
 
  private:
-  class Listener;
+  class Router;
 
   Challenger challenger_;
   EventLog& log_;
-  std::unique_ptr<Listener> local_;
-  std::unique_ptr<Listener> remote_;
+  std::unique_ptr<Router> router_;
+  std::unique_ptr<Callers> local_;
+  std::unique_ptr<Callers> remote_;
 };
 
 }  // namespace hitless::host

@@ -36,6 +36,8 @@ Json PathsOf(const Report& report, const sctp::AssociationStatus& association) {
 Json Describe(const Report& report, const sctp::AssociationStatus& association, const Outlook& outlook) {
   return {{"id", association.id.value},
           {"state", ToString(association.state)},
+          {"peer", association.peer.ToString()},
+          {"opened_ms", association.opened_at / 1ms},
           {"application", association.application},
           {"group", association.group},
           {"transport", association.transport == sctp::Transport::kUdp ? "udp" : "ip"},

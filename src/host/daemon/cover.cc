@@ -29,6 +29,15 @@ std::string_view RemedyFor(const sctp::AssociationStatus& association, const pai
   return declared ? kShortenTimers : kSteer;
 }
 
+void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
+  const auto works = [](const sctp::PathStatus& path) { return path.state == sctp::PathState::kActive; };
+  ++peer.up;
+  peer.on_last_path +=
+      association.paths.size() > 1 && std::count_if(association.paths.begin(), association.paths.end(), works) <= 1;
+  peer.outbound_bytes += association.queued_bytes;
+  peer.oldest_opened_at = std::min(peer.oldest_opened_at, association.opened_at);
+}
+
 }  // namespace
 
 Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair) {
@@ -58,11 +67,16 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
   return outlook;
 }
 
+Duration Census::Peer::time_up() const {
+  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - oldest_opened_at, 0s);
+}
+
 void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair) {
   if (association.state < sctp::State::kEstablished) {
     ++opening;
     return;
   }
+  AddTo(peers[association.peer.ToString()], association);
   const Outlook outlook = OutlookOf(association, pair);
   ++covered[static_cast<size_t>(outlook.cover)];
   unprobed += !outlook.probed && !pair.single;

@@ -26,14 +26,25 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
 
 // The outlooks of all associations, added up.
 struct Census {
+  struct Peer {
+    size_t up = 0;
+    size_t on_last_path = 0;  // have several paths, of which at most one works
+    size_t outbound_bytes = 0;
+    Duration oldest_opened_at = Duration::max();  // in Unix time
+
+    Duration time_up() const;
+  };
+
   std::array<size_t, kCoverNames.size()> covered{};  // by Cover; the exposed count as kNone
   size_t opening = 0;                                // dials that have not come up, which count as nothing else
   size_t unprobed = 0;
   std::array<size_t, 2> exposed_to{};  // by Side: those that its failure would stall beyond the promise
   std::array<Duration, 2> worst_stall{};
   std::map<std::string_view, size_t> remedies;
+  std::map<std::string, Peer> peers;  // by name, or else address
 
   void Add(const sctp::AssociationStatus& association, const pair::Config& pair);
+  Peer OfPeer(const std::string& name) const { return peers.contains(name) ? peers.at(name) : Peer{}; }
   size_t exposed() const { return covered[static_cast<size_t>(Cover::kNone)]; }
 };
 

@@ -43,7 +43,9 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
               [this](spool::Report report) {
                 loop_.Post([this, report = std::move(report)] { node_.OnSpoolReport(Now(), report); });
               }),
-      peers_(config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); }),
+      peers_(
+          config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
+          [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
       connections_(config.shards, loop, log, *this),
       node_(config.node, *this, Now()) {}
 

@@ -1,5 +1,6 @@
 #include "host/daemon/metrics.h"
 
+#include <absl/algorithm/container.h>
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
@@ -28,14 +29,14 @@ class Scrape {
     }
   }
 
-  void Counter(const std::string& name, const std::string& help, double value) {
-    Family(prometheus::BuildCounter(), name + "_total", help).Add({}).Increment(value);
+  void Counter(const std::string& name, const std::string& help, double value, const prometheus::Labels& labels = {}) {
+    Family(prometheus::BuildCounter(), name + "_total", help).Add(labels).Increment(value);
   }
 
   template <typename Counters>
-  void EachCounter(const std::string& prefix, const Counters& counters) {
+  void EachCounter(const std::string& prefix, const Counters& counters, const prometheus::Labels& labels = {}) {
     Counters::Each(counters, [&](std::string_view name, std::string_view help, uint64_t value) {
-      Counter(prefix + std::string(name), std::string(help), value);
+      Counter(prefix + std::string(name), std::string(help), value, labels);
     });
   }
 
@@ -119,6 +120,40 @@ void AddCensus(const Census& census, Scrape& scrape) {
   scrape.Gauge("exposed_associations", "Associations that a failure could stall for more than 3 s", census.exposed());
 }
 
+void AddPeers(const PeerList& list, const Census& census, const node::Status& status, Scrape& scrape) {
+  for (const PeerList::Peer& peer : list.peers) {
+    const Census::Peer links = census.OfPeer(peer.name);
+    const prometheus::Labels labels = {{"peer", peer.name}};
+    const auto gauge = [&](const std::string& name, const char* help, double value) {
+      scrape.Gauge("peer_" + name, help, value, labels);
+    };
+    gauge("named", "Whether the configuration names the peer", peer.named);
+    gauge("associations", "The peer's associations that are up", links.up);
+    gauge("associations_on_last_path", "Those with several paths, of which at most one works", links.on_last_path);
+    gauge("up_seconds", "The age of its oldest association", links.up > 0 ? Seconds(links.time_up()) : 0);
+    gauge("blocked", "Whether the operator has blocked it", peer.blocked);
+    gauge("throttled", "Whether it has lately caused more than its share of work",
+          absl::c_linear_search(status.offenders, node::Offender{peer.name}));
+    gauge("inbound_bytes", "Its messages that are held", peer.inbound_bytes);
+    gauge("outbound_bytes", "Messages for it that it has not confirmed", links.outbound_bytes);
+    scrape.EachCounter("peer_", peer.counters, labels);
+  }
+  scrape.Gauge("peers_unlisted", "Peers without a name that have no series of their own", list.unlisted);
+  scrape.Gauge("blocks", "The operator's blocks that are in force", list.blocks.size());
+}
+
+// Only a few, since a flood can forge any number of addresses.
+void AddStrangers(const node::Status& status, Scrape& scrape) {
+  constexpr size_t kMostNamed = 16;
+  size_t count = 0;
+  for (const node::Offender& offender : status.offenders) {
+    if (!offender.stranger || ++count > kMostNamed) continue;
+    scrape.Gauge("stranger_throttled", "A source of too many packets of no association", 1,
+                 {{"source", offender.name}});
+  }
+  scrape.Gauge("strangers_throttled", "How many such sources there have been in the last minute", count);
+}
+
 void AddProcess(const Report& report, Scrape& scrape) {
   scrape.Gauge("build_info", "The version that is running", 1, {{"version", HITLESS_VERSION}});
   scrape.Gauge("start_time_seconds", "When the process started", Seconds(report.started.time_since_epoch()));
@@ -132,12 +167,14 @@ void AddProcess(const Report& report, Scrape& scrape) {
 
 }  // namespace
 
-std::string MetricsText(const Report& report, const std::optional<Census>& census) {
+std::string MetricsText(const Report& report, const std::optional<Census>& census, const PeerList& peers) {
   Scrape scrape(report);
   AddProcess(report, scrape);
   AddPair(report, scrape);
   AddLoad(report.status, scrape);
   if (census) AddCensus(*census, scrape);
+  if (census) AddPeers(peers, *census, report.status, scrape);
+  AddStrangers(report.status, scrape);
   scrape.Histogram("commit_seconds", "How long output waited for the follower", report.counters.commit);
   scrape.Histogram("takeover_seconds", "From the last sign of a primary to its successor's first output",
                    report.counters.takeover);

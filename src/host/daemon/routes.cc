@@ -36,8 +36,9 @@ class Routes {
   AdminReply GetStandby(const Report& report, const AdminRequest&) { return RoleIs(report, node::Role::kStandby); }
 
   AdminReply GetMetrics(const Report& report, const AdminRequest&) {
-    const bool primary = report.status.role == node::Role::kPrimary;
-    return {200, MetricsText(report, primary ? associations_.TakeCensus(report) : std::nullopt),
+    const std::optional<PeerList> peers = report.status.role == node::Role::kPrimary ? ListPeers() : std::nullopt;
+    return {200,
+            MetricsText(report, peers ? associations_.TakeCensus(report) : std::nullopt, peers.value_or(PeerList{})),
             "text/plain; version=0.0.4"};
   }
 
@@ -45,6 +46,13 @@ class Routes {
     if (report.status.role != node::Role::kPrimary) return NotPrimary();
     const std::optional<Census> census = associations_.TakeCensus(report);
     return census ? AdminReply{.body = Associations::ToJson(report, *census)} : Unresponsive();
+  }
+
+  AdminReply GetPeers(const Report& report, const AdminRequest&) {
+    if (report.status.role != node::Role::kPrimary) return NotPrimary();
+    const std::optional<PeerList> peers = ListPeers();
+    const std::optional<Census> census = associations_.TakeCensus(report);
+    return peers && census ? AdminReply{.body = peers->ToJson(*census, report.status.offenders)} : Unresponsive();
   }
 
   AdminReply GetAssociations(const Report& report, const AdminRequest& request) {
@@ -104,6 +112,10 @@ class Routes {
   }
 
  private:
+  std::optional<PeerList> ListPeers() {
+    return daemon_.OnLoop([&daemon = daemon_] { return PeerList::Of(daemon); });
+  }
+
   static AdminReply RoleIs(const Report& report, node::Role role) {
     Json body = {{"role", ToString(report.status.role)}, {"protected", report.status.is_protected}};
     if (!report.status.is_protected) body["why_unprotected"] = report.status.why_unprotected;
@@ -135,6 +147,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   query("/standby", &Routes::GetStandby);
   query("/metrics", &Routes::GetMetrics);
   query("/cover", &Routes::GetCover);
+  query("/peers", &Routes::GetPeers);
   query("/associations", &Routes::GetAssociations);
   command("/switchover", &Routes::PostSwitchover);
   command("/switchover/force", &Routes::PostForcedSwitchover);
@@ -142,6 +155,12 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);
   command("/settings", &Routes::PostSettings);
+  using enum sctp::Directive;
+  for (const auto& [path, directive] : {std::pair("/block", kBlock), {"/unblock", kUnblock}, {"/reset", kReset}}) {
+    server.AddCommand(path, [&daemon, directive = directive](const AdminRequest& request) {
+      return GiveDirective(daemon, directive, request.body);
+    });
+  }
 }
 
 }  // namespace hitless::host

@@ -28,7 +28,8 @@ bool UsesBareIp(const sctp::Config& config) {
 
 }  // namespace
 
-PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler)
+PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler,
+                         std::function<void(const sctp::Datagram&)> on_protocol_unreachable)
     : loop_(loop),
       log_(log),
       has_receiver_(shards > 2),
@@ -36,6 +37,7 @@ PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, Packet
         received_ += datagrams.size();
         handler(datagrams);
       }),
+      on_protocol_unreachable_(std::move(on_protocol_unreachable)),
       sender_(shards - 1 - has_receiver_, log) {}
 
 absl::Status PeerNetwork::Open(const Config& config) {
@@ -60,6 +62,10 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
   for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
     handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
                                     [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
+  }
+  if (transport == sctp::Transport::kIp) {
+    error_watches_.emplace_back(loop_, opened.error_descriptor(), Urgency::kLoad,
+                                [this, &opened] { opened.ReceiveErrors(on_protocol_unreachable_); });
   }
   return absl::OkStatus();
 }

@@ -12,7 +12,9 @@ namespace hitless::host {
 // The peers' side of the gateway: a socket for each service address and transport.
 class PeerNetwork {
  public:
-  PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler);
+  PeerNetwork(
+      unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler,
+      std::function<void(const sctp::Datagram&)> on_protocol_unreachable = [](const sctp::Datagram&) {});
 
   // Opens the sockets that `config` needs and that are not open yet.
   absl::Status Open(const Config& config);
@@ -39,6 +41,7 @@ class PeerNetwork {
   EventLog& log_;
   const bool has_receiver_;  // a thread of its own for each busy socket; the other shards but the loop send
   PacketHandler handler_;
+  const std::function<void(const sctp::Datagram&)> on_protocol_unreachable_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
   std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
@@ -46,6 +49,7 @@ class PeerNetwork {
   PacketSender sender_;
   std::deque<Intake> intakes_;
   std::deque<Watch> handshake_watches_;
+  std::deque<Watch> error_watches_;
   uint64_t marked_ = 0;  // so many packets had been queued
   Instant marked_at_;
   SendPool::Progress progress_;

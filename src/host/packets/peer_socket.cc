@@ -1,7 +1,10 @@
 #include "host/packets/peer_socket.h"
 
 #include <fmt/format.h>
+#include <linux/errqueue.h>
 #include <linux/filter.h>
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
 
 #include "host/system/errors.h"
 #include "wire/packet.h"
@@ -45,6 +48,19 @@ bool AttachSorter(int socket, int option, bool has_ip_header, Verdicts verdicts)
   return setsockopt(socket, SOL_SOCKET, option, &program, sizeof program) == 0;
 }
 
+// IPv6 calls it a parameter problem (RFC 4443, 3.4).
+bool IsProtocolUnreachable(msghdr& message) {
+  const cmsghdr* const item = CMSG_FIRSTHDR(&message);
+  if (!item) return false;
+  sock_extended_err error;
+  std::memcpy(&error, CMSG_DATA(item), sizeof error);
+  const auto is = [&](int origin, int type, int code) {
+    return error.ee_origin == origin && error.ee_type == type && error.ee_code == code;
+  };
+  return is(SO_EE_ORIGIN_ICMP, ICMP_DEST_UNREACH, ICMP_PROT_UNREACH) ||
+         is(SO_EE_ORIGIN_ICMP6, ICMP6_PARAM_PROB, ICMP6_PARAMPROB_NEXTHEADER);
+}
+
 // A raw IPv4 socket delivers the IP header too (RFC 791, 3.1).
 ByteView AfterIpv4Header(ByteView packet) {
   return packet.empty() ? packet : packet.subspan(std::min<size_t>(packet.size(), (packet[0] & 0x0f) * 4));
@@ -74,9 +90,7 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
     if (status.ok()) status = socket.Bind(queue, udp_port);
   }
   if (status.ok()) status = socket.Sort();
-  if (status.ok() && transport == sctp::Transport::kIp && local.family() == Family::kIpv6) {
-    status = socket.HeedPacketTooBig();
-  }
+  if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
   if (!status.ok()) return status;
 
   // Transparent: a survivor sends from an adopted address in the very turn in which it asks for it.
@@ -128,15 +142,34 @@ absl::Status PeerSocket::Sort() {
   return attached ? absl::OkStatus() : SystemError("attach a filter to the socket of " + local_.ToString());
 }
 
-// IPv6 routers do not fragment, so the kernel must learn of a narrow path (RFC 8201). For raw sockets it does only if
-// one asks for errors. A socket apart does the asking, which takes no packets and is never read.
-absl::Status PeerSocket::HeedPacketTooBig() {
+// For Protocol Unreachable (RFC 9260, 10). And IPv6 routers do not fragment, so the kernel must learn of a narrow path
+// (RFC 8201), which for raw sockets it does only if one asks for errors. A socket apart asks, which takes no packets.
+absl::Status PeerSocket::HeedIcmp() {
   absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
   if (!socket.ok()) return socket.status();
   error_taker_ = std::move(*socket);
   const bool asks = AttachSorter(error_taker_.get(), SO_ATTACH_FILTER, false, {}) &&
-                    SetOption(error_taker_.get(), IPPROTO_IPV6, IPV6_RECVERR, 1);
+                    (local_.family() == Family::kIpv4 ? SetOption(error_taker_.get(), IPPROTO_IP, IP_RECVERR, 1)
+                                                      : SetOption(error_taker_.get(), IPPROTO_IPV6, IPV6_RECVERR, 1));
   return asks ? absl::OkStatus() : SystemError("ask for the ICMP errors of " + local_.ToString());
+}
+
+void PeerSocket::ReceiveErrors(const std::function<void(const sctp::Datagram&)>& on_protocol_unreachable) const {
+  for (size_t count = 0; count < ReceiveSpace::kSlots; ++count) {
+    std::array<uint8_t, 64> quoted;
+    alignas(cmsghdr) std::array<uint8_t, 256> control;
+    SocketAddress destination;
+    iovec content = {quoted.data(), quoted.size()};
+    msghdr message = {destination.raw(), sizeof destination, &content, 1, control.data(), control.size()};
+    const ssize_t size = recvmsg(error_taker_.get(), &message, MSG_ERRQUEUE);
+    if (size < 0) break;
+    if (!IsProtocolUnreachable(message)) continue;
+    on_protocol_unreachable({{local_, destination.address(), 0, transport_}, ByteView(quoted).first(size)});
+  }
+  // An error for which the queue had no room is still noted here, and would wake the loop for ever.
+  int error = 0;
+  socklen_t error_size = sizeof error;
+  getsockopt(error_taker_.get(), SOL_SOCKET, SO_ERROR, &error, &error_size);
 }
 
 size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const {

@@ -47,6 +47,10 @@ class PeerSocket {
   // Hands over what has arrived, as much as fits the space, and returns the number of packets.
   size_t Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const;
 
+  // Hands over what ICMP has quoted of our packets that met a host without SCTP. Only directly over IP.
+  void ReceiveErrors(const std::function<void(const sctp::Datagram&)>& on_protocol_unreachable) const;
+  int error_descriptor() const { return error_taker_.get(); }
+
   bool Serves(const IpAddress& local, sctp::Transport transport) const {
     return local == local_ && transport == transport_;
   }
@@ -57,7 +61,7 @@ class PeerSocket {
 
   absl::Status Bind(Queue queue, uint16_t udp_port);
   absl::Status Sort();
-  absl::Status HeedPacketTooBig();
+  absl::Status HeedIcmp();
   sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 

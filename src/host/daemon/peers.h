@@ -1,0 +1,32 @@
+#pragma once
+
+#include "host/daemon/cover.h"
+#include "host/daemon/daemon.h"
+
+namespace hitless::host {
+
+// The peers' accounts at one moment. They are copied on the loop's thread, and put into words on another.
+struct PeerList {
+  // Every peer that has a name is listed, and this many of the others.
+  static constexpr size_t kMostUnnamed = 256;
+
+  struct Peer {
+    std::string name;  // or address
+    bool named = false;
+    bool blocked = false;  // as a whole
+    size_t inbound_bytes = 0;
+    sctp::PeerCounters counters;
+  };
+
+  static PeerList Of(Daemon& daemon);
+  std::string ToJson(const Census& census, const std::vector<node::Offender>& offenders) const;
+
+  std::vector<Peer> peers;
+  size_t unlisted = 0;
+  std::vector<sctp::Selector> blocks;
+};
+
+// Carries out the command in `body`, and returns once it would survive the failure of this machine. Not for the loop.
+AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::string& body);
+
+}  // namespace hitless::host

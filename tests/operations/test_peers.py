@@ -1,0 +1,94 @@
+"""Peers by name, and what a stranger on their network can do to the gateway's host."""
+
+import os
+
+import pytest
+from rig import PEER, eventually
+
+_NAMES = f"""
+[peer.east]
+addresses = ["{PEER}"]
+
+[peer.west]
+addresses = ["192.0.2.128/28"]
+"""
+
+
+def _peers(gateway):
+    return {peer["name"]: peer for peer in gateway.ask("peers")["peers"]}
+
+
+def _ports(gateway):
+    return sorted(each["peer_port"] for each in gateway.ask("associations", "--peer", "east"))
+
+
+def test_a_peer_is_counted_blocked_and_reset_by_name_through_a_takeover(make_site):
+    site = make_site(settings=_NAMES)
+    site.start()
+    site.start_peer([2905] * 3)
+    first, second, _ = sorted(site.await_associations(3), key=lambda each: each["peer_port"])
+    primary = site.a if site.a.get("/primary")[0] == 200 else site.b
+    survivor = site.b if primary is site.a else site.a
+    before = _peers(primary)
+    assert (before["east"]["state"], before["east"]["associations"], before["west"]["state"]) == ("up", 3, "down")
+    assert 'peer="west"} 0' in primary.get("/metrics")[1]
+
+    assert "no [peer.north]" in survivor.ask("block", "--peer", "north", expect=1)["error"]
+    assert "unblock --peer 192.0.2.100 --peer-port 10000" in survivor.text("block", "--id", first["id"])
+    survivor.ask("reset", "--peer", "east", "--peer-port", 10001)
+    primary.kill()
+    eventually(lambda: survivor.get("/primary")[0] == 200)
+    eventually(lambda: _ports(survivor) == [10001, 10002])
+    assert second["id"] not in [each["id"] for each in survivor.ask("associations")]
+    after = _peers(survivor)["east"]
+    assert after["up_ms"] > before["east"]["up_ms"] and after["counters"]["associations_failed"] == 2
+    eventually(lambda: _peers(survivor)["east"]["counters"]["refused_handshakes"])
+
+    survivor.ask("unblock", "--peer", PEER, "--peer-port", 10000, "--local-port", 2905)
+    eventually(lambda: len(_ports(survivor)) == 3)
+    survivor.ask("block", "--peer", "east")
+    eventually(lambda: not _ports(survivor))
+    assert "blocked" in survivor.text("peers")
+
+
+def _lone_gateway(site, service, management, more=""):
+    """Machine a alone, with a second interface for management. The office is on both networks."""
+    host = site.a.host
+    site.office.shell(f"ip link add office up type veth peer name mgmt netns {host.pid}")
+    host.shell(f"ip link set mgmt up; ip address add {service} dev eth0 {'nodad' * (':' in service)}")
+    host.shell(f"ip address add {management} dev mgmt {'nodad' * (':' in management)}")
+    site.a.config.write_text(
+        f"""pair = "site"\nnode = "a"\nkey_file = "pair.key"\nstate_dir = "state"\nrun_dir = "run"
+        nodes.a = {{ service = "{service}", management = "{management.split("/")[0]}" }}
+        application = [{{ name = "echo" }}]\n{more}"""
+    )
+    site.a.start()
+    eventually(lambda: site.a.host.run("hitless", "peers", site.a.config).returncode == 0)
+
+
+@pytest.mark.parametrize("peers, office", [("192.0.2.{}/24", "10.9.0.{}/24"), ("fd00:1::{}/64", "fd00:9::{}/64")])
+def test_the_admin_port_does_not_answer_through_the_peers_network(make_site, peers, office):
+    site = make_site()
+    _lone_gateway(site, peers.format(1), office.format(1))
+    service, management = (each.format(1).split("/")[0] for each in (peers, office))
+    flags = "nodad" * (":" in peers)
+    url = f"http://{f'[{management}]' if flags else management}:7412/health"
+
+    def answers():
+        return site.office.run("curl", "-sf", "-m", 5, "--noproxy", "*", url).returncode == 0
+
+    site.office.shell(f"ip address add {peers.format(9)} dev switch {flags}; ip route add {management} via {service}")
+    assert not answers()
+    eventually(lambda: "admin_refused" in (site.folder / "log").read_text())
+    site.office.shell(f"ip route del {management}; ip address add {office.format(9)} dev office {flags}")
+    assert answers()
+
+
+@pytest.mark.skipif(os.path.exists("/proc/net/sctp"), reason="this kernel answers SCTP itself")
+@pytest.mark.parametrize("network", ["192.0.2.{}/24", "fd00:1::{}/64"])
+def test_a_dial_to_a_host_without_sctp_fails_at_once(make_site, network):
+    site, office = make_site(), network.format(9).split("/")[0]
+    site.office.shell(f"ip address add {network.format(9)} dev switch {'nodad' * (':' in network)}")
+    dial = f'dial = [{{ addresses = ["{office}"], port = 2905, transport = "ip", application = "echo" }}]'
+    _lone_gateway(site, network.format(1), "10.9.0.1/24", dial)
+    eventually(lambda: "does not speak SCTP" in (site.folder / "log").read_text())

@@ -154,3 +154,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pair }} sends more than one chunk in twenty again."
+
+      - alert: HitlessPeerDown
+        expr: max by (pair, peer) (hitless_peer_associations == 0 and hitless_peer_named == 1 and hitless_peer_blocked == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }} has no association with {{ $labels.peer }}."
+
+      # Without its standby a pair has half its paths to every peer, and HitlessUnprotected says that once.
+      - alert: HitlessPeerOnLastPath
+        expr: max by (pair, peer) (hitless_peer_associations_on_last_path > 0 unless on (pair, node) hitless_protected == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only one path from {{ $labels.pair }} to {{ $labels.peer }} still works."
+
+      - alert: HitlessPeerThrottled
+        expr: max by (pair, peer) (hitless_peer_throttled == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} causes {{ $labels.pair }} more than its share of work."
+
+      - alert: HitlessFlooded
+        expr: max by (pair) (hitless_strangers_throttled > 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }} is flooded with packets of no association."

@@ -31,8 +31,6 @@ constexpr size_t kGateLimit = 32 * kMiB;
 // Few, so that after a takeover the first commits do not wait for the whole replay.
 constexpr int kQueuedPacketsPerTurn = 256;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
-// A peer that causes more than its share is slowed long before everybody's input has to wait.
-constexpr size_t kCongestedLag = 512 * kKiB;
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
@@ -323,10 +321,11 @@ bool Primary::IsBackedUp() const {
   return for_journal >= kJournalBacklogLimit || gate_.bytes() >= kGateLimit;
 }
 
+// A peer that causes more than its share is slowed well before everybody's input has to wait.
 bool Primary::IsCongested() const {
-  const size_t for_mate = rules().gating_mate() ? lag_bytes() : 0;
+  if (mate_gates() && mate_->back_pressure().HoldsRequests(mate_->backlog())) return true;
   const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
-  return context_.overload.backlogged || std::max(for_mate, for_journal) >= kCongestedLag;
+  return context_.overload.backlogged || for_journal >= kJournalBacklogLimit / 8;
 }
 
 bool Primary::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }

@@ -64,6 +64,30 @@ nodes.x = {{service = ["192.0.2.1/24", "198.51.100.1/24"], interface = {}, manag
   EXPECT_TRUE(load("['a', 'b', 'c']").status().ToString().ends_with("or one for each address in `service`"));
 }
 
+TEST_F(ConfigTest, NamedPeerHasItsOwnLimitsOrEverybodysAndStandsForItsAddresses) {
+  const sctp::Config config = LoadPairWith(R"([limits]
+peer_max_associations = 64
+peer_receive_memory = 1000000
+[peer.east]
+addresses = ["10.1.0.0/24", "2001:db8::7"]
+max_associations = 8
+[[listener]]
+port = 2905
+application = "echo"
+allow = ["east", "10.9.0.1"])")
+                                  .value()
+                                  .node.sctp;
+  EXPECT_EQ(config.peers.at(0).limits, (sctp::PeerLimits{8, 1000000}));
+  EXPECT_EQ(config.listeners.at(0).allow.size(), 3);
+}
+
+TEST_F(ConfigTest, PeersMayNotOverlapAndAllowKnowsOnlyTheirNames) {
+  EXPECT_EQ(ProblemWith("[peer.a]\naddresses = ['10.0.0.9']\n[peer.b]\naddresses = ['10.0.0.0/8']"),
+            "h.toml:12: `addresses` has 10.0.0.0/8, which overlaps those of [peer.a]");
+  EXPECT_TRUE(ProblemWith("[[listener]]\nport = 1\napplication = 'echo'\nallow = ['north']")
+                  .starts_with(R"(h.toml:12: `allow` has "north")"));
+}
+
 TEST_F(ConfigTest, ListenersTakeTheirGroupsTimers) {
   const Config config = LoadPairWith(R"(
 [[listener]]

@@ -22,6 +22,7 @@ nodes.a = {{ service = "127.0.1.1/8", link = "127.0.2.1", management = "127.0.3.
 nodes.b = {{ service = "127.0.1.2/8", link = "127.0.2.2", management = "127.0.3.2" }}
 arbiter.endpoints = ["127.0.3.3:7413"]
 application = [{{ name = "echo" }}]
+peer.east.addresses = ["127.0.4.1"]
 listener = [{{ port = 2905, application = "echo" }}]
 """
 

@@ -8,6 +8,7 @@ import yaml
 import shipped
 
 _STEPS = 80  # of 5 s: longer than any rule's `for`
+_LACKING = ("hitless_fenced", "hitless_peer_associations{")  # The pair on the loopback has no fence, and no peer.
 
 
 def steady(value):
@@ -31,7 +32,7 @@ def series_of(scrapes, changes=None):
     for node, text in scrapes.items():
         series[f'up{{job="hitless",instance="{node}"}}'] = node, steady(1)
         for name, value in (line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#")):
-            series[name] = node, steady(1 if name.startswith("hitless_fenced") else value)  # Loopback has no fence.
+            series[name] = node, steady(1 if name.startswith(_LACKING) else value)
     for pattern, values in (changes or {}).items():
         matches = [name for name, (node, _) in series.items() if re.match(pattern, f"{node} {name}")]
         assert matches, f"the gateway exports nothing like {pattern}"

@@ -34,10 +34,15 @@ _TROUBLES = {
         "a hitless_sctp_messages_sent_total": rising(1000),
         "a hitless_sctp_retransmitted_chunks_total": rising(100),
     },
+    "HitlessPeerDown": {"a hitless_peer_associations{": later(34, 0)},
+    "HitlessPeerOnLastPath": {"a hitless_peer_associations_on_last_path": later(0, 34)},
+    "HitlessPeerThrottled": {"a hitless_peer_throttled": later(0, 1)},
+    "HitlessFlooded": {"b hitless_strangers_throttled": later(0, 1)},
 }
 
 _HARMLESS = {
     "an idle pair": {},
+    "a peer that is blocked": {"a hitless_peer_associations{": later(34, 0), "a hitless_peer_blocked": later(0, 1)},
     "a standby that restarts": {
         "b up": later(1, 0, for_seconds=20),
         "a hitless_(protected|mate_heard)": later(1, 0, for_seconds=20),

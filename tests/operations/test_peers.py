@@ -23,7 +23,7 @@ def _ports(gateway):
 
 
 def test_a_peer_is_counted_blocked_and_reset_by_name_through_a_takeover(make_site):
-    site = make_site(settings=_NAMES)
+    site = make_site(steering="adoption", settings=_NAMES)
     site.start()
     site.start_peer([2905] * 3)
     first, second, _ = sorted(site.await_associations(3), key=lambda each: each["peer_port"])

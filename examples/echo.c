@@ -7,9 +7,19 @@
 #include <poll.h>
 #include <stdio.h>
 
+/* It never waits for one peer, which would stop all the others. The simplest thing to do about a peer that has let its
+ * whole send buffer fill is to abort it; echo.cc shows how to be patient. */
+static hitless_status Echo(hitless_client* client, const hitless_message* message) {
+  hitless_status status = hitless_send(client, message, 0, NULL);
+  while (status == HITLESS_QUEUE_FULL && hitless_full_association() == 0)
+    status = hitless_send(client, message, 10, NULL);
+  if (status == HITLESS_QUEUE_FULL) hitless_abort(client, message->association, NULL);
+  return status;
+}
+
 static void Handle(hitless_client* client, const hitless_event* event) {
   if (event->type == HITLESS_MESSAGE) {
-    const hitless_status status = hitless_send(client, &event->message, -1, NULL);
+    const hitless_status status = Echo(client, &event->message);
     if (status != HITLESS_OK) fprintf(stderr, "not echoed: %s\n", hitless_describe(status));
   } else if (event->type == HITLESS_SEND_FAILED) {
     fprintf(stderr, "an echo of %zu bytes failed\n", event->message.size);

@@ -2,20 +2,83 @@
 """Sends every message back exactly once, and keeps a count that outlives this process in the checkpoint.
 
 PYTHONPATH=build/lib examples/echo.py APPLICATION KEY_FILE ENDPOINT...
+
+It never waits for one peer. The echoes for a peer that has stopped reading wait in this process, and the checkpoint
+lists such peers. If the process dies, its successor aborts them, so that none misses a message without knowing.
 """
 
+import collections
 import contextlib
 import dataclasses
 import sys
 
 import hitless
 
+MOST_WAITING_BYTES = 256 << 20
+MOST_WAITING_PEERS = 3000  # The checkpoint has room for their ids.
+
+
+class Backlog:
+    """The echoes that their associations have had no room for."""
+
+    def __init__(self):
+        self.queues = {}
+        self._bytes = collections.Counter()
+
+    def take_from(self, echoes):
+        """Returns those that need not wait."""
+        for echo in echoes:
+            if echo.association in self.queues:
+                self.queues[echo.association].append(echo)
+                self._bytes[echo.association] += cost_of(echo)
+        return [echo for echo in echoes if echo.association not in self.queues]
+
+    def send_what_fits(self, client):
+        for association, queue in list(self.queues.items()):
+            with contextlib.suppress(hitless.QueueFull):
+                while queue:
+                    with contextlib.suppress(hitless.NoAssociation):
+                        client.send(queue[0])
+                    self._bytes[association] -= cost_of(queue.popleft())
+                del self.queues[association], self._bytes[association]
+
+    def limit(self, client):
+        """Gives up on the peers that are furthest behind, if there is too much."""
+        while self._bytes.total() > MOST_WAITING_BYTES or len(self.queues) > MOST_WAITING_PEERS:
+            [(worst, _)] = self._bytes.most_common(1)
+            abort(client, worst)
+            del self.queues[worst], self._bytes[worst]
+
+
+def cost_of(echo):
+    return 200 + len(echo.payload)
+
+
+def abort(client, association):
+    with contextlib.suppress(hitless.NoAssociation):
+        client.abort(association)
+
+
+def commit(client, echoes, echoed, backlog):
+    """The messages are consumed and their echoes accepted in one step."""
+    patience = 0
+    while True:
+        try:
+            echoes = backlog.take_from(echoes)
+            backlog.limit(client)
+            return client.commit(echoes, b" ".join(b"%d" % each for each in (echoed, *backlog.queues)), patience)
+        except hitless.QueueFull as full:
+            if full.association:
+                backlog.queues[full.association] = collections.deque()
+            patience = 0 if full.association else 0.01  # The library as a whole is worth waiting for.
+
 
 def serve(client: hitless.Client) -> None:
     echoed = 0
     streams = {}  # a peer may take fewer than it sends on
+    backlog = Backlog()
     while True:
-        echoes = []
+        echoes, abandoned = [], []
         for event in client.receive():
             match event:
                 case hitless.Message():
@@ -25,15 +88,19 @@ def serve(client: hitless.Client) -> None:
                 case hitless.Down():
                     streams.pop(event.association, None)
                 case hitless.Resumed():
-                    echoed = int(event.checkpoint or b"0")
+                    echoed, *abandoned = map(int, (event.checkpoint or b"0").split())
                     streams = {up.association: up.outbound_streams for up in event.associations}
+                    backlog = Backlog()
                     print(f"serving, with {len(streams)} associations up and {echoed} messages echoed", flush=True)
                 case hitless.Refused():
                     print(f"{event.endpoint}: {event.reason}", file=sys.stderr)
         echoed += len(echoes)
         # If a twin has taken over, it does this batch instead, and we start again from Resumed.
         with contextlib.suppress(hitless.NotOwner):
-            client.commit(echoes, checkpoint=b"%d" % echoed, timeout=None)
+            for association in abandoned:
+                abort(client, association)
+            backlog.send_what_fits(client)
+            commit(client, echoes, echoed, backlog)
 
 
 def main() -> None:

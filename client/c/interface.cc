@@ -48,7 +48,10 @@ Options ToOptions(const hitless_options& given) {
 
 Tuning ToTuning(const hitless_tuning* tuning) { return tuning ? std::bit_cast<Tuning>(*tuning) : Tuning{}; }
 
+thread_local Association last_full = 0;
+
 hitless_status Report(Result result, uint64_t* ticket) {
+  last_full = result.full;
   if (ticket) *ticket = result.ticket;
   return static_cast<hitless_status>(result.status);
 }
@@ -87,6 +90,8 @@ hitless_status hitless_commit(hitless_client* client, const hitless_message* sen
   const auto state = checkpoint ? std::optional(ToBytes(checkpoint, checkpoint_size)) : std::nullopt;
   return Report(client->client->Commit(outgoing, state, ToTimeout(timeout_ms)), ticket);
 }
+
+uint64_t hitless_full_association(void) { return last_full; }
 
 hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket) {
   return Report(client->client->Shutdown(association), ticket);

@@ -15,6 +15,10 @@ bool HasValidSize(const Outgoing& message) {
 
 mailbox::InstanceId DrawInstance(Random& random) { return {random.Next() | 1}; }
 
+Result RefusalOf(const Outgoing& message, Status status) {
+  return {.status = status, .full = status == Status::kQueueFull ? message.association : 0};
+}
+
 }  // namespace
 
 Core::Core(Options options, Transport& transport, Random& random)
@@ -142,7 +146,7 @@ Result Core::Send(const Outgoing& message) {
   if (!inbox_.owner()) return {Status::kNotOwner};
   if (!HasValidSize(message)) return {Status::kInvalid};
   if (inbox_.losses_waiting() > 0) return {Status::kNoAssociation};
-  if (const Status status = current_->Admit(message); status != Status::kOk) return {status};
+  if (const Status status = current_->Admit(message); status != Status::kOk) return RefusalOf(message, status);
   if (const Status status = current_->HasRoom(/*for_sends=*/true); status != Status::kOk) return {status};
   const Result result = Issue();
   current_->Send(result.ticket, message);
@@ -162,7 +166,7 @@ Result Core::Commit(std::span<const Outgoing> sends, std::optional<ByteView> che
   if (inbox_.losses_waiting() > 0) return WriteOff(sends, checkpoint);
   for (const Outgoing& message : sends) {
     const Status status = current_->Admit(message);
-    if (status != Status::kOk && status != Status::kNoAssociation) return {status};
+    if (status != Status::kOk && status != Status::kNoAssociation) return RefusalOf(message, status);
   }
   if (const Status status = current_->HasRoom(!sends.empty()); status != Status::kOk) return {status};
   const Result result = Issue();

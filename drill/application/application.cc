@@ -13,7 +13,7 @@
 namespace hitless::drill {
 
 Application::Application(client::Client& client, const std::string& table, const std::string& schedule,
-std::filesystem::path records, bool keeps_names, std::string rogue_address)
+                         std::filesystem::path records, bool keeps_names, std::string rogue_address)
     : client_(client),
       guests_(client, std::move(rogue_address)),
       directory_(table),

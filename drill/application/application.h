@@ -10,7 +10,7 @@ namespace hitless::drill {
 class Application {
  public:
   Application(client::Client& client, const std::string& table, const std::string& schedule,
-std::filesystem::path records, bool keeps_names, std::string rogue_address);
+              std::filesystem::path records, bool keeps_names, std::string rogue_address);
 
   // Returns after `quit`.
   void Run();

@@ -43,7 +43,7 @@ Standby::Standby(Context& context, Replica& replica, std::optional<Session> sess
                  }) {}
 
 void Standby::OnPacket(const sctp::Datagram& datagram) {
-  const std::optional<sctp::Evidence> evidence = sctp::Examine(replica_.associations, term_.epoch, datagram);
+  const std::optional<sctp::Evidence> evidence = sctp::Examine(replica_.associations, datagram);
   if (!evidence) {
     ++context_.counters.packets_rejected;
     return;

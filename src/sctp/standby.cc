@@ -1,19 +1,14 @@
 #include "sctp/standby.h"
 
-#include "sctp/multihoming/heartbeat_info.h"
 #include "sctp/packets/bundler.h"
 #include "wire/data.h"
 
 namespace hitless::sctp {
 
-std::optional<Evidence> Examine(const Store& store, Epoch epoch, const Datagram& datagram) {
-  const auto packet = wire::HasValidChecksum(datagram.packet) ? wire::Packet::Parse(datagram.packet) : std::nullopt;
-  if (!packet) return std::nullopt;
+std::optional<Evidence> Examine(const Store& store, const Datagram& datagram) {
+  if (!wire::HasValidChecksum(datagram.packet) || !wire::Packet::Parse(datagram.packet)) return std::nullopt;
   const Tcb* const tcb = AddresseeOf(store, datagram);
-  if (!tcb || !tcb->is_up()) return Evidence::kNone;
-  const auto answer = packet->chunks.Find(wire::ChunkType::kHeartbeatAck);
-  const auto info = answer ? HeartbeatInfo::Read(*answer, store.secret(), tcb->identity) : std::nullopt;
-  return info && info->epoch == epoch ? Evidence::kAnswer : Evidence::kPeer;
+  return tcb && tcb->is_up() ? Evidence::kPeer : Evidence::kNone;
 }
 
 bool IsLoneHeartbeat(const Datagram& datagram) {

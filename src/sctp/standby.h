@@ -5,8 +5,8 @@
 
 namespace hitless::sctp {
 
-// What the packet proves, to a standby of `epoch`; nothing if it is not even SCTP.
-std::optional<Evidence> Examine(const Store& store, Epoch epoch, const Datagram& datagram);
+// What the packet proves; nothing if it is not even SCTP.
+std::optional<Evidence> Examine(const Store& store, const Datagram& datagram);
 
 // The only kind of packet that a standby can answer.
 bool IsLoneHeartbeat(const Datagram& datagram);

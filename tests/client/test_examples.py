@@ -1,11 +1,13 @@
+import contextlib
 import subprocess
 import sys
 from pathlib import Path
 
 import hitless
 import pytest
-from rig import BIN
+from rig import BIN, PATIENCE_S, Gateway
 
+_HOARDED = 1000
 ECHOES = {
     "c++": [BIN / "hitless-echo"],
     "c": [BIN / "hitless-echo-c"],
@@ -53,3 +55,39 @@ def test_an_echo_that_commits_repeats_nothing_however_it_is_killed(peer, start, 
     start(language)
     expect(peer, range(9000, 10_000))
     assert not peer.client.receive(0.2)
+
+
+@pytest.fixture
+def hoarder(folder, near, attach):
+    """A second peer."""
+    dial = f'dial = [{{ addresses = ["{near.address}"], port = 7, application = "app" }}]'
+    gateway = Gateway(folder, "third", "127.0.0.3", dial)
+    hoarder = attach(gateway.socket)
+    hoarder.association = hoarder.next(hitless.Up).association
+    yield hoarder
+    gateway.kill()
+
+
+def hoard(hoarder):
+    """Sends more than the gateways and the libraries will hold, and does not read."""
+    with contextlib.suppress(hitless.NoAssociation):
+        for number in range(_HOARDED):
+            hoarder.client.send(hitless.Message(hoarder.association, b"%30000d" % number), timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize("language", ECHOES)
+def test_an_echo_goes_on_for_others_while_one_peer_does_not_read(peer, hoarder, start, language):
+    start(language)
+    hoard(hoarder)
+    send(peer, range(100))
+    expect(peer, range(100))
+    hoarder.next(hitless.Down) if language == "c" else expect(hoarder, range(_HOARDED))
+
+
+@pytest.mark.parametrize("language", ["c++", "python"])
+def test_a_peer_whose_echoes_died_with_the_process_is_aborted(hoarder, start, language):
+    echo = start(language)
+    hoard(hoarder)
+    echo.kill()
+    start(language)
+    assert hoarder.next(hitless.Down).reason == hitless.CloseReason.PEER_ABORTED

@@ -50,7 +50,7 @@ def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make
     assert {each["peer_port"] for each in exposed} == set(range(10000, 10100))
     assert len(site.b.ask("associations", "--group", "tuned", "--peer", "192.0.2.0/24")) == 50
     assert site.b.ask("associations", "--peer", "192.0.2.99") == []
-    assert re.search(rf"2905-10007/udp +{PEER} +active", site.a.text("associations", "--port", 10007))
+    assert re.search(rf"2905-10007/udp +192\.0\.2\.\d +{PEER} +active", site.a.text("associations", "--port", 10007))
     site.a.ask("associations", "--peer", "nowhere", expect=2)
 
 

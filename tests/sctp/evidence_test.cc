@@ -9,7 +9,7 @@ class Proof : public EngineTest {
   using Both = std::pair<Evidence, std::optional<Evidence>>;  // to the primary, and to the standby
 
   Both Show(const Bytes& packet) {
-    const auto to_standby = Examine(gateway.standby_store(), gateway.epoch(), {peer.route, packet});
+    const auto to_standby = Examine(gateway.standby_store(), {peer.route, packet});
     return {gateway.Receive(peer.route, packet), to_standby};
   }
   Both Show(const Script& chunks) { return Show(peer.Build(peer.gateway_tag, chunks)); }
@@ -34,37 +34,25 @@ TEST_P(Proof, AnswerWithAWrongChecksumTagOrSourceProvesNothing) {
   peer.route.remote = kPeerSecond;
   EXPECT_EQ(Show(answer), Both(Evidence::kNone, Evidence::kNone));
   peer.route.remote = kPeer;
-  EXPECT_EQ(Show(answer), Both(Evidence::kAnswer, Evidence::kAnswer));
+  EXPECT_EQ(Show(answer), Both(Evidence::kPeer, Evidence::kPeer));
 }
 
 TEST_P(Proof, PeerCannotAlterAnyByteOfAHeartbeat) {
   Connect();
   MaybeHandOver();
   const Bytes info = Probe();
+  gateway.Advance(1ms);
   for (size_t at = wire::kTlvHeaderSize; at < info.size(); ++at) {
     Bytes altered = info;
     altered[at] ^= 1;
-    EXPECT_EQ(Show(peer.Plain(kHeartbeatAck, altered)), Both(Evidence::kPeer, Evidence::kPeer));
+    peer.Send(peer.Plain(kHeartbeatAck, altered));
   }
-}
-
-TEST_P(Proof, AnswerCountsOnceAndOnlyInItsEpoch) {
-  Connect();
-  MaybeHandOver();
-  const Script answer = peer.Plain(kHeartbeatAck, Probe());
-  EXPECT_EQ(Show(answer).first, Evidence::kAnswer);
-  EXPECT_EQ(Show(answer).first, Evidence::kPeer);
-  gateway.HandOver();
-  EXPECT_EQ(Show(answer), Both(Evidence::kPeer, Evidence::kPeer));
-}
-
-TEST_P(Proof, SackIsAnAnswerOnlyIfItAcknowledgesSomethingNew) {
-  Connect();
-  Send(1);
-  MaybeHandOver();
-  EXPECT_EQ(Show(peer.Sack(0)).first, Evidence::kPeer);
-  EXPECT_EQ(Show(peer.Sack(1)).first, Evidence::kAnswer);
-  EXPECT_EQ(Show(peer.Sack(1)).first, Evidence::kPeer);
+  const auto measured = [&] {
+    return std::ranges::any_of(Status().paths, [](const PathStatus& path) { return path.round_trip > 0s; });
+  };
+  EXPECT_FALSE(measured());
+  peer.Send(peer.Plain(kHeartbeatAck, info));
+  EXPECT_TRUE(measured());
 }
 
 }  // namespace

@@ -171,6 +171,8 @@ int hitless_descriptor(const hitless_client* client);
 hitless_status hitless_send(hitless_client* client, const hitless_message* message, int timeout_ms, uint64_t* ticket);
 hitless_status hitless_commit(hitless_client* client, const hitless_message* sends, size_t send_count,
                               const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
+/* After HITLESS_QUEUE_FULL on this thread: whose queue that is, or zero for the library's own. */
+uint64_t hitless_full_association(void);
 hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket);
 hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket);
 /* `tuning` may be NULL. `addresses` are separated by spaces. */

@@ -87,6 +87,7 @@ enum class Status {
 struct [[nodiscard]] Result {
   Status status = Status::kOk;
   Ticket ticket = 0;
+  Association full = 0;  // with kQueueFull: whose queue that is, or zero for the library's own
 
   explicit operator bool() const { return status == Status::kOk; }
 };

@@ -17,7 +17,11 @@ class Error(Exception):
 
 
 class QueueFull(Error):
-    """Try again after a Writable event."""
+    """Try again after a Writable event. `association` is whose queue it is, or zero for the library's own."""
+
+    def __init__(self, description: str):
+        super().__init__(description)
+        self.association = native.full_association()
 
 
 class NoAssociation(Error):

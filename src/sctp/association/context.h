@@ -50,7 +50,6 @@ struct Context {
   Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read
 
-  void Witness(Evidence shown) { evidence = std::max(evidence, shown); }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0) {

@@ -110,11 +110,6 @@ std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
   if (!path || info->epoch != context_.epoch) return std::nullopt;
 
-  // A copy of an earlier answer says nothing of the present, nor one to the mate's address of our own way out.
-  if (paths_.IsOwn(*path) && info->sent_at > latest_answered_) {
-    latest_answered_ = info->sent_at;
-    context_.Witness(Evidence::kAnswer);
-  }
   if (!RecordProof(*path)) return std::nullopt;
   path->heartbeat_lost_at = kNever;
   path->suspicion = Path::Suspicion::kNone;

@@ -35,7 +35,6 @@ class Heartbeats {
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
-  Instant latest_answered_ = kLongAgo;  // when it was sent, from our own address
 };
 
 }  // namespace hitless::sctp

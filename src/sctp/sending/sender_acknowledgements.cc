@@ -29,7 +29,6 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
 
   const bool advanced = cumulative > position.acknowledged;
   if (advanced) {
-    context_.Witness(Evidence::kAnswer);
     context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
   }
   Outstanding::Progress progress = outstanding_.OnCumulativeAck(cumulative);

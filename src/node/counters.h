@@ -33,6 +33,7 @@ struct Counters {
   uint64_t takeovers = 0;
   uint64_t lease_lapses = 0;
   uint64_t catch_ups = 0;
+  uint64_t catch_ups_from_log = 0;
   uint64_t deliveries_reused = 0;
   uint64_t sends_reused = 0;
   uint64_t chunks_reused = 0;
@@ -58,7 +59,8 @@ struct Counters {
     visit("role_changes", "Changes of this node's role", self.role_changes);
     visit("takeovers", "Times that this node went from standby to primary", self.takeovers);
     visit("lease_lapses", "Times that the primary had to wait for its lease to be renewed", self.lease_lapses);
-    visit("catch_ups", "Snapshots begun for the mate", self.catch_ups);
+    visit("catch_ups", "Times that the mate had to catch up", self.catch_ups);
+    visit("catch_ups_from_log", "Catch-ups that needed only the kept log", self.catch_ups_from_log);
     visit("deliveries_reused", "Deliveries that a rejoining mate already held", self.deliveries_reused);
     visit("sends_reused", "Queued sends that a rejoining mate already held", self.sends_reused);
     visit("chunks_reused", "Chunks in reassembly that a rejoining mate already held", self.chunks_reused);

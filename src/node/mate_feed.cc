@@ -40,7 +40,16 @@ void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
+void MateFeed::NoteStanding(bool gating) {
+  if (gating && standing_ == Standing::kDemoted) {
+    ++context_.counters.catch_ups;
+    ++context_.counters.catch_ups_from_log;
+  }
+  if (gating || standing_ == Standing::kGating) standing_ = gating ? Standing::kGating : Standing::kDemoted;
+}
+
 void MateFeed::EndTurn(bool gating) {
+  NoteStanding(gating);
   const Instant awake = context_.watch.awake();
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);

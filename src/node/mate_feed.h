@@ -7,6 +7,8 @@
 namespace hitless::node {
 
 // The follower on the other machine. It belongs to one incarnation, and outlives any one connection.
+//
+// It outlives a demotion too. What the mate has not acknowledged is then the kept log, from which it catches up.
 class MateFeed {
  public:
   // `in_sync` after a switchover; otherwise the mate is empty and gets a snapshot.
@@ -31,6 +33,7 @@ class MateFeed {
   size_t backlog() const { return follower_.feed().backlog() + follower_.feed().unsealed(); }
 
  private:
+  void NoteStanding(bool gating);
   void SendUpTo(size_t backlog);
 
   Context& context_;
@@ -40,6 +43,8 @@ class MateFeed {
   Session session_;
   replication::Position sent_;  // on this session
   Duration round_trip_{};
+  enum class Standing { kCatchingUp, kGating, kDemoted };
+  Standing standing_ = Standing::kCatchingUp;
   replication::BackPressure back_pressure_{context_.watch.awake()};
 };
 

@@ -83,7 +83,9 @@ class PrimaryRules {
   Trouble last_trouble_ = Trouble::kNone;
   uint64_t promised_on_ = 0;  // a promise stands even if the mate restarts and forgets it
 
-  // A mate that was too slow must keep up for longer each time before it is let back.
+  // A mate that was too slow must keep up for longer each time before it is let back. One that was only away
+  // has no such wait: to try it again holds up nobody.
+  bool demoted_as_slow_ = false;
   Duration readmission_wait_{};
   Instant behind_at_;
   Instant admitted_at_;

@@ -120,6 +120,18 @@ TEST_F(Pair, DemotedStandbyNeverTakesOverAndKeepsItsCopyUntilTheLineageHasEnded)
   EXPECT_NE(world_.store.record->lineage, a_->membership.term().lineage);
 }
 
+TEST_F(Pair, EarlierSlownessDoesNotDelayTheReturnFromAPause) {
+  b_->lag.delay = 1s;
+  Run(50ms);
+  b_->lag = {};
+  Run(50ms);
+  ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
+  Run(1s);
+  ASSERT_EQ(RoleOf(b_), Role::kStandby);
+  Flip(b_->running, 300ms);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
 TEST_F(Pair, DismissalOutlastsADemotion) {
   const Member before = b_->membership.self();
   b_->membership.OnDismissed();

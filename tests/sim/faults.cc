@@ -16,6 +16,10 @@ Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), 
       &Faults::ResetArbiter, &Faults::HamperDisk, &Faults::KillApplication,  &Faults::Overload,   &Faults::HalfIsolate,
       &Faults::CutManagement};
   repertoire_.insert(repertoire_.end(), site.plan.signaling == Signaling::kOne ? 1 : 4, &Faults::CutPaths);
+  if (site.plan.rejoins) {
+    repertoire_ = {&Faults::Pause, &Faults::Pause, &Faults::Pause, &Faults::Pause, &Faults::Isolate, &Faults::Cut, &Faults::Crash,
+                   &Faults::PowerOff, &Faults::ResetConnections, &Faults::Switchover};
+  }
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
@@ -318,6 +322,9 @@ void Faults::Announce(std::string_view fault, const Machine* machine) {
   run_.Count(fmt::format("fault: {}", fault));
   if (!gateway) return;
   run_.Count(fmt::format("fault: struck a node that was {}", ToString(gateway->role())));
+  const size_t earlier_copies = machine->mate->gateway() ? machine->mate->gateway()->copies().size() - 1 : 0;
+  if (earlier_copies > 0) run_.Count("fault: struck a node whose mate kept an earlier copy");
+  if (earlier_copies > 1) run_.Count("fault: struck a node whose mate kept part of a copy too");
   if (gateway->status().journal == node::JournalState::kFilling) run_.Count("fault: struck a journal that was filling");
 }
 

@@ -12,6 +12,7 @@ struct Arguments {
   size_t jobs = 1;
   bool coverage = false;
   bool twice = false;
+  std::vector<std::string> must_reach;
 };
 
 int Replay(const Arguments& arguments) {
@@ -64,6 +65,11 @@ int Survey(const Arguments& arguments) {
   }
   fmt::print("{} of {} seeds passed; {:.1f} hours simulated; worst stall under single faults {:.0f} ms\n",
              arguments.seeds - failed, arguments.seeds, Milliseconds(simulated) / 3.6e6, Milliseconds(worst_stall));
+  for (const std::string& event : arguments.must_reach) {
+    if (coverage.contains(event)) continue;
+    fmt::print("no seed reached \"{}\"\n", event);
+    ++failed;
+  }
   return failed > 0;
 }
 
@@ -74,7 +80,8 @@ int main(int argc, char** argv) {
   using namespace hitless::sim;
   const std::map<std::string, Class> classes{{"single", Class::kSingle},     {"noisy", Class::kNoisy},
                                              {"multiple", Class::kMultiple}, {"rollback", Class::kRollback},
-                                             {"hitch", Class::kHitch},       {"cuts", Class::kCuts}};
+                                             {"hitch", Class::kHitch},
+{"rejoin", Class::kRejoin},       {"cuts", Class::kCuts}};
   const std::map<std::string, Defect> defects{{"sack-before-commit", Defect::kSackBeforeCommit},
                                               {"data-before-commit", Defect::kDataBeforeCommit},
                                               {"promotion-without-swap", Defect::kPromotionWithoutSwap},
@@ -90,6 +97,7 @@ int main(int argc, char** argv) {
   app.add_option("--plant", defect, "Plant a defect, and succeed if it is caught")->check(CLI::IsMember(defects));
   app.add_flag("--trace", arguments.options.trace, "Run the first seed alone, and print all that happens");
   app.add_flag("--coverage", arguments.coverage, "Count the faults, events and corner cases that were reached");
+  app.add_option("--reach", arguments.must_reach, "Fail unless some seed reaches each of these lines of the coverage");
   app.add_flag("--twice", arguments.twice, "Check that each seed replays exactly");
   CLI11_PARSE(app, argc, argv);
   if (!kind.empty()) arguments.options.kind = classes.at(kind);

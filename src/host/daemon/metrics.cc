@@ -84,6 +84,7 @@ void AddPair(const Report& report, Scrape& scrape) {
                Seconds(status.suspects_after));
   scrape.Gauge("arbiter_reachable", "Whether the arbiter answers", status.arbiter_reachable);
   scrape.Gauge("promised", "Whether the standby has promised not to promote", status.promised);
+  scrape.Gauge("kept_bytes", "Payloads in earlier copies of the state, kept until a catch-up ends", status.kept_bytes);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);
   scrape.Counter("unprotected_seconds", "Time that this node was primary of a pair that was not protected",
                  Seconds(report.counters.unprotected));

@@ -124,6 +124,7 @@ std::string Report::ToJson() const {
       {"associations", status.associations},
       {"inbound_bytes", status.inbound_bytes},
       {"outbound_bytes", status.outbound_bytes},
+      {"kept_bytes", status.kept_bytes},
       {"replication_lag_bytes", status.replication_lag_bytes},
       {"applications", Applications(status)},
       {"loop",

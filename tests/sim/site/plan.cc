@@ -137,6 +137,18 @@ Plan DrawHitches(Dice& dice) {
   return plan;
 }
 
+// Payloads wait in every kind of queue, and the link may be slow enough for the next fault to find a catch-up half done.
+Plan DrawRejoins(Dice& dice) {
+  Plan plan = Plan::Draw(dice, Class::kMultiple);
+  if (plan.config.pair.single) return DrawRejoins(dice);
+  plan.rejoins = plan.hoards = true;
+  plan.correspondence.largest = dice.OneOf<size_t>({5000, 20'000, 200'000});
+  plan.between_bursts = plan.correspondence.largest > 20'000 ? 60ms : 25ms;
+  plan.weather[Index(Wire::kPeers)].loss = dice.OneOf({0, 8, 8});
+  plan.weather[Index(Wire::kLink)].per_byte = dice.OneOf({1ns, 200ns, 200ns});
+  return plan;
+}
+
 // The peers give up well before the cuts are mended, so a pair that only waits loses them.
 Plan DrawCuts(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kSingle);
@@ -150,6 +162,7 @@ Plan DrawCuts(Dice& dice) {
 Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kRollback) return DrawRollback(dice);
   if (kind == Class::kHitch) return DrawHitches(dice);
+  if (kind == Class::kRejoin) return DrawRejoins(dice);
   if (kind == Class::kCuts) return DrawCuts(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(

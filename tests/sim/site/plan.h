@@ -13,6 +13,7 @@ enum class Class : uint8_t {
   kMultiple,  // anything at once: associations may end, if the application is told
   kRollback,  // drawn as kMultiple, with a journal put back by a moment among the faults; only on request
   kHitch,     // drawn as kSingle, with the log held up as by TCP's timeout just before each fault; only on request
+  kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
 };
 
@@ -46,6 +47,7 @@ struct Plan {
   bool loses_a_machine = false;  // until the other has been seen to serve alone
   bool rolls_back = false;
   bool hitches = false;
+  bool rejoins = false;
   std::optional<uint64_t> cuts;  // for Faults::CutAsNumbered
 };
 

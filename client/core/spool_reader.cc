@@ -129,9 +129,10 @@ Status SpoolReader::Read(std::vector<Event>& events, size_t limit) {
   while (events.size() - start < limit) {
     SpoolSource* const source = NextInOrder();
     if (!source) break;
+    const std::pair association(source->association().id, source->association().tags());
     if (!IsNew(*source)) {
       source->Pop();
-    } else if (std::exchange(introduced_, source->association().id) != source->association().id) {
+    } else if (std::exchange(introduced_, association) != association) {
       events.push_back({ToUp(source->association())});
     } else {
       events.push_back(Take(*source));

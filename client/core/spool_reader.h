@@ -49,7 +49,8 @@ class SpoolReader {
   uint32_t readings_ = 0;
   Lineage lineage_;
   std::vector<SpoolSource> sources_;
-  AssociationId introduced_;  // by the last Up
+  // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
+  std::pair<AssociationId, uint64_t> introduced_;
   bool exact_ = false;
   bool may_have_been_read_ = false;  // by another instance
   Status release_status_ = Status::kNoSpool;

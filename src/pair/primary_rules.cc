@@ -60,7 +60,8 @@ void PrimaryRules::WatchCandidate(const std::optional<FollowerProgress>& followe
   // Gating brings in the need for a lease, so the mate must be granting one.
   const Mate::Lease& lease = context_.mate.lease_held();
   const bool leased = lease.grantor == follower->incarnation && lease.until > context_.watch.now();
-  const bool has_kept_up = keeps_up && context_.watch.AwakeSince(behind_at_) >= (demoted_as_slow_ ? readmission_wait_ : 0s);
+  const bool has_kept_up =
+      keeps_up && context_.watch.AwakeSince(behind_at_) >= (demoted_as_slow_ ? readmission_wait_ : 0s);
   const bool record_has_room = !context_.arbiter.lost() && !record().standby;
   if (has_kept_up && leased && record_has_room) gating_ = follower->incarnation;
 }

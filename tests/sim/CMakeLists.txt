@@ -14,7 +14,7 @@ add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 300)
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
-add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 150 --reach
+add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)

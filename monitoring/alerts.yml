@@ -53,6 +53,12 @@ groups:
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its journal."
 
+      - alert: HitlessSpoolFailed
+        expr: max by (pair, node) (hitless_spools{state="in-memory"}) + max by (pair, node) (hitless_spools_damaged) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write a spool, or has one that is damaged."
+
       - alert: HitlessUnfenced
         expr: hitless_fenced == 0 and on (pair, node) hitless_protected
         for: 1m
@@ -138,6 +144,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.application }} is far behind the messages of {{ $labels.pair }}."
+
+      - alert: HitlessSpoolWaiting
+        expr: sum by (pair, node) (hitless_spools{state!="in-memory"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} has acknowledged messages in a spool that nobody reads."
 
       - alert: HitlessAssociationsFailing
         expr: |

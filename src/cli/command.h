@@ -66,6 +66,15 @@ struct CaptureOptions {
 };
 Outcome Capture(const host::Config& config, const Selection& selection, const CaptureOptions& options, Format format);
 
+struct SpoolOptions {
+  std::vector<std::string> ids;  // none for all
+  std::string format = "jsonl";  // or "pcap"
+  std::string file = "-";
+};
+Outcome SpoolList(const host::Config& config, Format format);
+Outcome SpoolExport(const host::Config& config, const SpoolOptions& options);
+Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, Format format);
+
 struct InitOptions {
   std::string pair;
   std::string folder;

@@ -19,6 +19,10 @@ absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair) {
   }
 }
 
+bool HasSpoolInMemory(const Json& status) {
+  return std::ranges::any_of(status.at("spools"), [](const Json& spool) { return spool.at("state") == "in-memory"; });
+}
+
 }  // namespace
 
 Outcome Drain(const host::Config& config, bool force, Format format) {
@@ -34,6 +38,8 @@ Outcome Drain(const host::Config& config, bool force, Format format) {
     switched = switchover.ok();
     cost = !switched ? switchover : cost.ok() ? AwaitSafeToStop(pair) : cost;
   }
+  if (HasSpoolInMemory(*self.status))
+    cost = absl::DataLossError("its disk has failed a spool, which is only in its memory");
   const std::string risk(cost.status().message());
   if (!cost.ok() && !force) {
     return absl::FailedPreconditionError(

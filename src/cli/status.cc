@@ -78,6 +78,14 @@ void PrintCover(const Json& cover) {
   }
 }
 
+void PrintSpools(const Node& node) {
+  for (const Json& spool : node.status.value_or(Json::object()).value("spools", Json::array())) {
+    PrintRow("SPOOL", fmt::format("{} has {} messages and {} sends for {}, {}{}", node.name, Text(spool.at("messages")),
+                                  Text(spool.at("sends")), Text(spool.at("application")), Text(spool.at("state")),
+                                  spool.at("damaged") ? ", DAMAGED" : ""));
+  }
+}
+
 void Print(const Pair& pair, const Json& self) {
   const std::string standing = self.at("single")      ? "a single gateway"
                                : self.at("protected") ? "protected"
@@ -94,6 +102,7 @@ void Print(const Pair& pair, const Json& self) {
   }
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (primary.ok()) PrintLoad(*(*primary)->status);
+  for (const Node& node : pair.nodes) PrintSpools(node);
   self.at("cover").is_null() ? PrintRow("cover", "unknown: the primary does not answer") : PrintCover(self.at("cover"));
 }
 

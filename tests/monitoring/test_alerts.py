@@ -18,6 +18,8 @@ _TROUBLES = {
     "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
     "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},
     "HitlessJournalFailed": {"a hitless_journal_failures_total": later(0, 1, for_seconds=20)},
+    "HitlessSpoolFailed": {'a hitless_spools.*"in-memory"': later(0, 1)},
+    "HitlessSpoolWaiting": {'b hitless_spools.*"on-disk"': later(0, 1)},
     "HitlessUnfenced": {"b hitless_fenced": steady(0)},
     "HitlessExposedAssociations": {"a hitless_exposed_associations": steady(3)},
     "HitlessTakeover": {"b hitless_takeover_seconds_(count|bucket)": later(0, 1)},
@@ -48,6 +50,7 @@ _HARMLESS = {
         "a hitless_(protected|mate_heard)": later(1, 0, for_seconds=20),
         "a hitless_catch_ups_total": later(1, 2),
     },
+    "a spool that its application reads": {'a hitless_spools.*"on-disk"': later(0, 1, for_seconds=20)},
     "an election in etcd": {". hitless_(arbiter_reachable|protected)": later(1, 0, for_seconds=5)},
     "a busy pair with a little loss and one peer gone": {
         ". hitless_associations": steady(2000),

@@ -7,6 +7,8 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "host/spool/spool_json.h"
+
 namespace hitless::host {
 namespace {
 
@@ -113,6 +115,19 @@ void AddLoad(const node::Status& status, Scrape& scrape) {
   }
 }
 
+void AddSpools(std::span<const spool::Status> spools, Scrape& scrape) {
+  for (size_t state = 0; state < kSpoolStateNames.size(); ++state) {
+    scrape.Gauge("spools", "What is left of ended lineages and has not been released",
+                 std::ranges::count(spools, spool::State(state), &spool::Status::state),
+                 {{"state", kSpoolStateNames[state]}});
+  }
+  scrape.Gauge("spools_damaged", "Spools of which some part cannot be read",
+               std::ranges::count(spools, true, &spool::Status::damaged));
+  uint64_t messages = 0;
+  for (const spool::Status& spool : spools) messages += spool.unreleased.messages + spool.unreleased.sends;
+  scrape.Gauge("spooled_messages", "Messages and sends in those spools", messages);
+}
+
 void AddCensus(const Census& census, Scrape& scrape) {
   for (size_t cover = 0; cover < static_cast<size_t>(Cover::kNone); ++cover) {
     scrape.Gauge("covered_associations", "Associations, by what would move their traffic", census.covered[cover],
@@ -173,6 +188,7 @@ std::string MetricsText(const Report& report, const std::optional<Census>& censu
   AddProcess(report, scrape);
   AddPair(report, scrape);
   AddLoad(report.status, scrape);
+  AddSpools(report.status.spools, scrape);
   if (census) AddCensus(*census, scrape);
   if (census) AddPeers(peers, *census, report.status, scrape);
   AddStrangers(report.status, scrape);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter/record_json.h"
+#include "host/spool/spool_json.h"
 #include "node/link_health.h"
 
 namespace hitless::host {
@@ -62,6 +63,12 @@ Json Applications(const node::Status& status) {
                             {"checkpoint_size", each.checkpoint_size}});
   }
   return applications;
+}
+
+Json Spools(const node::Status& status) {
+  Json spools = Json::array();
+  for (const spool::Status& spool : status.spools) spools.push_back(SpoolToJson(spool));
+  return spools;
 }
 
 Json CountersOf(const auto& counters) {
@@ -127,6 +134,7 @@ std::string Report::ToJson() const {
       {"kept_bytes", status.kept_bytes},
       {"replication_lag_bytes", status.replication_lag_bytes},
       {"applications", Applications(status)},
+      {"spools", Spools(status)},
       {"loop",
        {{"realtime", realtime},
         {"turns", loop.turns},

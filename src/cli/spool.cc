@@ -1,0 +1,114 @@
+// These work on the files, so they need no gateway. One that runs notices a removal within a second.
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "cli/pair.h"
+#include "cli/spool_export.h"
+#include "host/spool/disk_folder.h"
+#include "host/spool/spool_json.h"
+#include "host/system/errors.h"
+#include "spool/shelf.h"
+
+namespace hitless::cli {
+namespace {
+
+// All of them, if `wanted` is empty.
+absl::StatusOr<std::vector<spool::SpoolId>> FindSpools(spool::Folder& folder, const std::vector<std::string>& wanted) {
+  const std::optional<std::vector<std::string>> names = folder.List();
+  if (!names) return absl::PermissionDeniedError("cannot read the folder `spool` in state_dir; try as root");
+  std::vector<spool::SpoolId> ids;
+  for (const std::string& name : *names) {
+    const std::optional<spool::SpoolId> id = spool::IdOfFile(name);
+    if (id && (wanted.empty() || std::ranges::count(wanted, spool::ToString(*id)) > 0)) ids.push_back(*id);
+  }
+  for (const std::string& one : wanted) {
+    if (std::ranges::count(*names, one + ".spool") > 0) continue;
+    return absl::NotFoundError(fmt::format("there is no spool {} on this disk; `hitless spool list` lists them", one));
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+// Returns whether all of it could be read.
+bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& exporter) {
+  const spool::Index index = spool::ReadIndex(folder, id);
+  exporter.Begin(index);
+  bool sound = !index.damaged;
+  for (auto entry = index.blocks.lower_bound(index.cursor.block); entry != index.blocks.end(); ++entry) {
+    const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, id, entry->second.offset);
+    sound = sound && block;
+    if (!block) continue;
+    const size_t messages = block->messages.size();
+    for (size_t item = block->number == index.cursor.block ? index.cursor.item : 0; item < block->size(); ++item) {
+      item < messages ? exporter.Add(block->association, block->messages[item])
+                      : exporter.Add(block->association, block->sends[item - messages]);
+    }
+  }
+  return sound;
+}
+
+}  // namespace
+
+Outcome SpoolList(const host::Config& config, Format format) {
+  host::DiskFolder folder(host::SpoolPath(config.state_dir));
+  const auto ids = FindSpools(folder, {});
+  if (!ids.ok()) return ids.status();
+  Json spools = Json::array();
+  for (const spool::SpoolId id : *ids) {
+    spools.push_back(host::SpoolToJson(spool::StatusOf(spool::ReadIndex(folder, id), spool::State::kOnDisk)));
+  }
+  const Json status = Pair::Around(config).nodes.front().status.value_or(Json::object());
+  for (const Json& spool : status.value("spools", Json::array())) {
+    if (spool.at("state") != "on-disk") spools.push_back(spool);
+  }
+
+  Table table = {{"ID", "APPLICATION", "LINEAGE", "EPOCH", "MESSAGES", "SENDS", "SIZE", "STATE", "CONTENTS"}};
+  for (const Json& spool : spools) {
+    const char* const sound = spool.at("exact") ? "exact" : "at least once";
+    table.push_back({Text(spool.at("id")), Text(spool.at("application")), Text(spool.at("lineage")),
+                     Text(spool.at("epoch")), Text(spool.at("messages")), Text(spool.at("sends")),
+                     SizeText(spool.at("file_size")), Text(spool.at("state")),
+                     spool.at("damaged") ? "DAMAGED" : sound});
+  }
+  if (format == Format::kJson) {
+    PrintJson(spools);
+  } else {
+    spools.empty() ? fmt::print("This machine has no spool.\n") : PrintTable(table);
+  }
+  return Exit::kDone;
+}
+
+Outcome SpoolExport(const host::Config& config, const SpoolOptions& options) {
+  host::DiskFolder folder(host::SpoolPath(config.state_dir));
+  const auto ids = FindSpools(folder, options.ids);
+  if (!ids.ok()) return ids.status();
+  umask(077);  // It holds subscribers' messages.
+  const std::unique_ptr<FILE, int (*)(FILE*)> file(options.file == "-" ? stdout : std::fopen(options.file.c_str(), "w"),
+                                                   options.file == "-" ? std::fflush : std::fclose);
+  if (!file) return absl::UnavailableError(host::SystemError("create " + options.file).message());
+  const auto exporter = options.format == "pcap" ? ExportAsPcap(file.get(), config) : ExportAsJsonLines(file.get());
+  std::string damaged;
+  for (const spool::SpoolId id : *ids) {
+    if (!ExportSpool(folder, id, *exporter)) damaged += " " + spool::ToString(id);
+  }
+  if (std::fflush(file.get()) != 0 || std::ferror(file.get()))
+    return absl::DataLossError("cannot write all of " + options.file);
+  if (!damaged.empty())
+    return absl::DataLossError("All that can be read is exported, but these are damaged:" + damaged);
+  return Exit::kDone;
+}
+
+Outcome SpoolRemove(const host::Config& config, const SpoolOptions& options, Format format) {
+  host::DiskFolder folder(host::SpoolPath(config.state_dir));
+  const auto ids = FindSpools(folder, options.ids);
+  if (!ids.ok()) return ids.status();
+  for (const spool::SpoolId id : *ids) {
+    if (const spool::Folder::Error error = spool::RemoveFiles(folder, id)) return absl::UnavailableError(*error);
+    if (format == Format::kText)
+      fmt::print("Removed spool {}. No application will get what it held.\n", spool::ToString(id));
+  }
+  if (format == Format::kJson) PrintJson({{"result", "removed"}, {"spools", options.ids}});
+  return Exit::kDone;
+}
+
+}  // namespace hitless::cli

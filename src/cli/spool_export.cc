@@ -1,0 +1,174 @@
+#include "cli/spool_export.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <netinet/in.h>
+
+#include "cli/output.h"
+#include "host/spool/spool_json.h"
+#include "spool/shelf.h"
+#include "wire/data.h"
+#include "wire/ip.h"
+#include "wire/packet.h"
+
+namespace hitless::cli {
+namespace {
+
+std::string Base64(ByteView bytes) {
+  return absl::Base64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+class JsonLines final : public SpoolExporter {
+ public:
+  explicit JsonLines(FILE* file) : file_(file) {}
+
+  void Begin(const spool::Index& index) override {
+    lineage_ = index.label.lineage;
+    Json line = {{"type", "spool"}};
+    line.update(host::SpoolToJson(spool::StatusOf(index, spool::State::kOnDisk)));
+    line.update({{"committed", index.summary.committed.value}, {"checkpoint", Base64(index.summary.checkpoint)}});
+    Write(line);
+  }
+
+  void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
+    const std::string name =
+        fmt::format("{:016x}-{:08x}-{:08x}-{:016x}", lineage_.number(), association.local_tag.value,
+                    association.peer_tag.value, spooled.tsns.first.value);
+    Write({{"type", "message"}, {"name", name}}, association, spooled.message);
+  }
+
+  void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
+    Write({{"type", "send"}, {"context", send.context}}, association, send.message);
+  }
+
+ private:
+  void Write(Json line, const sctp::AssociationInfo& association, const sctp::Message& message) {
+    const std::vector<IpAddress>& addresses = association.peer_addresses;
+    line.update({{"association", association.id.value},
+                 {"peer", addresses.empty() ? Json() : Json(addresses.front().ToString())},
+                 {"peer_port", association.peer_port},
+                 {"local_port", association.local_port},
+                 {"stream", message.stream},
+                 {"unordered", message.unordered},
+                 {"payload_protocol", message.payload_protocol},
+                 {"payload", Base64(message.payload.view())}});
+    Write(line);
+  }
+
+  void Write(const Json& line) {
+    std::fputs((line.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n').c_str(), file_);
+  }
+
+  FILE* file_;
+  Lineage lineage_;
+};
+
+// Addresses, ports, tags and a message's first TSN are real. The times, the stream sequence numbers, where a message is
+// cut into fragments and the TSNs of sends are not kept in a spool.
+class Pcap final : public SpoolExporter {
+ public:
+  Pcap(FILE* file, const host::Config& config) : file_(file), config_(config) {
+    constexpr uint32_t kMagic = 0xa1b2c3d4;
+    constexpr uint32_t kRawIp = 101;
+    Write(kMagic, uint16_t{2}, uint16_t{4}, uint64_t{0}, static_cast<uint32_t>(2 * kLargestFragment), kRawIp);
+  }
+
+  void Begin(const spool::Index&) override {}
+
+  void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
+    const auto [ours, theirs] = AddressesOf(association);
+    Add({theirs, ours, {association.peer_port, association.local_port, association.local_tag}}, spooled.message,
+        sctp::Wrap(spooled.tsns.first));
+  }
+
+  void Add(const sctp::AssociationInfo& association, const sctp::Send& send) override {
+    const auto [ours, theirs] = AddressesOf(association);
+    next_tsn_ = Add({ours, theirs, {association.local_port, association.peer_port, association.peer_tag}}, send.message,
+                    next_tsn_);
+  }
+
+ private:
+  // No fragment can have been larger, so these take no more TSNs than the message did.
+  static constexpr size_t kLargestFragment =
+      (UINT16_MAX - wire::kIpv4HeaderSize - wire::CommonHeader::kSize - wire::Data::kHeaderSize) / 4 * 4;
+
+  struct Envelope {
+    IpAddress from;
+    IpAddress to;
+    wire::CommonHeader header;
+  };
+
+  std::pair<IpAddress, IpAddress> AddressesOf(const sctp::AssociationInfo& association) const {
+    const IpAddress theirs =
+        association.peer_addresses.empty() ? *IpAddress::Parse("0.0.0.0") : association.peer_addresses.front();
+    for (const IpNetwork& service : config_.self().service) {
+      if (service.address.family() == theirs.family()) return {service.address, theirs};
+    }
+    return {*IpAddress::Parse(theirs.family() == Family::kIpv4 ? "0.0.0.0" : "::"), theirs};
+  }
+
+  // Returns the next TSN.
+  wire::Tsn Add(const Envelope& envelope, const sctp::Message& message, wire::Tsn tsn) {
+    wire::Ssn& next_ssn = next_ssn_[{envelope.header.tag.value, message.stream}];
+    const wire::Ssn ssn = message.unordered ? wire::Ssn{} : std::exchange(next_ssn, next_ssn.next());
+    for (ByteView rest = message.payload.view(); !rest.empty(); tsn = tsn.next()) {
+      const size_t size = std::min(rest.size(), kLargestFragment);
+      Bytes packet;
+      wire::Writer writer = wire::BeginPacket(packet, envelope.header);
+      wire::Data{.tsn = tsn,
+                 .stream = message.stream,
+                 .ssn = ssn,
+                 .payload_protocol = message.payload_protocol,
+                 .beginning = rest.size() == message.payload.size(),
+                 .ending = rest.size() == size,
+                 .unordered = message.unordered,
+                 .payload = rest.first(size)}
+          .Write(writer);
+      const Bytes frame = InIp(envelope, wire::SealPacket(packet));
+      Write(uint64_t{0}, static_cast<uint32_t>(frame.size()), frame);  // The codec puts the second length first.
+      rest = rest.subspan(size);
+    }
+    return tsn;
+  }
+
+  // RFC 791, 3.1 and RFC 8200, 3.
+  static Bytes InIp(const Envelope& envelope, ByteView packet) {
+    constexpr uint8_t kHops = 64;
+    const bool ipv4 = envelope.from.family() == Family::kIpv4;
+    Bytes frame;
+    wire::Writer writer(frame);
+    writer.Put32(ipv4 ? 0x45000000 | (wire::kIpv4HeaderSize + packet.size()) : 0x60000000);
+    if (ipv4) writer.Put32(0);
+    writer.Put32(ipv4 ? kHops << 24 | IPPROTO_SCTP << 16 : packet.size() << 16 | IPPROTO_SCTP << 8 | kHops);
+    writer.Put(envelope.from.bytes());
+    writer.Put(envelope.to.bytes());
+    if (ipv4) {
+      const uint16_t checksum = wire::InternetChecksum(frame);
+      frame[10] = checksum >> 8;
+      frame[11] = checksum & 0xff;
+    }
+    writer.Put(packet);
+    return frame;
+  }
+
+  void Write(const auto&... fields) {
+    Bytes bytes;
+    Encoder{bytes}(fields...);
+    std::fwrite(bytes.data(), 1, bytes.size(), file_);
+  }
+
+  FILE* file_;
+  const host::Config& config_;
+  wire::Tsn next_tsn_{1};
+  std::map<std::pair<uint32_t, uint16_t>, wire::Ssn> next_ssn_;  // by tag and stream
+};
+
+}  // namespace
+
+std::unique_ptr<SpoolExporter> ExportAsJsonLines(FILE* file) { return std::make_unique<JsonLines>(file); }
+
+std::unique_ptr<SpoolExporter> ExportAsPcap(FILE* file, const host::Config& config) {
+  return std::make_unique<Pcap>(file, config);
+}
+
+}  // namespace hitless::cli

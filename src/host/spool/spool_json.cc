@@ -1,0 +1,22 @@
+#include "host/spool/spool_json.h"
+
+#include <fmt/core.h>
+
+#include "spool/file.h"
+
+namespace hitless::host {
+
+nlohmann::ordered_json SpoolToJson(const spool::Status& spool) {
+  return {{"id", spool::ToString(spool.id)},
+          {"application", spool.application},
+          {"lineage", fmt::format("{:016x}", spool.lineage.number())},
+          {"epoch", spool.epoch.value},
+          {"state", kSpoolStateNames.at(static_cast<size_t>(spool.state))},
+          {"exact", spool.exact},
+          {"damaged", spool.damaged},
+          {"messages", spool.unreleased.messages},
+          {"sends", spool.unreleased.sends},
+          {"file_size", spool.file_size}};
+}
+
+}  // namespace hitless::host

@@ -26,13 +26,36 @@ bool Snapshot::StepPayloads() {
         remainder.newest = {*first - 1};
         return true;
       }
-      mailbox.at(remainder.newest).Visit([&]<typename Content>(const Content& content) {
-        out_.Record(Restated<Content>{remainder.queue.application, remainder.newest, content});
-        emitted += SizeOf(content);
-      });
+      emitted += RestateNewest(remainder);
     }
   }
   return false;
+}
+
+bool Snapshot::StepNewest(size_t count) {
+  for (Remainder& remainder : remainders_) {
+    const Mailbox& mailbox = *store_.Find(remainder.queue.application);
+    if (remainder.newest <= mailbox.position().committed) continue;
+    bool counts = true;
+    mailbox.at(remainder.newest).Visit([&]<typename Content>(const Content&) {
+      counts = Content::kKind != SendFailed::kKind;
+    });
+    if (counts && remainder.hurried == count) continue;
+    RestateNewest(remainder);
+    --remainder.newest.value;
+    if (counts) ++remainder.hurried;
+    return true;
+  }
+  return false;
+}
+
+size_t Snapshot::RestateNewest(const Remainder& remainder) {
+  size_t size = 0;
+  store_.Find(remainder.queue.application)->at(remainder.newest).Visit([&]<typename Content>(const Content& content) {
+    out_.Record(Restated<Content>{remainder.queue.application, remainder.newest, content});
+    size = SizeOf(content);
+  });
+  return size;
 }
 
 }  // namespace hitless::mailbox

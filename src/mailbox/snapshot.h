@@ -14,12 +14,18 @@ class Snapshot {
 
   // Emits a few deliveries; false when none is left. The follower must already have every association.
   bool StepPayloads();
+  // Before that: emits one of the `count` newest deliveries of some mailbox, of which failed sends count for nothing.
+  // False when none is left. The follower must be given a message's association before the message.
+  bool StepNewest(size_t count);
 
  private:
   struct Remainder {
     sctp::QueueName queue;
     DeliveryNumber newest;  // that the follower lacks
+    size_t hurried = 0;
   };
+
+  size_t RestateNewest(const Remainder& remainder);  // returns its size
 
   const Store& store_;
   Recorder& out_;

@@ -7,7 +7,10 @@ namespace hitless::node {
 Follower::Snapshot::Snapshot(Follower& follower, const Replica& replica)
     : associations(replica.associations, follower, &follower), mailboxes(replica.mailboxes, follower, &follower) {}
 
-Follower::Follower(Log& log, replication::Position after) : log_(log), feed_(after) { log_.followers_.push_back(this); }
+Follower::Follower(Log& log, replication::Position after, int steps_per_turn)
+    : log_(log), steps_per_turn_(steps_per_turn), feed_(after) {
+  log_.followers_.push_back(this);
+}
 
 Follower::~Follower() { std::erase(log_.followers_, this); }
 
@@ -42,7 +45,12 @@ void Follower::Restate(const auto& fact) {
 }
 
 void Follower::Record(const sctp::Fact& fact) { Restate(fact); }
-void Follower::Record(const mailbox::Fact& fact) { Restate(fact); }
+
+void Follower::Record(const mailbox::Fact& fact) {
+  const auto* const message = urgent_ ? std::get_if<mailbox::Restated<mailbox::Received>>(&fact) : nullptr;
+  if (message) snapshot_->associations.HurryImage(message->content.association);
+  Restate(fact);
+}
 
 std::optional<uint64_t> Follower::Reuse(const QueueName& queue, uint64_t last) {
   if (!holdings_) return std::nullopt;
@@ -53,10 +61,33 @@ std::optional<uint64_t> Follower::Reuse(const QueueName& queue, uint64_t last) {
   return range->first;
 }
 
+// All output waits for this, so the pacer has no say in it. Back-pressure has bounded how much there is.
+void Follower::AdvanceUrgent() {
+  constexpr size_t kBytesPerTurn = kMiB;
+  bool more = true;
+  for (int step = 0; more && step < steps_per_turn_ && restated_ < kBytesPerTurn; ++step) more = StepUrgent();
+  restated_ = 0;
+  if (more) return;
+  urgent_.reset();
+  urgent_end_ = feed_.unsealed() > 0 ? feed_.sealed().next() : feed_.sealed();
+}
+
+bool Follower::StepUrgent() {
+  if (!urgent_->chunks.empty()) {
+    const auto [id, tsn] = urgent_->chunks.back();
+    urgent_->chunks.pop_back();
+    snapshot_->associations.HurryChunk(id, tsn);
+  } else if (!urgent_->send_bytes.empty()) {
+    const auto sends = urgent_->send_bytes.extract(urgent_->send_bytes.begin());
+    snapshot_->associations.HurryNewestSends(sends.key(), sends.mapped());
+  } else {
+    return snapshot_->mailboxes.StepNewest(urgent_->deliveries);
+  }
+  return true;
+}
+
 void Follower::AdvanceSnapshot() {
-  // Steps are counted as well as bytes, because one that finds nothing to restate still takes time.
-  constexpr int kStepsPerTurn = 8192;
-  for (int step = 0; step < kStepsPerTurn && restated_ < feed_.snapshot_allowance(); ++step) {
+  for (int step = 0; step < steps_per_turn_ && restated_ < feed_.snapshot_allowance(); ++step) {
     if (snapshot_->associations.StepControl()) continue;
     if (awaits_holdings()) return;
     if (snapshot_->mailboxes.StepPayloads() || snapshot_->associations.StepPayloads()) continue;
@@ -69,7 +100,8 @@ void Follower::AdvanceSnapshot() {
 }
 
 const replication::Batch* Follower::Seal(Instant awake) {
-  if (snapshot_) AdvanceSnapshot();
+  if (urgent_) AdvanceUrgent();
+  if (snapshot_ && !urgent_) AdvanceSnapshot();
   const replication::LogIndex lacks = std::exchange(lacks_, std::nullopt).value_or(log_.latest().next());
   return feed_.Seal(lacks, std::exchange(restated_, 0), awake);
 }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include "mailbox/snapshot.h"
+#include "node/config.h"
 #include "node/holdings.h"
 #include "node/log.h"
+#include "node/unreplicated.h"
 #include "replication/feed.h"
 #include "sctp/state/snapshot.h"
 
@@ -14,13 +16,15 @@ namespace hitless::node {
 // it. The live log is never filtered or held back: a fact about something not yet restated has that restated first.
 class Follower final : private sctp::Recorder, private mailbox::Recorder, private sctp::Reuser {
  public:
-  Follower(Log& log, replication::Position after);
+  Follower(Log& log, replication::Position after, int steps_per_turn = Config().snapshot_steps_per_turn);
   Follower(const Follower&) = delete;
   ~Follower() override;
 
   // Not needed for a follower that is known to hold the same state.
   // With `holdings`, payloads wait until those are complete, and any that they match are named in place of being sent.
   void BeginSnapshot(std::unique_ptr<Holdings> holdings = nullptr);
+  // Just after the first snapshot has begun. The follower counts as holding nothing until it has these.
+  void RestateFirst(Unreplicated unreplicated) { urgent_ = std::move(unreplicated); }
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   void Add(const sctp::Fact& fact);
@@ -29,12 +33,13 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   const replication::Batch* Seal(Instant awake);
 
   replication::LogIndex Holds() const {
+    if (urgent_ || feed_.acknowledged() < urgent_end_) return {};
     return feed_.Holds(lacks_ ? replication::LogIndex{lacks_->value - 1} : log_.latest());
   }
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
-  bool wants_turn() const { return snapshot_ && !awaits_holdings() && feed_.snapshot_allowance() > 0; }
+  bool wants_turn() const { return urgent_ || (snapshot_ && !awaits_holdings() && feed_.snapshot_allowance() > 0); }
   replication::Feed& feed() { return feed_; }
   const replication::Feed& feed() const { return feed_; }
 
@@ -51,11 +56,16 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void Record(const mailbox::Fact& fact) override;
   std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t last) override;
   void Restate(const auto& fact);
+  void AdvanceUrgent();
+  bool StepUrgent();
   void AdvanceSnapshot();
   bool awaits_holdings() const { return holdings_ && !holdings_->complete(); }
 
   Log& log_;
+  int steps_per_turn_;
   replication::Feed feed_;
+  std::optional<Unreplicated> urgent_;
+  replication::Position urgent_end_;
   std::unique_ptr<Holdings> holdings_;
   std::optional<Snapshot> snapshot_;
   replication::Position snapshot_end_;

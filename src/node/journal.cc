@@ -21,7 +21,7 @@ Journal::Journal(Context& context, Log& log, const replication::JournalName& nam
 }
 
 void Journal::StartOver(Position after) {
-  follower_.emplace(log_, after);
+  follower_.emplace(log_, after, context_.config.snapshot_steps_per_turn);
   failed_at_.reset();
   whole_ = false;
   first_segment_ = context_.next_segment;

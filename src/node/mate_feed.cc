@@ -11,7 +11,7 @@ constexpr size_t kConnectionBacklog = 16 * kMiB;
 
 MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync)
     : context_(context),
-      follower_(log, {}),
+      follower_(log, {}, context.config.snapshot_steps_per_turn),
       incarnation_(incarnation),
       epoch_(context.membership.term().epoch),
       session_(session) {

@@ -60,7 +60,9 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   }
-  if (journal_after) StartJournal(term_.journal.id, *journal_after);
+  // Before any input, so that the journal hears as live facts all that the first output reveals.
+  if (journal_after || rules().journal())
+    StartJournal(term_.journal.id, journal_after.value_or(replication::Position{}));
   if (term_.reason == pair::Reason::kTakeover) {
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
     log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
@@ -230,7 +232,10 @@ void Primary::MatchFollowersToRules() {
     journal_.reset();
     Journal::Erase(context_);
   }
-  if (wanted && !journal_) StartJournal(*wanted, {});
+  const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
+  if (!wanted || journal_) return;
+  StartJournal(*wanted, {});
+  if (was_gated && !gated_on_mate_ && mate_) journal_->RestateFirst(Unreplicated::In(mate_->follower().feed()));
 }
 
 void Primary::StartJournal(uint64_t id, replication::Position after) {

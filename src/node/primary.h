@@ -89,6 +89,7 @@ class Primary final : private sctp::PacketSink {
   Log log_;
   std::optional<MateFeed> mate_;
   std::optional<Journal> journal_;
+  bool gated_on_mate_ = term_.standby.has_value();    // in the last turn
   std::optional<AssociationId> first_since_journal_;  // if the replica was recovered from one
   replication::OutputGate gate_;
   replication::Barrier barrier_;

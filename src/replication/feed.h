@@ -27,6 +27,7 @@ class Feed {
 
   // The encoded facts of the current turn, to append to.
   Bytes& open() { return open_; }
+  ByteView open() const { return open_; }
   // Ends the turn. `snapshot_bytes` of it count against the pacer. Returns nothing if the turn added nothing.
   const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, Instant now);
   // Returns false for a position that was never sealed.

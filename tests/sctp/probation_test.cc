@@ -117,9 +117,16 @@ TEST_F(OnProbation, PeerThatHasNotHeardOurSacksProvesNothing) {
   EXPECT_FALSE(condemned());
 }
 
-TEST_F(OnProbation, NextTsnEndsTheProbation) {
+TEST_F(OnProbation, NextTsnEndsTheProbationButProvesNothingOfAForgottenGapBlock) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(1, "x"));
+  EXPECT_FALSE(gateway.store().table().Find(id)->probation.inbound);
+  EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, true, false}));
+}
+
+TEST_F(OnProbation, NothingIsInDoubtOnceTheTsnsAreBeyondAnyGapBlock) {
+  ResumeWithSendsProven();
+  for (uint32_t number = 1; number <= ReceivedTsns::kMaxAhead; ++number) peer.Send(peer.Data(number, "x"));
   EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, false, false}));
 }
 

@@ -125,7 +125,7 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
 }
 
 Outcome Association::OnShutdownAck(Reading& reading) {
-  if (tcb_.probation != Probation{} && tcb_.state < State::kShutdownSent) {
+  if ((tcb_.probation.inbound || tcb_.probation.outbound) && tcb_.state < State::kShutdownSent) {
     context_.Condemn(tcb_, "answers a SHUTDOWN that we do not remember");
   }
   return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);

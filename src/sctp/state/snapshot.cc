@@ -54,6 +54,22 @@ void Snapshot::Before(const Fact& live) {
   }
 }
 
+void Snapshot::HurryImage(AssociationId id) {
+  if (store_.table().Find(id)) EnsureImage(id);
+}
+
+void Snapshot::HurryChunk(AssociationId id, Tsn tsn) {
+  HurryImage(id);
+  Extent chunk{tsn, tsn};
+  if (owed_.contains(id)) RestateChunks(*store_.table().Find(id), chunk, kUnlimited);
+}
+
+void Snapshot::HurryNewestSends(AssociationId id, size_t bytes) {
+  HurryImage(id);
+  if (const auto owed = owed_.find(id); owed != owed_.end())
+    RestateSends(*store_.table().Find(id), owed->second, bytes);
+}
+
 void Snapshot::EnsureImage(AssociationId id) {
   if (id <= walked_ || id >= first_unborn_ || !restated_early_.insert(id).second) return;
   RestateImage(*store_.table().Find(id));

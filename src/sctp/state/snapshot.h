@@ -19,6 +19,11 @@ class Snapshot {
   bool StepControl();
   bool StepPayloads();
 
+  // These jump the queue, and do nothing about what is gone.
+  void HurryImage(AssociationId id);
+  void HurryChunk(AssociationId id, Tsn tsn);
+  void HurryNewestSends(AssociationId id, size_t bytes);
+
  private:
   // The payloads that an association had when its image was taken, less those restated since.
   struct Owed {

@@ -23,6 +23,7 @@ void Store::PutOnProbation() {
     // What an earlier resumption left unproven stays so, whatever has been said since.
     Probation& probation = table_.Find(tcb->id)->probation;
     probation.inbound = probation.inbound || tcb->state < State::kShutdownReceived;
+    if (probation.inbound) probation.gaps_until = tcb->inbound.received.cumulative() + ReceivedTsns::kMaxAhead;
     probation.outbound = probation.outbound || !tcb->has_said_goodbye();
   }
 }

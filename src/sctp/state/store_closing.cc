@@ -17,9 +17,11 @@ std::vector<Extent> StrandedMessages(const Tcb& tcb) {
 }
 
 void RecordClose(const Tcb& tcb, Recorder& recorder, CloseReason reason, bool in_doubt) {
+  const bool gaps_in_doubt =
+      reason != CloseReason::kShutdown && tcb.inbound.received.cumulative() < tcb.probation.gaps_until;
   const Closed closed{.id = tcb.id,
                       .reason = reason,
-                      .inbound_may_be_missing = in_doubt || tcb.probation.inbound || !tcb.held.empty(),
+                      .inbound_may_be_missing = in_doubt || tcb.probation.inbound || gaps_in_doubt || !tcb.held.empty(),
                       .horizon_unknown = in_doubt || tcb.probation.outbound};
   for (const Extent extent : StrandedMessages(tcb)) recorder.Record(MessageAssembled{tcb.id, extent});
   recorder.Record(closed);

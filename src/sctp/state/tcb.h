@@ -22,9 +22,12 @@ struct InboundPosition {
 struct Probation {
   bool inbound = false;   // until the cumulative TSN advances: the peer would not send that TSN if we had SACKed it
   bool outbound = false;  // until the next HorizonMoved
+  // A forgotten gap block can have reached this far. The peer sends that data again, unless the association fails
+  // first.
+  Tsn gaps_until;
 
   friend bool operator==(const Probation&, const Probation&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.inbound, self.outbound); }
+  static void Fields(auto& self, auto&& visit) { visit(self.inbound, self.outbound, self.gaps_until); }
 };
 
 // An association without its payloads. Its size does not depend on how much is held.

@@ -14,6 +14,8 @@ struct Circumstances {
   bool timed = false;
   // The gateway may rightly refuse new associations.
   bool short_of_memory = false;
+  // It is configured to confirm what only its memory holds, if need be.
+  bool may_do_without_journal = false;
 
   // A lineage was given up, so its associations may end. It excuses neither a loss nor a repeat: for a loss, see
   // Custody.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/names.h"
 
@@ -16,11 +17,15 @@ class Custody {
   struct Source {
     Lineage lineage;
     Epoch epoch;
+    bool on_disk = false;
   };
   using Holdings = std::map<uint32_t, Source>;  // by letter
 
   void OnHeld(Side side, const Holdings& holdings) {
-    for (const auto& [letter, source] : holdings) holders_[Index(side)][letter] = {source};
+    for (const auto& [letter, source] : holdings) {
+      holders_[Index(side)][letter] = {source};
+      if (source.on_disk) written_.insert(letter);
+    }
   }
   // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed.
   void OnWholeCopy(Side side, Source whole, const Holdings& holdings) {
@@ -43,6 +48,10 @@ class Custody {
     }
     return destroyed;
   }
+  // Whether it has ever been anywhere but in one machine's memory.
+  bool WasReplicated(uint32_t letter) const {
+    return written_.contains(letter) || (holders_[0].contains(letter) && holders_[1].contains(letter));
+  }
   bool WasHeldIn(uint32_t letter, uint64_t lineage) const {
     return std::ranges::any_of(holders_, [&](const auto& holder) {
       return holder.contains(letter) && holder.at(letter).source.lineage.number() == lineage;
@@ -56,6 +65,7 @@ class Custody {
   };
 
   std::array<std::map<uint32_t, Held>, 2> holders_;  // by Side
+  std::set<uint32_t> written_;
 };
 
 }  // namespace hitless::sim

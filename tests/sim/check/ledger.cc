@@ -203,12 +203,18 @@ void Ledger::CheckStall(const Entry& entry) {
                Milliseconds(stall));
 }
 
+// One that was confirmed with no second copy has been lost by the gateway, and not by the fault.
+bool Ledger::IsDestroyed(const Entry& entry) const {
+  const uint32_t number = entry.letter.number;
+  return custody_.IsDestroyed(number) && (custody_.WasReplicated(number) || circumstances_.may_do_without_journal);
+}
+
 bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (entry.arrived || entry.released || entry.in_spooled_checkpoint) return true;
   if (!entry.acknowledged && entry.skipped_in == 0) return true;
   if (book_.MayBeForgotten(entry.conversation) && entry.written <= circumstances_.forgotten_until) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  return told && (!entry.acknowledged || custody_.IsDestroyed(entry.letter.number));
+  return told && (!entry.acknowledged || IsDestroyed(entry));
 }
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {
@@ -216,7 +222,7 @@ bool Ledger::IsOutboundSettled(const Entry& entry) const {
   if (entry.released || entry.in_spooled_checkpoint) return true;
   if (circumstances_.MayBeForgotten(*transactions_[entry.transaction].real)) return true;  // and no peer has had it
   const bool told = book_.ToldSendsMayBeMissing(entry.association) || book_.ToldOfLossSince(entry.written);
-  return told && custody_.IsDestroyed(entry.letter.number);
+  return told && IsDestroyed(entry);
 }
 
 std::optional<std::string> Ledger::Outstanding() const {

@@ -108,6 +108,7 @@ class Ledger : public Witness {
   void ConsumeMessage(const client::Message& message, const Occasion& occasion);
   void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
   void CheckStall(const Entry& entry);
+  bool IsDestroyed(const Entry& entry) const;
   bool IsInboundSettled(const Entry& entry) const;
   bool IsOutboundSettled(const Entry& entry) const;
 

@@ -52,6 +52,7 @@ void Copies::OnLineage(const Lineage& lineage) {
 Custody::Holdings Copies::Survey(Machine& machine) {
   Custody::Holdings holdings;
   SurveyJournal(machine.disk, holdings);
+  for (auto& [letter, source] : holdings) source.on_disk = true;
   SurveySpools(machine.disk, holdings);
   if (const Gateway* gateway = machine.gateway()) {
     for (const spool::Copy& copy : gateway->spool_thread().copies()) Add(copy, holdings);

@@ -170,6 +170,8 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   plan.style = dice.OneOf({Style::kSurvivor, Style::kCommitter, Style::kTwins});
   plan.config.pair = DrawPair(dice, plan.kind);
   plan.config.journal_slack = dice.OneOf({2 * kKiB, 32 * kKiB, 64 * kMiB});
+  // Most states here are so small that a snapshot would otherwise never be seen half done.
+  if (plan.kind == Class::kMultiple && dice.Percent(40)) plan.config.snapshot_steps_per_turn = 1;
   plan.fenced = dice.Percent(50);
   plan.disk_latency = dice.Spread(200us, 15ms);
   DrawAssociations(dice, plan);

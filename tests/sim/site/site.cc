@@ -8,6 +8,8 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
   circumstances.single_faults = plan.kind != Class::kMultiple;
   circumstances.timed = plan.kind == Class::kSingle;
   circumstances.short_of_memory = plan.config.sctp.receive_memory < sctp::Config{}.receive_memory;
+  const pair::Config& pair = plan.config.pair;
+  circumstances.may_do_without_journal = pair.single ? !pair.journal_always : pair.journal_optional;
   for (size_t wire = 0; wire < kWires; ++wire) fabric.weather(Wire(wire)) = plan.weather[wire];
   segment.SetFirstLoss(plan.first_loss);
 

@@ -1,0 +1,73 @@
+// While the journal is still filling, whatever is SACKed must be in it, or in the copy that the mate has.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "node/recovery.h"
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+class SecondCopy : public ::testing::Test, EventLog {
+ protected:
+  SecondCopy() {
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    Send(Side::kA, 1, kBacklog, /*ordered=*/false);
+    pair.RunFor(1s);
+  }
+
+  // Ordered ones all wait behind the stream's first.
+  void Send(Side side, uint32_t first, uint32_t count, bool ordered) {
+    for (uint32_t tsn = first; tsn < first + count; ++tsn) {
+      const Bytes value = sim::Writer{}.U32(tsn).U16(0).U16(tsn).U32(0).bytes;
+      sim::Chunk chunk = fuzz::DataChunk(tsn, fuzz::kWholeMessage | (ordered ? 0 : sim::kUnordered), 500);
+      std::ranges::copy(value, chunk.value.begin());
+      pair.FromPeer(side, tag, chunk);
+    }
+  }
+
+  // The TSNs in that machine's journal, at the moment when the next SACK reaches the peer.
+  std::set<uint32_t> JournalledAtNextSack(Side side) {
+    for (const size_t sacks = pair.sacks; pair.sacks == sacks;) pair.RunFor(1ms);
+    EXPECT_EQ(pair.node(side).status().journal, JournalState::kFilling);
+    Recovery recovery(*this);
+    for (const auto& [segment, bytes] : pair.journal(side)) recovery.Read(segment, bytes);
+    const std::vector<Recovery::Found> found = recovery.Finish();
+    const Replica& copy = *found.at(0).replica;
+    const spool::Extract extract({nullptr, &copy.mailboxes, &copy.associations}, "echo");
+    std::set<uint32_t> tsns;
+    for (uint32_t block = 1; block <= extract.blocks(); ++block) {
+      for (const auto& message : extract.Block(block).messages) tsns.insert(sctp::Wrap(message.tsns.first).value);
+    }
+    return tsns;
+  }
+
+  static constexpr uint32_t kBacklog = 2000;
+  fuzz::SmallPair pair;
+  uint32_t tag = 0;
+
+ private:
+  void Write(Severity, std::string_view, std::string_view) override {}
+};
+
+TEST_F(SecondCopy, JournalHasWhatADroppedStandbyNeverConfirmedBeforeThatIsSacked) {
+  constexpr uint32_t kEach = 400;
+  pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  Send(Side::kA, kBacklog + 1, kEach, /*ordered=*/false);
+  Send(Side::kA, kBacklog + kEach + 1, kEach, /*ordered=*/true);
+  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kA);
+  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), 2 * kEach);
+}
+
+TEST_F(SecondCopy, JournalHasWhatANewPrimaryReplaysBeforeThatIsSacked) {
+  constexpr uint32_t kReplayed = 100;
+  pair.Kill(Side::kA);
+  Send(Side::kB, kBacklog + 1, kReplayed, /*ordered=*/true);
+  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kReplayed);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -4,4 +4,5 @@ configure_file(hitless-bench.in ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/hitless-bench 
 add_subdirectory(application)
 add_subdirectory(judge)
 add_subdirectory(rogue)
+add_subdirectory(lean)
 add_subdirectory(wire)

@@ -114,7 +114,11 @@ class Drill:
             "faults": [blow.describe() for blow in self.injector.blows],
             "arbiter": self.subject.history,
             "machines": {
-                name: {"cpu_s": self._used_cpu_s[name], "peak_rss_mb": server.peak_rss_mb}
+                name: {
+                    "cpu_s": self._used_cpu_s[name],
+                    "cores_s": self._cores_s.get(name),
+                    "peak_rss_mb": server.peak_rss_mb,
+                }
                 for name, server in self.subject.servers.items()
             },
         }
@@ -157,10 +161,18 @@ class Drill:
     async def _measure(self):
         """Returns the processor time that each machine's gateway used under load."""
         await sleep_until(self.origin_ns)
-        before, ticks = self._cpu_s(), cores.ticks()
+        before, ticks, idle_s = self._cpu_s(), cores.ticks(), self._idle_s()
         await sleep_until(self.load_end_ns)
         after, self._cores_busy = self._cpu_s(), cores.busy_since(ticks)
+        duration_s = self.setting.workload.duration_s
+        self._cores_s = {
+            name: len(self.setting.machine_cores[name]) * duration_s - (now_s - idle_s[name])
+            for name, now_s in self._idle_s().items()
+        }
         return {name: after[name] - before[name] for name in after}
+
+    def _idle_s(self):
+        return {name: cores.idle_s(own) for name, own in self.setting.machine_cores.items()}
 
     def _cpu_s(self):
         for server in self.subject.servers.values():

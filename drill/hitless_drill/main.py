@@ -74,6 +74,8 @@ def _setting(options, chosen, inside, tools, machine_cores):
         machine_cores=machine_cores,
         via_standby=options.via_standby,
         rogue=options.rogue and rogues.Plan(options.rogue, options.rogue_mbit_s),
+        cards=options.cards,
+        witnesses=options.lean,
     )
 
 

@@ -31,6 +31,8 @@ def parse(arguments):
     if options.cores is None:
         roomy = len(os.sched_getaffinity(0)) >= 4 * _CORES_PER_MACHINE
         options.cores = _CORES_PER_MACHINE if roomy and options.scale == 1 and not options.fleet else 0
+    if options.cards and not options.cores:
+        parser.error("--cards needs --cores")
     return options
 
 
@@ -56,6 +58,8 @@ def _add_subject(group):
     add("--arbiter", choices=("embedded", "etcd"), default="embedded", help="etcd has three members and TLS")
     add("--bin", type=Path, metavar="DIR", help="takes `hitless` and the application from another build")
     add("--cores", type=_checked(int, schema.integer(0, 1024)), metavar="N", help="reserves so many for each machine")
+    add("--cards", action="store_true", help="has each machine pay for its own packets only; needs --cores")
+    add("--lean", type=_checked(int, schema.integer(1, 10**6)), metavar="N", help="all peers but N are cheap ones")
     add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")
     add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")
 

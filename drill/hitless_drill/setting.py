@@ -29,6 +29,8 @@ class Setting:
     machine_cores: dict = field(default_factory=dict)  # For each machine that has cores of its own, which.
     via_standby: bool = False
     rogue: object = None  # A rogues.Plan, if a host is to misbehave.
+    cards: bool = False
+    witnesses: int | None = None  # If only so many peers have a real stack, and the others are lean.
     notes: list = field(default_factory=list)  # For the report: what was left out, and why.
 
     def path(self, relative):

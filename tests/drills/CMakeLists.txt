@@ -15,6 +15,7 @@ foreach(path ${workloads})
   hitless_drill(${name} ${name})
 endforeach()
 
+hitless_drill(lean pause --lean 1)
 hitless_drill(single bad-network --single)
 hitless_drill(etcd power-off --arbiter etcd)
 hitless_drill(ipv6-adoption adoption --ipv6)

@@ -6,13 +6,15 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+from ..errors import CannotRun
 from ..site import addresses
-from ..workload import profiles
+from ..workload import profiles, schedule
 from .player import Player
 
 # How long to try one of the gateway's addresses is the choice of a switch's program, not of its stack.
 _DIALING = ("--init-max-retrans", 2, "--init-rto-max-ms", 3000)
 _CLOCK_SAMPLES = 40
+_LARGEST_LEAN_MESSAGE = 1400
 _GUEST = Path(__file__).parents[3] / "tools/guest.sh"
 
 
@@ -53,7 +55,7 @@ def outbound_schedule(setting):
 
 def stack_options(setting, stack, own_addresses, udp_port):
     workload = setting.workload
-    options = ["--stack", stack, "--address", ",".join(own_addresses), *_DIALING]
+    options = ["--address", ",".join(own_addresses), *(() if stack == "lean" else ("--stack", stack, *_DIALING))]
     options += ["--streams", workload.peers.streams, "--receive-window", workload.peers.receive_window]
     if workload.peers.transport == "udp":
         options += ["--udp-port", udp_port, "--remote-udp-port", setting.network.udp_port]
@@ -97,9 +99,10 @@ def _install(setting, host, index, own):
     verb = "dial" if peers.initiator == "peer" else "listen"
     table, record = setting.path(f"peers/{index}.table"), f"peers/{index}.record"
     table.write_text("".join(f"{each.index} {each.peer_port} {addresses.SCTP_PORT} {gateway} {verb}\n" for each in own))
+    stack = "lean" if index in _lean_peers(setting) else peers.stack
     command = [
-        setting.tool("hitless-peer"),
-        *stack_options(setting, peers.stack, own_addresses, setting.network.peer_udp_port(index)),
+        setting.tool("hitless-lean-peer" if stack == "lean" else "hitless-peer"),
+        *stack_options(setting, stack, own_addresses, setting.network.peer_udp_port(index)),
     ]
     command += [*profiles.options(profile), "--associations", table]
     command += ["--schedule", inbound_schedule(setting, index), "--record", setting.path(record)]
@@ -111,12 +114,33 @@ def _install(setting, host, index, own):
     description = {
         "name": host.name,
         "profile": profile,
-        "stack": peers.stack,
+        "stack": stack,
         "addresses": own_addresses,
         "associations": [each.index for each in own],
         "records": [record],
     }
     return player, description
+
+
+def _lean_peers(setting):
+    """The witnesses are the least busy peers: a real stack could not carry the hottest association of such a load."""
+    if setting.witnesses is None:
+        return ()
+    workload, peers = setting.workload, setting.workload.peers
+    too_much = (
+        setting.network.ipv6
+        or (peers.stack, peers.addresses, peers.initiator, peers.churn_per_s) != ("usrsctp", 1, "peer", 0)
+        or max(size for size, _ in workload.traffic.sizes) > _LARGEST_LEAN_MESSAGE
+        or any(each.target == "peer" or each.do in ("peers-stop-reading", "withhold") for each in workload.fault)
+        or {"asconf", "stock"} & set(peers.profile)
+    )
+    if too_much:
+        raise CannotRun("--lean: this workload asks more of a peer than the lean one has; see docs/drill.md")
+    shares = schedule.shares_of_peers(workload)
+    order = sorted(range(peers.count), key=shares.__getitem__)
+    witnessed = sum(shares[index] for index in order[: setting.witnesses])
+    setting.note(f"{setting.witnesses} usrsctp peers carried {witnessed:.1%} of the load, and lean ones the rest.")
+    return order[setting.witnesses :]
 
 
 def _in_guest(setting, host, index, own, command):

@@ -29,9 +29,13 @@ def running_on(cores):
         os.sched_setaffinity(0, ours)
 
 
-def ticks():
-    """The idle time and the whole time of this process's cores, since the boot."""
-    ours = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+def idle_s(cores):
+    return ticks(cores)[0] / os.sysconf("SC_CLK_TCK")
+
+
+def ticks(cores=None):
+    """The idle time and the whole time of those cores, or of this process's, since the boot."""
+    ours = {f"cpu{core}" for core in cores or os.sched_getaffinity(0)}
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
     times = [list(map(int, row[1:9])) for row in rows if row[0] in ours]
     return sum(idle + waiting for _, _, _, idle, waiting, *_ in times), sum(map(sum, times))

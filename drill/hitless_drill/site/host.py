@@ -44,6 +44,7 @@ class Host:
     namespace: int = field(default_factory=lambda: _new_namespace())
     cores: list | None = None  # Those that its programs are kept on.
     bird: object = None  # Its routing daemon, on a routed site.
+    after_boot: object = lambda: None
     frozen: bool = False
     _switching: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -120,6 +121,7 @@ class Host:
             linux.ip(*(f"link set {port.interface} netns {self.namespace_path}" for port in self.ports))
         os.close(old)
         self.configure(self.ports)
+        self.after_boot()
 
 
 @contextlib.contextmanager

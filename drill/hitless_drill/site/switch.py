@@ -40,11 +40,12 @@ class Switch:
             self._wires.append(f"{end}-in")
         return ends
 
-    def plug(self, host, port, bridge, isolated=False):
+    def plug(self, host, port, bridge, isolated=False, queues=0):
         """Isolated ports do not hear each other, which keeps a flooded frame from being copied to every peer."""
+        room = f" numtxqueues {queues} numrxqueues {queues}" if queues else ""
         self._lines.append(
-            f"link add {port.switch_side} up master {bridge}-bridge"
-            f" type veth peer name {port.interface} netns {host.namespace_path}"
+            f"link add {port.switch_side}{room} up master {bridge}-bridge"
+            f" type veth peer name {port.interface}{room} netns {host.namespace_path}"
         )
         if isolated:
             self._lines.append(f"link set {port.switch_side} type bridge_slave isolated on")

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from . import addresses, linux, routing, switch
+from . import addresses, cards, linux, routing, switch
 from .disk import make_disk
 from .host import Host, Port
 from .instruments import Wire
@@ -128,7 +128,8 @@ class Topology:
             bridges = {**(inside if is_inside else outside), **link.get(host.name, {}), "mgmt": "mgmt"}
             for port in self._ports_of(host):
                 bridge = uplinks.get(port.switch_side) or bridges[port.network]
-                self.switch.plug(host, port, bridge, isolated=port.network in signaling and not is_inside)
+                queues = cards.QUEUES if self._setting.cards and host.cores and port.network in signaling else 0
+                self.switch.plug(host, port, bridge, port.network in signaling and not is_inside, queues)
         self.switch.build()
         if network.link_loss_percent and self._setting.subject == "pair":
             self.switch.lose([host.port("link") for host in self.machines.values()], network.link_loss_percent)
@@ -157,6 +158,10 @@ class Topology:
                     linux.run("ethtool", "-K", host.port("link").interface, "tso", "off", "tx-udp-segmentation", "off")
             if host.port("link") and setting.workload.network.link_mbit_s:
                 self.switch.cap(host.port("link"), setting.workload.network.link_mbit_s)
+            if setting.cards:
+                setting.note("Each machine received on its own cores, and paid for none of the peers' work.")
+                host.after_boot = lambda: cards.install(host, self.switch.host)
+                host.after_boot()
         elif host in self.peers and setting.workload.peers.stack == "linux":
             for port in host.signaling_ports:
                 self.switch.finish_frames(port.switch_side)

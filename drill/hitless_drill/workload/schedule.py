@@ -52,6 +52,11 @@ def hot_association(workload):
     return int(_by_rank(workload)[0]) if workload.traffic.hot_share else None
 
 
+def shares_of_peers(workload):
+    weights = _weights(workload)
+    return np.bincount(_by_rank(workload) % workload.peers.count, weights / weights.sum(), workload.peers.count)
+
+
 def _by_rank(workload):
     return np.random.default_rng([workload.seed, _RANKS]).permutation(workload.peers.associations)
 

@@ -84,6 +84,7 @@ struct WireLateness {
 struct MachineUsage {
   double cpu_s;
   double peak_rss_mb;
+  double cores_s;  // All that ran on its own cores, the kernel's receiving too; zero if it had none.
 };
 
 struct Run {

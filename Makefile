@@ -8,7 +8,7 @@ CTEST = ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo test bench stalls held acceptance package format lint clean
+.PHONY: all setup demo test mutants bench stalls held acceptance package format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -34,6 +34,10 @@ else
 	$(CTEST) --label-regex waits
 endif
 	$(CTEST) --label-exclude waits
+
+# Plants bugs one by one, each in a copy of the tree, and demands that the tests catch them. MUTANTS may name some.
+mutants: setup
+	/usr/bin/python3 -B tests/mutants/plant.py $(MUTANTS)
 
 # These measure what docs/results/ lacks for this commit, and rewrite the tables. BENCH holds options of hitless-bench.
 bench stalls held acceptance: all

@@ -91,6 +91,7 @@ class SmallPair::Host final : public node::Environment {
       return Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalFailed(now, segment, "it is full"); });
     }
     Append(journal[segment], bytes);
+    if (pair_.disk_hangs) return;
     Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalSynced(now, ticket); });
   }
 

@@ -42,6 +42,7 @@ class SmallPair {
 
   bool journal_always = false;
   bool disk_full = false;
+  bool disk_hangs = false;
   size_t connection_backlog = 0;
   size_t sacks = 0;  // that the peer has had
   Hook on_link = [](Bytes&) {};

@@ -1,6 +1,7 @@
 #include "host/journal/journal.h"
 
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <map>
@@ -8,6 +9,14 @@
 #include "host/journal/segment_file.h"
 #include "loopback_pair.h"
 #include "node/recovery.h"
+
+// How much of the file that was last synced would outlive a loss of power.
+static std::atomic<off_t> durable_size = 0;
+
+extern "C" int fdatasync(int file) {
+  durable_size = lseek(file, 0, SEEK_CUR);
+  return static_cast<int>(syscall(SYS_fdatasync, file));
+}
 
 namespace hitless::host {
 namespace {
@@ -47,6 +56,17 @@ TEST_F(JournalTest, NextProcessRecoversWhatWasSynced) {
   });
   EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2, 3}));
   EXPECT_EQ(Live(), (Contents{{9, "abc"}, {10, ""}}));
+}
+
+TEST_F(JournalTest, TicketIsReportedOnlyOnceItsBytesHaveBeenSynced) {
+  std::vector<off_t> durable_when_reported;
+  durable_size = 0;
+  {
+    Journal journal(folder_.path(), 0, log_,
+                    {.synced = [&](std::vector<uint64_t>) { durable_when_reported.push_back(durable_size); }});
+    journal.Append(1, AsBytes("seven b"), 1);
+  }
+  EXPECT_EQ(durable_when_reported, std::vector<off_t>{7});
 }
 
 TEST_F(JournalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {

@@ -79,6 +79,23 @@ TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
   EXPECT_GT(segments, before);
 }
 
+TEST(Primary, SackWaitsForTheJournalThoughTheStandbyHasTheMessage) {
+  fuzz::SmallPair pair;
+  pair.journal_always = true;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  const size_t sacks = pair.sacks;
+  pair.disk_hangs = true;
+  for (const uint32_t tsn : {1, 2})
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  pair.RunFor(30ms);
+  EXPECT_GT(pair.node(Side::kB).status().inbound_bytes, 0);
+  EXPECT_EQ(pair.sacks, sacks);
+  pair.RunFor(1s);  // The disk is struck from the record.
+  EXPECT_GT(pair.sacks, sacks);
+}
+
 TEST(Primary, NeverAdmitsAMateOfAVersionWithoutProbation) {
   fuzz::SmallPair pair;
   pair.on_heartbeat = [](Bytes& bytes) {  // Such a version's heartbeats end before the allowance.

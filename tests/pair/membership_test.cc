@@ -88,6 +88,46 @@ TEST_F(Pair, DeposedPrimaryComesBackUnderAnotherIncarnation) {
   EXPECT_NE(a_->membership.self(), before);
 }
 
+TEST_F(Pair, MateIsWaitedForButNotNamedUntilItHoldsAllThatWasReleased) {
+  b_->holds_released = false;
+  Flip(b_->running, 100ms);
+  Run(1s);
+  EXPECT_TRUE(AWaitsForB());
+  EXPECT_FALSE(world_.store.record->standby);
+  b_->holds_released = true;
+  Run(10ms);
+  EXPECT_TRUE(world_.store.record->standby);
+}
+
+TEST_F(Pair, PrimaryWaitsForASilentMateWhileItsAdmissionMayYetLand) {
+  b_->running = false;
+  Run(100ms);
+  a_->swaps_reach_arbiter = false;
+  b_->running = true;
+  Run(100ms);
+  ASSERT_TRUE(AWaitsForB());
+  ASSERT_TRUE(a_->delayed.back().replacement->standby);
+  b_->running = false;
+  Run(500ms);
+  EXPECT_TRUE(AWaitsForB());
+  a_->swaps_reach_arbiter = true;
+  Run(1s);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+// A primary that asks to be replaced is still heard, so its lease is fresh when the swap lands.
+TEST_F(Pair, SuccessorOfAPrimaryThatIsStillHeardWaitsOutItsLease) {
+  a_->reaches_arbiter = a_->heard_on_link = b_->heard_on_link = false;
+  for (const Instant give_up = world_.now + 5s; RoleOf(b_) != Role::kPrimary; world_.now += 1ms) {
+    ASSERT_LT(world_.now, give_up);
+    Turn(*a_, *b_);
+    if (a_->membership.stance().stuck) b_->heard = false;  // It never learns that it has been replaced.
+    Turn(*b_, *a_);
+  }
+  ASSERT_EQ(RoleOf(a_), Role::kPrimary);
+  EXPECT_LE(a_->membership.fence(), world_.now);
+}
+
 TEST_F(Pair, PrimaryWaitsForItsStandbyUntilItSeesTheDropLand) {
   a_->reaches_arbiter = b_->running = false;
   Run(2s);

@@ -55,6 +55,7 @@ struct Machine {
   bool disk_full = false;
   Duration disk_delay{};
   FollowerProgress lag;  // only its delays, backlog, snapshot size and network
+  bool holds_released = true;
   bool proven_stale = false;
   std::optional<Membership::End> spooled;
   int requests = 0;
@@ -97,7 +98,7 @@ class Pair : public testing::Test {
       progress.follower = {other.membership.self().incarnation,
                            other.heard_on_link,
                            true,
-                           true,
+                           other.holds_released,
                            other.lag.delay,
                            other.lag.backlog,
                            other.lag.snapshot_size};

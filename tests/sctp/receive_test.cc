@@ -202,6 +202,16 @@ TEST_P(Receive, AcknowledgedMessagesBehindAHoleAreDeliveredWhenThePeerAborts) {
   EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kPeerAborted, true}}));
 }
 
+TEST_P(Receive, MessagesBehindAHoleKeepTheirOrderAcrossTheWrapOfSequenceNumbers) {
+  Connect();
+  for (uint32_t number = 1; number <= 65'534; ++number) peer.Post(peer.Data(number, "x"));
+  peer.Send(peer.Data(65'536, "before") + peer.Data(65'537, "after"));
+  MaybeHandOver();
+  peer.Send(peer.Plain(kAbort));
+  ASSERT_EQ(inbox().messages.size(), 65'536u);
+  EXPECT_EQ(inbox().messages.back(), Text("after"));
+}
+
 TEST_P(Receive, GapsAndDistanceAreBoundedAndAllGapsFitOneSack) {
   Connect();
   for (uint32_t number = 2; number < 2000; number += 2) peer.Post(peer.Data(number, "x"));

@@ -223,19 +223,20 @@ void Primary::PassBarrier() {
 }
 
 void Primary::MatchFollowersToRules() {
-  if (mate_ && rules().Dismisses(mate_->incarnation())) {
-    if (session()) Dismiss(session()->connection, "The primary has dropped this node.");
-    mate_.reset();
-  }
   const std::optional<uint64_t> wanted = rules().journal();
   if (journal_ && journal_->id() != wanted) {
     journal_.reset();
     Journal::Erase(context_);
   }
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
-  if (!wanted || journal_) return;
-  StartJournal(*wanted, {});
-  if (was_gated && !gated_on_mate_ && mate_) journal_->RestateFirst(Unreplicated::In(mate_->follower().feed()));
+  if (wanted && !journal_) {
+    StartJournal(*wanted, {});
+    if (was_gated && mate_) journal_->RestateFirst(Unreplicated::In(mate_->follower().feed()));
+  }
+  if (mate_ && rules().Dismisses(mate_->incarnation())) {
+    if (session()) Dismiss(session()->connection, "The primary has dropped this node.");
+    mate_.reset();
+  }
 }
 
 void Primary::StartJournal(uint64_t id, replication::Position after) {

@@ -7,6 +7,7 @@ namespace {
 
 // Half as much again as the rated load, so that no peer of a pair within its rating is ever held to it.
 constexpr Share::Rate kPeerRate = {.percent = 25, .saved_for = 50ms};
+constexpr Share::Rate kWastersRate = {.percent = 5, .saved_for = kPeerRate.saved_for};
 // Some 4,000 handshakes a second, and as many at once.
 constexpr Share::Rate kSourceRate = {.percent = 10, .saved_for = 1s};
 constexpr Share::Rate kStrangersRate = {.percent = 25, .saved_for = 200ms};
@@ -65,7 +66,9 @@ bool FairQueue::HasRate(const Flow& flow, Instant now) const {
 void FairQueue::Run(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   const Duration work = process_(datagram, arrival);
   if (!IsAlone(flow)) flow.share.Charge(work, turn_, now);
-  flow.account ? flow.waste.Note(work, flow.account->counters) : all_strangers_.Charge(work, turn_, now);
+  if (!flow.account) return all_strangers_.Charge(work, turn_, now);
+  flow.waste.Note(work, *flow.account);
+  flow.share.set_rate(flow.waste.wasteful() ? kWastersRate : kPeerRate);
 }
 
 void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {

@@ -21,6 +21,7 @@ class Share {
 
   explicit Share(Rate rate) : rate_(rate) {}
 
+  void set_rate(Rate rate) { rate_ = rate; }
   bool HasSlice(uint64_t turn) const { return slices_spent_ < kSlice * turn; }
   bool HasRate(Instant now) const { return paid_until_ <= now; }
 
@@ -41,12 +42,13 @@ class WasteWatch {
  public:
   bool wasteful() const { return wasteful_; }
 
-  void Note(Duration work, const sctp::PeerCounters& counters) {
+  void Note(Duration work, const sctp::PeerAccount& account) {
     work_ += work;
     if (work_ < kSample) return;
+    const sctp::PeerCounters& counters = account.counters;
     const uint64_t messages = counters.messages_received + counters.messages_sent;
     const uint64_t bytes = counters.bytes_received + counters.bytes_sent;
-    wasteful_ = work_ > kPerMessage * (messages - messages_) + kPerByte * (bytes - bytes_);
+    wasteful_ = work_ > kPerMessage * (messages - messages_ + account.associations) + kPerByte * (bytes - bytes_);
     work_ = {};
     messages_ = messages;
     bytes_ = bytes;
@@ -54,7 +56,7 @@ class WasteWatch {
 
  private:
   static constexpr Duration kSample = 50ms;
-  // Several times what an honest message can cost, even with loss.
+  // Several times what an honest message can cost, even with loss. Each association is allowed as much, for its upkeep.
   static constexpr Duration kPerMessage = 50us;
   static constexpr Duration kPerByte = 30ns;
 

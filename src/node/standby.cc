@@ -16,7 +16,7 @@ constexpr Duration kTailMargin = 40ms;
 constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
 
 // So that one stranger takes no more than about 25 Mbit/s of the link.
-constexpr Duration kRelayedByte = 30ns;
+constexpr Duration kStrangersByte = 30ns;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionPatience = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
@@ -36,26 +36,29 @@ Standby::Standby(Context& context, Replica& replica, std::optional<Session> sess
       link_failed_at_(context.watch.awake()),
       earlier_(earlier),
       empty_(context.membership.role() == pair::Role::kCatchingUp),
-      strangers_(replica.associations, context.counters, context.environment,
-                 [this](const sctp::Datagram& datagram, sctp::Arrival) {
-                   Take(datagram);
-                   return sctp::work::kPacket + sctp::work::kPacketSent + kRelayedByte * datagram.packet.size();
-                 }) {}
+      shares_(replica.associations, context.counters, context.environment,
+              [this](const sctp::Datagram& datagram, sctp::Arrival arrival) {
+                return Take(datagram, /*kept=*/arrival == sctp::Arrival::kReplayed);
+              }) {}
 
+// A peer's packet is kept at once, since a successor sorts them by sender again. A stranger's only if it gets its turn.
 void Standby::OnPacket(const sctp::Datagram& datagram) {
   const std::optional<sctp::Evidence> evidence = sctp::Examine(replica_.associations, datagram);
   if (!evidence) {
     ++context_.counters.packets_rejected;
     return;
   }
-  if (evidence != sctp::Evidence::kNone) context_.hearing.OnPacket();
-  evidence == sctp::Evidence::kNone ? strangers_.Offer(context_.watch.now(), datagram, sctp::Arrival::kDirect)
-                                    : Take(datagram);
+  if (evidence == sctp::Evidence::kPeer) {
+    context_.hearing.OnPacket();
+    Keep(datagram);
+  }
+  shares_.Offer(context_.watch.now(), datagram,
+                evidence == sctp::Evidence::kPeer ? sctp::Arrival::kReplayed : sctp::Arrival::kDirect);
 }
 
-void Standby::Take(const sctp::Datagram& datagram) {
-  Keep(datagram);
-  if (!linked()) return;
+Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
+  if (!kept) Keep(datagram);
+  if (!linked()) return sctp::work::kPacket;
   const bool shadowing = context_.config.pair.shadowing;
   const bool to_us =
       !shadowing || sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
@@ -66,6 +69,8 @@ void Standby::Take(const sctp::Datagram& datagram) {
     ++context_.counters.heartbeats_answered;
   }
   if (!shadowing || (!answer && overhearing_.Relays(datagram, to_us))) Relay(datagram, answer.has_value());
+  if (!kept) return sctp::work::kPacket + sctp::work::kPacketSent + kStrangersByte * datagram.packet.size();
+  return sctp::work::kPacket + sctp::work::kByte * datagram.packet.size() + (answer ? sctp::work::kPacketSent : 0s);
 }
 
 void Standby::Relay(const sctp::Datagram& datagram, bool answered) {
@@ -158,9 +163,8 @@ bool Standby::Apply(const link::Facts& batch) {
 }
 
 Instant Standby::EndTurn() {
-  while (strangers_.ServeOne(context_.watch.now())) {
-  }
-  strangers_.EndTurn(context_.watch.now(), /*congested=*/true);  // Heartbeats make turns often enough.
+  while (shares_.ServeOne(context_.watch.now())) continue;
+  const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
   if (acknowledged_ != applied_ && session_ && context_.link.IsOpen(session_->connection) && !handed_over_) {
     context_.link.Send(session_->connection, link::Acknowledgement{term_.epoch, applied_});
     acknowledged_ = applied_;
@@ -169,7 +173,7 @@ Instant Standby::EndTurn() {
 
   TrimTail();
   overhearing_.Expire(context_.watch.now());
-  return SendHoldings() ? context_.watch.now() : kNever;
+  return SendHoldings() ? context_.watch.now() : deferred_due;
 }
 
 // A piece that is lost with its connection only means that those payloads are sent again.

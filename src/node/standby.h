@@ -29,7 +29,7 @@ class Standby {
   // Whether DATA that reaches this machine would be served.
   bool linked() const;
   bool fed() const { return applied_ != replication::Position{}; }
-  std::vector<Offender> offenders() const { return strangers_.offenders(); }
+  std::vector<Offender> offenders() const { return shares_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
@@ -41,7 +41,8 @@ class Standby {
 
  private:
   bool Apply(const link::Facts& batch);
-  void Take(const sctp::Datagram& datagram);
+  // Answers or relays it, and returns the work that it took.
+  Duration Take(const sctp::Datagram& datagram, bool kept);
   void Relay(const sctp::Datagram& datagram, bool answered);
   void Forward(const link::Emit& emit);
   void TrimTail();
@@ -72,7 +73,7 @@ class Standby {
 
   PacketQueue tail_;
   Overhearing overhearing_;
-  FairQueue strangers_;  // A peer's packets all go on: only the primary can tell what they cost.
+  FairQueue shares_;
   Bytes answer_;
 };
 

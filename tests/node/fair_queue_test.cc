@@ -95,9 +95,9 @@ TEST_F(Sharing, FloodGetsWhatIsToSpareButOnlyAQuarterWhenWorkQueuesUp) {
   EXPECT_NEAR(ShareOfFlood(/*congested=*/true), 0.25, 0.01);
 }
 
-TEST_F(Sharing, FloodThatCarriesNoMessagesGetsOnlyAQuarter) {
+TEST_F(Sharing, FloodThatCarriesNoMessagesGetsOnlyATwentieth) {
   carries_messages = false;
-  EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 0.25, 0.01);
+  EXPECT_NEAR(ShareOfFlood(/*congested=*/false), 0.05, 0.01);
 }
 
 TEST_F(Sharing, PeerWhoseMessagesCrowdTheApplicationGetsOnlyAQuarter) {

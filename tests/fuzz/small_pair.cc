@@ -188,6 +188,10 @@ void SmallPair::FromPeer(Side side, uint32_t tag, sim::Chunk chunk) {
   hosts_[Index(side)]->node->OnPackets(now_, {&datagram, 1});
 }
 
+void SmallPair::ReplayHeartbeat(Side to, ByteView heartbeat) {
+  for (const pair::Network network : pair::kNetworks) hosts_[Index(to)]->node->OnHeartbeat(now_, network, heartbeat);
+}
+
 void SmallPair::FromStranger(Side side, ByteView packet) {
   const sctp::Datagram datagram{{AddressOf(side), *IpAddress::Parse("10.0.9.9"), 9899}, packet};
   hosts_[Index(side)]->node->OnPackets(now_, {&datagram, 1});

@@ -31,6 +31,7 @@ class SmallPair {
   // Returns the node's verification tag, if it answered.
   std::optional<uint32_t> Open(Side side);
   void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);
+  void ReplayHeartbeat(Side to, ByteView heartbeat);
   void FromStranger(Side side, ByteView packet);
   std::variant<node::Node::Receipt, std::string> Give(Side side, sctp::Directive directive, const sctp::Selector& whom);
   void FromApplication(Side side, const mailbox::frame::FromLibrary& frame);

@@ -44,6 +44,12 @@ TEST_F(HeartbeatSocketTest, AnotherPairWithTheSameKeyIsRefused) {
   ExpectRefused(other);
 }
 
+TEST_F(HeartbeatSocketTest, WrongKeyIsRefused) {
+  Config forger = ConfigOf(Side::kA);
+  forger.key.bytes[0] ^= 1;
+  ExpectRefused(forger);
+}
+
 TEST_F(HeartbeatSocketTest, OwnHeartbeatReflectedIsRefused) {
   Config mirror = ConfigOf(Side::kA);
   mirror.machines[0].name = "b";

@@ -46,6 +46,16 @@ TEST_F(Refusals, AnotherApplicationsCredential) {
   ExpectRefusedAndHarmless("credential", frame::Hello{.application = "app"});
 }
 
+TEST_F(Refusals, AnotherApplicationsAssociationIsOutOfReach) {
+  id = a().replica->Open("other", 101);
+  Attach();
+  Write(frame::Send{{1}, Outgoing(1)}, frame::Close{{2}, id, /*abort=*/true});
+  EXPECT_EQ(a().counters.sends_returned, 1);
+  const auto sending = a().replica->associations.SendingOf(id);
+  ASSERT_TRUE(sending && sending->open);
+  EXPECT_EQ(sending->queued, 0);
+}
+
 TEST_F(Refusals, UnknownFrame) {
   Attach();
   ExpectRefusedAndHarmless("type 37", frame::Accepted{});

@@ -139,5 +139,22 @@ TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {
   EXPECT_EQ(pair.node(Side::kB).status().offenders.size(), 1u);
 }
 
+TEST(Standby, ReplayedHeartbeatsDelayATakeoverByNoMoreThanPatience) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  std::vector<Bytes> recorded;  // in both directions
+  pair.on_heartbeat = [&](Bytes& heartbeat) { recorded.push_back(heartbeat); };
+  pair.RunFor(2s);
+  pair.on_heartbeat = [](Bytes&) {};
+  pair.Kill(Side::kA);
+  Duration waited{};
+  for (; pair.node(Side::kB).role() != Role::kPrimary && waited < 2s; waited += 8ms, pair.RunFor(8ms)) {
+    for (const Bytes& heartbeat : recorded) pair.ReplayHeartbeat(Side::kB, heartbeat);
+  }
+  const pair::Config config;
+  EXPECT_GT(waited, 4 * config.suspect_after) << "the replay must be heard for this to test anything";
+  EXPECT_LE(waited, config.patience + 4 * config.suspect_after);
+}
+
 }  // namespace
 }  // namespace hitless::node

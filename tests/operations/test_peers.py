@@ -1,6 +1,9 @@
 """Peers by name, and what a stranger on their network can do to the gateway's host."""
 
 import os
+import re
+import subprocess
+import sys
 
 import pytest
 from rig import PEER, eventually
@@ -49,6 +52,29 @@ def test_a_peer_is_counted_blocked_and_reset_by_name_through_a_takeover(make_sit
     survivor.ask("block", "--peer", "east")
     eventually(lambda: not _ports(survivor))
     assert "blocked" in survivor.text("peers")
+
+
+_EAVESDROPPER = """
+import socket, struct
+tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
+print(flush=True)
+with open("overheard", "wb", buffering=0) as overheard:
+    while frame := tap.recv(1 << 17):
+        if 7410 in struct.unpack("!HH", frame[34:38].ljust(4)):
+            overheard.write(frame)
+"""
+
+
+def test_the_log_is_not_on_the_link_in_clear(make_site):
+    """The fact that opens an association holds the peer's name."""
+    site = make_site(settings=f'[peer.a-name-to-look-for]\naddresses = ["{PEER}"]')
+    site.start()
+    site.b.host.start(sys.executable, "-c", _EAVESDROPPER, stdout=subprocess.PIPE).stdout.readline()
+    site.start_peer([2905] * 50)
+    site.await_associations(50)
+    overheard = site.folder / "overheard"
+    eventually(lambda: len(re.findall(b"\x17\x03\x03", overheard.read_bytes())) > 10)  # How a TLS record begins.
+    assert b"a-name-to-look-for" not in overheard.read_bytes()
 
 
 def _lone_gateway(site, service, management, more=""):

@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 
+#include "sctp/work.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {
@@ -228,6 +229,23 @@ TEST_P(Peers, ResetEndsOnlyWhatWasOpenAndThenLapses) {
   gateway.Advance(100ms);
   EXPECT_EQ(inbox().downs.size(), 100u);
   EXPECT_TRUE(gateway.store().directives().empty());
+}
+
+TEST_P(Peers, PacketBuysOneWalkOverWhatIsOutstandingAndPaysForIt) {
+  constexpr uint16_t kOutstanding = 200;
+  Connect();
+  MaybeHandOver();
+  Send(kOutstanding, 1);
+  const auto work_of = [&](const Script& chunks) {
+    const Duration before = gateway.engine().work();
+    peer.Post(chunks);
+    return gateway.engine().work() - before;
+  };
+  const Script acknowledge = peer.Sack(0, {{2, kOutstanding}}), renege = peer.Sack(0);
+  const Duration walk = kOutstanding * work::kOutstandingChunk;
+  EXPECT_GT(work_of(acknowledge), work::kPacket + walk);
+  EXPECT_GT(work_of(renege), work::kPacket + walk);
+  EXPECT_LT(work_of(acknowledge + renege + acknowledge + renege), work::kPacket + walk);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   if (sack || advanced) paths_.OnPeerHeard();
   OnProgress(progress);
   if (progress.lost != 0) OnLoss(progress.lost);
-  NoteWork(had_gaps || (sack && !sack->gaps.empty()),
+  NoteWork(sack && (had_gaps || !sack->gaps.empty()),
            outstanding_.chunks_lost() - std::min(lost_before, outstanding_.chunks_lost()));
   return std::nullopt;
 }

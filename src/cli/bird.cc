@@ -49,6 +49,7 @@ protocol bgp {name} {{
   local as {as};
   neighbor {router} as {router_as};
   bfd;
+  hold time 3;  # BFD tells nothing of an uplink that fails before BFD itself is up
   connect delay time 1;
   connect retry time 1;
   error wait time 0, 0;

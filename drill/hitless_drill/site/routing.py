@@ -15,7 +15,7 @@ from .program import Program
 PAIR_AS = 65010
 ROUTER_AS = 65000
 _BFD = 'protocol bfd { interface "*" { interval 50 ms; multiplier 3; }; }'
-_HASTE = "bfd; connect delay time 1; connect retry time 1; error wait time 0, 0;"
+_HASTE = "bfd; hold time 3; connect delay time 1; connect retry time 1; error wait time 0, 0;"
 _OWN_MED, _BACKUP_MED = 100, 200
 
 

@@ -26,6 +26,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
 - [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
 - [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
+- [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
 - [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.

@@ -26,6 +26,20 @@ groups:
         annotations:
           summary: "The standby of {{ $labels.pair }} is in sync, but a failover would not be hitless: {{ $labels.flaw }}."
 
+      - alert: HitlessSideVacant
+        expr: max by (pair) (hitless_side_vacant) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pair }} has lost a machine, and no spare has taken its place."
+
+      - alert: HitlessNoSpareLeft
+        expr: max(hitless_takes_spares) == 1 unless sum(hitless_spare_idle) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "No spare is idle, so the next machine to die will leave its pair unprotected."
+
       - alert: HitlessNodeDown
         expr: up{job="hitless"} == 0
         for: 30s

@@ -12,3 +12,11 @@ scrape_configs:
     scrape_timeout: 2s
     static_configs:
       - targets: ["203.0.113.1:7412", "203.0.113.2:7412"]
+
+  # With spares, list the machines' own addresses too: those of the spares, and of the pairs' machines, which may become
+  # spares. For example "203.0.113.21:7415".
+  - job_name: hitless-spares
+    scrape_interval: 5s
+    scrape_timeout: 2s
+    static_configs:
+      - targets: []

@@ -194,7 +194,7 @@ class Drill:
             )
         limit_s = workload.expect.redundant_s
         if limit_s and self.setting.subject == "pair":  # A machine that came back late has its full time too.
-            await until(lambda: not self.subject.is_in("resyncing"), limit_s)
+            await until(lambda: not (self.subject.is_in("resyncing") or self.subject.awaits_spare()), limit_s)
 
     def _drain_patience_s(self, now):
         """A late message must not be taken for a lost one. But once something has died, the counts may never agree."""

@@ -72,6 +72,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
         overrides=tuple(options.set),
         pcap=options.pcap,
         machine_cores=machine_cores,
+        reclaim=options.reclaim,
         via_standby=options.via_standby,
         rogue=options.rogue and rogues.Plan(options.rogue, options.rogue_mbit_s),
         cards=options.cards,

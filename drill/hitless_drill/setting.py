@@ -27,6 +27,7 @@ class Setting:
     plan: Path | None = None  # Of a run on separate machines, with the keys that they share.
     pcap: Path | None = None
     machine_cores: dict = field(default_factory=dict)  # For each machine that has cores of its own, which.
+    reclaim: bool = False
     via_standby: bool = False
     rogue: object = None  # A rogues.Plan, if a host is to misbehave.
     cards: bool = False

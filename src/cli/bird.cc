@@ -12,6 +12,7 @@
 #include "host/config/parts.h"
 #include "host/kernel/bgp_messages.h"
 #include "host/kernel/layout.h"
+#include "host/spare/repertoire.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
 
@@ -133,10 +134,10 @@ class ControlSocket {
 
 }  // namespace
 
-std::string BirdConfiguration(std::span<const host::Config> configs) {
+std::string BirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address) {
   using namespace fmt::literals;
   const host::BgpConfig& own = *configs.front().bgp;
-  const IpAddress id = *IpAddress::FromBytes(configs.front().self().management.bytes().last(4));
+  const IpAddress id = *IpAddress::FromBytes(own_address.bytes().last(4));
   std::string text =
       fmt::format(kBirdHead, "id"_a = id.ToString(), "interval"_a = own.bfd_interval / 1ms,
                   "multiplier"_a = own.bfd_multiplier, "daemon"_a = bgp::kDaemonAddress, "port"_a = own.port,
@@ -169,7 +170,14 @@ absl::StatusOr<BirdView> AskBird(const host::Config& config, const std::vector<I
 
 Outcome Bird(const host::Config& config) {
   if (!config.bgp) return absl::InvalidArgumentError(config.file.string() + " has no [bgp] table");
-  fmt::print("{}", BirdConfiguration({&config, 1}));
+  std::vector<host::Config> served = {config};
+  if (config.spares && !config.spares->other_pairs.empty()) {
+    const auto repertoire = host::Repertoire::Load(config, config.spares->other_pairs, config.spares->name);
+    if (!repertoire.ok()) return repertoire.status();
+    served = repertoire->pairs();
+    std::erase_if(served, [](const host::Config& each) { return !each.bgp; });
+  }
+  fmt::print("{}", BirdConfiguration(served, config.self().management));
   return Exit::kDone;
 }
 

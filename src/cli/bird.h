@@ -8,7 +8,7 @@
 namespace hitless::cli {
 
 // A machine's bird.conf. A spare has a configuration for each side that it may take, and a pair's machine just one.
-std::string BirdConfiguration(std::span<const host::Config> configs);
+std::string BirdConfiguration(std::span<const host::Config> configs, const IpAddress& own_address);
 
 struct RouterView {
   IpAddress router;

@@ -4,7 +4,7 @@
 #include "cli/output.h"
 #include "host/config/parts.h"
 #include "host/daemon/ownership.h"
-#include "host/kernel/kernel.h"
+#include "host/daemon/side_addresses.h"
 #include "host/kernel/leftovers.h"
 #include "host/log.h"
 #include "host/system/process.h"
@@ -30,7 +30,10 @@ absl::Status CleanKernel(const host::Config& config) {
   if (part.interfaces.empty()) return absl::OkStatus();  // The host was left as it is.
   host::Log log(config.log_format, config.pair + "/" + config.self().name);
   absl::Status status = CheckAddressesAreUnused(config);
-  if (status.ok()) status = host::kernel::Kernel::Clear(part, log);
+  if (status.ok()) status = host::ClearSide(config, log);
+  if (status.ok() && config.spares && config.self().service.size() == config.mate().service.size()) {
+    status = host::ClearSide(host::Seated(config, {Other(part.side)}), log);
+  }
   if (status.ok()) status = host::kernel::RemoveStaleFences(part, log);
   if (status.ok()) host::kernel::RestoreInterfaces(part);
   return status;

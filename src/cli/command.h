@@ -30,6 +30,7 @@ Outcome Drain(const host::Config& config, bool force, Format format);
 // No reason ends it.
 Outcome Maintenance(const host::Config& config, const std::optional<std::string>& reason, bool force, Format format);
 Outcome LogLevel(const host::Config& config, const std::string& level, Format format);
+Outcome Reclaim(const host::Config& config, bool force, Format format);
 Outcome History(const host::Config& config, Format format);
 Outcome Reload(const host::Config& config, Format format);
 Outcome Doctor(const host::Config& config, Format format);
@@ -85,6 +86,7 @@ struct InitOptions {
   std::vector<std::array<std::string, 2>> router;  // like `service`; these three for a routed site
   uint32_t local_as = 0;
   uint32_t router_as = 0;
+  std::array<std::string, 2> spares;  // the interfaces of the link and of the management network
   std::string steering = "plain";
   std::string embedded;
   std::vector<std::string> etcd;
@@ -94,6 +96,13 @@ struct InitOptions {
   std::string transport = "ip";
 };
 Outcome Init(const InitOptions& options, Format format);
+
+struct SpareOptions {
+  std::vector<std::filesystem::path> pairs = {"/etc/hitless/pairs"};
+  std::string name;
+  bool print_bird = false;
+};
+Outcome Spare(const SpareOptions& options);
 
 struct ArbiterOptions {
   std::string listen;
@@ -108,7 +117,7 @@ struct FleetOptions {
   host::ArbiterConfig etcd;
   std::string pairs = "*";  // a shell pattern
 };
-Outcome FleetStatus(const FleetOptions& options, Format format);
+Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format);
 
 struct RollOptions {
   std::string command;

@@ -16,21 +16,27 @@ namespace {
 bool IsSafeName(const std::string& name) { return host::IsName(name) && !name.starts_with('-'); }
 
 absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member) {
-  const size_t colon = machine.admin.rfind(':');
-  std::string host = machine.admin.substr(0, colon);
-  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
-  const std::optional<IpAddress> address = IpAddress::Parse(host);
-  uint32_t port = 0;
-  if (!IsSafeName(member.name) || !IsSafeName(machine.name) || !address ||
-      !absl::SimpleAtoi(machine.admin.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) {
+  const auto admin = ParseAdmin(machine.admin);
+  if (!IsSafeName(member.name) || !IsSafeName(machine.name) || !admin) {
     return absl::DataLossError("its record has a malformed name or address");
   }
-  member.addresses.push_back(*address);
-  member.pair.nodes.push_back({machine.name, host::AdminClient::Remote(*address, port, {})});
+  member.addresses.push_back(admin->first);
+  member.pair.nodes.push_back({machine.name, host::AdminClient::Remote(admin->first, admin->second, {})});
   return absl::OkStatus();
 }
 
 }  // namespace
+
+std::optional<std::pair<IpAddress, uint16_t>> ParseAdmin(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  std::string host = text.substr(0, colon);
+  std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
+  const std::optional<IpAddress> address = IpAddress::Parse(host);
+  uint32_t port = 0;
+  if (!address || !absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX)
+    return std::nullopt;
+  return std::pair(*address, static_cast<uint16_t>(port));
+}
 
 void FleetMember::Refresh() {
   pair.Refresh();

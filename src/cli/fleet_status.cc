@@ -7,8 +7,6 @@
 namespace hitless::cli {
 namespace {
 
-constexpr size_t kAskedAtOnce = 100;  // each dead machine takes a second
-
 enum class Health { kUnreadable, kDown, kUnprotected, kExposed, kProtected };  // worst first
 constexpr std::array kHealthNames = {"unreadable", "down", "unprotected", "exposed", "protected"};
 
@@ -35,7 +33,7 @@ Summary Summarize(const FleetMember& member) {
   return {Health::kExposed, exposed.is_null() ? "its cover is unknown" : "see its `hitless status`", status, exposed};
 }
 
-Json Describe(const FleetMember& member, const Summary& summary) {
+Json Describe(const FleetMember& member, const Summary& summary, const std::vector<FleetSpare>& spares) {
   std::set<std::string> versions;
   for (const Node& node : member.pair.nodes) {
     if (node.status.ok()) versions.insert(Text(node.status->at("version")));
@@ -44,12 +42,19 @@ Json Describe(const FleetMember& member, const Summary& summary) {
   for (const char* key : {"primary", "standby", "epoch", "associations"}) {
     json[key] = summary.primary.value(key, Json());
   }
-  json.update({{"exposed", summary.exposed}, {"versions", versions}, {"why", summary.why}});
+  const auto is_ready = [&](const FleetSpare& each) {
+    return each.state == "idle" && each.pairs.contains(member.name);
+  };
+  json.update({{"exposed", summary.exposed},
+               {"spares", std::ranges::count_if(spares, is_ready)},
+               {"versions", versions},
+               {"why", summary.why}});
   return json;
 }
 
 void PrintFleet(const Json& pairs) {
-  Table table = {{"PAIR", "HEALTH", "PRIMARY", "STANDBY", "EPOCH", "ASSOCIATIONS", "EXPOSED", "VERSIONS", "WHY"}};
+  Table table = {
+      {"PAIR", "HEALTH", "PRIMARY", "STANDBY", "EPOCH", "ASSOCIATIONS", "EXPOSED", "SPARES", "VERSIONS", "WHY"}};
   for (const Json& pair : pairs) {
     std::vector<std::string>& row = table.emplace_back();
     for (const Json& cell : pair) {
@@ -69,15 +74,22 @@ void PrintFleet(const Json& pairs) {
 
 }  // namespace
 
-Outcome FleetStatus(const FleetOptions& options, Format format) {
+Outcome FleetStatus(const FleetOptions& options, bool only_spares, Format format) {
   absl::StatusOr<std::vector<FleetMember>> fleet = ListFleet(options);
   if (!fleet.ok()) return fleet.status();
+  const absl::StatusOr<std::vector<FleetSpare>> listed = ListSpares(options, *fleet);
+  if (only_spares && !listed.ok()) return listed.status();
+  const std::vector<FleetSpare> spares = listed.value_or(std::vector<FleetSpare>());  // The user may not see them.
+  if (only_spares) {
+    PrintSpares(spares, format);
+    return Exit::kDone;
+  }
   std::vector<std::pair<Health, Json>> rows(fleet->size());
   InParallel(fleet->size(), kAskedAtOnce, [&](size_t index) {
     FleetMember& member = (*fleet)[index];
     member.Refresh();
     const Summary summary = Summarize(member);
-    rows[index] = {summary.health, Describe(member, summary)};
+    rows[index] = {summary.health, Describe(member, summary, spares)};
     return true;
   });
   std::stable_sort(rows.begin(), rows.end(), [](const auto& a, const auto& b) { return a.first < b.first; });
@@ -85,6 +97,10 @@ Outcome FleetStatus(const FleetOptions& options, Format format) {
   Json pairs = Json::array();
   for (const auto& [health, row] : rows) pairs.push_back(row);
   format == Format::kJson ? PrintJson(pairs) : PrintFleet(pairs);
+  if (format == Format::kText && !spares.empty()) {
+    fmt::print("\n");
+    PrintSpares(spares, format);
+  }
   return rows.front().first <= Health::kUnprotected ? Exit::kUnprotected : Exit::kDone;
 }
 

@@ -57,6 +57,10 @@ std::string Configuration(const InitOptions& options, std::string_view node) {
   if (options.local_as != 0) {
     text += fmt::format("\n[bgp]\nlocal_as = {}\nrouter_as = {}\n", options.local_as, options.router_as);
   }
+  if (!options.spares[0].empty()) {
+    text += fmt::format("\n[spares]\nlink_interface = {}\nmanagement_interface = {}\n", Quoted(options.spares[0]),
+                        Quoted(options.spares[1]));
+  }
   text += fmt::format("\n[[application]]\nname = {}\nkey_file = {}\n", Quoted(options.application),
                       Quoted(options.application + ".key"));
   return text + fmt::format("\n[[listener]]\nport = {}\ntransport = {}\napplication = {}\n", options.port,
@@ -113,7 +117,7 @@ absl::Status WriteAndCheck(const fs::path& folder, Files& files) {
       return absl::InvalidArgumentError("Those options do not make a valid pair:\n" +
                                         std::string(config.status().message()));
     }
-    if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1});
+    if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1}, config->self().management);
   }
   return WriteFiles(folder, files);
 }

@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/pair.h"
 
 namespace hitless::cli {
 namespace {
@@ -44,6 +45,7 @@ class CommandLine {
     app_.add_subcommand("version", "Print the version.")->callback([] { std::cout << HITLESS_VERSION << '\n'; });
     AddSettingUp();
     AddArbiter();
+    AddSpares();
     AddLooking();
     AddChanging();
     AddMaintaining();
@@ -92,19 +94,32 @@ class CommandLine {
 
   Format format() const { return json_ ? Format::kJson : Format::kText; }
 
-  // A subcommand that needs the configuration.
-  CLI::App* Add(const char* name, const char* help, std::function<Outcome(Config)> command) {
-    return AddTo(app_, name, help, std::move(command));
+  // Where there are spares, this machine may hold the file's `node`, the other one, or neither.
+  enum class About { kFile, kPair, kThisGateway };
+
+  static Outcome RunAbout(About about, Config file, const std::function<Outcome(Config)>& command) {
+    const host::Config config = about == About::kFile ? file : AsHeldNow(file);
+    if (about != About::kThisGateway || !config.away) return command(config);
+    return absl::FailedPreconditionError(
+        fmt::format("This machine is a spare now, and holds no side of {}.", config.pair));
   }
 
-  CLI::App* AddTo(CLI::App& parent, const char* name, const char* help, std::function<Outcome(Config)> command) {
+  // A subcommand that needs the configuration.
+  CLI::App* Add(const char* name, const char* help, std::function<Outcome(Config)> command,
+                About about = About::kThisGateway) {
+    return AddTo(app_, name, help, std::move(command), about);
+  }
+
+  CLI::App* AddTo(CLI::App& parent, const char* name, const char* help, std::function<Outcome(Config)> command,
+                  About about = About::kThisGateway) {
     CLI::App* subcommand = parent.add_subcommand(name, help);
     subcommand->add_option("-c,--config,file", config_file_, "The configuration file, if not $HITLESS_CONFIG")
         ->type_name("FILE")
         ->capture_default_str();
-    return subcommand->callback([this, command] {
+    return subcommand->callback([this, command, about] {
       const absl::StatusOr<host::Config> config = host::LoadConfig(config_file_);
-      outcome_ = config.ok() ? command(*config) : absl::InvalidArgumentError(config.status().message());
+      outcome_ =
+          config.ok() ? RunAbout(about, *config, command) : absl::InvalidArgumentError(config.status().message());
     });
   }
 
@@ -155,6 +170,8 @@ class CommandLine {
                               ->allow_extra_args(false);
     router->needs(Option(init, "--local-as", "N", init_.local_as, "The pair's AS number")->needs(router),
                   Option(init, "--router-as", "N", init_.router_as, "The routers'")->needs(router));
+    Option(init, "--spares", "LINK,MANAGEMENT", init_.spares, "Let spares take a side: those two networks' interfaces")
+        ->delimiter(',');
     Option(init, "--application", "NAME", init_.application, "Who gets the associations")->capture_default_str();
     Option(init, "--port", "PORT", init_.port, "The SCTP port to listen on")->capture_default_str();
     Option(init, "--transport", "udp|ip", init_.transport, "What SCTP runs over")->capture_default_str();
@@ -165,11 +182,13 @@ class CommandLine {
     Option(arbiter, "--etcd", "URL,...", init_.etcd, "Or etcd's members")->delimiter(',');
     init->callback([this] { outcome_ = Init(init_, format()); });
 
-    Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check);
-    Add("bird", "Print this machine's bird.conf, for a routed site.", Bird);
-    Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over first. SIGHUP reloads.", Run);
-    WithJson(Add("clean", "Remove what a gateway that has stopped leaves in the kernel: addresses, fence and rules.",
-                 [this](Config config) { return Clean(config, format()); }));
+    Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check, About::kFile);
+    Add("bird", "Print this machine's bird.conf, for a routed site.", Bird, About::kFile);
+    Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over first. SIGHUP reloads.", Run,
+        About::kFile);
+    WithJson(Add(
+        "clean", "Remove what a gateway that has stopped leaves in the kernel: addresses, fence and rules.",
+        [this](Config config) { return Clean(config, format()); }, About::kFile));
   }
 
   void AddArbiter() {
@@ -184,14 +203,30 @@ class CommandLine {
     arbiter->callback([this] { outcome_ = Arbiter(arbiter_); });
   }
 
+  void AddSpares() {
+    CLI::App* spare = app_.add_subcommand("spare", "Wait for a side of one of those pairs to be vacant, and serve it.");
+    Option(spare, "--pairs,pairs", "PATH", spare_.pairs, "Configuration files, or folders of them")
+        ->capture_default_str();
+    Option(spare, "--name", "NAME", spare_.name, "Unique among the spares; by default, the host's");
+    spare->add_flag("--print-bird", spare_.print_bird, "Only print this machine's bird.conf, for routed sites");
+    spare->callback([this] { outcome_ = Spare(spare_); });
+    WithJson(Add(
+                 "reclaim", "Take this machine's own side back from the spare that holds it, without losing anything.",
+                 [this](Config config) { return Reclaim(config, force_, format()); }, About::kFile))
+        ->add_flag("--force", force_, "Even if peers will stall, or if neither node answers");
+  }
+
   void AddLooking() {
-    WithJson(Add("status", "Show both machines, whether the pair is protected, and which associations are exposed.",
-                 [this](Config config) { return Status(config, watch_, format()); }))
+    WithJson(Add(
+                 "status", "Show both machines, whether the pair is protected, and which associations are exposed.",
+                 [this](Config config) { return Status(config, watch_, format()); }, About::kPair))
         ->add_flag("-w,--watch", watch_, "Show it again every second");
-    WithSelection(Add("associations", "List associations: paths, queues, round trips, and what covers each.",
-                      [this](Config config) { return Associations(config, selection_, format()); }));
-    WithJson(Add("history", "List the latest epochs: when each began, why, and how long it lasted.",
-                 [this](Config config) { return History(config, format()); }));
+    WithSelection(Add(
+        "associations", "List associations: paths, queues, round trips, and what covers each.",
+        [this](Config config) { return Associations(config, selection_, format()); }, About::kPair));
+    WithJson(Add(
+        "history", "List the latest epochs: when each began, why, and how long it lasted.",
+        [this](Config config) { return History(config, format()); }, About::kPair));
     WithJson(Add("doctor", "Check all that a takeover will need of this machine. Fails if any check does.",
                  [this](Config config) { return Doctor(config, format()); }));
 
@@ -204,9 +239,9 @@ class CommandLine {
   }
 
   void AddChanging() {
-    CLI::App* switchover =
-        WithJson(Add("switchover", "Swap the roles without losing anything, or say why that cannot be done.",
-                     [this](Config config) { return Switchover(config, to_, force_, format()); }));
+    CLI::App* switchover = WithJson(Add(
+        "switchover", "Swap the roles without losing anything, or say why that cannot be done.",
+        [this](Config config) { return Switchover(config, to_, force_, format()); }, About::kPair));
     switchover->add_flag("--force", force_, "Go on even if the standby has not shown that it could serve");
     switchover->add_option("--to", to_, "The node that is to be primary; nothing happens if it is")->type_name("NODE");
     WithJson(Add("drain", "Prepare this machine for shutdown, or say why that would break the 3 s promise.",
@@ -234,16 +269,17 @@ class CommandLine {
   }
 
   void AddPeers() {
-    WithJson(Add("peers", "List peers by name: state, time up, counters, and the blocks in force.",
-                 [this](Config config) { return Peers(config, format()); }));
+    WithJson(Add(
+        "peers", "List peers by name: state, time up, counters, and the blocks in force.",
+        [this](Config config) { return Peers(config, format()); }, About::kPair));
     AddDirective("block", "Abort a peer's associations, or one, and refuse them until `unblock`.");
     AddDirective("unblock", "Lift a block.");
     AddDirective("reset", "Abort a peer's associations, or one, and let them open again.");
   }
 
   void AddDirective(const char* verb, const char* help) {
-    CLI::App* command =
-        WithJson(Add(verb, help, [this, verb](Config config) { return Direct(config, verb, target_, format()); }));
+    CLI::App* command = WithJson(Add(
+        verb, help, [this, verb](Config config) { return Direct(config, verb, target_, format()); }, About::kPair));
     CLI::App* whom = command->add_option_group("Whom")->require_option(1);
     CLI::Option* peer = Option(whom, "--peer", "NAME", target_.peer, "A peer, by its name or an address");
     if (std::string_view(verb) != "unblock") Option(whom, "--id", "ID", target_.id, "Or one association");
@@ -277,7 +313,7 @@ class CommandLine {
     Option(command, "--ca-file", "PEM", etcd.certificates.ca_file, "What vouches for etcd");
     Option(command, "--certificate-file", "PEM", etcd.certificates.certificate_file, "Our certificate");
     Option(command, "--private-key-file", "PEM", etcd.certificates.private_key_file, "Its key");
-    Option(command, "--user", "NAME", etcd.user, "Someone who may read /hitless/pairs/");
+    Option(command, "--user", "NAME", etcd.user, "Someone who may read /hitless/pairs/ and /hitless/spares/");
     Option(command, "--password-file", "FILE", etcd.password_file, "Their password")->check(CLI::ExistingFile);
     Option(command, "--pairs", "PATTERN", fleet_.pairs, "Only pairs whose names match")->capture_default_str();
     return WithJson(command);
@@ -285,9 +321,9 @@ class CommandLine {
 
   void AddFleet() {
     CLI::App* fleet = app_.add_subcommand("fleet", "Work on all the pairs of one etcd.")->require_subcommand(1);
-    WithEtcd(fleet->add_subcommand("status", "List every pair, worst first."))->callback([this] {
-      outcome_ = FleetStatus(fleet_, format());
-    });
+    CLI::App* status = WithEtcd(fleet->add_subcommand("status", "List every pair, worst first, and the spares."));
+    status->add_flag("--spares", only_spares_, "Only the spares");
+    status->callback([this] { outcome_ = FleetStatus(fleet_, only_spares_, format()); });
 
     CLI::App* roll = WithEtcd(fleet->add_subcommand(
         "roll",
@@ -315,11 +351,13 @@ class CommandLine {
   bool json_ = false;
   bool watch_ = false;
   bool force_ = false;
+  bool only_spares_ = false;
   Selection selection_;
   Target target_;
   CaptureOptions capture_;
   SpoolOptions spool_;
   InitOptions init_;
+  SpareOptions spare_;
   ArbiterOptions arbiter_;
   FleetOptions fleet_;
   RollOptions roll_;

@@ -33,6 +33,22 @@ absl::StatusOr<Json> ParseReply(const absl::StatusOr<std::string>& body) {
   return json;
 }
 
+absl::StatusOr<Json> AskSpare(const host::Config& config) {
+  host::Config spare = config;
+  spare.run_dir = host::SpareFolder(config.run_dir);
+  return ParseReply(host::AdminClient::Local(spare).Query("/status"));
+}
+
+host::Config AsHeldNow(host::Config config) {
+  const absl::StatusOr<Json> spare = config.spares ? AskSpare(config) : absl::NotFoundError("");
+  if (!spare.ok()) return config;
+  config.away = spare->value("pair", "") != config.pair;
+  if (config.away) return config;
+  const Side side = spare->at("node") == config.machines.front().name ? Side::kA : Side::kB;
+  const std::string machine = spare->at("state") == "own-side" ? "" : Text(spare->at("spare"));
+  return host::Seated(config, {side, machine, spare->at("own_pair")});
+}
+
 void Node::Refresh() {
   status = ParseReply(client.Query("/status"));
   if (status.ok() && !(IsStatus(*status) && status->at("node") == name)) {
@@ -41,7 +57,9 @@ void Node::Refresh() {
 }
 
 Pair Pair::Around(const host::Config& config) {
-  Pair pair{{{config.self().name, host::AdminClient::Local(config)}}};
+  const host::Machine& self = config.self();
+  Pair pair{{{self.name, config.away ? host::AdminClient::Remote(self.management, config.ports.admin, config.key)
+                                     : host::AdminClient::Local(config)}}};
   if (!config.node.pair.single) {
     const host::Machine& mate = config.mate();
     pair.nodes.push_back({mate.name, host::AdminClient::Remote(mate.management, config.ports.admin, config.key)});

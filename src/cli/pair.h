@@ -8,6 +8,11 @@ namespace hitless::cli {
 
 absl::StatusOr<Json> ParseReply(const absl::StatusOr<std::string>& body);
 
+// The /status of this machine as a spare, which it has whenever it runs with [spares].
+absl::StatusOr<Json> AskSpare(const host::Config& config);
+// The file's `node` says where this machine began. This is the side of that pair which it holds now, if any.
+host::Config AsHeldNow(host::Config config);
+
 // A machine's gateway, and its /status when it was last asked.
 struct Node {
   std::string name;

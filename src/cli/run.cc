@@ -1,15 +1,22 @@
+#include <fmt/format.h>
+
+#include "cli/bird.h"
 #include "cli/command.h"
 #include "host/daemon/daemon.h"
 #include "host/daemon/ownership.h"
 #include "host/log.h"
+#include "host/spare/lookout.h"
+#include "host/spare/service_note.h"
 #include "host/system/allocator.h"
 #include "host/system/process.h"
 
 namespace hitless::cli {
+namespace {
 
-Outcome Run(const host::Config& config) {
+enum class Ending { kStopped, kDisplaced };
+
+absl::StatusOr<Ending> RunGateway(const host::Config& config, int signals) {
   if (absl::Status status = host::CheckOwnership(config); !status.ok()) return status;
-  const host::FileDescriptor signals = host::CatchSignals({SIGTERM, SIGINT, SIGHUP});
   const absl::StatusOr<host::FileDescriptor> state_lock = host::LockFolder(config.state_dir);
   if (!state_lock.ok()) return state_lock.status();
   std::error_code not_there_yet;
@@ -18,11 +25,74 @@ Outcome Run(const host::Config& config) {
                                                                                    : host::LockFolder(config.run_dir);
   if (!run_lock.ok()) return run_lock.status();
 
+  host::Log log(config.log_format, config.pair + "/" + config.self().name);
+  host::Daemon daemon(config, log);
+  if (absl::Status status = daemon.Run(signals); !status.ok()) return status;
+  return daemon.displaced() ? Ending::kDisplaced : Ending::kStopped;
+}
+
+host::FileDescriptor PrepareProcess(const host::Config& config) {
+  host::FileDescriptor signals = host::CatchSignals({SIGTERM, SIGINT, SIGHUP});
   if (config.realtime_priority > 0) host::FavourThreads();
   host::TuneAllocator();
-  host::Log log(config.log_format, config.pair + "/" + config.self().name);
-  const absl::Status status = host::Daemon(config, log).Run(signals.get());
+  return signals;
+}
+
+// Serves one side after another, and is a spare in between.
+absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
+  const host::Config& first = repertoire.pairs().front();
+  const absl::StatusOr<host::FileDescriptor> lock = host::LockFolder(host::SpareFolder(first.state_dir));
+  if (!lock.ok()) return lock.status();
+  std::error_code shown_by_the_next_step;
+  std::filesystem::create_directories(host::SpareFolder(first.run_dir), shown_by_the_next_step);
+  host::Log log(first.log_format, repertoire.name());
+  host::Lookout lookout(repertoire, log);
+  if (absl::Status status = lookout.Start(); !status.ok()) return status;
+
+  for (std::optional<pair::Spare::Place> place = host::ReadServiceNote(repertoire);; place.reset()) {
+    if (!place) {
+      const auto found = lookout.AwaitSide(signals);
+      if (!found.ok() || !*found) return found.status();
+      place = *found;
+      if (absl::Status status = host::WriteServiceNote(repertoire, place); !status.ok()) return status;
+    }
+    const absl::StatusOr<host::Config> config = repertoire.ConfigFor(*place);
+    if (!config.ok()) return config.status();
+    lookout.SetServing(place);
+    const absl::StatusOr<Ending> ending = RunGateway(*config, signals);
+    if (!ending.ok() || *ending == Ending::kStopped) return ending.status();
+
+    lookout.SetServing(std::nullopt);
+    absl::Status status = host::ClearSide(*config, log);
+    if (status.ok()) status = host::WriteServiceNote(repertoire, std::nullopt);
+    if (!status.ok()) return status;
+  }
+}
+
+Outcome Serve(const absl::StatusOr<host::Repertoire>& repertoire) {
+  if (!repertoire.ok()) return repertoire.status();
+  const absl::Status status = ServeInTurn(*repertoire, PrepareProcess(repertoire->pairs().front()).get());
   return status.ok() ? Outcome(Exit::kDone) : status;
+}
+
+}  // namespace
+
+Outcome Run(const host::Config& config) {
+  if (config.spares) return Serve(host::Repertoire::Load(config, config.spares->other_pairs, config.spares->name));
+  const absl::StatusOr<Ending> ending = RunGateway(config, PrepareProcess(config).get());
+  if (!ending.ok()) return ending.status();
+  if (*ending == Ending::kStopped) return Exit::kDone;
+  return absl::FailedPreconditionError("a spare holds this node's side, but this file has no [spares] table");
+}
+
+Outcome Spare(const SpareOptions& options) {
+  const auto repertoire = host::Repertoire::Load(std::nullopt, options.pairs, options.name);
+  if (!repertoire.ok() || !options.print_bird) return Serve(repertoire);
+  std::vector<host::Config> routed = repertoire->pairs();
+  std::erase_if(routed, [](const host::Config& each) { return !each.bgp; });
+  if (routed.empty()) return absl::InvalidArgumentError("none of those pairs has a [bgp] table");
+  fmt::print("{}", BirdConfiguration(routed, repertoire->AdminConfig().self().management));
+  return Exit::kDone;
 }
 
 }  // namespace hitless::cli

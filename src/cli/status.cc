@@ -86,7 +86,7 @@ void PrintSpools(const Node& node) {
   }
 }
 
-void Print(const Pair& pair, const Json& self) {
+void Print(const Pair& pair, const Json& self, bool away) {
   const std::string standing = self.at("single")      ? "a single gateway"
                                : self.at("protected") ? "protected"
                                                       : "UNPROTECTED: " + Text(self.at("why_unprotected"));
@@ -94,9 +94,12 @@ void Print(const Pair& pair, const Json& self) {
              standing);
   Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "JOURNAL", "VERSION"}};
   for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
-  table[1][0] += " (here)";
+  if (!away) table[1][0] += " (here)";
   PrintTable(table);
   fmt::print("\n");
+  for (const auto& [node, machine] : self.at("held_by").items())
+    PrintRow("spare", Text(machine) + " holds node " + node);
+  if (self.at("vacant")) PrintRow("VACANT", "the primary waits for a spare to claim its mate's side");
   if (!self.at("single") && self.contains("suspects_after_ms")) {
     PrintRow("takeover", fmt::format("after {:.0f} ms of silence", self.at("suspects_after_ms").get<double>()));
   }
@@ -134,7 +137,7 @@ bool MessagesWaitForNobody(const Pair& pair) {
       continue;
     }
     fmt::print("{}", isatty(STDOUT_FILENO) ? kClearScreen : "\n");
-    self.ok() ? Print(pair, *self) : fmt::print("{}\n", error);
+    self.ok() ? Print(pair, *self, config.away) : fmt::print("{}\n", error);
     std::fflush(stdout);
   }
 }
@@ -146,7 +149,7 @@ Outcome Status(const host::Config& config, bool watch, Format format) {
   const Pair pair = Pair::Around(config);
   const absl::StatusOr<Json> self = Combine(pair);
   if (!self.ok()) return self.status();
-  format == Format::kJson ? PrintJson(*self) : Print(pair, *self);
+  format == Format::kJson ? PrintJson(*self) : Print(pair, *self, config.away);
   if (!self->at("protected") && !self->at("single")) return Exit::kUnprotected;
   return MessagesWaitForNobody(pair) ? Exit::kUnserved : Exit::kDone;
 }

@@ -54,7 +54,7 @@ void Node::OnProtocolUnreachable(Instant now, const sctp::Datagram& quoted) {
 
 void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
   context_.watch.Advance(now);
-  const bool understood = context_.mate.OnHeartbeat(network, heartbeat);
+  const bool understood = context_.mate.OnHeartbeat(network, heartbeat, &context_.arbiter);
   context_.counters.malformed_from_mate += !understood;
   if (std::exchange(mate_understood_, understood) && !understood) {
     context_.environment.Write(
@@ -159,6 +159,7 @@ Instant Node::Turn(Instant now) {
     ChangeRole();
     deadline = Flush();
   }
+  if (standby_ && replica_->whole) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
@@ -192,7 +193,9 @@ pair::Progress Node::GatherProgress() const {
 // Addresses first, then the fence, then packets: the fence must not open on an address that is no longer ours.
 void Node::Steer() {
   pair::Steering& steering = context_.steering;
-  steering.Step(GatherProgress().linked, self_test_.hears_peers(), context_.hearing.unanswered_for());
+  const bool mate_is_leaving = primary_ && context_.membership.primary()->vacancy().handing_back();
+  steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
+                context_.hearing.unanswered_for());
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));
   }
@@ -225,6 +228,14 @@ std::optional<std::string> Node::Switchover(Instant now, bool force) {
   if (!force && self_test_.flaws().disqualify_standby()) return WhyUnprotected();
   return context_.membership.primary()->RequestSwitchover();
 }
+
+std::optional<std::string> Node::HandBack(Instant now) {
+  context_.watch.Advance(now);
+  if (!primary_) return "this node is not the primary";
+  return context_.membership.primary()->vacancy().RequestHandBack();
+}
+
+bool Node::MayLeave() const { return context_.membership.may_leave() && spooler_.all_safe(); }
 
 void Node::Reconfigure(Instant now, sctp::Config config, pair::Digests digests) {
   context_.config.digests = digests;

@@ -63,6 +63,8 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
   // With `force`, a standby that is in sync will do, whether or not it could serve.
   std::optional<std::string> Switchover(Instant now, bool force = false);
+  // Has a primary give its mate's side back from a spare to the side's own machine. Returns the reason if it cannot.
+  std::optional<std::string> HandBack(Instant now);
   // The node then switches over whenever it is the primary of a protected pair, unless its mate is in maintenance too.
   void SetMaintenance(bool in_maintenance) { in_maintenance_ = in_maintenance; }
   // Listeners and dials may change; live associations are not touched.
@@ -83,6 +85,10 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
 
   Role role() const { return role_; }
   bool hears_mate() const { return context_.mate.alive(); }
+  // Where there are spares: until when the host may use this side's link and management addresses.
+  Instant tenure() const { return context_.membership.tenure(); }
+  // Another machine holds this side, and what this node had is safe. The host ends it.
+  bool MayLeave() const;
   Status status() const;
   // Empty unless this node is primary.
   std::vector<sctp::AssociationStatus> Describe(AssociationId after, size_t limit) const;

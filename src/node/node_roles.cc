@@ -93,12 +93,18 @@ void Node::FreeReplacedCopies() {
 
 void Node::SpoolCopies(pair::Membership::End end) {
   HITLESS_ASSERT(!primary_ && !standby_);
-  context_.environment.Write(
-      Severity::kAlarm, "lineage_ended",
-      "Nobody can continue the associations that this node has a copy of. What is left of them goes to the spool.");
+  if (end.lineage_lives) {
+    context_.environment.Write(
+        Severity::kWarning, "displaced",
+        "Another machine holds this side. This node's old copy goes to the spool, in case the later ones are lost.");
+  } else {
+    context_.environment.Write(
+        Severity::kAlarm, "lineage_ended",
+        "Nobody can continue the associations that this node has a copy of. What is left of them goes to the spool.");
+  }
   std::vector<Spooler::Ended> ended;
-  for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy)});
-  ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), end.exact});
+  for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy), false, end.lineage_lives});
+  ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), end.exact, end.lineage_lives});
   spooler_.Keep(std::move(ended), context_.next_segment);
 }
 

@@ -19,7 +19,8 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_journal) {
   for (Ended& ended : copies) {
     const std::shared_ptr<const Replica> copy = std::move(ended.copy);
     HITLESS_ASSERT(copy->whole || !ended.exact);
-    order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact});
+    order.copies.push_back(
+        {copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact, ended.provisional});
     consignment.lineages.push_back(copy->lineage);
     consignment.bytes += order.copies.back().bytes();
   }
@@ -33,6 +34,14 @@ void Spooler::OnReport(const spool::Report& report) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
     context_.environment.RemoveJournal(safe.first_segment, safe.end_segment);
   }
+}
+
+void Spooler::OnWholeCopy(const Lineage& lineage) {
+  std::erase_if(spools_, [&](const spool::Status& spool) {
+    const bool replaced = spool.provisional && spool.lineage == lineage && spool.state == spool::State::kOnDisk;
+    if (replaced) context_.environment.OrderSpool(spool::Discard{spool.id});
+    return replaced;
+  });
 }
 
 void Spooler::EndTurn() {

@@ -14,6 +14,7 @@ class Spooler {
   struct Ended {
     std::unique_ptr<Replica> copy;
     bool exact = false;
+    bool provisional = false;  // see spool::Copy
   };
 
   explicit Spooler(Context& context);
@@ -21,12 +22,15 @@ class Spooler {
   // Takes the journal's segments before `end_of_journal` too.
   void Keep(std::vector<Ended> copies, uint64_t end_of_journal);
   void OnReport(const spool::Report& report);
+  // The node follows that lineage, and has all of it.
+  void OnWholeCopy(const Lineage& lineage);
   void EndTurn();
 
   // `held` is the lineage of the copies that the node itself still has, if it has any.
   mailbox::SpoolListing List(const std::string& application, std::optional<Lineage> held) const;
   const std::vector<spool::Status>& spools() const { return spools_; }
   size_t bytes_in_memory() const;
+  bool all_safe() const { return unsafe_.empty(); }
 
  private:
   struct Consignment {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/names.h"
 #include "base/time.h"
+#include "pair/holders.h"
 
 namespace hitless::pair {
 
@@ -12,9 +15,10 @@ constexpr unsigned Index(Network network) { return static_cast<unsigned>(network
 constexpr Network Other(Network network) { return network == Network::kLink ? Network::kManagement : Network::kLink; }
 using hitless::Other;
 
-// Both machines must have the same, but for `side`.
+// Both machines must have the same, but for `side` and `machine`.
 struct Config {
   Side side = Side::kA;
+  MachineName machine;  // under which this one holds the side
   bool single = false;  // no mate and no arbiter
 
   Duration heartbeat_interval = 4ms;
@@ -24,6 +28,7 @@ struct Config {
   Duration arbiter_poll = 1s;
   Duration arbiter_timeout = 250ms;
   Duration afresh_after = 15s;  // of silence from the only node with state
+  Duration vacant_after = 0s;   // of silence from the mate, until a spare may claim its side; zero if there are none
 
   bool link_fallback = false;
   bool adoption = false;
@@ -32,6 +37,14 @@ struct Config {
   bool journal_always = false;
   bool journal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
   Duration slow_journal = 400ms;  // a disk that holds up output this long is bad
+
+  bool has_spares() const { return vacant_after > 0s; }
+  // How long a machine uses its side's link and management addresses on one confirmation that the side is its own.
+  Duration tenure() const { return vacant_after / 2; }
+  // A tenure must span a poll of the arbiter, and any silence that a takeover waits for.
+  Duration least_vacant_after() const {
+    return 2 * std::max({arbiter_poll + arbiter_timeout, suspect_after, patience});
+  }
 };
 
 }  // namespace hitless::pair

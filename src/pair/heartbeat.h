@@ -28,6 +28,7 @@ constexpr const char* ToString(Role role) {
 // All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
 struct Stance {
   Member member;
+  MachineName machine;
   Role role = Role::kJoining;
   Reading reading;               // the latest that the sender trusts
   std::array<uint8_t, 2> hears;  // by Network: whether the mate's heartbeats arrive there
@@ -54,10 +55,10 @@ struct Stance {
   friend bool operator==(const Stance&, const Stance&) = default;
   static void Fields(auto& self, auto&& visit) {
     // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
-    visit(self.member, self.role, self.reading, self.hears, self.lease, self.arbiter_lost, self.arbiter_strayed,
-          self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address, self.holds_mate_address,
-          self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up, self.allowance,
-          self.log_avoids, self.in_maintenance);
+    visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
+          self.arbiter_strayed, self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
+          self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
+          self.allowance, self.log_avoids, self.in_maintenance);
   }
 };
 

@@ -3,13 +3,27 @@
 #include "base/codec.h"
 
 namespace hitless::pair {
+namespace {
+
+// While the arbiter has strayed, nobody knows.
+bool MayHoldItsSide(const Stance& said, const Arbiter& arbiter) {
+  if (arbiter.stray()) return true;
+  const std::optional<Record>& known = arbiter.record();
+  const std::optional<Record>& theirs = said.reading.record;
+  const bool ours_is_later =
+      known && (!theirs || (theirs->lineage.realm == known->lineage.realm && theirs->sequence <= known->sequence));
+  const std::optional<Record>& latest = ours_is_later ? known : theirs;
+  return !latest || latest->holders.of(said.member.side) == said.machine;
+}
+
+}  // namespace
 
 Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
     : config_(config), watch_(watch), allowance_(config) {
   ours_.sent = {process, kLongAgo};
 }
 
-bool Mate::OnHeartbeat(Network network, ByteView bytes) {
+bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) {
   const auto raw = TakeRecord(bytes);
   const auto decoded = raw ? DecodeRecordAs<Heartbeat>(*raw) : std::nullopt;
   if (!decoded) return false;
@@ -17,6 +31,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes) {
   const Stance& said = heartbeat.stance;
   if (said.member.side != Other(config_.side) || said.lease < 0s || said.lease > 1h) return false;
   if (heartbeat.sent.at <= kLongAgo) return false;
+  if (arbiter && !MayHoldItsSide(said, *arbiter)) return true;
 
   const bool answers_us = AnswersUs(heartbeat);
   if (heartbeat.sent.process != latest_.sent.process) {

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "pair/allowance.h"
+#include "pair/arbiter.h"
 #include "pair/config.h"
 #include "pair/distance.h"
 #include "pair/heartbeat.h"
@@ -18,8 +19,9 @@ class Mate {
  public:
   Mate(const Config& config, const Watch& watch, uint64_t process);
 
-  // Returns false if it is malformed, or not from the other side.
-  bool OnHeartbeat(Network network, ByteView bytes);
+  // Returns false if it is malformed, or not from the other side. One from a machine that no longer holds that side, by
+  // `arbiter`'s record or by its own, is ignored.
+  bool OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter = nullptr);
   // The mate's host has closed a connection. So a silence from now on is not the network's, and gets no allowance.
   void OnHungUp() { hung_up_ = true; }
   // The heartbeat to send on every network, if one is due or `stance` is news. Call it when the mate's have been read.

@@ -111,6 +111,7 @@ void Membership::ConsiderPromise() {
 
 void Membership::StepJoining() {
   if (is_named_primary()) return Become(Role::kPrimary);
+  if (is_displaced()) return StepDisplaced();
   switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
     case Prospect::kWait:
       if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();
@@ -133,6 +134,11 @@ void Membership::StepJoining() {
 }
 
 // While the primary is only silent, we keep our place in its log. It may also have swapped us in with its last breath.
+void Membership::StepDisplaced() {
+  if (!record_is_confirmed()) return context_.arbiter.ReadSoon();
+  if (remains_) GiveUpRemains();
+}
+
 void Membership::StepCatchingUp(const Progress& progress) {
   if (progress.whole) remains_.reset();
   if (is_named_standby() && !corrupt_) return Become(Role::kStandby);
@@ -216,9 +222,11 @@ void Membership::StepAside() {
 
 void Membership::GiveUpRemains() {
   const Remains remains = *std::exchange(remains_, std::nullopt);
-  HITLESS_ASSERT(record()->lineage != remains.lineage || record()->epoch < remains.epoch || context_.config.single);
-  end_ = End{.exact = IsLastWholeState(remains, *record())};
-  ended_ = remains.lineage;
+  const bool lives_on =
+      record()->lineage == remains.lineage && record()->epoch >= remains.epoch && !context_.config.single;
+  HITLESS_ASSERT(!lives_on || is_displaced());
+  end_ = End{.exact = IsLastWholeState(remains, *record()), .lineage_lives = lives_on};
+  if (!lives_on) ended_ = remains.lineage;
   Rejoin();
 }
 
@@ -236,6 +244,8 @@ Record Membership::Successor(Reason reason) {
   next.epoch = next.epoch.next();
   next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
+  next.holders.vacant = false;
+  if (!record()) next.holders = FirstHolders();
   next.reason = reason;
   if (reason != Reason::kResumed) next.journal = {.id = context_.random.Next()};
   if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
@@ -254,6 +264,13 @@ void Membership::RelievePrimary() {
 bool Membership::PrimaryGivesWay() const {
   const Stance& mate = context_.mate.stance();
   return mate.gives_way && mate.reading == context_.arbiter.reading();
+}
+
+Holders Membership::FirstHolders() const {
+  Holders holders;
+  holders.names[Index(self().side)] = context_.config.machine;
+  if (context_.mate.alive()) holders.names[Index(Other(self().side))] = context_.mate.stance().machine;
+  return holders;
 }
 
 bool Membership::SuspectsPrimary() const {
@@ -279,6 +296,20 @@ Instant Membership::fence() const {
   return leased_by(term_.primary.incarnation);
 }
 
+// A side is offered only after its holder has been silent for longer than this. A lone primary cannot lose its side but
+// by losing its lineage, and no spare can claim one in a store that has strayed. That store is restored only when the
+// primary hears a mate, whichever machine that is.
+Instant Membership::tenure() const {
+  if (is_displaced() && !context_.arbiter.stray()) return kLongAgo;
+  const Instant heard_at = std::max(context_.arbiter.confirmed_at(), context_.mate.lease_held().from);
+  const bool unchallenged = (primary_ && !primary_->gating_mate()) || context_.arbiter.stray();
+  return (unchallenged ? context_.watch.now() : heard_at) + context_.config.tenure();
+}
+
+bool Membership::may_leave() const {
+  return is_displaced() && role_ == Role::kJoining && !remains_ && record_is_confirmed();
+}
+
 Instant Membership::confirmed_at() const {
   if (context_.config.single) return kNever;
   const Mate::Lease& lease = context_.mate.lease_held();
@@ -289,6 +320,7 @@ Instant Membership::confirmed_at() const {
 
 Stance Membership::stance() const {
   return {.member = self(),
+          .machine = context_.config.machine,
           .role = role_,
           .reading = context_.arbiter.reading(),
           .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},

@@ -18,9 +18,10 @@ namespace hitless::pair {
 // A standby that its primary drops is only demoted: it keeps its incarnation, its state and its place in the log.
 class Membership {
  public:
-  // The lineage of the node's copies has ended.
+  // The lineage of the node's copies has ended, or has left this machine for another.
   struct End {
     bool exact = false;  // the latest of them is that lineage's last whole state
+    bool lineage_lives = false;
   };
 
   explicit Membership(const Context& context);
@@ -52,6 +53,10 @@ class Membership {
 
   // Until when this node may speak on the peers' network.
   Instant fence() const;
+  // Until when it may use its side's link and management addresses, where there are spares.
+  Instant tenure() const;
+  // Another machine holds the side, and this node has nothing left to do.
+  bool may_leave() const;
   // When the latest round trip began that found this node still primary.
   Instant confirmed_at() const;
   // The part of the stance that is about roles.
@@ -65,6 +70,7 @@ class Membership {
   bool NobodyCanRestore() const;
   void ConsiderPromise();
   void StepJoining();
+  void StepDisplaced();
   void StepCatchingUp(const Progress& progress);
   void StepStandby(const Progress& progress);
   void StepPrimary(const Progress& progress);
@@ -75,14 +81,22 @@ class Membership {
   void GiveUpRemains();
   Record Successor(Reason reason);
   void RelievePrimary();
+  Holders FirstHolders() const;
   bool SuspectsPrimary() const;
   bool PrimaryGivesWay() const;
   bool GrantsLease() const;
 
   const std::optional<Record>& record() const { return context_.arbiter.record(); }
-  bool is_named_primary() const { return record() && record()->primary == self(); }
-  bool is_named_standby() const { return record() && record()->standby == self(); }
-  bool term_lasts() const { return record() && record()->primary == term_.primary && record()->epoch == term_.epoch; }
+  bool is_displaced() const { return record() && record()->holders.of(self().side) != context_.config.machine; }
+  bool is_named_primary() const { return record() && record()->primary == self() && !is_displaced(); }
+  bool is_named_standby() const { return record() && record()->standby == self() && !is_displaced(); }
+  bool term_lasts() const {
+    if (is_displaced()) return false;
+    return record() && record()->primary == term_.primary && record()->epoch == term_.epoch;
+  }
+  bool record_is_confirmed() const {
+    return !context_.arbiter.lost() && !context_.arbiter.hearsay() && context_.arbiter.confirmed_at() >= joined_at_;
+  }
   bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
   bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
   bool has_promised() const { return record() && promise_ == record()->sequence; }

@@ -35,6 +35,7 @@ PrimaryRules::PrimaryRules(const Context& context, Witnesses& witnesses)
 }
 
 void PrimaryRules::Step(const Progress& progress) {
+  vacancy_.Step();
   if (promised()) promised_on_ = record().sequence;
   linked_ = progress.linked;
   if (context_.mate.LogNetwork()) link_worked_at_ = context_.watch.awake();
@@ -119,6 +120,8 @@ void PrimaryRules::WatchGatingMate(const std::optional<FollowerProgress>& follow
 
 PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProgress>& follower) const {
   if (!context_.mate.alive()) return Trouble::kSilent;
+  const bool holds_side = record().holders.of(Other(context_.config.side)) == context_.mate.stance().machine;
+  if (!holds_side || vacancy_.drops_holder()) return Trouble::kReplaced;
   if (context_.mate.HasOutlived(gating_ ? *gating_ : follower->incarnation)) return Trouble::kRestarted;
   if (context_.mate.deaf_for() >= context_.config.suspect_after) return Trouble::kDeaf;
   // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The allowance
@@ -131,6 +134,8 @@ PrimaryRules::Trouble PrimaryRules::FindTrouble(const std::optional<FollowerProg
 
 const char* PrimaryRules::Describe(Trouble trouble) {
   switch (trouble) {
+    case Trouble::kReplaced:
+      return "the mate's side is going to another machine";
     case Trouble::kRestarted:
       return "the mate has restarted";
     case Trouble::kSilent:
@@ -211,11 +216,13 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .standby = record().primary,
             .journal = {next_journal_id_},
             .reason = Reason::kSwitchover,
-            .former = record().former};
+            .former = record().former,
+            .holders = record().holders};
   }
   // A journal is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !admitted_ && !context_.config.journal_always;
   if (relieved || journal_troubled_) desired.journal = {next_journal_id_};
+  vacancy_.Amend(desired);
   return desired;
 }
 

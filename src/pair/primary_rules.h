@@ -7,6 +7,7 @@
 #include "pair/drag.h"
 #include "pair/lateness.h"
 #include "pair/progress.h"
+#include "pair/vacancy.h"
 #include "pair/witnesses.h"
 
 namespace hitless::pair {
@@ -22,6 +23,8 @@ class PrimaryRules {
   void Step(const Progress& progress);
   // Returns why not, if it would not be hitless.
   std::optional<std::string> RequestSwitchover();
+
+  Vacancy& vacancy() { return vacancy_; }
 
   // The mate that output waits for.
   const std::optional<Incarnation>& gating_mate() const { return gating_; }
@@ -40,7 +43,7 @@ class PrimaryRules {
   std::optional<std::string> WhyUnprotected() const;
 
  private:
-  enum class Trouble { kNone, kRestarted, kSilent, kDeaf, kNoLink, kSlow };
+  enum class Trouble { kNone, kReplaced, kRestarted, kSilent, kDeaf, kNoLink, kSlow };
   static const char* Describe(Trouble trouble);
 
   void WatchCandidate(const std::optional<FollowerProgress>& follower);
@@ -69,6 +72,7 @@ class PrimaryRules {
 
   const Context context_;
   Witnesses& witnesses_;
+  Vacancy vacancy_{context_};
 
   std::optional<Incarnation> gating_;
   std::optional<Incarnation> demoted_;

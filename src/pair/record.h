@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/names.h"
+#include "pair/holders.h"
 #include "pair/journal_mark.h"
 
 namespace hitless::pair {
@@ -41,11 +42,12 @@ struct Record {
   JournalMark journal;
   Reason reason = Reason::kFirstStart;
   std::optional<FormerLineage> former;
+  Holders holders;
 
   friend bool operator==(const Record&, const Record&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason,
-          self.former);
+          self.former, self.holders);
   }
 };
 

@@ -16,6 +16,9 @@ struct Copy {
   Lineage lineage;
   Epoch epoch;
   bool exact = false;
+  // Its lineage lives on without this machine. It is kept in case the later copies are lost, and one of them replaces
+  // it.
+  bool provisional = false;
 
   size_t bytes() const { return associations->inbound_bytes() + associations->outbound_bytes(); }
 };

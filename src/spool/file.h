@@ -22,9 +22,10 @@ struct Label {
   Lineage lineage;
   Epoch epoch;
   uint32_t blocks = 0;
+  bool provisional = false;  // see Copy
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.version, self.id, self.application, self.lineage, self.epoch, self.blocks);
+    visit(self.version, self.id, self.application, self.lineage, self.epoch, self.blocks, self.provisional);
   }
 };
 

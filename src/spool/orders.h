@@ -25,7 +25,12 @@ struct Request {
 // Once at the start, and then every second while there are spools.
 struct Inspect {};
 
-using Order = std::variant<Keep, Request, Inspect>;
+// Of a provisional spool, which a whole copy has replaced.
+struct Discard {
+  mailbox::SpoolId id;
+};
+
+using Order = std::variant<Keep, Request, Inspect, Discard>;
 
 struct Report {
   struct Answer {

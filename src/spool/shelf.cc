@@ -35,6 +35,7 @@ Status StatusOf(const Index& index, State state) {
           .epoch = index.label.epoch,
           .state = state,
           .exact = index.summary.exact && !index.damaged,
+          .provisional = index.label.provisional,
           .damaged = index.damaged,
           .unreleased = index.Unreleased(),
           .file_size = index.file_size};
@@ -55,7 +56,8 @@ void Shelf::On(Keep& keep) {
                            .application = application,
                            .lineage = copy.lineage,
                            .epoch = copy.epoch,
-                           .blocks = extract->blocks()};
+                           .blocks = extract->blocks(),
+                           .provisional = copy.provisional};
       spool.index.summary = extract->summary();
       for (uint32_t block = 1; block <= extract->blocks(); ++block)
         spool.index.blocks[block] = {extract->CountIn(block)};
@@ -82,6 +84,14 @@ void Shelf::On(const Inspect&) {
   for (auto& [id, spool] : spools_) {
     if (spool.draft && spool.draft->rest > 0) --spool.draft->rest;
   }
+}
+
+// If the disk fails this, the spool stays and it is tried again.
+void Shelf::On(const Discard& discard) {
+  if (!spools_.contains(discard.id) || RemoveFiles(folder_, discard.id)) return;
+  spools_.erase(discard.id);
+  log_.Write(Severity::kInfo, "spool_replaced",
+             fmt::format("A whole, later copy has replaced spool {}.", ToString(discard.id)));
 }
 
 void Shelf::Load(const std::vector<std::string>& names) {

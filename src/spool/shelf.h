@@ -43,6 +43,7 @@ class Shelf {
   void On(Keep& keep);
   void On(const Request& request);
   void On(const Inspect&);
+  void On(const Discard& discard);
   void Load(const std::vector<std::string>& names);
   Folder::Error WriteSome(Spool& spool);
   void OnWriteFailed(Spool& spool, const std::string& why);

@@ -17,6 +17,7 @@ struct Status {
   Epoch epoch;
   State state = State::kOnDisk;
   bool exact = false;
+  bool provisional = false;
   bool damaged = false;
   mailbox::SpoolCount unreleased;
   uint64_t file_size = 0;

@@ -13,6 +13,7 @@ from hitless_drill.site.disk import LoopDisk
 from hitless_drill.site.program import Program
 from hitless_drill.site.topology import Topology
 from hitless_drill.subjects.pair import Pair
+from hitless_drill.subjects.spares import by_machine
 from hitless_drill.workload import workload
 from hitless_drill.workload.workload import Fault
 
@@ -35,7 +36,7 @@ class Site(Pair):
     def __init__(self, inside, text):
         setting = Setting(workload.parse(text, ""), inside, sandbox.SCRATCH, BIN, BIN)
         super(Pair, self).__init__(setting, Topology(setting, peer_count=0), lambda *_: None)
-        self.history = [{"record": {"primary": {"node": "a"}}}]
+        self.history = [{"record": by_machine({"primary": {"node": "a"}, "standby": None})}]
         self.a, self.b = self.topology.machines.values()
         for host in (self.a, self.b):
             self.servers[host.name] = Program(host.name, ["/usr/bin/python3", "-c", STAND_IN], setting.log(host.name))

@@ -9,7 +9,7 @@ function(hitless_drill name workload)
 endfunction()
 
 file(GLOB workloads CONFIGURE_DEPENDS *.toml)
-list(FILTER workloads EXCLUDE REGEX "twins-apart|stale-twin|rogue")
+list(FILTER workloads EXCLUDE REGEX "twins-apart|stale-twin|rogue|spares")
 foreach(path ${workloads})
   cmake_path(GET path STEM name)
   hitless_drill(${name} ${name})
@@ -23,6 +23,7 @@ hitless_drill(ipv6-shadowing shadowing --ipv6)
 hitless_drill(twins-apart twins-apart --set failover.afresh_after_ms=2600)
 hitless_drill(stale-twin stale-twin --set failover.afresh_after_ms=2600)
 hitless_drill(rogue rogue --rogue renege,crumbs,hoard,stray,forge,init --rogue-mbit-s 6)
+hitless_drill(spares spares --reclaim --set spares.vacant_after_ms=1000 --set arbiter.poll_ms=200)
 hitless_drill(shards power-off --set shards=2)
 
 # Shadowing needs eBPF, which a user namespace does not give.

@@ -40,3 +40,12 @@ foreach(defect ERASE_ON_DEMOTION ERASE_WHEN_DEPOSED ERASE_JOURNAL_TO_FOLLOW FREE
   string(TOLOWER ${defect} name)
   copies_test(catches_${name} 2 1 0 ${defect})
 endforeach()
+
+# For spares.pml the arguments bound the revisions and the spares.
+set(check_spares ${CMAKE_CURRENT_SOURCE_DIR}/check_spares.sh)
+add_test(NAME model.safe_with_a_spare COMMAND ${check_spares} 6 1)
+add_test(NAME model.safe_with_two_spares COMMAND ${check_spares} 4 2)
+foreach(defect ADMIT_FORMER_HOLDER ADMIT_WHILE_OFFERED OFFER_STANDBYS_SIDE CLAIM_TWO_AT_ONCE CLAIM_WITHOUT_OFFER KEEP_SIDE)
+  string(TOLOWER ${defect} name)
+  add_test(NAME model.catches_${name} COMMAND ${check_spares} 4 1 ${defect})
+endforeach()

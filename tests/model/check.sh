@@ -17,7 +17,7 @@ else
   defect='' optimise=-O1 verdict='errors: 0'
 fi
 
-spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" $defect "${MODEL:-pair}.pml"
+spin -a -DREVISIONS="$1" -DCRASHES="$2" -DRESETS="$3" ${BOUNDS:-} $defect "${MODEL:-pair}.pml"
 cc $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
 ./pan -n -b -w23 > report
 grep -E 'assertion violated|errors:|states, stored' report

@@ -14,6 +14,8 @@ _TROUBLES = {
     "HitlessNoPrimary": {'a hitless_role.*"primary"': later(1, 0)},
     "HitlessUnprotected": {". hitless_protected": later(1, 0)},
     "HitlessUnfit": {'. hitless_flaw.*"standby-peers"': later(0, 1)},
+    "HitlessSideVacant": {"a hitless_side_vacant": later(0, 1)},
+    "HitlessNoSpareLeft": {". hitless_takes_spares": steady(1)},
     "HitlessNodeDown": {"b up": later(1, 0)},
     "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
     "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},
@@ -76,6 +78,12 @@ def test_alert_fires_alone_on_its_trouble(alert, scrapes, tmp_path):
 @pytest.mark.parametrize("case", _HARMLESS)
 def test_nothing_fires_on(case, scrapes, tmp_path):
     _expect_firing(tmp_path, promtool.series_of(scrapes, _HARMLESS[case]), [])
+
+
+def test_one_idle_spare_is_enough(scrapes, tmp_path):
+    series = promtool.series_of(scrapes, {". hitless_takes_spares": steady(1)})
+    series += [{"series": f'hitless_spare_idle{{spare="{idle}"}}', "values": steady(idle)} for idle in (0, 1)]
+    _expect_firing(tmp_path, series, [])
 
 
 def test_a_pair_that_has_vanished_is_still_missed(scrapes, tmp_path):

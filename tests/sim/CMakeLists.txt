@@ -17,6 +17,8 @@ add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class c
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")
+add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 150 --reach
+         "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

@@ -8,7 +8,11 @@ namespace hitless::sim {
 constexpr std::array kMachinesWires = {Wire::kPeers, Wire::kLink, Wire::kManagement, Wire::kArbiter};
 
 // Each run has a few kinds of fault that it favours, so that unlikely combinations of them come up.
-Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), mostly_long_(dice_.Percent(30)) {
+Faults::Faults(Site& site)
+    : site_(site),
+      run_(site.run),
+      dice_(site.run.dice),
+      mostly_long_(dice_.Percent(30) || site.plan.config.pair.has_spares()) {
   repertoire_ = {
       &Faults::Crash,        &Faults::Crash,      &Faults::PowerOff,         &Faults::PowerOff,   &Faults::Pause,
       &Faults::Pause,        &Faults::Pause,      &Faults::HoldUpLoop,       &Faults::Cut,        &Faults::Cut,
@@ -17,9 +21,12 @@ Faults::Faults(Site& site) : site_(site), run_(site.run), dice_(site.run.dice), 
       &Faults::CutManagement};
   repertoire_.insert(repertoire_.end(), site.plan.signaling == Signaling::kOne ? 1 : 4, &Faults::CutPaths);
   if (site.plan.rejoins) {
-    repertoire_ = {&Faults::Pause, &Faults::Pause, &Faults::Pause, &Faults::Pause, &Faults::Isolate, &Faults::Cut, &Faults::Crash,
-                   &Faults::PowerOff, &Faults::ResetConnections, &Faults::Switchover};
+    repertoire_ = {&Faults::Pause,     &Faults::Pause,    &Faults::Pause,
+                   &Faults::Pause,     &Faults::Isolate,  &Faults::Cut,
+                   &Faults::Crash,     &Faults::PowerOff, &Faults::ResetConnections,
+                   &Faults::Switchover};
   }
+  if (site.plan.config.pair.has_spares()) repertoire_.insert(repertoire_.end(), 3, &Faults::HandBack);
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));
@@ -30,7 +37,7 @@ void Faults::Inject() {
   const Fault fault = repertoire_[dice_.Below(repertoire_.size())];
   Machine* primary = site_.primary();
   Machine& machine = primary && dice_.Percent(40) ? *primary : *site_.machines[dice_.Below(site_.machines.size())];
-  if (!machine.disk.files().empty() && dice_.Percent(50)) backups_[Index(machine.side())] = machine.disk.files();
+  if (!machine.disk.files().empty() && dice_.Percent(50)) backups_[Index(machine.place)] = machine.disk.files();
   (this->*fault)(machine);
 }
 
@@ -65,7 +72,7 @@ void Faults::DamageDisk(Machine& machine) {
   std::optional<Disk::Files> damaged = Disk::Files{};
   std::string_view fault = "journal missing";
   if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
-    damaged = AsOldCopy(backups_[Index(machine.side())], record->journal);
+    damaged = AsOldCopy(backups_[Index(machine.place)], record->journal);
     fault = "journal old";
   } else if (dice_.Percent(65)) {
     damaged = WithBitFlipped(machine.disk.files(), dice_);
@@ -80,7 +87,7 @@ void Faults::DamageDisk(Machine& machine) {
 void Faults::RollBack() {
   Machine* primary = site_.primary();
   if (!primary) return;
-  Machine& mate = *primary->mate;
+  Machine& mate = site_.MateOf(*primary);
   if (&mate != primary && (!site_.plan.config.pair.journal_always || dice_.Percent(50))) site_.PowerOff(mate);
   run_.Until(run_.now() + dice_.Between(300ms, 1500ms));
   const Disk::Files copy = AsRecentCopy(primary->disk.files(), dice_);
@@ -119,11 +126,11 @@ void Faults::Pause(Machine& machine) {
   Ambush(machine, [this, &machine] {
     Announce("pause", &machine);
     std::vector<Program*> programs{machine.gateway()};
-    if (dice_.Percent(50)) programs.push_back(site_.application(PlaceOf(machine.side())));
+    if (dice_.Percent(50)) programs.push_back(site_.application(machine.place));
     std::erase(programs, nullptr);
     for (Program* program : programs) program->Pause();
     MendLater([this, &machine, programs] {
-      run_.Trace("fault", "the pause of {} ends", Name(machine.side()));
+      run_.Trace("fault", "the pause of {} ends", Name(machine.place));
       for (Program* program : programs) program->Resume();
     });
   });
@@ -136,7 +143,7 @@ void Faults::HoldUpLoop(Machine& machine) {
     Announce("loop held up", &machine);
     gateway->HoldUpLoop();
     MendLater([this, &machine, gateway] {
-      run_.Trace("fault", "the loop of {} goes on", Name(machine.side()));
+      run_.Trace("fault", "the loop of {} goes on", Name(machine.place));
       gateway->ReleaseLoop();
     });
   });
@@ -145,7 +152,7 @@ void Faults::HoldUpLoop(Machine& machine) {
 void Faults::Cut(Machine& machine) {
   const Wire wire = dice_.OneOf({Wire::kPeers, Wire::kLink, Wire::kLink, Wire::kManagement, Wire::kArbiter});
   const size_t ways = dice_.Below(3);
-  CutWire(wire, machine.side(), ways != 0, ways != 1, DrawLength());
+  CutWire(wire, machine.place, ways != 0, ways != 1, DrawLength());
 }
 
 // A whole signaling network, one machine's way onto it, or one machine's way to some of the peers.
@@ -177,7 +184,7 @@ void Faults::Isolate(Machine& machine) {
   const Duration length = DrawLength();
   for (const Wire wire : kMachinesWires) {
     if (single() || wire == Wire::kLink || dice_.Percent(wire == Wire::kManagement ? 100 : 50)) {
-      CutWire(wire, machine.side(), true, true, length);
+      CutWire(wire, machine.place, true, true, length);
     }
   }
 }
@@ -187,7 +194,7 @@ void Faults::HalfIsolate(Machine& machine) {
   const bool deaf = dice_.Percent(50);
   const Duration length = DrawLength();
   Announce(deaf ? "deaf" : "mute", &machine);
-  for (const Wire wire : kMachinesWires) CutWire(wire, machine.side(), deaf, !deaf, length);
+  for (const Wire wire : kMachinesWires) CutWire(wire, machine.place, deaf, !deaf, length);
 }
 
 // Mostly the arbiter is on that network too.
@@ -195,20 +202,20 @@ void Faults::CutManagement(Machine& machine) {
   const Duration length = DrawLength();
   const size_t ways = dice_.Below(3);
   for (const Wire wire : {Wire::kManagement, Wire::kArbiter}) {
-    CutWire(wire, machine.side(), ways != 0, ways != 1, length);
+    CutWire(wire, machine.place, ways != 0, ways != 1, length);
   }
 }
 
 void Faults::CutAsNumbered(uint64_t number) {
   Machine* machine = site_.primary();
-  if (number % 2 == 1) machine = machine->mate;
+  if (number % 2 == 1) machine = &site_.MateOf(*machine);
   number /= 2;
   const Duration length = dice_.Percent(75) ? dice_.Between(3s, 6s) : DrawLength();
   std::array<bool, kWires> cut{};
   for (const Wire wire : kMachinesWires) {
     const uint64_t ways = std::exchange(number, number / 4) % 4;
     cut[Index(wire)] = ways != 0;
-    if (ways != 0) CutWire(wire, machine->side(), ways & 1, ways & 2, length);
+    if (ways != 0) CutWire(wire, machine->place, ways & 1, ways & 2, length);
   }
   // If the link fails as well, one node must go on alone. Before the application has found both of them, neither can
   // know which of the two it will reach.
@@ -221,14 +228,14 @@ void Faults::CutAsNumbered(uint64_t number) {
   if (blind && only_arbiter_decides) MendAfter(length, site_.StopClock());
 }
 
-void Faults::CutWire(Wire wire, Side side, bool inbound, bool outbound, Duration length) {
+void Faults::CutWire(Wire wire, Place place, bool inbound, bool outbound, Duration length) {
   const char* const one_way = inbound ? "inbound" : "outbound";
   Announce(fmt::format("{} cut {}", Name(wire), inbound && outbound ? "both ways" : one_way),
-           site_.machines[Index(side)]);
-  site_.fabric.Cut(wire, side, inbound, outbound, +1);
+           site_.machines[Index(place)]);
+  site_.fabric.Cut(wire, place, inbound, outbound, +1);
   MendAfter(length, [=, this] {
-    run_.Trace("fault", "the {} cut of {} is mended", Name(wire), Name(side));
-    site_.fabric.Cut(wire, side, inbound, outbound, -1);
+    run_.Trace("fault", "the {} cut of {} is mended", Name(wire), Name(place));
+    site_.fabric.Cut(wire, place, inbound, outbound, -1);
   });
 }
 
@@ -269,9 +276,18 @@ void Faults::Switchover(Machine&) {
   MendAfter(50ms, [] {});
 }
 
+// As the operator's command does, it first sees that the side's own machine is idle.
+void Faults::HandBack(Machine&) {
+  Machine* primary = site_.primary();
+  if (!primary || !site_.machines[Index(Other(primary->side()))]->idle()) return;
+  Announce("hand-back", primary);
+  primary->gateway()->AskForHandBack();
+  MendAfter(500ms, [] {});
+}
+
 void Faults::LoseArbiter(Machine&) {
   const Duration length = dice_.Between(500ms, 5s);
-  for (Machine* machine : site_.machines) CutWire(Wire::kArbiter, machine->side(), true, true, length);
+  for (Machine* machine : site_.machines) CutWire(Wire::kArbiter, machine->place, true, true, length);
 }
 
 void Faults::ResetArbiter(Machine&) {
@@ -292,7 +308,7 @@ void Faults::HamperDisk(Machine& machine) {
 
 void Faults::KillApplication(Machine& machine) {
   if (site_.plan.style == Style::kSurvivor) return;
-  const Place place = site_.plan.style == Style::kTwins ? PlaceOf(machine.side()) : Place::kElsewhere;
+  const Place place = site_.plan.style == Style::kTwins ? machine.place : Place::kElsewhere;
   Application* application = site_.application(place);
   if (!application) return;
   Announce("application killed");
@@ -317,12 +333,13 @@ void Faults::Overload(Machine& machine) {
 
 void Faults::Announce(std::string_view fault, const Machine* machine) {
   const Gateway* gateway = machine ? machine->gateway() : nullptr;
-  const std::string where = machine ? fmt::format(": {} ", Name(machine->side())) : "";
+  const std::string where = machine ? fmt::format(": {} ", Name(machine->place)) : "";
   run_.Trace("fault", "{}{}{}", fault, where, gateway ? ToString(gateway->role()) : "");
   run_.Count(fmt::format("fault: {}", fault));
   if (!gateway) return;
   run_.Count(fmt::format("fault: struck a node that was {}", ToString(gateway->role())));
-  const size_t earlier_copies = machine->mate->gateway() ? machine->mate->gateway()->copies().size() - 1 : 0;
+  const Gateway* mate = site_.MateOf(*machine).gateway();
+  const size_t earlier_copies = mate ? mate->copies().size() - 1 : 0;
   if (earlier_copies > 0) run_.Count("fault: struck a node whose mate kept an earlier copy");
   if (earlier_copies > 1) run_.Count("fault: struck a node whose mate kept part of a copy too");
   if (gateway->status().journal == node::JournalState::kFilling) run_.Count("fault: struck a journal that was filling");

@@ -35,6 +35,7 @@ class Faults {
   void ResetConnections(Machine& machine);
   void Storm(Machine& machine);
   void Switchover(Machine& machine);
+  void HandBack(Machine& machine);
   void LoseArbiter(Machine& machine);
   void ResetArbiter(Machine& machine);
   void HamperDisk(Machine& machine);
@@ -48,7 +49,7 @@ class Faults {
   void MendAfter(Duration length, Action mend);
   void Restart(Machine& machine);
   void DamageDisk(Machine& machine);
-  void CutWire(Wire wire, Side side, bool inbound, bool outbound, Duration length);
+  void CutWire(Wire wire, Place place, bool inbound, bool outbound, Duration length);
   Duration DrawLength();
   bool single() const { return site_.circumstances.single_faults; }
 
@@ -59,7 +60,7 @@ class Faults {
   std::vector<Fault> repertoire_;
   size_t unmended_ = 0;
   bool storming_ = false;
-  std::array<Disk::Files, 2> backups_;  // by Side
+  std::array<Disk::Files, kMachines> backups_;  // by Place
 };
 
 }  // namespace hitless::sim

@@ -86,6 +86,25 @@ void AwaitServiceFromLastMachine(Site& site) {
   site.ReplaceLostMachine();
 }
 
+// Applications read a spool only from a machine that serves. So the operator has the spare that has one take a side.
+void BringInIdleSpools(Site& site) {
+  const auto await_readers = [&] {
+    Await(site.run, [&]() -> std::optional<std::string> {
+      if (!site.IsProtected()) return "the pair has not regained its redundancy";
+      return site.HasSpoolToRead() ? std::optional("a spool has not been released") : std::nullopt;
+    });
+  };
+  for (await_readers(); Machine* const spare = site.IdleWithSpoolToRead(); await_readers()) {
+    Machine& standby = site.MateOf(*site.primary());
+    site.run.Trace("run", "{} is stopped, for {} to bring its spool", Name(standby.place), Name(spare->place));
+    site.KillGateway(standby);
+    Await(site.run, [&]() -> std::optional<std::string> {
+      return spare->idle() ? std::optional("the spare has not taken the side") : std::nullopt;
+    });
+    site.Start(standby);
+  }
+}
+
 void Play(Site& site, Traffic& traffic, Faults& faults) {
   Run& run = site.run;
   site.circumstances.single_faults ? InjectSingly(site, faults) : InjectTogether(site, faults);
@@ -95,6 +114,7 @@ void Play(Site& site, Traffic& traffic, Faults& faults) {
   site.fabric.weather(Wire::kPeers) = {.latency = 1ms};
   if (site.plan.loses_a_machine) AwaitServiceFromLastMachine(site);
   if (site.plan.rolls_back) traffic.Greet();  // What a peer has sent shows only when it sends more.
+  if (site.plan.config.pair.has_spares()) BringInIdleSpools(site);
   Await(run, [&] { return site.Unsettled(); });
   run.Trace("run", "all is settled");
   traffic.Greet();

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from ..site.addresses import MACHINES
+from ..site.addresses import EVERY_MACHINE
 from ..site.host import Host
 from ..workload.workload import Fault
 
@@ -20,6 +20,8 @@ class Blow:
     freezes: bool = False
     begin_ns: int | None = None
     end_ns: int | None = None
+    spare_waits: bool = False  # An idle spare could take the host's place.
+    replaced_ns: int | None = None  # When one did.
 
     def __str__(self):
         where = f" ({self.host.name})" if self.host and self.host.name != self.fault.target else ""
@@ -27,9 +29,9 @@ class Blow:
 
     def hinders_switchover_at(self, time_ns):
         """Whether it struck the pair or its arbiter, and had not ended by then. The pair needs a moment to notice."""
-        hits_pair = self.fault.do == "cut-link" or (self.host and self.host.name in (*MACHINES, "arbiter"))
+        hits_pair = self.fault.do == "cut-link" or (self.host and self.host.name in (*EVERY_MACHINE, "arbiter"))
         harmless = self.fault.do == "switchover" or (self.fault.do, self.fault.target) == ("kill", "application")
-        return hits_pair and not harmless and (self.end_ns or math.inf) > time_ns - _NOTICE_NS
+        return hits_pair and not harmless and (self.replaced_ns or self.end_ns or math.inf) > time_ns - _NOTICE_NS
 
     def describe(self):
         return {
@@ -38,4 +40,6 @@ class Blow:
             "host": self.host and self.host.name,
             "begin_ns": self.begin_ns,
             "end_ns": self.end_ns,
+            "spare_waits": self.spare_waits,
+            "replaced_ns": self.replaced_ns,
         }

@@ -36,6 +36,7 @@ class Injector:
         now = time.time_ns()
         for blow in blows:
             blow.begin_ns = now
+            self._subject.note_spares(blow, self._in_force)
         self._filter()  # A host falls silent before it dies, so that no FIN or RST tells of its death.
         for blow in blows:
             self._hit(blow)
@@ -101,6 +102,8 @@ class Injector:
         self._filter()
         self._reconcile()
         self._announce(f"{blow} is undone", blow.end_ns)
+        if blow.replaced_ns and self._subject.setting.reclaim:
+            await self._subject.reclaim(blow.host)
         if blow.fault.do == "switchover":
             await self.strike([dataclasses.replace(blow.fault, for_s=None)])
 

@@ -4,6 +4,8 @@ import ipaddress
 from typing import NamedTuple
 
 MACHINES = ("a", "b")
+SPARES = tuple(f"s{number}" for number in range(1, 10))
+EVERY_MACHINE = (*MACHINES, *SPARES)
 SCTP_PORT = 2905
 FIRST_PEER_PORT = 10000
 
@@ -13,11 +15,20 @@ ARBITER = "10.3.0.3"
 
 def management_subnet(pair):
     """Each pair of a fleet has its own few addresses of 10.3.0.0/16, so that the arbiter can tell them apart."""
-    return ipaddress.ip_network((int(ipaddress.ip_address("10.3.0.0")) + 8 * pair, 29))
+    return ipaddress.ip_network((int(ipaddress.ip_address("10.3.0.0")) + 32 * pair, 27))
 
 
 def management(pair, host):
     return str(management_subnet(pair)[{"a": 1, "b": 2, "application": 4}[host]])
+
+
+def own_management(pair, machine):
+    """Where there are spares, the two addresses above go with a side, and each machine has two of its own."""
+    return str(management_subnet(pair)[11 + EVERY_MACHINE.index(machine)])
+
+
+def own_link(machine):
+    return f"10.2.0.{11 + EVERY_MACHINE.index(machine)}"
 
 
 def mate_of(machine):
@@ -46,7 +57,7 @@ class Signaling:
         self.routes_of_peers = (f"{self.services} via {self.router}",) if routed else ()
 
     def uplink(self, machine):
-        subnet = ipaddress.ip_network(self._routed_subnet.format(1 + MACHINES.index(machine)))
+        subnet = ipaddress.ip_network(self._routed_subnet.format(1 + EVERY_MACHINE.index(machine)))
         return Uplink(str(subnet[1]), str(subnet[254]), subnet.prefixlen)
 
     def peer(self, index, path=0):

@@ -50,6 +50,10 @@ class Switch:
         if isolated:
             self._lines.append(f"link set {port.switch_side} type bridge_slave isolated on")
 
+    def move(self, port, bridge):
+        with self.host.entered():
+            linux.ip(f"link set {port.switch_side} master {bridge}-bridge")
+
     def build(self):
         with self.host.entered():
             linux.ip(*self._lines)

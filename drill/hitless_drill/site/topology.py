@@ -14,12 +14,14 @@ class Topology:
         self._setting = setting
         self.switch = switch.Switch()
         self.wires = {}
-        self.machines = {
-            name: self._machine(name) for name in addresses.MACHINES[: 2 if setting.subject == "pair" else 1]
-        }
+        self.spares = addresses.SPARES[: setting.workload.network.spares if setting.subject == "pair" else 0]
+        names = (*addresses.MACHINES[: 2 if setting.subject == "pair" else 1], *self.spares)
+        self.machines = {name: self._machine(name) for name in names}
         for name, host in self.machines.items():
             host.cores = setting.machine_cores.get(name)
-            if host.cores:
+            if name in self.spares:  # It will replace one of the two, and nobody knows which.
+                host.cores = [core for cores in setting.machine_cores.values() for core in cores]
+            elif host.cores:
                 setting.note(f"Each machine had {len(host.cores)} cores of its own.")
         self.peers = [self._peer(index) for index in range(peer_count)]
         self.visitor = self._on_peers_network("visitor", [setting.network.visitor]) if visitor else None
@@ -47,6 +49,11 @@ class Topology:
     def programs(self):
         return [program for host in self.hosts for program in host.programs]
 
+    def seat(self, machine, side):
+        """A machine that takes a side stands at that side's end of the link's wire."""
+        if "link" in self.wires:
+            self.switch.move(self.machines[machine].port("link"), self._link_bridges[side]["link"])
+
     def start_routing(self):
         for host in self.hosts:
             if host.bird:
@@ -72,11 +79,14 @@ class Topology:
             *(
                 routing.uplink_port(each, name) if network.routed else Port(name, each.ports)
                 for each in network.networks
-                if name in each.service
+                if name in each.service or name in self.spares
             ),
-            Port(name, "link", (f"{addresses.LINK[name]}/24",)),
-            self._management_port(name),
         ]
+        if self.spares:
+            link, management = addresses.own_link(name), addresses.own_management(self._setting.member or 0, name)
+        else:
+            link, management = addresses.LINK[name], self._setting.management(name)
+        ports += [Port(name, "link", (f"{link}/24",)), Port(name, "mgmt", (f"{management}/16",))]
         return Host(name, ports)
 
     def _peer(self, index):
@@ -119,13 +129,14 @@ class Topology:
         link = dict(
             zip(addresses.MACHINES, self._lay(["link"], network.link_delay_ms, {"delay_ms": network.link_delay_ms}))
         )
+        self._link_bridges = link
         self.switch.add_bridge("mgmt")
         uplinks = {side: bridge for router in self.routers for side, bridge in router.bridges.items()}
         for bridge in set(uplinks.values()):
             self.switch.add_bridge(bridge)
         for host in self.hosts:
             is_inside = host.name in self.machines or any(host is router.host for router in self.routers)
-            bridges = {**(inside if is_inside else outside), **link.get(host.name, {}), "mgmt": "mgmt"}
+            bridges = {**(inside if is_inside else outside), **link.get(host.name, link["a"]), "mgmt": "mgmt"}
             for port in self._ports_of(host):
                 bridge = uplinks.get(port.switch_side) or bridges[port.network]
                 queues = cards.QUEUES if self._setting.cards and host.cores and port.network in signaling else 0

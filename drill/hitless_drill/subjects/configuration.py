@@ -18,7 +18,7 @@ def key_file(setting, name):
     return path
 
 
-def write(setting, machine, tables):
+def write(setting, machine, tables, suffix=""):
     """`tables` holds what depends on where the machine stands: its disk, nodes, arbiter, listeners and dials."""
     workload, network = setting.workload, setting.workload.network
     document = {
@@ -33,6 +33,8 @@ def write(setting, machine, tables):
     if "arbiter" in tables:
         document["link"] = {"fallback": network.link_fallback}
         document["steering"] = _steering(setting)
+        if network.spares:
+            document["spares"] = {"link_interface": "link0", "management_interface": "mgmt0", "name": machine}
     if network.routed:
         document["bgp"] = {"local_as": routing.PAIR_AS, "router_as": routing.ROUTER_AS}
         document["bgp"]["bird_socket"] = routing.control_socket(setting, machine)
@@ -42,7 +44,7 @@ def write(setting, machine, tables):
     for dotted, value in setting.overrides:
         *parents, name = dotted.split(".")
         _table(document, parents)[name] = value
-    path = setting.path(f"{machine}.toml")
+    path = setting.path(f"{machine}{suffix}.toml")
     path.write_text(toml_text(document))
     return path
 
@@ -72,15 +74,17 @@ def associations_of(setting):
     }
 
 
-def node_on(setting, host):
+def node_on(setting, host, side):
+    """That side's table, with the interfaces and routers that the host has."""
+    networks = [each for each in setting.network.networks if side in each.service]
     node = {
-        "service": list(map(setting.network.with_prefix, setting.network.addresses_of(host.name))),
-        "interface": [port.interface for port in host.signaling_ports],
-        "management": setting.management(host.name),
+        "service": list(map(setting.network.with_prefix, setting.network.addresses_of(side))),
+        "interface": [host.port(each.ports).interface for each in networks],
+        "management": setting.management(side),
     }
     if setting.network.routed:
-        node["router"] = [each.uplink(host.name).router for each in setting.network.networks if host.port(each.ports)]
-    return node | {"link": addresses.LINK[host.name]} if setting.subject == "pair" else node
+        node["router"] = [each.uplink(host.name).router for each in networks]
+    return node | {"link": addresses.LINK[side]} if setting.subject == "pair" else node
 
 
 def _table(document, names):

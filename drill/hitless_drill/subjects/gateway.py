@@ -5,7 +5,7 @@ from ..players.player import Player
 from ..site import linux, routing
 from ..site.program import Program
 from ..waiting import require
-from . import configuration
+from . import configuration, spares
 from .subject import Subject
 
 APPLICATION_RECORDS = "application"
@@ -27,7 +27,7 @@ class SingleGateway(Subject):
     def install(self, associations):
         """`associations` holds the configuration's [[listener]] and [[dial]] tables."""
         self.configurations = {}
-        nodes = {name: configuration.node_on(self.setting, host) for name, host in self.topology.machines.items()}
+        nodes = {name: configuration.node_on(self.setting, self.topology.machines[name], name) for name in self.sides}
         tables = {
             "nodes": nodes,
             **associations,
@@ -35,25 +35,32 @@ class SingleGateway(Subject):
         }
         for name, host in self.topology.machines.items():
             self.setting.scratch(name).mkdir(parents=True)
-            path = configuration.write(self.setting, name, tables | {"state_dir": host.disk.path})
-            command = [self.setting.hitless(old=True), "run", "--config", path]
-            self.configurations[name] = path
-            self.servers[name] = Program(f"gateway on {name}", command, self.setting.log(name))
+            own = tables | {"state_dir": host.disk.path}
+            installed = self._install_gateway(host, own) if name in self.sides else spares.install(self, host, own)
+            self.servers[name], self.configurations[name] = installed
             host.programs.append(self.servers[name])
-            if self.topology.routers:
-                routing.install_bird(self.setting, host, linux.run(self.setting.hitless(), "bird", "--config", path))
+
+    @property
+    def sides(self):
+        return [name for name in self.topology.machines if name not in self.topology.spares]
+
+    def _install_gateway(self, host, tables):
+        path = configuration.write(self.setting, host.name, tables)
+        if self.topology.routers:
+            routing.install_bird(self.setting, host, linux.run(self.setting.hitless(), "bird", "--config", path))
+        command = [self.setting.hitless(old=True), "run", "--config", path]
+        return Program(f"gateway on {host.name}", command, self.setting.log(host.name)), path
 
     def application_hosts(self):
         return [self.topology.application] if self.topology.application else list(self.topology.machines.values())
 
     def endpoints(self, host):
         """Where an application on the host finds the machines."""
-        return [
-            self.setting.scratch(name) / "application.sock"
-            if name == host.name
-            else f"{self.setting.management(name)}:{configuration.APPLICATION_PORT}"
-            for name in self.topology.machines
-        ]
+        remote = {name: f"{self.setting.management(name)}:{configuration.APPLICATION_PORT}" for name in self.sides}
+        if host.name not in self.topology.machines:
+            return list(remote.values())
+        local = self.setting.scratch(host.name) / "application.sock"
+        return [local, *remote.values()] if self.topology.spares else list((remote | {host.name: local}).values())
 
     def install_application(self):
         setting, hosts = self.setting, self.application_hosts()

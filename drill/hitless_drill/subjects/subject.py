@@ -27,6 +27,9 @@ class Subject:
         """Whether a fault's `when` holds. Without a mate there is nothing to wait for."""
         return True
 
+    def note_spares(self, blow, in_force):
+        """Is told of each blow as it strikes."""
+
     def roles(self):
         """A few words for the progress display."""
         return ""

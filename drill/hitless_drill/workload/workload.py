@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ..errors import CannotRun
+from ..site.addresses import SPARES
 from .schema import BadKey, boolean, integer, key, number, one_of, positive, read, rows, table, tables
 
 PROFILES = ("stock", "carrier", "tuned", "quick", "asconf", "bare")
@@ -82,6 +83,7 @@ class Application:
 class Network:
     signaling: str = key("one", one_of("one", "two", "one-each"))
     routed: bool = key(False, boolean)
+    spares: int = key(0, integer(0, len(SPARES)))
     adoption: bool = key(False, boolean)
     shadowing: bool = key(False, boolean)
     loss_percent: float = key(0.0, number(0, 100))

@@ -1,13 +1,26 @@
 // The capture's file format: a run of 40-byte sightings, in the order in which the frames entered the switch.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 namespace hitless::judge {
 
 // The port through which a frame entered the switch.
-enum class Origin : uint8_t { kMachineA = 0, kMachineB = 1, kPeers = 2 };
+enum class Origin : uint8_t { kMachineA = 0, kMachineB = 1, kPeers = 2 };  // The spares follow.
+
+// In the order of Origin.
+inline constexpr std::array<std::string_view, 12> kMachineNames{"a",  "b",  "",   "s1", "s2", "s3",
+                                                                "s4", "s5", "s6", "s7", "s8", "s9"};
+
+inline std::optional<Origin> MachineCalled(std::string_view name) {
+  const auto found = std::find(kMachineNames.begin(), kMachineNames.end(), name);
+  if (name.empty() || found == kMachineNames.end()) return std::nullopt;
+  return static_cast<Origin>(found - kMachineNames.begin());
+}
 
 // RFC 9260, 3.2. The other types are recorded too, but nothing depends on them.
 enum class ChunkType : uint8_t {

@@ -16,8 +16,9 @@ constexpr int kWholeFrame = 1 << 18;
 constexpr size_t kIpv4SourceAt = 12;
 
 Origin MachineNamed(const std::string& option) {
-  if (!option.starts_with("a=") && !option.starts_with("b=")) throw std::runtime_error("--machine takes a= or b=");
-  return option[0] == 'a' ? Origin::kMachineA : Origin::kMachineB;
+  const std::optional<Origin> machine = MachineCalled(option.substr(0, option.find('=')));
+  if (!machine) throw std::runtime_error("--machine takes a=, b=, or s1= to s9= for a spare");
+  return *machine;
 }
 
 int IndexOf(const std::string& interface) {
@@ -66,7 +67,7 @@ Vantage InSwitch(const std::vector<std::string>& machines, const std::vector<std
   std::map<int, Origin> ports;
   for (const std::string& machine : machines) {
     const Origin origin = MachineNamed(machine);
-    ports[IndexOf(machine.substr(2))] = origin;
+    ports[IndexOf(machine.substr(machine.find('=') + 1))] = origin;
   }
   for (const std::string& name : peers) ports[IndexOf(name)] = Origin::kPeers;
   return {FilterFor(ports), false, [ports](int interface, auto) { return ports.at(interface); }};

@@ -75,7 +75,9 @@ void ReadFaults(const Json& faults, Run& run) {
                 .target = Optional<std::string>(json, "target").value_or(""),
                 .host = Optional<std::string>(json, "host").value_or(""),
                 .begin = ReadTime(json, "begin_ns"),
-                .end = ReadTime(json, "end_ns")};
+                .end = ReadTime(json, "end_ns"),
+                .spare_waits = json.value("spare_waits", false),
+                .replaced = ReadTime(json, "replaced_ns")};
     if (fault.action == "switchover" || fault.action == "abort") fault.end = fault.begin;
     if (fault.begin == kNever) {
       run.failures.push_back(fmt::format("A {} never struck: the pair never reached the state for it.", fault.action));

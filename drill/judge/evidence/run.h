@@ -19,8 +19,6 @@ inline constexpr std::array kDirectionNames{"inbound", "outbound"};
 template <typename Value>
 using ByDirection = std::array<Value, 2>;
 
-inline constexpr std::array kMachineNames{"a", "b"};  // In the order of Origin.
-
 struct Peer {
   std::string name;
   size_t profile;  // An index into Run::profiles.
@@ -33,16 +31,19 @@ struct Fault {
   std::string action;
   std::string target;
   std::string host;
-  Time begin;  // kNever if it never struck.
-  Time end;    // kNever if it was never undone; `begin` if there is nothing to undo.
+  Time begin;                // kNever if it never struck.
+  Time end;                  // kNever if it was never undone; `begin` if there is nothing to undo.
+  bool spare_waits = false;  // It silenced a machine, and an idle spare could take that one's place.
+  Time replaced = kNever;    // When the record gave that machine's side to another, if that was before `end`.
 
   bool IsLethal() const { return action == "kill" || action == "power-off" || action == "wipe"; }
-  bool IsOnMachine() const { return host == kMachineNames[0] || host == kMachineNames[1]; }
+  bool IsOnMachine() const { return MachineCalled(host).has_value(); }
+  Time OutUntil() const { return std::min(end, replaced); }
   bool Covers(Time time) const { return begin <= time && time < end; }
 };
 
 struct Member {
-  std::string node;
+  std::string node;  // The machine, which may be a spare.
   uint64_t incarnation;
 
   bool operator==(const Member&) const = default;

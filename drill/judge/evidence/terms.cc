@@ -13,7 +13,7 @@ constexpr Duration kLongestObservationLag = 400ms;
 std::vector<Term> TermsOf(const Run& run) {
   std::vector<Term> terms;
   for (const ArbiterRecord& record : run.arbiter) {
-    const Origin machine = record.primary.node == kMachineNames[0] ? Origin::kMachineA : Origin::kMachineB;
+    const Origin machine = MachineCalled(record.primary.node).value();
     if (terms.empty() || terms.back().machine != machine) {
       const Time earliest = terms.empty()
                                 ? Time::min()

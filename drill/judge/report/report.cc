@@ -85,7 +85,7 @@ Json FaultJson(const Verdict& verdict, size_t index) {
   }
   for (const Rejoin& rejoin : verdict.rejoins) {
     if (rejoin.fault == &fault && rejoin.redundant != kNever) {
-      json["redundant_s"] = Rounded(Seconds(rejoin.redundant - fault.end));
+      json["redundant_s"] = Rounded(Seconds(rejoin.redundant - rejoin.timed_from));
       json["unprotected_s"] = Rounded(Seconds(rejoin.redundant - fault.begin));
     }
   }
@@ -158,8 +158,11 @@ Json Report(const Verdict& verdict) {
 Json Series(const Verdict& verdict) {
   Json series{{"bin_s", Seconds(Bins(verdict.run).width())},
               {"to_address", verdict.wire.to_address},
-              {"from_machine", verdict.wire.from_machine},
+              {"from_machine", Json::object()},
               {"records", Json::array()}};
+  for (const auto& [machine, counts] : verdict.wire.from_machine) {
+    series["from_machine"][std::string(kMachineNames.at(static_cast<size_t>(machine)))] = counts;
+  }
   for (const Direction direction : kDirections) {
     Json& json = series[kDirectionNames[direction]];
     for (const Waits::Bin& bin : verdict.receiver(direction).waits().series()) {

@@ -43,7 +43,7 @@ std::string Summary(const Verdict& verdict) {
   }
   for (const Rejoin& rejoin : verdict.rejoins) {
     if (rejoin.redundant == kNever) continue;
-    redundant_s.push_back(Seconds(rejoin.redundant - rejoin.fault->end));
+    redundant_s.push_back(Seconds(rejoin.redundant - rejoin.timed_from));
     unprotected_s.push_back(Seconds(rejoin.redundant - rejoin.fault->begin));
   }
   if (!takeover_ms.empty()) text += fmt::format("  takeover in {} ms\n", ListOrSpread(takeover_ms, 1));

@@ -45,12 +45,12 @@ bool IsRedundant(const Run& run, const ArbiterRecord& record, const Fault& fault
   return record.primary != victim && record.standby != victim;
 }
 
-Time FindRedundancy(const Run& run, const Fault& fault, Time until) {
+Time FindRedundancy(const Run& run, const Fault& fault, Time back, Time until) {
   Time since = kNever;
-  for (size_t index = RecordAt(run, fault.end); index < run.arbiter.size(); ++index) {
+  for (size_t index = RecordAt(run, back); index < run.arbiter.size(); ++index) {
     const ArbiterRecord& record = run.arbiter[index];
     if (record.seen >= until || (since != kNever && record.seen - since >= kSettled)) break;
-    since = IsRedundant(run, record, fault) ? std::min(since, std::max(record.seen, fault.end)) : kNever;
+    since = IsRedundant(run, record, fault) ? std::min(since, std::max(record.seen, back)) : kNever;
   }
   return since;
 }
@@ -59,7 +59,7 @@ bool IsRedundantAt(const Run& run, Time time) {
   const ArbiterRecord& record = run.arbiter[RecordAt(run, time)];
   return record.standby && std::all_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) {
            if (fault.begin > time || !fault.IsOnMachine()) return true;
-           return IsRedundant(run, record, fault) && !(fault.action == "pause" && fault.Covers(time));
+           return IsRedundant(run, record, fault) && !(fault.action == "pause" && time < fault.OutUntil());
          });
 }
 
@@ -82,14 +82,20 @@ std::vector<Takeover> FindTakeovers(const Run& run, const std::vector<Time>& fir
 std::vector<Rejoin> FindRejoins(const Run& run) {
   std::vector<Rejoin> rejoins;
   for (const Fault& fault : run.faults) {
-    if (run.arbiter.empty() || !TakesMachineOut(fault) || fault.end >= run.end) continue;
+    if (run.arbiter.empty() || !TakesMachineOut(fault)) continue;
+    // A spare's arrival counts as the machine's return, timed from the fault. One that fails to arrive is late.
+    const bool falls_to_spare = fault.replaced != kNever || (fault.spare_waits && fault.end >= run.end);
+    const Time back = fault.OutUntil(), timed_from = falls_to_spare ? fault.begin : fault.end;
+    if (timed_from >= run.end) continue;
     Time until = run.end;
     for (const Fault& other : run.faults) {
       const bool hinders = TakesMachineOut(other) || other.action == "cut-arbiter" || other.host == "arbiter";
-      if (hinders && other.end > fault.end) until = std::min(until, other.begin);
+      const bool outlasts = &other != &fault && other.OutUntil() > timed_from;
+      if (hinders && outlasts) until = std::min(until, other.begin);
     }
     // If another fault is still in force, the clock starts when that one ends.
-    if (until > fault.end) rejoins.push_back({&fault, FindRedundancy(run, fault, until), until});
+    if (until <= timed_from) continue;
+    rejoins.push_back({&fault, timed_from, back < until ? FindRedundancy(run, fault, back, until) : kNever, until});
   }
   return rejoins;
 }
@@ -99,14 +105,15 @@ Exposure FindExposure(const Run& run) {
   if (run.arbiter.empty()) return exposure;
   std::vector<Time> changes{run.load_start, run.end};
   for (const ArbiterRecord& record : run.arbiter) changes.push_back(record.seen);
-  for (const Fault& fault : run.faults) changes.insert(changes.end(), {fault.begin, fault.end});
+  for (const Fault& fault : run.faults) changes.insert(changes.end(), {fault.begin, fault.OutUntil()});
   std::erase_if(changes, [&](Time time) { return time < run.load_start || time > run.end; });
   std::sort(changes.begin(), changes.end());
   for (size_t index = 0; index + 1 < changes.size(); ++index) {
     const Time from = changes[index];
     if (IsRedundantAt(run, from)) continue;
     exposure.in_all += changes[index + 1] - from;
-    if (std::none_of(run.faults.begin(), run.faults.end(), [&](const Fault& fault) { return fault.Covers(from); })) {
+    if (std::none_of(run.faults.begin(), run.faults.end(),
+                     [&](const Fault& fault) { return fault.begin <= from && from < fault.OutUntil(); })) {
       exposure.without_fault += changes[index + 1] - from;
     }
   }

@@ -14,7 +14,8 @@ struct Takeover {
 };
 
 struct Rejoin {
-  const Fault* fault;  // The clock starts at its end.
+  const Fault* fault;
+  Time timed_from;     // Its end; or its beginning, if a spare is to take the machine's place.
   Time redundant;      // kNever if it was not, by `watched_until`.
   Time watched_until;  // The next fault, or the end of the run.
 };

@@ -106,10 +106,11 @@ void Verdict::CheckTakeovers() {
 void Verdict::CheckRejoins() {
   for (const Rejoin& rejoin : rejoins) {
     const bool reached = rejoin.redundant != kNever;
-    const double took_s = Seconds((reached ? rejoin.redundant : rejoin.watched_until) - rejoin.fault->end);
+    const double took_s = Seconds((reached ? rejoin.redundant : rejoin.watched_until) - rejoin.timed_from);
     const std::string sentence =
-        fmt::format("The pair was {} redundant {:.2f} s after the {} ended at {:.3f} s", reached ? "only" : "not yet",
-                    took_s, rejoin.fault->action, run.SecondsInto(rejoin.fault->end));
+        fmt::format("The pair was {} redundant {:.2f} s after the {} {} at {:.3f} s", reached ? "only" : "not yet",
+                    took_s, rejoin.fault->action, rejoin.timed_from == rejoin.fault->end ? "ended" : "struck",
+                    run.SecondsInto(rejoin.timed_from));
     if (run.expect.redundant_s && took_s > *run.expect.redundant_s) {
       Fail(fmt::format("{}; the limit is {} s.", sentence, *run.expect.redundant_s));
     } else if (!reached) {

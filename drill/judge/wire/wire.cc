@@ -46,7 +46,8 @@ class WireReader {
     wire_.disowned_shutdowns.resize(run.peers.size());
     wire_.first_output.assign(terms_.size(), kNever);
     wire_.to_address.fill(std::vector<uint32_t>(bins_.count()));
-    wire_.from_machine = wire_.to_address;
+    for (const Origin machine : {Origin::kMachineA, Origin::kMachineB})
+      wire_.from_machine[machine].resize(bins_.count());
   }
 
   void Read(const Sighting& sighting, Capture& capture) {
@@ -97,7 +98,8 @@ class WireReader {
   void CountPacket(const Sighting& chunk, const Host& destination) {
     ++wire_.packets;
     if (time_ < run_.load_start || time_ > run_.end) return;
-    if (chunk.origin != Origin::kPeers) ++wire_.from_machine.at(static_cast<size_t>(chunk.origin))[bins_.Of(time_)];
+    if (chunk.origin != Origin::kPeers)
+      ++wire_.from_machine.try_emplace(chunk.origin, bins_.count()).first->second[bins_.Of(time_)];
     if (destination.gateway_address) ++wire_.to_address.at(*destination.gateway_address)[bins_.Of(time_)];
   }
 

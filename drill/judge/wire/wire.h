@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "judge/evidence/findings.h"
 #include "judge/evidence/id_set.h"
 #include "judge/evidence/run.h"
@@ -26,7 +28,7 @@ struct Wire {
 
   // Packets in each bin of time.
   std::array<std::vector<uint32_t>, 2> to_address;
-  std::array<std::vector<uint32_t>, 2> from_machine;
+  std::map<Origin, std::vector<uint32_t>> from_machine;
 };
 
 Wire ReadWire(const Run& run, Time destruction);

@@ -36,6 +36,8 @@ class JsonArbiter : public Arbiter {
     }
   }
 
+  void Enlist(const Machine& spare) override { store_->Enlist(spare); }
+
   absl::StatusOr<std::vector<EpochStart>> History() override {
     const auto entries = store_->History();
     if (!entries.ok()) return entries.status();
@@ -51,9 +53,9 @@ class JsonArbiter : public Arbiter {
   }
 
  private:
-  Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
+  arbiter::Swap ToSwap(const pair::Reading& expected, const pair::Record& record) const {
     NamedRecord named{record, machines_, std::chrono::system_clock::now()};
-    Swap swap{expected.arbiter, expected.revision, ToJson(named)};
+    arbiter::Swap swap{expected.arbiter, expected.revision, ToJson(named)};
     if (!expected.record || expected.record->epoch != record.epoch) {
       named.record.former.reset();  // The history has no use for it, and a datagram little room.
       swap.history = {static_cast<uint32_t>(record.epoch.value % kEpochsKept), ToJson(named)};
@@ -83,6 +85,11 @@ class JsonArbiter : public Arbiter {
 
 absl::StatusOr<pair::Reading> Arbiter::Read() {
   return Await<pair::Reading>([this](Done done) { Ask({}, std::move(done)); });
+}
+
+absl::StatusOr<pair::Reading> Arbiter::Swap(const pair::Reading& expected, const pair::Record& replacement) {
+  return Await<pair::Reading>(
+      [&](Done done) { Ask({.expected = expected, .replacement = replacement}, std::move(done)); });
 }
 
 absl::StatusOr<std::unique_ptr<Arbiter>> Connect(const Config& config) {

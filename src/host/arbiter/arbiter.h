@@ -32,9 +32,13 @@ class Arbiter {
   // requests are waiting), unless the arbiter is destroyed first. A swap that failed may have landed, or may yet land.
   virtual void Ask(const pair::ArbiterRequest& request, Done done) = 0;
 
-  // These two block, and are for the operator's commands.
+  // Notes, for the fleet's tools, that this spare watches the pair. It never blocks, and may fail unseen.
+  virtual void Enlist(const Machine& spare) = 0;
+
+  // These block, and are for the operator's commands.
   virtual absl::StatusOr<std::vector<EpochStart>> History() = 0;  // oldest first
   absl::StatusOr<pair::Reading> Read();
+  absl::StatusOr<pair::Reading> Swap(const pair::Reading& expected, const pair::Record& replacement);
 };
 
 // Fails only if the configuration is wrong: the arbiter itself need not be up.

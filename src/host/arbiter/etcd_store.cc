@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "host/arbiter/etcd_cluster.h"
@@ -19,6 +20,7 @@ using Json = nlohmann::json;
 constexpr Duration kSwapPatience = 10ms;  // both at least
 constexpr Duration kReadPatience = 60ms;
 constexpr char kPairs[] = "/hitless/pairs/";
+constexpr char kSpares[] = "/hitless/spares/";
 constexpr std::string_view kRecordSuffix = "/record";
 
 std::string Encode(const std::string& text) { return absl::Base64Escape(text); }
@@ -81,7 +83,10 @@ absl::StatusOr<std::map<std::string, Entry>> ReadAllUnder(EtcdCluster& cluster, 
 class EtcdStore : public Store {
  public:
   explicit EtcdStore(const Config& config)
-      : prefix_(EtcdPrefixes(config.pair)[0]), history_prefix_(EtcdPrefixes(config.pair)[1]), cluster_(config) {
+      : prefix_(EtcdPrefixes(config.pair)[0]),
+        history_prefix_(EtcdPrefixes(config.pair)[1]),
+        spares_prefix_(EtcdPrefixes(config.pair)[2]),
+        cluster_(config) {
     cluster_.KeepWarm(read_);
   }
 
@@ -102,6 +107,11 @@ class EtcdStore : public Store {
         kSwapPatience,
         [this, make](EtcdMember& member, EtcdMember::Done ended) { member.TransactKnowingCluster(make, read_, ended); },
         Conclude(std::move(done)));
+  }
+
+  void Enlist(const Machine& spare) override {
+    const Json writes = Json::array({Put(spares_prefix_ + spare.name, spare.admin)});
+    cluster_.Ask(kReadPatience, Plainly(Transaction(spares_prefix_, Json::array(), writes)), [](const auto&) {});
   }
 
   absl::StatusOr<std::vector<std::string>> History() override {
@@ -130,6 +140,7 @@ class EtcdStore : public Store {
 
   const std::string prefix_;
   const std::string history_prefix_;
+  const std::string spares_prefix_;
   const std::string record_key_ = prefix_ + "record";
   const std::string salt_key_ = prefix_ + "salt";
   const std::string read_ = Transaction(prefix_);
@@ -138,8 +149,8 @@ class EtcdStore : public Store {
 
 }  // namespace
 
-std::array<std::string, 2> EtcdPrefixes(const std::string& pair) {
-  return {kPairs + pair + "/", "/hitless/history/" + pair + "/"};
+std::array<std::string, 3> EtcdPrefixes(const std::string& pair) {
+  return {kPairs + pair + "/", "/hitless/history/" + pair + "/", kSpares + pair + "/"};
 }
 
 absl::StatusOr<std::unique_ptr<Store>> ConnectToEtcd(const Config& config) {
@@ -159,6 +170,19 @@ absl::StatusOr<std::map<std::string, absl::StatusOr<NamedRecord>>> ListPairs(con
     pairs.emplace(rest.substr(0, rest.size() - kRecordSuffix.size()), RecordFromJson(entry.value));
   }
   return pairs;
+}
+
+absl::StatusOr<std::multimap<std::string, Machine>> ListSpares(const Config& config) {
+  if (absl::Status status = EtcdCluster::Check(config); !status.ok()) return status;
+  EtcdCluster cluster(config);
+  const auto entries = ReadAllUnder(cluster, kSpares);
+  if (!entries.ok()) return entries.status();
+  std::multimap<std::string, Machine> spares;
+  for (const auto& [key, entry] : *entries) {
+    const std::filesystem::path rest = key.substr(std::string_view(kSpares).size());
+    spares.emplace(rest.parent_path(), Machine{rest.filename(), entry.value});
+  }
+  return spares;
 }
 
 }  // namespace hitless::host::arbiter

@@ -55,6 +55,11 @@ NamedRecord Decode(const Json& json) {
   if (!json.at("standby").is_null()) record.standby = MemberFromJson(json.at("standby"), named.machines);
   record.journal = JournalFromJson(json.at("journal"));
   record.reason = ReasonFromJson(json.at("reason"));
+  for (const Side side : kSides) {
+    record.holders.names[Index(side)] =
+        json.value("held_by", Json::object()).value(named.machines[Index(side)].name, "");
+  }
+  record.holders.vacant = json.value("vacant", false);
   if (json.contains("former")) {
     record.former = {LineageFromJson(json["former"].at("lineage")), JournalFromJson(json["former"].at("journal"))};
   }
@@ -79,6 +84,10 @@ std::string ToJson(const NamedRecord& named) {
       {"written_ms", std::chrono::floor<milliseconds>(written_at.time_since_epoch()).count()},
   };
   for (const Machine& machine : machines) json["nodes"].push_back({{"name", machine.name}, {"admin", machine.admin}});
+  for (const Side side : kSides) {
+    if (!record.holders.of(side).empty()) json["held_by"][machines[Index(side)].name] = record.holders.of(side);
+  }
+  if (record.holders.vacant) json["vacant"] = true;
   if (const auto& former = record.former) {
     json["former"] = {{"lineage", former->lineage.number()}, {"journal", JournalToJson(former->journal)}};
   }

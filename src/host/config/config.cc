@@ -245,6 +245,37 @@ void ReadRouting(Section& file, Config& config) {
   for (const Machine& machine : config.machines) CheckRoutedMachine(file, machine);
 }
 
+void ReadSpares(Section& section, Config& config) {
+  SparesConfig& spares = config.spares.emplace();
+  pair::Config& pair = config.node.pair;
+  section.Require("link_interface", R"("link0")");
+  section.Read("link_interface", spares.interfaces[Index(pair::Network::kLink)]);
+  section.Require("management_interface", R"("eth0")");
+  section.Read("management_interface", spares.interfaces[Index(pair::Network::kManagement)]);
+  section.ReadPort("port", spares.port);
+  section.ReadName("name", spares.name);
+  section.Read("other_pairs", spares.other_pairs);
+  pair.vacant_after = std::max<Duration>(5s, pair.least_vacant_after());
+  if (section.Read("vacant_after_ms", pair.vacant_after, 100ms, 24h * 365) &&
+      pair.vacant_after < pair.least_vacant_after()) {
+    section.Reject("vacant_after_ms",
+                   fmt::format("must be at least {}, given the arbiter's poll and the failover timers",
+                               pair.least_vacant_after() / 1ms));
+  }
+}
+
+void ReadSparesIfAny(Section& file, Config& config) {
+  if (!file.Has("spares")) return;
+  file.Table("spares", [&](Section& section) { ReadSpares(section, config); });
+  const auto is_unmanaged = [](const Machine& machine) { return machine.interfaces.empty(); };
+  if (config.node.pair.single || std::ranges::any_of(config.machines, is_unmanaged)) {
+    file.Reject("spares", "needs two nodes, each with an `interface`: the gateway must move their addresses");
+  }
+  if ((SpareFolder(config.run_dir) / "admin.sock").native().size() >= sizeof(sockaddr_un::sun_path)) {
+    file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
+  }
+}
+
 void ReadApplications(Section& file, Config& config) {
   file.Each("application", [&](Section& section) {
     ApplicationConfig application;
@@ -266,6 +297,18 @@ void ReadApplications(Section& file, Config& config) {
 
 }  // namespace
 
+Config Seated(Config config, const Seat& seat) {
+  const Machine described = config.self();
+  Machine& held = config.machines.at(Index(seat.side));
+  held.interfaces = described.interfaces;
+  held.routers = described.routers;
+  config.node.sctp.side = config.node.pair.side = seat.side;
+  config.node.pair.machine = seat.machine;
+  if (!seat.own_pair) config.state_dir = SpareFolder(config.state_dir) / config.pair;
+  config.seat = seat;
+  return config;
+}
+
 absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in) {
@@ -281,6 +324,7 @@ absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
     top.Table("ports", [&](Section& section) { ReadPorts(section, config.ports); });
     ReadPair(top, config);
     ReadRouting(top, config);
+    ReadSparesIfAny(top, config);
     ReadApplications(top, config);
     ReadPeers(top, config);
   } catch (const toml::parse_error& error) {

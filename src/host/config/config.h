@@ -68,6 +68,21 @@ struct BgpConfig {
   std::filesystem::path bird_socket = "/run/bird/bird.ctl";
 };
 
+// The time after which a side is vacant is in pair::Config.
+struct SparesConfig {
+  std::array<std::string, 2> interfaces;  // by pair::Network: where the gateway puts its side's addresses
+  uint16_t port = 7415;                   // of /status and /metrics, on the machine's own address
+  std::string name;                       // these two: for when this machine has become a spare
+  std::vector<std::filesystem::path> other_pairs;
+};
+
+// A side as some machine holds it.
+struct Seat {
+  Side side = Side::kA;
+  pair::MachineName machine;
+  bool own_pair = false;  // the machine was set up as one of this pair's
+};
+
 struct ApplicationConfig {
   std::string name;
   std::optional<Key> key;  // without one it attaches with a certificate, or over the Unix socket
@@ -96,9 +111,12 @@ struct Config {
   ArbiterConfig arbiter;
   KernelConfig kernel;
   std::optional<BgpConfig> bgp;
+  std::optional<SparesConfig> spares;
   std::vector<ApplicationConfig> applications;
   Certificates application_tls;
   node::Config node;
+  std::optional<Seat> seat;  // if it is not just as the file says: see Seated
+  bool away = false;         // for commands: this machine holds neither side now
 
   std::vector<Key> accepted_keys() const { return spare_key ? std::vector{key, *spare_key} : std::vector{key}; }
   const Machine& self() const { return machines.at(Index(node.pair.side)); }
@@ -109,6 +127,11 @@ struct Config {
 
 // Names end up in paths, arbiter keys and kernel rules, so they are short and plain.
 bool IsName(std::string_view text);
+
+// The configuration for a machine in that seat, given one in which `node` describes its interfaces and routers.
+Config Seated(Config config, const Seat& seat);
+// Where a spare keeps its own things, in a state_dir or a run_dir.
+inline std::filesystem::path SpareFolder(const std::filesystem::path& folder) { return folder / "spare"; }
 
 // Reads the file, and the keys that it names. The error has a line for each problem, as "FILE:LINE: what to do".
 absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file);

@@ -130,6 +130,7 @@ Settings SettingsOf(const Config& config) {
       {"steering.shadowing", DigestOf(pair.shadowing)},
       {"steering.hook", DigestOf(config.kernel.hook)},
       {"bgp", DigestOf(config.bgp.has_value(), config.bgp.value_or(BgpConfig{}).port)},
+      {"spares.vacant_after_ms", DigestOf(pair.vacant_after)},
       {"journal.always", DigestOf(pair.journal_always)},
       {"journal.optional", DigestOf(pair.journal_optional)},
       {"journal.slow_ms", DigestOf(pair.slow_journal)},

@@ -62,7 +62,8 @@ absl::Status Daemon::Run(int signals) {
   }
   duty_cycle_.reset();  // Freeing everything is no work for a real-time thread.
   ReportRole("stopped");
-  log_.Write(Severity::kInfo, "stopped", "Stopping, as asked.");
+  log_.Write(Severity::kInfo, "stopped",
+             displaced() ? "Stopping, since another machine holds this side." : "Stopping, as asked.");
   return absl::OkStatus();
 }
 
@@ -131,7 +132,7 @@ void Daemon::BeginStopping() {
 
 // A primary holds messages that peers have seen acknowledged, so it leaves them with a successor or in the journal.
 bool Daemon::MayStop(Instant now) {
-  if (stop_at_ == kNever) return false;
+  if (stop_at_ == kNever) return gateway_.node().MayLeave();
   if (now >= stop_at_) return true;
   if (gateway_.node().role() != node::Role::kPrimary) {
     relieved_at_ = std::min(relieved_at_, now);

@@ -19,6 +19,9 @@ class Daemon {
   // switches over, or else completes its journal.
   absl::Status Run(int signals);
 
+  // After Run: it ended unasked, because another machine holds the side.
+  bool displaced() const { return stop_at_ == kNever; }
+
   // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
   // does not get to it soon, in which case it still may.
   template <typename Task>

@@ -56,6 +56,7 @@ absl::Status Gateway::Start() {
                                       [this] { loop_.Post([this] { node_.OnSegmentAnswered(Now()); }); });
   if (!kernel.ok()) return kernel.status();
   kernel_ = *std::move(kernel);
+  if (absl::Status status = side_addresses_.Start(config_, log_); !status.ok()) return status;
   absl::Status status = journal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
                                          [this] { node_.OnSegmentUnreadable(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
@@ -100,6 +101,7 @@ Instant Gateway::RunNode(Instant now) {
                      .behind = std::max(packets_behind, connections_.Behind(Party::kApplication, now))});
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);
+  if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
   return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
 }
 

@@ -2,6 +2,7 @@
 
 #include "host/arbiter/arbiter.h"
 #include "host/daemon/arbiter_complaints.h"
+#include "host/daemon/side_addresses.h"
 #include "host/heartbeat_socket.h"
 #include "host/journal/journal.h"
 #include "host/kernel/kernel.h"
@@ -85,6 +86,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;
+  SideAddresses side_addresses_;
   node::Node node_;
 };
 

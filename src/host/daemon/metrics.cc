@@ -85,6 +85,9 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.Gauge("suspects_after_seconds", "Silence after which the mate now counts as gone",
                Seconds(status.suspects_after));
   scrape.Gauge("arbiter_reachable", "Whether the arbiter answers", status.arbiter_reachable);
+  scrape.Gauge("takes_spares", "Whether a spare may replace a machine of this pair", report.has_spares);
+  scrape.Gauge("side_vacant", "Whether the primary waits for a spare to claim its mate's side",
+               record && record->holders.vacant);
   scrape.Gauge("promised", "Whether the standby has promised not to promote", status.promised);
   scrape.Gauge("kept_bytes", "Payloads in earlier copies of the state, kept until a catch-up ends", status.kept_bytes);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);

@@ -32,7 +32,8 @@ absl::Status CheckOwnership(const Config& config) {
                     "pairs, run `hitless clean` first",
                     config.state_dir.string(), *owner, config.pair));
   }
-  if (config.node.pair.single || IsHere(config.self())) return absl::OkStatus();
+  // With spares the record says whose the addresses are, and the gateway adds them.
+  if (config.node.pair.single || config.spares || IsHere(config.self())) return absl::OkStatus();
   const Machine& self = config.self();
   const std::string cure = IsHere(config.mate()) ? fmt::format("It has those of {}, so mend `node`", config.mate().name)
                                                  : "Mend the file, or bring the networks up first";

@@ -46,8 +46,9 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
   const absl::Status unresponsive = absl::UnavailableError("the gateway's loop does not respond");
   const std::optional<Config> running = daemon.OnLoop([&daemon] { return daemon.config(); });
   if (!running) return unresponsive;
-  const absl::StatusOr<Config> loaded = LoadConfig(running->file);
+  absl::StatusOr<Config> loaded = LoadConfig(running->file);
   if (!loaded.ok()) return loaded.status();
+  if (running->seat && loaded->spares) loaded = Seated(*loaded, *running->seat);
 
   const std::vector<std::string> changed = Differences(SettingsOf(*running), SettingsOf(*loaded));
   std::vector<std::string> fixed = changed;

@@ -20,6 +20,11 @@ void AddRecord(const Report& report, Json& json) {
   json["reason"] = record ? Json(arbiter::NameOf(record->reason)) : Json();
   json["primary"] = record ? Json(name(record->primary)) : Json();
   json["standby"] = record && record->standby ? Json(name(*record->standby)) : Json();
+  json["held_by"] = Json::object();
+  for (const Side side : kSides) {
+    if (record && !record->holders.of(side).empty()) json["held_by"][name({side})] = record->holders.of(side);
+  }
+  json["vacant"] = record && record->holders.vacant;
 }
 
 Json AddressesHeld(const Report& report) {
@@ -86,6 +91,7 @@ Report Report::Of(Daemon& daemon) {
   Report report{.pair = daemon.config().pair,
                 .machines = daemon.config().machines,
                 .side = daemon.config().node.pair.side,
+                .has_spares = daemon.config().spares.has_value(),
                 .started = daemon.started(),
                 .status = gateway.node().status(),
                 .counters = gateway.node().counters(),

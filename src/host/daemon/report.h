@@ -14,6 +14,7 @@ struct Report {
   std::string pair;
   std::vector<Machine> machines;
   Side side = Side::kA;
+  bool has_spares = false;
   std::chrono::system_clock::time_point started;
   node::Status status;
   node::Counters counters;

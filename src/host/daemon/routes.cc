@@ -77,6 +77,13 @@ class Routes {
     return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
   }
 
+  // Likewise.
+  AdminReply PostHandBack(const AdminRequest&) {
+    const auto refusal = daemon_.OnLoop([&daemon = daemon_] { return daemon.gateway().node().HandBack(Now()); });
+    if (!refusal) return Unresponsive();
+    return *refusal ? AdminReply::Error(409, **refusal) : AdminReply{.body = "{}"};
+  }
+
   AdminReply PostReload(const AdminRequest&) {
     const absl::StatusOr<std::vector<std::string>> changed = Reload(daemon_);
     if (!changed.ok()) return AdminReply::Error(409, std::string(changed.status().message()));
@@ -151,6 +158,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   query("/associations", &Routes::GetAssociations);
   command("/switchover", &Routes::PostSwitchover);
   command("/switchover/force", &Routes::PostForcedSwitchover);
+  command("/hand-back", &Routes::PostHandBack);
   command("/reload", &Routes::PostReload);
   command("/maintenance", &Routes::PostMaintenance);
   command("/log-level", &Routes::PostLogLevel);

@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "host/kernel/fence.h"
 #include "host/kernel/interface.h"
 #include "host/kernel/layout.h"
@@ -43,6 +45,21 @@ bool IsLocalAddress(const IpAddress& address) {
   if (getifaddrs(&all) != 0) return false;
   bool found = false;
   for (const ifaddrs* each = all; each; each = each->ifa_next) found = found || AddressOf(each->ifa_addr) == address;
+  freeifaddrs(all);
+  return found;
+}
+
+std::optional<IpAddress> AddressBeside(const IpAddress& other, const std::string& interface) {
+  ifaddrs* all = nullptr;
+  if (getifaddrs(&all) != 0) return std::nullopt;
+  std::optional<IpAddress> found;
+  for (const ifaddrs* each = all; each && !found; each = each->ifa_next) {
+    const std::optional<IpAddress> address = AddressOf(each->ifa_addr), mask = AddressOf(each->ifa_netmask);
+    if (!address || !mask || address == other || each->ifa_name != interface) continue;
+    IpNetwork subnet = {*address};
+    for (const uint8_t octet : mask->bytes()) subnet.prefix_length += std::popcount(octet);
+    if (subnet.Contains(other)) found = address;
+  }
   freeifaddrs(all);
   return found;
 }

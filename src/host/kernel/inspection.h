@@ -24,5 +24,7 @@ struct Inspection {
 };
 
 bool IsLocalAddress(const IpAddress& address);
+// One that the interface has, in the subnet of `other` but not `other` itself.
+std::optional<IpAddress> AddressBeside(const IpAddress& other, const std::string& interface);
 
 }  // namespace hitless::host::kernel

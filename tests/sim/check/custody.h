@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "base/names.h"
+#include "world/fabric.h"
 
 namespace hitless::sim {
 
@@ -21,22 +21,22 @@ class Custody {
   };
   using Holdings = std::map<uint32_t, Source>;  // by letter
 
-  void OnHeld(Side side, const Holdings& holdings) {
+  void OnHeld(Place machine, const Holdings& holdings) {
     for (const auto& [letter, source] : holdings) {
-      holders_[Index(side)][letter] = {source};
+      holders_[Index(machine)][letter] = {source};
       if (source.on_disk) written_.insert(letter);
     }
   }
   // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed.
-  void OnWholeCopy(Side side, Source whole, const Holdings& holdings) {
-    std::erase_if(holders_[Index(side)], [&](const auto& entry) {
+  void OnWholeCopy(Place machine, Source whole, const Holdings& holdings) {
+    std::erase_if(holders_[Index(machine)], [&](const auto& entry) {
       const auto& [source, destroyed] = entry.second;
       return !destroyed && source.lineage == whole.lineage && source.epoch < whole.epoch &&
              !holdings.contains(entry.first);
     });
   }
-  void OnFault(Side side, const Holdings& before, const Holdings& after) {
-    for (const auto& [letter, source] : before) holders_[Index(side)][letter] = {source, !after.contains(letter)};
+  void OnFault(Place machine, const Holdings& before, const Holdings& after) {
+    for (const auto& [letter, source] : before) holders_[Index(machine)][letter] = {source, !after.contains(letter)};
   }
 
   bool IsDestroyed(uint32_t letter) const {
@@ -64,7 +64,7 @@ class Custody {
     bool destroyed = false;
   };
 
-  std::array<std::map<uint32_t, Held>, 2> holders_;  // by Side
+  std::array<std::map<uint32_t, Held>, kMachines> holders_;  // by Place
   std::set<uint32_t> written_;
 };
 

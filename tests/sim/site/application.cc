@@ -31,9 +31,9 @@ Application::Application(Ledger& ledger, const std::vector<Machine*>& machines, 
       place_(place),
       commits_(commits),
       correspondence_(correspondence),
-      name_(std::array{"app@A", "app@B", "app"}[Index(place)]),
+      name_(std::array{"app@A", "app@B", "app@C", "app"}[Index(place)]),
       endpoints_(*this, place, machines),
-      core_(MakeOptions(machines.size(), place, commits, run_.dice), endpoints_, *this) {
+      core_(MakeOptions(std::min(machines.size(), kSides.size()), place, commits, run_.dice), endpoints_, *this) {
   run_.Trace(name_, "starts");
   endpoints_.Serve(core_);
   WakeSoon();

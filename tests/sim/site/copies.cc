@@ -39,7 +39,7 @@ void Copies::Strike(Machine& machine, const Action& fault) {
   if (circumstances_.single_faults) return fault();
   const Custody::Holdings before = Survey(machine);
   fault();
-  ledger_.custody().OnFault(machine.side(), before, Survey(machine));
+  ledger_.custody().OnFault(machine.place, before, Survey(machine));
 }
 
 void Copies::OnLineage(const Lineage& lineage) {
@@ -58,10 +58,10 @@ Custody::Holdings Copies::Survey(Machine& machine) {
     for (const spool::Copy& copy : gateway->spool_thread().copies()) Add(copy, holdings);
     for (const node::Replica* copy : gateway->copies()) Add(ViewOf(*copy), holdings);
     for (const node::Replica* copy : gateway->copies()) {
-      if (copy->whole) ledger_.custody().OnWholeCopy(machine.side(), {copy->lineage, copy->epoch}, holdings);
+      if (copy->whole) ledger_.custody().OnWholeCopy(machine.place, {copy->lineage, copy->epoch}, holdings);
     }
   }
-  ledger_.custody().OnHeld(machine.side(), holdings);
+  ledger_.custody().OnHeld(machine.place, holdings);
   return holdings;
 }
 

@@ -1,28 +1,34 @@
 #include "site/endpoints.h"
 
 #include "site/gateway.h"
+#include "site/side_addresses.h"
 
 namespace hitless::sim {
 
 Endpoints::Endpoints(Program& program, Place place, const std::vector<Machine*>& machines)
-    : program_(program), run_(machines.front()->around.run), fabric_(machines.front()->around.fabric), place_(place) {
-  for (Machine* machine : machines) endpoints_.push_back({machine});
-}
+    : program_(program),
+      run_(machines.front()->around.run),
+      fabric_(machines.front()->around.fabric),
+      side_addresses_(machines.front()->around.side_addresses),
+      place_(place),
+      endpoints_(std::min(machines.size(), kSides.size())) {}
 
 void Endpoints::Dial(size_t endpoint) {
   const size_t attempt = ++endpoints_[endpoint].attempt;
-  const Place there = PlaceOf(endpoints_[endpoint].machine->side());
-  const Path path{there == place_ ? Wire::kLoopback : Wire::kManagement, place_, there};
+  Machine* const machine = &side_addresses_.OwnerOf(kSides[endpoint], Wire::kManagement);
+  const Path path{machine->place == place_ ? Wire::kLoopback : Wire::kManagement, place_, machine->place};
   run_.After(3 * fabric_.Latency(path.wire), [=, this] {
-    if (program_.alive() && endpoints_[endpoint].attempt == attempt) Connect(endpoint, path);
+    if (program_.alive() && endpoints_[endpoint].attempt == attempt) Connect(endpoint, *machine, path);
   });
 }
 
-void Endpoints::Connect(size_t endpoint, const Path& path) {
+void Endpoints::Connect(size_t endpoint, Machine& machine, const Path& path) {
   const size_t attempt = endpoints_[endpoint].attempt;
   const auto on_closed = [=, this] { Tell(endpoint, attempt, [=, this] { core_->OnClosed(run_.now(), endpoint); }); };
-  if (!fabric_.Connects(path) || !fabric_.Connects(path.reversed())) return run_.After(3s, on_closed);
-  Gateway* gateway = endpoints_[endpoint].machine->gateway();
+  if (!machine.Has(kSides[endpoint]) || !fabric_.Connects(path) || !fabric_.Connects(path.reversed())) {
+    return run_.After(3s, on_closed);
+  }
+  Gateway* gateway = machine.gateway();
   if (!gateway) return on_closed();
 
   const auto [near, far] = StreamEnd::Connect(run_, fabric_, path);

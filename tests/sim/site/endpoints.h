@@ -22,18 +22,18 @@ class Endpoints final : public client::Transport {
 
  private:
   struct Endpoint {
-    Machine* machine;
     std::shared_ptr<StreamEnd> end;
     size_t attempt = 0;
   };
 
-  void Connect(size_t endpoint, const Path& path);
+  void Connect(size_t endpoint, Machine& machine, const Path& path);
   // Dropped if the library has hung up meanwhile.
   void Tell(size_t endpoint, size_t attempt, Action news);
 
   Program& program_;
   Run& run_;
   Fabric& fabric_;
+  const SideAddresses& side_addresses_;
   Place place_;
   client::Core* core_ = nullptr;
   std::vector<Endpoint> endpoints_;

@@ -2,6 +2,7 @@
 
 #include "site/copies.h"
 #include "site/segment.h"
+#include "site/side_addresses.h"
 
 namespace hitless::sim {
 namespace {
@@ -15,7 +16,7 @@ Gateway::Gateway(Machine& machine)
     : Program(machine.around.run),
       machine_(machine),
       fabric_(machine.around.fabric),
-      name_(Name(machine.side())),
+      name_(Name(machine.place)),
       spool_thread_(run_, machine.disk, name_, [this](spool::Report report) {
         Post(Source::kDisk, [this, report] { node_->OnSpoolReport(machine_.now(), report); });
       }) {
@@ -64,11 +65,24 @@ void Gateway::ReportCounters() const {
 Instant Gateway::Turn() {
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks()});
   if (role() == node::Role::kPrimary) WatchLineage();
+  if (machine_.config.pair.has_spares()) KeepTenure();
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
     SpringTrap();
   }
   return deadline == kNever ? kNever : machine_.clock.Global(deadline);
+}
+
+void Gateway::KeepTenure() {
+  Do(Effect::kAny, [this, tenure = node_->tenure()] { machine_.tenure = tenure; });
+  if (!node_->MayLeave()) return;
+  run_.After(0s, [this] {
+    if (alive() && pauses() == 0) machine_.LeaveSide();
+  });
+}
+
+Machine& Gateway::MateOn(Wire wire) const {
+  return machine_.around.side_addresses.OwnerOf(Other(machine_.side()), wire);
 }
 
 void Gateway::WatchLineage() {
@@ -131,6 +145,11 @@ void Gateway::AskForSwitchover() {
     run_.Trace(name_, "switchover: {}", refusal.value_or("begun"));
     if (refusal) run_.Count("operator: switchover refused");
   });
+}
+
+void Gateway::AskForHandBack() {
+  Post(Source::kOperator,
+       [this] { run_.Trace(name_, "hand-back: {}", node_->HandBack(machine_.now()).value_or("begun")); });
 }
 
 void Gateway::AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name) {
@@ -198,11 +217,12 @@ ConnectionId Gateway::OpenLink(pair::Network network) {
 
 void Gateway::Dial(ConnectionId id, Wire wire) {
   if (!alive() || closed_.contains(id)) return;
-  const Path path{wire, PlaceOf(machine_.side()), PlaceOf(Other(machine_.side()))};
-  if (!fabric_.Connects(path) || !fabric_.Connects(path.reversed())) {
+  const Path path{wire, machine_.place, MateOn(wire).place};
+  const bool addressed = machine_.Has(machine_.side()) && MateOn(wire).Has(Other(machine_.side()));
+  if (!addressed || !fabric_.Connects(path) || !fabric_.Connects(path.reversed())) {
     return run_.After(run_.dice.Between(200ms, 1s), [this, id] { PostClosed(id, Source::kLink); });
   }
-  Gateway* mate = machine_.mate->gateway();
+  Gateway* mate = MateOn(wire).gateway();
   if (!mate) return PostClosed(id, Source::kLink);
 
   const auto [near, far] = StreamEnd::Connect(run_, fabric_, path);
@@ -275,8 +295,9 @@ void Gateway::HoldAddresses(Side side, bool hold) {
 
 void Gateway::ProbeSegment() {
   Do(Effect::kAny, [this] {
-    const Path path{Wire::kPeers, PlaceOf(machine_.side()), Place::kElsewhere};
-    if (!fabric_.Connects(path) || !machine_.around.segment.Answers(*machine_.mate, machine_.mate->side())) return;
+    const Path path{Wire::kPeers, machine_.place, Place::kElsewhere};
+    if (!fabric_.Connects(path) || !machine_.around.segment.Answers(MateOn(Wire::kLink), Other(machine_.side())))
+      return;
     fabric_.Carry(path.reversed(),
                   [this] { Post(Source::kPeers, [this] { node_->OnSegmentAnswered(machine_.now()); }); });
   });
@@ -287,14 +308,17 @@ void Gateway::SendHeartbeat(pair::Network network, ByteView heartbeat) {
 }
 
 void Gateway::Transmit(pair::Network network, Bytes heartbeat) {
-  const Path path{WireOf(network), PlaceOf(machine_.side()), PlaceOf(Other(machine_.side()))};
-  fabric_.Carry(path, [machine = machine_.mate, network, bytes = std::move(heartbeat)]() mutable {
-    Gateway* mate = machine->gateway();
-    if (!mate) return;
-    mate->Post(Source::kHeartbeats, [mate, network, bytes = std::move(bytes)] {
-      mate->node_->OnHeartbeat(mate->machine_.now(), network, bytes);
-    });
-  });
+  const Wire wire = WireOf(network);
+  if (!machine_.around.side_addresses.SpeakFrom(machine_, wire)) return;
+  const Path path{wire, machine_.place, MateOn(wire).place};
+  fabric_.Carry(
+      path, [machine = &MateOn(wire), side = Other(machine_.side()), network, bytes = std::move(heartbeat)]() mutable {
+        Gateway* mate = machine->gateway();
+        if (!mate || !machine->Has(side)) return;
+        mate->Post(Source::kHeartbeats, [mate, network, bytes = std::move(bytes)] {
+          mate->node_->OnHeartbeat(mate->machine_.now(), network, bytes);
+        });
+      });
 }
 
 void Gateway::HoldUpLoop() {
@@ -323,7 +347,7 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
     return Post(Source::kArbiter, [this, forged] { node_->OnArbiterReply(machine_.now(), *forged); });
   }
   Do(request.replacement ? Effect::kSwap : Effect::kAny, [this, request] {
-    machine_.around.arbiter.Ask(machine_.side(), request, [this](const pair::ArbiterReply& reply) {
+    machine_.around.arbiter.Ask(machine_.place, request, [this](const pair::ArbiterReply& reply) {
       Post(Source::kArbiter, [this, reply] { node_->OnArbiterReply(machine_.now(), reply); });
     });
   });

@@ -24,6 +24,7 @@ class Gateway final : public Program, private node::Environment {
   void OnJournalFailed(uint64_t segment);
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
   void AskForSwitchover();
+  void AskForHandBack();
   void SetOverload(node::Overload overload);
   void ResetConnections(Wire wire);
   // A pause of the loop alone: the host's sentinels go on repeating its last heartbeats.
@@ -58,6 +59,8 @@ class Gateway final : public Program, private node::Environment {
   void OnResumed() override;
   void Recover();
   void WatchLineage();
+  void KeepTenure();
+  Machine& MateOn(Wire wire) const;
   template <typename Function>
   void Do(Effect effect, Function function);
   void Dial(ConnectionId id, Wire wire);

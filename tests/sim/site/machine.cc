@@ -1,6 +1,7 @@
 #include "site/machine.h"
 
 #include "site/gateway.h"
+#include "site/lookout.h"
 
 namespace hitless::sim {
 
@@ -15,13 +16,15 @@ Instant LocalClock::Global(Instant local) const {
   return Instant(elapsed * kMillion / parts_per_million + 1ns);
 }
 
-Machine::Machine(Surroundings surroundings, node::Config config, LocalClock clock, bool fenced)
+Machine::Machine(Surroundings surroundings, Place place, node::Config config, LocalClock clock, bool fenced)
     : around(surroundings),
+      place(place),
       config(std::move(config)),
       clock(clock),
       disk(around.run, {[this](uint64_t ticket) { gateway()->OnJournalSynced(ticket); },
                         [this](uint64_t segment) { gateway()->OnJournalFailed(segment); }}),
-      fenced_(fenced) {}
+      fenced_(fenced),
+      has_side_(place != Place::kMachineC) {}
 
 Machine::~Machine() = default;
 
@@ -30,13 +33,33 @@ Gateway* Machine::gateway() const {
 }
 
 void Machine::StartGateway() {
-  if (gateway() || !powered_) return;
-  fence = kLongAgo;
+  if (gateway() || idle() || !powered_) return;
+  fence = tenure = kLongAgo;
   holds_addresses = {};
+  if (!has_side_) return lookouts_.push_back(std::make_unique<Lookout>(*this));
   processes_.push_back(std::make_unique<Gateway>(*this));
 }
 
+bool Machine::idle() const { return !lookouts_.empty() && lookouts_.back()->alive(); }
+
+void Machine::TakeSide(Side side) {
+  around.run.Count(NameAs(side).empty() ? "spare: took its own side" : "spare: took another's side");
+  KillGateway();
+  config.pair.side = config.sctp.side = side;
+  config.pair.machine = NameAs(side);
+  has_side_ = true;
+  StartGateway();
+}
+
+// It is no fault, so whatever the gateway has not spooled is given up.
+void Machine::LeaveSide() {
+  KillGateway();
+  has_side_ = false;
+  StartGateway();
+}
+
 void Machine::KillGateway() {
+  if (idle()) lookouts_.back()->Kill();
   if (!gateway()) return;
   gateway()->Kill();
   disk.OnProcessDied();
@@ -44,15 +67,16 @@ void Machine::KillGateway() {
 
 void Machine::PowerOff() {
   powered_ = false;
-  around.fabric.SetPower(side(), false);
+  around.fabric.SetPower(place, false);
   KillGateway();
   disk.OnPowerLost();
+  tenure = kLongAgo;
   holds_addresses = {};
 }
 
 void Machine::PowerOn() {
   powered_ = true;
-  around.fabric.SetPower(side(), true);
+  around.fabric.SetPower(place, true);
 }
 
 }  // namespace hitless::sim

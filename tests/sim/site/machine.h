@@ -12,7 +12,9 @@ namespace hitless::sim {
 
 class Copies;
 class Gateway;
+class Lookout;
 class Segment;
+class SideAddresses;
 
 // A clock with an origin and a rate of its own.
 struct LocalClock {
@@ -31,36 +33,47 @@ class Machine {
     Fabric& fabric;
     Arbiter& arbiter;
     Segment& segment;
+    SideAddresses& side_addresses;
     Circumstances& circumstances;
     Copies& copies;
     Defect defect;
   };
 
-  Machine(Surroundings surroundings, node::Config config, LocalClock clock, bool fenced);
+  Machine(Surroundings surroundings, Place place, node::Config config, LocalClock clock, bool fenced);
   ~Machine();
 
+  // These two also start and kill a spare's lookout.
   void StartGateway();
   void KillGateway();
+  void TakeSide(Side side);
+  void LeaveSide();
   void PowerOff();
   void PowerOn();
 
   Gateway* gateway() const;  // null unless one is running
-  Side side() const { return config.pair.side; }
+  bool idle() const;
+  Side side() const { return config.pair.side; }  // the last that it has served
+  pair::MachineName NameAs(Side side) const { return pair::MachineName(PlaceOf(side) == place ? "" : Name(place)); }
+  // That side's link and management addresses.
+  bool Has(Side side) const { return !config.pair.has_spares() || (side == this->side() && now() < tenure); }
   bool powered() const { return powered_; }
   Instant now() const { return clock.Local(around.run.now()); }
   bool FenceIsOpen() const { return !fenced_ || now() < fence; }
 
   const Surroundings around;
-  const node::Config config;
+  const Place place;
+  node::Config config;
   const LocalClock clock;
-  Machine* mate = nullptr;
   Disk disk;
   Instant fence = kLongAgo;
+  Instant tenure = kLongAgo;
   std::array<bool, 2> holds_addresses{};  // by Side
 
  private:
   bool fenced_;
   bool powered_ = true;
+  bool has_side_;  // as its note on the disk says
+  std::vector<std::unique_ptr<Lookout>> lookouts_;
   std::vector<std::unique_ptr<Gateway>> processes_;  // the dead too, as things are still on their way to them
 };
 

@@ -137,7 +137,8 @@ Plan DrawHitches(Dice& dice) {
   return plan;
 }
 
-// Payloads wait in every kind of queue, and the link may be slow enough for the next fault to find a catch-up half done.
+// Payloads wait in every kind of queue, and the link may be slow enough for the next fault to find a catch-up half
+// done.
 Plan DrawRejoins(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kMultiple);
   if (plan.config.pair.single) return DrawRejoins(dice);
@@ -157,6 +158,17 @@ Plan DrawCuts(Dice& dice) {
   return plan;
 }
 
+Plan DrawSpares(Dice& dice) {
+  Plan plan = Plan::Draw(dice, dice.OneOf({Class::kSingle, Class::kMultiple, Class::kMultiple}));
+  pair::Config& pair = plan.config.pair;
+  if (pair.single || plan.signaling == Signaling::kOneEach) return DrawSpares(dice);
+  pair.arbiter_poll = 300ms;
+  pair.vacant_after = pair.least_vacant_after();
+  if (plan.style == Style::kTwins) plan.style = Style::kCommitter;
+  plan.faults += 2;
+  return plan;
+}
+
 }  // namespace
 
 Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
@@ -164,6 +176,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kHitch) return DrawHitches(dice);
   if (kind == Class::kRejoin) return DrawRejoins(dice);
   if (kind == Class::kCuts) return DrawCuts(dice);
+  if (kind == Class::kSpares) return DrawSpares(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));
@@ -199,11 +212,11 @@ std::string Plan::ToString() const {
                                  std::array{"single", "noisy single", "multiple"}[static_cast<size_t>(kind)],
                                  std::array{"survivor", "committer", "twins"}[static_cast<size_t>(style)], peers.size(),
                                  Milliseconds(pair.heartbeat_interval));
-  for (const auto& [on, name] :
-       {std::pair(fenced, "fence"), std::pair(signaling == Signaling::kTwo, "two networks"),
-        std::pair(signaling == Signaling::kOneEach, "one network each"), std::pair(pair.single, "one machine"),
-        std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
-        std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
+  for (const auto& [on, name] : {std::pair(fenced, "fence"), std::pair(signaling == Signaling::kTwo, "two networks"),
+                                 std::pair(signaling == Signaling::kOneEach, "one network each"),
+                                 std::pair(pair.single, "one machine"), std::pair(pair.has_spares(), "a spare"),
+                                 std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
+                                 std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
     if (on) text += fmt::format(", {}", name);
   }
   return text;

@@ -33,7 +33,7 @@ void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packe
   for (Machine* machine : machines_) {
     const bool shadowing = machine->config.pair.shadowing;
     if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true)) continue;
-    fabric_.Carry({Wire::kPeers, Place::kElsewhere, PlaceOf(machine->side())}, [=, bytes = packet.Build()] {
+    fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=, bytes = packet.Build()] {
       if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;
       machine->gateway()->OnPacket(route, bytes);
     });
@@ -56,7 +56,7 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
   // The kernel chooses the network by the destination, whatever the source.
   if (!Passes(machine, NetworkOf(route.remote), &(*found)->profile(), /*inbound=*/false)) return;
   if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
-  fabric_.Carry({Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere},
+  fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere},
                 [peer = *found, from = route.local, bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {
                   peer->OnPacket(from, bytes);
                 });
@@ -79,13 +79,13 @@ bool Segment::Answers(const Machine& machine, Side addresses) const {
 
 bool Segment::Answers(const Machine& machine, Side addresses, size_t network) const {
   if (!Passes(machine, network, nullptr, true) || !Passes(machine, network, nullptr, false)) return false;
-  const Path path{Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere};
+  const Path path{Wire::kPeers, machine.place, Place::kElsewhere};
   return machine.holds_addresses[Index(addresses)] && machine.FenceIsOpen() && fabric_.Connects(path) &&
          fabric_.Connects(path.reversed());
 }
 
 void Segment::Announce(Machine& machine, Side addresses) {
-  if (!machine.FenceIsOpen() || !fabric_.Connects({Wire::kPeers, PlaceOf(machine.side()), Place::kElsewhere})) return;
+  if (!machine.FenceIsOpen() || !fabric_.Connects({Wire::kPeers, machine.place, Place::kElsewhere})) return;
   for (size_t network = 0; network < kMostNetworks; ++network) {
     if (Passes(machine, network, nullptr, /*inbound=*/false))
       neighbours_[Index(addresses)][network] = {&machine, run_.now()};

@@ -1,6 +1,7 @@
 #include "site/site.h"
 
 #include "site/gateway.h"
+#include "spool/file.h"
 
 namespace hitless::sim {
 
@@ -16,17 +17,11 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
   std::vector<IpAddress> addresses;
   for (const Side side : {Side::kA, Side::kB}) {
     if (side == Side::kB && plan.config.pair.single) break;
-    node::Config config = plan.config;
-    config.pair.side = config.sctp.side = side;
-    const Machine::Surroundings around{run, fabric, arbiter, segment, circumstances, copies, defect};
-    Machine& machine = machines_.emplace_back(around, config, plan.clocks[Index(side)], plan.fenced);
-    machine.disk.SetLatency(plan.disk_latency);
-    machines.push_back(&machine);
-    segment.Attach(machine);
-    for (const IpAddress& address : config.sctp.addresses[Index(side)]) addresses.push_back(address);
+    AddMachine(PlaceOf(side), side, defect);
+    side_addresses.Give(*machines.back());
+    for (const IpAddress& address : plan.config.sctp.addresses[Index(side)]) addresses.push_back(address);
   }
-  machines.front()->mate = machines.back();
-  machines.back()->mate = machines.front();
+  if (plan.config.pair.has_spares()) AddMachine(Place::kMachineC, Side::kA, defect);
 
   for (const PeerProfile& profile : plan.peers) {
     const auto transmit = [this, &profile](const IpAddress& to, const Packet& packet) {
@@ -39,21 +34,62 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
   if (plan.style != Style::kTwins) StartApplication(Place::kElsewhere);
 }
 
+void Site::AddMachine(Place place, Side side, Defect defect) {
+  node::Config config = plan.config;
+  config.pair.side = config.sctp.side = side;
+  const Machine::Surroundings around{run, fabric, arbiter, segment, side_addresses, circumstances, copies, defect};
+  Machine& machine = machines_.emplace_back(around, place, config, plan.clocks[Index(side)], plan.fenced);
+  machine.disk.SetLatency(plan.disk_latency);
+  machines.push_back(&machine);
+  segment.Attach(machine);
+}
+
+void Site::OnSwap() {
+  copies.OnSwap();
+  if (!plan.config.pair.has_spares()) return;
+  const pair::Record& record = *arbiter.reading().record;
+  const pair::Holders& holders = record.holders;
+  run.Require(!holders.vacant || !record.standby, "the standby's side is on offer");
+  for (const Machine* machine : machines) {
+    if (!machine->gateway()) continue;
+    const pair::Member self{machine->side(), machine->gateway()->status().incarnation};
+    run.Require(
+        (record.primary != self && record.standby != self) || holders.of(self.side) == machine->NameAs(self.side),
+        "the record names {}, which does not hold its side", Name(machine->place));
+  }
+}
+
+Machine& Site::MateOf(const Machine& machine) const {
+  return plan.config.pair.single ? *machines.front() : side_addresses.OwnerOf(Other(machine.side()), Wire::kLink);
+}
+
+Machine* Site::IdleWithSpoolToRead() const {
+  for (Machine* machine : machines) {
+    for (const auto& [name, bytes] : machine->disk.spools.files) {
+      const auto id = spool::IdOfFile(name);
+      if (!id || !machine->idle()) continue;
+      const spool::Label label = spool::ReadIndex(machine->disk.spools, *id).label;
+      if (!label.application.empty() && label.lineage != arbiter.reading().record->lineage) return machine;
+    }
+  }
+  return nullptr;
+}
+
 void Site::KillGateway(Machine& machine) {
-  if (!machine.gateway()) return;
+  if (!machine.gateway() && !machine.idle()) return;
   copies.Strike(machine, [&] { machine.KillGateway(); });
 }
 
 void Site::PowerOff(Machine& machine) {
   copies.Strike(machine, [&] { machine.PowerOff(); });
-  if (Application* twin = application(PlaceOf(machine.side()))) KillApplication(*twin, /*with_machine=*/true);
+  if (Application* twin = application(machine.place)) KillApplication(*twin, /*with_machine=*/true);
 }
 
 void Site::KillApplication(Application& application, bool with_machine) { application.Kill(with_machine); }
 
 void Site::LoseMachine() {
   lost_ = machines[run.dice.Below(machines.size())];
-  run.Trace("fault", "{} is lost", Name(lost_->side()));
+  run.Trace("fault", "{} is lost", Name(lost_->place));
   PowerOff(*lost_);
 }
 
@@ -63,7 +99,7 @@ void Site::Start(Machine& machine) {
   if (&machine == lost_) return;
   machine.PowerOn();
   machine.StartGateway();
-  if (plan.style == Style::kTwins) StartApplication(PlaceOf(machine.side()));
+  if (plan.style == Style::kTwins) StartApplication(machine.place);
 }
 
 void Site::StartApplication(Place place) {
@@ -96,8 +132,9 @@ Machine* Site::primary() const {
 
 bool Site::IsProtected() const {
   if (plan.config.pair.single) return primary() != nullptr;
+  if (std::ranges::count_if(machines, &Machine::gateway) != 2) return false;
   return std::all_of(machines.begin(), machines.end(), [&](const Machine* machine) {
-    if (!machine->gateway()) return false;
+    if (!machine->gateway()) return machine->idle();
     const node::Status status = machine->gateway()->status();
     return status.is_protected && !status.promised && status.reading == arbiter.reading();
   });
@@ -114,6 +151,7 @@ bool Site::IsServing() const {
 // One of the living lineage has to wait for its end, and one of which nothing can be read is the operator's.
 bool Site::HasSpoolToRead() const {
   return std::ranges::any_of(machines, [](const Machine* machine) {
+    if (!machine->gateway()) return false;
     const node::Status status = machine->gateway()->status();
     return std::ranges::any_of(status.spools, [&](const spool::Status& spool) {
       return !spool.application.empty() && spool.lineage != status.reading.record->lineage;

@@ -3,6 +3,7 @@
 #include "site/copies.h"
 #include "site/plan.h"
 #include "site/segment.h"
+#include "site/side_addresses.h"
 
 namespace hitless::sim {
 
@@ -24,6 +25,10 @@ class Site {
   Application* application(Place place) const;  // null unless one is running there
   std::vector<Application*> applications() const;
   Machine* primary() const;  // one that believes so, if any
+  Machine& MateOf(const Machine& machine) const;
+  // An idle machine with a spool that applications must still read, if there is one.
+  Machine* IdleWithSpoolToRead() const;
+  bool HasSpoolToRead() const;
   bool IsProtected() const;
   bool IsServing() const;
   // What keeps it from being at rest with every promise kept, if anything does.
@@ -37,14 +42,16 @@ class Site {
   Circumstances circumstances;
   Ledger ledger{run, circumstances};
   Fabric fabric{run};
-  Arbiter arbiter{run, fabric, [this] { copies.OnSwap(); }};
+  Arbiter arbiter{run, fabric, [this] { OnSwap(); }};
   Segment segment{run, fabric, plan.signaling};
+  SideAddresses side_addresses{fabric};
   std::vector<Machine*> machines;
   Copies copies{run, arbiter, ledger, circumstances};
   std::deque<Peer> peers;
 
  private:
-  bool HasSpoolToRead() const;
+  void AddMachine(Place place, Side side, Defect defect);
+  void OnSwap();
 
   std::deque<Machine> machines_;
   Machine* lost_ = nullptr;

@@ -18,8 +18,8 @@ Arbiter::Arbiter(Run& run, Fabric& fabric, Action on_swap) : run_(run), fabric_(
   history_.push_back({.arbiter = run_.dice.Next() | 1});
 }
 
-void Arbiter::Ask(Side asker, const pair::ArbiterRequest& request, Answer answer) {
-  const Path path{Wire::kArbiter, PlaceOf(asker), Place::kElsewhere};
+void Arbiter::Ask(Place asker, const pair::ArbiterRequest& request, Answer answer) {
+  const Path path{Wire::kArbiter, asker, Place::kElsewhere};
   // The client may give up, and say so, whatever becomes of the request.
   const Weather& weather = fabric_.weather(Wire::kArbiter);
   const bool gives_up = fabric_.Connects(path) ? run_.dice.Percent(weather.loss) : run_.dice.Percent(50);
@@ -50,6 +50,10 @@ void Arbiter::Serve(const pair::ArbiterRequest& request) {
              reading().revision, record.epoch.value, Describe(record.reason), record.lineage.realm,
              record.lineage.first_epoch.value, Describe(record.primary),
              record.standby ? Describe(*record.standby) : "none", record.journal.id & 0xffff, record.journal.position);
+  if (record.holders != pair::Holders{}) {
+    run_.Trace("arbiter", "held by '{}' and '{}'{}", record.holders.names[0], record.holders.names[1],
+               record.holders.vacant ? ", vacant" : "");
+  }
   NoteLineage(request.replacement->lineage);
   on_swap_();
 }

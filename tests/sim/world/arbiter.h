@@ -12,7 +12,7 @@ class Arbiter {
 
   Arbiter(Run& run, Fabric& fabric, Action on_swap);
 
-  void Ask(Side asker, const pair::ArbiterRequest& request, Answer answer);
+  void Ask(Place asker, const pair::ArbiterRequest& request, Answer answer);
 
   const pair::Reading& reading() const { return history_.back(); }
   const std::vector<pair::Reading>& history() const { return history_; }

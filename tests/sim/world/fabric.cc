@@ -7,8 +7,8 @@ std::string_view Name(Wire wire) {
   return kNames[Index(wire)];
 }
 
-void Fabric::Cut(Wire wire, Side side, bool inbound, bool outbound, int change) {
-  Ports& ports = ports_[Index(side)];
+void Fabric::Cut(Wire wire, Place place, bool inbound, bool outbound, int change) {
+  Ports& ports = ports_[Index(place)];
   if (inbound) ports.inbound_cuts[Index(wire)] += change;
   if (outbound) ports.outbound_cuts[Index(wire)] += change;
 }

@@ -9,10 +9,12 @@
 namespace hitless::sim {
 
 // Where a program runs. Peers, the arbiter and remote applications are elsewhere.
-enum class Place : uint8_t { kMachineA, kMachineB, kElsewhere };
+enum class Place : uint8_t { kMachineA, kMachineB, kMachineC, kElsewhere };  // C begins as a spare.
+inline constexpr size_t kMachines = 3;
 constexpr Place PlaceOf(Side side) { return static_cast<Place>(side); }
 constexpr size_t Index(Place place) { return static_cast<size_t>(place); }
 constexpr std::string_view Name(Side side) { return side == Side::kA ? "A" : "B"; }
+constexpr std::string_view Name(Place place) { return std::array{"A", "B", "C", "elsewhere"}[Index(place)]; }
 using hitless::Index;
 
 // A network. The arbiter has one of its own, so that it can be lost alone; kLoopback stands for a Unix socket.
@@ -49,8 +51,8 @@ class Fabric {
 
   Weather& weather(Wire wire) { return weather_[Index(wire)]; }
   // Cuts may overlap: `change` is +1 to begin one and -1 to end it.
-  void Cut(Wire wire, Side side, bool inbound, bool outbound, int change);
-  void SetPower(Side side, bool on) { ports_[Index(side)].powered = on; }
+  void Cut(Wire wire, Place place, bool inbound, bool outbound, int change);
+  void SetPower(Place place, bool on) { ports_[Index(place)].powered = on; }
 
   bool Connects(const Path& path) const;
   Duration Latency(Wire wire);
@@ -72,7 +74,7 @@ class Fabric {
 
   Run& run_;
   std::array<Weather, kWires> weather_;
-  std::array<Ports, 3> ports_;  // by Place
+  std::array<Ports, kMachines + 1> ports_;  // by Place
 };
 
 }  // namespace hitless::sim

@@ -55,7 +55,11 @@ function showPlots() {
   const each = (label, values, style) =>
     DIRECTIONS.map((color) => ({ name: `${color}${label}`, color, values: values(series[color]), ...style }));
   const paths = (label, counts) =>
-    ["a", "b"].map((color, index) => ({ name: label(color), color, values: perSecond(counts[index]) }));
+    Object.entries(counts).map(([name, values]) => ({
+      name: label(name),
+      color: name === "a" || name === "b" ? name : "inbound",
+      values: perSecond(values),
+    }));
   if (report.faults.length || series.records.length) plotRoles(parent);
   plot(parent, {
     title: "Wait, by when the message was due", makeScale: logScale, height: 250, limit: report.expect.max_stall_ms,
@@ -64,7 +68,7 @@ function showPlots() {
   });
   const rates = (title, lines) => plot(parent, { title, lines, makeScale: linearScale, height: 160 });
   rates("Messages delivered a second", each("", (s) => perSecond(s.delivered)));
-  rates("Packets a second from the peers", paths((side) => `to address ${side.toUpperCase()}`, series.to_address));
+  rates("Packets a second from the peers", paths((side) => `to address ${side.toUpperCase()}`, { a: series.to_address[0], b: series.to_address[1] }));
   rates("Packets a second to the peers", paths((side) => `from machine ${side}`, series.from_machine));
 }
 

@@ -1,0 +1,52 @@
+#include <fmt/format.h>
+
+#include "cli/fleet.h"
+#include "host/arbiter/etcd_store.h"
+#include "host/config/parts.h"
+
+namespace hitless::cli {
+
+absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, const std::vector<FleetMember>& fleet) {
+  const auto enlisted = host::arbiter::ListSpares(host::ArbiterPart({.arbiter = options.etcd}));
+  if (!enlisted.ok()) return enlisted.status();
+  std::vector<FleetSpare> spares;
+  for (const FleetMember& member : fleet) {
+    for (auto [each, end] = enlisted->equal_range(member.name); each != end; ++each) {
+      auto known = std::ranges::find(spares, each->second.name, &FleetSpare::name);
+      if (known == spares.end()) known = spares.insert(known, {each->second.name, each->second.admin});
+      known->pairs.insert(member.name);
+    }
+  }
+  InParallel(spares.size(), kAskedAtOnce, [&](size_t index) {
+    FleetSpare& spare = spares[index];
+    const auto address = ParseAdmin(spare.address);
+    if (!address) return true;
+    const Json status = ParseReply(host::AdminClient::Remote(address->first, address->second, {}).Query("/status"))
+                            .value_or(Json::object());
+    if (!status.is_object() || status.value("spare", Json()) != spare.name) return true;
+    spare.state = Text(status.value("state", Json()));
+    if (status.contains("pair")) spare.serves = Text(status["pair"]) + "/" + Text(status.value("node", Json()));
+    return true;
+  });
+  std::erase_if(spares, [](const FleetSpare& each) { return each.state == "own-side"; });
+  std::ranges::sort(spares, {}, &FleetSpare::name);
+  return spares;
+}
+
+void PrintSpares(const std::vector<FleetSpare>& spares, Format format) {
+  Json list = Json::array();
+  Table table = {{"SPARE", "ADDRESS", "STATE", "SERVES", "PAIRS"}};
+  for (const FleetSpare& each : spares) {
+    list.push_back({{"spare", each.name},
+                    {"address", each.address},
+                    {"state", each.state},
+                    {"serves", each.serves.empty() ? Json() : Json(each.serves)},
+                    {"pairs", each.pairs}});
+    table.push_back({each.name, each.address, each.state, each.serves, std::to_string(each.pairs.size())});
+  }
+  if (format == Format::kJson) return PrintJson(list);
+  PrintTable(table);
+  fmt::print("\n{} spares: {} idle.\n", spares.size(), std::ranges::count(spares, "idle", &FleetSpare::state));
+}
+
+}  // namespace hitless::cli

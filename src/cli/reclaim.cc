@@ -1,0 +1,86 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/pair.h"
+#include "host/arbiter/arbiter.h"
+#include "host/config/parts.h"
+#include "host/system/clock.h"
+
+namespace hitless::cli {
+namespace {
+
+constexpr Duration kSettlePatience = 5s;
+constexpr Duration kStartPatience = 15s;  // for this machine's gateway to be running; catching up may take any time
+
+absl::Status Refusal(const host::Config& config, std::string_view why) {
+  return absl::FailedPreconditionError(fmt::format("Node {} was not given back: {}.", config.self().name, why));
+}
+
+// Makes the spare the standby, and finds that it may go without a stall of more than 3 s.
+absl::Status RelieveSpare(Pair& pair, bool force) {
+  const Node& holder = pair.nodes.front();
+  absl::Status risk = pair.CostOfStopping(holder).status();
+  if (!holder.Is("primary") || (!risk.ok() && !force)) return force ? absl::OkStatus() : risk;
+  if (absl::Status status = pair.SwitchOver(force).status(); !status.ok()) return status;
+  for (const Instant give_up = host::Now() + kSettlePatience; !force; std::this_thread::sleep_for(50ms)) {
+    pair.Refresh();
+    risk = pair.CostOfStopping(holder).status();
+    if (risk.ok() || host::Now() > give_up) return risk;
+  }
+  return absl::OkStatus();
+}
+
+// With both holders dead, no primary is left to consent.
+absl::Status Seize(const host::Config& config) {
+  const auto arbiter = host::arbiter::Connect(host::ArbiterPart(config));
+  const absl::StatusOr<pair::Reading> reading = arbiter.ok() ? (*arbiter)->Read() : arbiter.status();
+  if (!reading.ok()) return reading.status();
+  if (!reading->record || reading->record->arbiter != reading->arbiter) {
+    return absl::FailedPreconditionError("the arbiter has no record of the pair; see the runbook");
+  }
+  pair::Record seized = *reading->record;
+  ++seized.sequence;
+  seized.holders.names[Index(config.node.pair.side)].clear();
+  seized.holders.vacant = false;
+  const absl::StatusOr<pair::Reading> after = (*arbiter)->Swap(*reading, seized);
+  if (!after.ok() || after->record == seized) return after.status();
+  return absl::FailedPreconditionError("the record has just changed, so a node of the pair is running");
+}
+
+absl::Status TakeBack(const host::Config& config, bool force) {
+  Pair pair = Pair::Around(config);
+  if (force && !pair.nodes.front().status.ok() && !pair.nodes.back().status.ok()) return Seize(config);
+  if (absl::Status status = RelieveSpare(pair, force); !status.ok()) return status;
+  const Node& mate = pair.nodes.back();
+  if (!mate.Is("primary")) return absl::FailedPreconditionError(mate.name + " is not the primary");
+  return mate.client.Command("/hand-back").status();
+}
+
+}  // namespace
+
+Outcome Reclaim(const host::Config& config, bool force, Format format) {
+  if (!config.spares) return Refusal(config, "the pair has no [spares], so its sides never change hands");
+  const auto state = [&] { return AskSpare(config).value_or(Json::object()).value("state", ""); };
+  if (state() != "own-side") {
+    if (state() != "idle") return Refusal(config, "`hitless run` is not waiting on this machine as an idle spare");
+    host::Config away = config;
+    away.away = true;
+    if (absl::Status status = TakeBack(away, force); !status.ok())
+      return Refusal(config, std::string(status.message()));
+  }
+  Node self{config.self().name, host::AdminClient::Local(config)};
+  for (const Instant give_up = host::Now() + kStartPatience; !self.status.ok(); self.Refresh()) {
+    if (host::Now() > give_up)
+      return absl::DeadlineExceededError("It was begun, but this machine's gateway has not started.");
+    std::this_thread::sleep_for(50ms);
+  }
+  if (format == Format::kJson) {
+    PrintJson({{"result", "done"}});
+  } else {
+    fmt::print("This machine is node {} again. `hitless status` shows when it has caught up.\n", self.name);
+  }
+  return Exit::kDone;
+}
+
+}  // namespace hitless::cli

@@ -1,0 +1,50 @@
+#include "host/daemon/side_addresses.h"
+
+#include "host/config/parts.h"
+
+namespace hitless::host {
+namespace {
+
+std::vector<kernel::Config> PartsFor(const Config& config) {
+  std::vector<kernel::Config> parts;
+  if (!config.spares) return parts;
+  for (const pair::Network network : pair::kNetworks) {
+    kernel::Config& part = parts.emplace_back();
+    part.pair = config.pair + (network == pair::Network::kLink ? ".link" : ".management");
+    part.side = config.node.pair.side;
+    part.interfaces = {config.spares->interfaces[Index(network)]};
+    part.service[Index(part.side)] = {*IpNetwork::Parse(config.self().On(network).ToString())};
+    part.fence = config.kernel.fence;
+  }
+  return parts;
+}
+
+}  // namespace
+
+absl::Status SideAddresses::Start(const Config& config, EventLog& log) {
+  side_ = config.node.pair.side;
+  for (const kernel::Config& part : PartsFor(config)) {
+    auto network = kernel::Kernel::Start(part, log, [] {});
+    if (!network.ok()) return network.status();
+    networks_.push_back(*std::move(network));
+  }
+  return absl::OkStatus();
+}
+
+// The fence covers a process that stands still. One that runs removes the addresses too, or its requests for a router's
+// MAC might be made in their name, and never get out.
+void SideAddresses::SetTenure(Instant until, Instant now) {
+  const bool changed = std::exchange(held_, now < until) != (now < until);
+  for (const auto& network : networks_) {
+    if (changed) network->HoldAddresses(side_, held_);
+    network->SetFence(until);
+  }
+}
+
+absl::Status ClearSide(const Config& config, EventLog& log) {
+  absl::Status status = kernel::Kernel::Clear(KernelPart(config), log);
+  for (const kernel::Config& part : PartsFor(config)) status.Update(kernel::Kernel::Clear(part, log));
+  return status;
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,139 @@
+#include "host/spare/lookout.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include <nlohmann/json.hpp>
+
+#include "host/arbiter/arbiter.h"
+#include "host/config/parts.h"
+#include "host/system/channel.h"
+#include "host/system/clock.h"
+#include "host/system/socket.h"
+
+namespace hitless::host {
+namespace {
+
+// Every pair's arbiter, and one queue for their answers.
+class Arbiters {
+ public:
+  struct Answer {
+    size_t pair;
+    uint64_t id;
+    absl::StatusOr<pair::Reading> reading;
+  };
+
+  absl::Status Connect(const std::vector<Config>& pairs) {
+    for (const Config& config : pairs) {
+      auto client = arbiter::Connect(ArbiterPart(config));
+      if (!client.ok()) return client.status();
+      clients_.push_back(*std::move(client));
+    }
+    enlisted_in_.resize(pairs.size());
+    return absl::OkStatus();
+  }
+
+  void Ask(const pair::Spare::Request& asked) {
+    clients_[asked.pair]->Ask(asked.request, [this, pair = asked.pair, id = asked.request.id](auto reading) {
+      answers_.Push({pair, id, std::move(reading)});
+    });
+  }
+
+  // Once in each store, so that the fleet's tools find the spare again after a wipe.
+  void Enlist(const Answer& answer, const arbiter::Machine& spare) {
+    const uint64_t store = answer.reading->arbiter;
+    if (std::exchange(enlisted_in_[answer.pair], store) != store) clients_[answer.pair]->Enlist(spare);
+  }
+
+  // Returns false if it is time to stop.
+  bool Wait(Instant until, int signals, std::vector<Answer>& answers) {
+    std::array<pollfd, 2> watched = {{{signals, POLLIN}, {answers_.descriptor(), POLLIN}}};
+    poll(watched.data(), watched.size(), static_cast<int>(std::clamp<Duration>(until - Now() + 1ms, 0s, 1s) / 1ms));
+    answers.clear();
+    if (watched[1].revents != 0) answers_.Take(answers);
+    signalfd_siginfo signal;
+    return read(signals, &signal, sizeof signal) <= 0 || signal.ssi_signo == SIGHUP;
+  }
+
+ private:
+  Channel<Answer> answers_;
+  std::vector<uint64_t> enlisted_in_;
+  std::vector<std::unique_ptr<arbiter::Arbiter>> clients_;  // last, so that their threads end first
+};
+
+}  // namespace
+
+Lookout::Lookout(const Repertoire& repertoire, EventLog& log)
+    : repertoire_(repertoire), log_(log), admin_(repertoire.pairs().front().key, log) {
+  admin_.AddQuery("/status", [this](const AdminRequest&) { return AdminReply{.body = StatusJson()}; });
+  admin_.AddQuery("/metrics", [this](const AdminRequest&) {
+    return AdminReply{200, Metrics(), "text/plain; version=0.0.4"};
+  });
+}
+
+absl::Status Lookout::Start() { return admin_.Start(repertoire_.AdminConfig()); }
+
+absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals) {
+  Arbiters arbiters;
+  if (absl::Status status = arbiters.Connect(repertoire_.pairs()); !status.ok()) return status;
+  const Config own = repertoire_.AdminConfig();
+  const arbiter::Machine self = {repertoire_.name(), SocketAddress(own.self().management, own.ports.admin).ToString()};
+  log_.Write(Severity::kInfo, "spare_idle",
+             fmt::format("Waiting for a side, of {} pairs.", repertoire_.pairs().size()));
+
+  pair::Spare spare(repertoire_.candidates());
+  for (std::vector<Arbiters::Answer> answers; !spare.place();) {
+    while (const auto request = spare.PollRequest(Now())) arbiters.Ask(*request);
+    if (!arbiters.Wait(spare.deadline(), signals, answers)) return std::nullopt;
+    for (const Arbiters::Answer& answer : answers) {
+      spare.OnReply(Now(), answer.pair,
+                    {answer.id, answer.reading.ok() ? std::optional(*answer.reading) : std::nullopt});
+      if (answer.reading.ok()) {
+        arbiters.Enlist(answer, self);
+      } else {
+        log_.Write(Severity::kWarning, "arbiter_request_failed",
+                   fmt::format("Cannot watch {}: {}.", repertoire_.pairs()[answer.pair].pair,
+                               std::string(answer.reading.status().message())));
+      }
+    }
+    pairs_in_sight_ = spare.pairs_in_sight();
+  }
+  return spare.place();
+}
+
+void Lookout::SetServing(std::optional<pair::Spare::Place> place) {
+  const std::lock_guard lock(mutex_);
+  serving_ = place;
+  pairs_in_sight_ = 0;
+}
+
+std::string Lookout::StatusJson() const {
+  const std::lock_guard lock(mutex_);
+  nlohmann::ordered_json json = {{"spare", repertoire_.name()},
+                                 {"version", HITLESS_VERSION},
+                                 {"state", pairs_in_sight_ > 0 ? "idle" : "no-arbiter"},
+                                 {"pairs", repertoire_.pairs().size()},
+                                 {"pairs_in_sight", pairs_in_sight_.load()}};
+  if (serving_) {
+    const Config& config = repertoire_.pairs()[serving_->pair];
+    const Seat seat = repertoire_.SeatAt(*serving_);
+    json.update({{"state", seat.machine.empty() ? "own-side" : "serving"},
+                 {"pair", config.pair},
+                 {"node", config.machines[Index(seat.side)].name},
+                 {"own_pair", seat.own_pair}});
+  }
+  return json.dump(2);
+}
+
+std::string Lookout::Metrics() const {
+  return fmt::format(
+      "# HELP hitless_spare_idle Whether this machine is free to take a side, and reaches an arbiter\n"
+      "# TYPE hitless_spare_idle gauge\n"
+      "hitless_spare_idle{{spare=\"{}\"}} {:d}\n",
+      repertoire_.name(), pairs_in_sight_ > 0);
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "host/admin/server.h"
+#include "host/spare/repertoire.h"
+#include "host/system/mutex.h"
+
+namespace hitless::host {
+
+// A machine between gateways. It waits for a side, and answers for the machine whether that is idle or not.
+class Lookout {
+ public:
+  Lookout(const Repertoire& repertoire, EventLog& log);
+
+  absl::Status Start();
+  // Returns nothing once the descriptor from CatchSignals has any but SIGHUP.
+  absl::StatusOr<std::optional<pair::Spare::Place>> AwaitSide(int signals);
+  void SetServing(std::optional<pair::Spare::Place> place);
+
+ private:
+  std::string StatusJson() const;
+  std::string Metrics() const;
+
+  const Repertoire& repertoire_;
+  EventLog& log_;
+  mutable Mutex mutex_;
+  std::optional<pair::Spare::Place> serving_;
+  std::atomic<size_t> pairs_in_sight_ = 0;
+  AdminServer admin_;
+};
+
+}  // namespace hitless::host

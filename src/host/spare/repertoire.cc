@@ -1,0 +1,122 @@
+#include "host/spare/repertoire.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "host/kernel/inspection.h"
+
+namespace hitless::host {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string ShortHostName() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return {name.data(), std::find_if(name.data(), &name.back(), [](char each) { return each == '.' || each == 0; })};
+}
+
+std::set<fs::path> FilesIn(const std::vector<fs::path>& paths) {
+  std::set<fs::path> files;
+  for (const fs::path& path : paths) {
+    std::error_code not_a_folder;
+    for (const fs::path& file : fs::recursive_directory_iterator(path, not_a_folder)) {
+      if (file.extension() == ".toml") files.insert(file);
+    }
+    if (not_a_folder) files.insert(path);
+  }
+  return files;
+}
+
+std::optional<IpAddress> OwnAddressBeside(const Config& config, Side side, pair::Network network) {
+  return kernel::AddressBeside(config.machines[Index(side)].On(network), config.spares->interfaces[Index(network)]);
+}
+
+bool CanHoldMatesAddresses(const Config& config) {
+  const auto same_subnet = [](const IpNetwork& own, const IpNetwork& mates) { return own.Contains(mates.address); };
+  return config.self().service.size() == config.mate().service.size() &&
+         (config.node.pair.adoption || std::ranges::equal(config.self().service, config.mate().service, same_subnet));
+}
+
+absl::Status Unfit(const Config& config, std::string_view why) {
+  return absl::InvalidArgumentError(fmt::format("{}: {}", config.file.string(), why));
+}
+
+}  // namespace
+
+absl::StatusOr<Repertoire> Repertoire::Load(const std::optional<Config>& own, std::vector<fs::path> paths,
+                                            const std::string& name) {
+  Repertoire repertoire;
+  repertoire.name_ = name.empty() ? ShortHostName() : name;
+  if (!IsName(repertoire.name_)) {
+    return absl::InvalidArgumentError("a machine's name is 1 to 64 letters, digits, '-' and '_'; give it another");
+  }
+  repertoire.has_own_side_ = own.has_value();
+  absl::Status status = own ? repertoire.Add(*own) : absl::OkStatus();
+  for (const fs::path& file : FilesIn(paths)) {
+    const absl::StatusOr<Config> config = LoadConfig(file);
+    if (!config.ok()) return absl::InvalidArgumentError(config.status().message());
+    if (status.ok() && !repertoire.Serves(config->pair, config->node.pair.side)) status = repertoire.Add(*config);
+  }
+  if (!status.ok()) return status;
+  if (repertoire.pairs_.empty()) return absl::InvalidArgumentError("there is no configuration of a pair to serve");
+  return repertoire;
+}
+
+absl::Status Repertoire::Add(Config config) {
+  if (!config.spares) return Unfit(config, "has no [spares] table, so its pair takes no spare");
+  if (!pairs_.empty() && (config.state_dir != pairs_.front().state_dir || config.run_dir != pairs_.front().run_dir)) {
+    return Unfit(config, "must have the same state_dir and run_dir as " + pairs_.front().file.string());
+  }
+  const bool is_own = has_own_side_ && pairs_.empty();
+  pair::Spare::Candidate candidate = {.poll = config.node.pair.arbiter_poll,
+                                      .timeout = config.node.pair.arbiter_timeout};
+  for (const Side side : kSides) {
+    const std::optional<IpAddress> address = OwnAddressBeside(config, side, pair::Network::kManagement);
+    if (!address || !OwnAddressBeside(config, side, pair::Network::kLink)) continue;
+    if (Serves(config.pair, side) || (side != config.node.pair.side && !CanHoldMatesAddresses(config))) continue;
+    candidate.names[Index(side)] = is_own && side == config.node.pair.side ? "" : name_;
+    if (pairs_.empty()) address_ = *address;
+  }
+  if (is_own ? !candidate.names[Index(config.node.pair.side)] : !candidate.names[0] && !candidate.names[1]) {
+    return Unfit(config, fmt::format("this machine needs an address of its own on {}, in the subnets of the node's "
+                                     "`link` and `management` addresses. The gateway adds those two itself",
+                                     fmt::join(config.spares->interfaces, " and on ")));
+  }
+  pairs_.push_back(std::move(config));
+  candidates_.push_back(candidate);
+  return absl::OkStatus();
+}
+
+bool Repertoire::Serves(const std::string& pair, Side side) const {
+  for (size_t index = 0; index < pairs_.size(); ++index) {
+    if (pairs_[index].pair == pair && candidates_[index].names[Index(side)]) return true;
+  }
+  return false;
+}
+
+Seat Repertoire::SeatAt(pair::Spare::Place place) const {
+  return {.side = place.side,
+          .machine = *candidates_[place.pair].names[Index(place.side)],
+          .own_pair = has_own_side_ && pairs_[place.pair].pair == pairs_.front().pair};
+}
+
+absl::StatusOr<Config> Repertoire::ConfigFor(pair::Spare::Place place) const {
+  const Config& earlier = pairs_[place.pair];
+  absl::StatusOr<Config> config = LoadConfig(earlier.file);
+  if (!config.ok()) return config.status();
+  if (config->pair != earlier.pair || !config->spares) return Unfit(*config, "is no longer that of a pair with spares");
+  return Seated(*std::move(config), SeatAt(place));
+}
+
+Config Repertoire::AdminConfig() const {
+  Config config = pairs_.front();
+  config.machines[Index(config.node.pair.side)].management = address_;
+  config.ports.admin = config.spares->port;
+  config.run_dir = SpareFolder(config.run_dir);
+  return config;
+}
+
+}  // namespace hitless::host

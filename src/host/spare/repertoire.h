@@ -1,0 +1,39 @@
+#pragma once
+
+#include "host/config/config.h"
+#include "pair/spare.h"
+
+namespace hitless::host {
+
+// The sides that a machine can serve: those of its configurations whose link and management segments it is on.
+// A file says which interfaces and routers its `node` has. They serve for the other side too, if that side's service
+// addresses can be held there.
+class Repertoire {
+ public:
+  // `own` is the configuration of a machine that has a side of its own. A path may be a folder of files.
+  static absl::StatusOr<Repertoire> Load(const std::optional<Config>& own, std::vector<std::filesystem::path> paths,
+                                         const std::string& name);
+
+  const std::string& name() const { return name_; }
+  const std::vector<Config>& pairs() const { return pairs_; }  // its own first
+  bool has_own_side() const { return has_own_side_; }
+  const std::vector<pair::Spare::Candidate>& candidates() const { return candidates_; }
+
+  // From the file as it is now, for a gateway to run with.
+  absl::StatusOr<Config> ConfigFor(pair::Spare::Place place) const;
+  Seat SeatAt(pair::Spare::Place place) const;
+  // The configuration under which the spare answers for itself, at the machine's own address.
+  Config AdminConfig() const;
+
+ private:
+  absl::Status Add(Config config);
+  bool Serves(const std::string& pair, Side side) const;
+
+  std::string name_;
+  bool has_own_side_ = false;
+  IpAddress address_;  // the machine's own, on the management network
+  std::vector<Config> pairs_;
+  std::vector<pair::Spare::Candidate> candidates_;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,45 @@
+#include "host/spare/service_note.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include "host/system/errors.h"
+#include "host/system/file_descriptor.h"
+
+namespace hitless::host {
+namespace {
+
+std::filesystem::path NotePath(const Repertoire& repertoire) {
+  return SpareFolder(repertoire.pairs().front().state_dir) / "serving.txt";
+}
+
+std::string Line(const Config& config, Side side) { return config.pair + " " + config.machines[Index(side)].name; }
+
+}  // namespace
+
+std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire) {
+  std::string line;
+  if (!std::getline(std::ifstream(NotePath(repertoire)), line) && repertoire.has_own_side()) {
+    return pair::Spare::Place{0, repertoire.pairs().front().node.pair.side};
+  }
+  for (size_t pair = 0; pair < repertoire.pairs().size(); ++pair) {
+    for (const Side side : kSides) {
+      const bool can_serve = repertoire.candidates()[pair].names[Index(side)].has_value();
+      if (can_serve && line == Line(repertoire.pairs()[pair], side)) return pair::Spare::Place{pair, side};
+    }
+  }
+  return std::nullopt;
+}
+
+absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place) {
+  const std::string text = (place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing") + "\n";
+  const std::filesystem::path path = NotePath(repertoire), draft = path.string() + ".new";
+  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0640));
+  const FileDescriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  const bool written = write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
+                       rename(draft.c_str(), path.c_str()) == 0 && fsync(folder.get()) == 0;
+  return written ? absl::OkStatus() : SystemError("write " + path.string());
+}
+
+}  // namespace hitless::host

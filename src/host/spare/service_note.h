@@ -1,0 +1,14 @@
+#pragma once
+
+#include "host/spare/repertoire.h"
+
+namespace hitless::host {
+
+// The side that this machine last served, on its disk. A gateway for that side is the first thing to run after a
+// restart: if the side has changed hands meanwhile, that gateway spools the copy that its predecessor left.
+//
+// Without a note, a machine begins with its own side. The record overrules the note, so losing it does no harm.
+std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire);
+absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place);
+
+}  // namespace hitless::host

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/names.h"
+
+namespace hitless::pair {
+
+// The name under which a machine holds a side. The machine that the side was set up with has the empty name.
+using MachineName = std::string;
+
+// Which machine has each side: its addresses, and its place in the record. That is one at a time.
+//
+// A side changes hands only by a swap, and nothing expires, so no clock and no outage of the arbiter can free one. A
+// spare's swap needs `vacant`, which only the primary writes, and never together with a standby.
+struct Holders {
+  std::array<MachineName, 2> names;  // by Side
+  bool vacant = false;               // the primary offers the other side to the first spare that claims it
+
+  const MachineName& of(Side side) const { return names[Index(side)]; }
+
+  friend bool operator==(const Holders&, const Holders&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.names[0], self.names[1], self.vacant); }
+};
+
+}  // namespace hitless::pair

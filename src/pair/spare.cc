@@ -1,0 +1,88 @@
+#include "pair/spare.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+
+namespace hitless::pair {
+
+Spare::Spare(const std::vector<Candidate>& candidates) {
+  for (const Candidate& candidate : candidates) watched_.push_back({candidate});
+}
+
+std::optional<Spare::Request> Spare::PollRequest(Instant now) {
+  if (place_) return std::nullopt;
+  if (!claim_) ChooseClaim(now);
+  for (size_t pair = 0; pair < watched_.size(); ++pair) {
+    Watched& watched = watched_[pair];
+    if (now < watched.ask_at) continue;
+    const bool claiming = claim_ && claim_->pair == pair;
+    if (watched.awaited != 0) watched.sight = Sight::kLost;
+    Request request = claiming ? *claim_ : Request{pair};
+    watched.awaited = request.request.id = ++last_id_;
+    watched.ask_at = now + (claiming ? watched.candidate.timeout : watched.candidate.poll);
+    return request;
+  }
+  return std::nullopt;
+}
+
+// A lone primary renews its record at every poll. One that does not is dead, and a spare would be wasted on it.
+std::optional<Side> Spare::SideOnOffer(const Watched& watched, Instant now) {
+  const std::optional<Record>& record = watched.reading.record;
+  if (!record || !record->holders.vacant || watched.sight != Sight::kAnswered) return std::nullopt;
+  const bool primary_lives = now <= watched.changed_at + watched.candidate.poll + watched.candidate.timeout;
+  const Side side = Other(record->primary.side);
+  return primary_lives && watched.candidate.names[Index(side)] ? std::optional(side) : std::nullopt;
+}
+
+void Spare::ChooseClaim(Instant now) {
+  // A record that has not been read may name this machine already.
+  if (std::ranges::any_of(watched_, [](const Watched& each) { return each.sight == Sight::kNotYet; })) return;
+  for (size_t pair = 0; pair < watched_.size(); ++pair) {
+    Watched& watched = watched_[pair];
+    const std::optional<Side> side = SideOnOffer(watched, now);
+    if (!side) continue;
+    Record claimed = *watched.reading.record;
+    HITLESS_ASSERT(!claimed.standby);
+    ++claimed.sequence;
+    claimed.holders.names[Index(*side)] = *watched.candidate.names[Index(*side)];
+    claimed.holders.vacant = false;
+    claim_ = {pair, {.expected = watched.reading, .replacement = claimed}};
+    watched.ask_at = kLongAgo;
+    watched.awaited = 0;
+    return;
+  }
+}
+
+void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
+  Watched& watched = watched_.at(pair);
+  if (reply.id == watched.awaited) {
+    watched.awaited = 0;
+    watched.sight = reply.reading ? Sight::kAnswered : Sight::kLost;
+  }
+  if (reply.reading && !place_) Learn(now, pair, *reply.reading);
+}
+
+void Spare::Learn(Instant now, size_t pair, Reading reading) {
+  Watched& watched = watched_[pair];
+  const bool same_store = reading.arbiter == watched.reading.arbiter;
+  if (same_store && reading.revision <= watched.reading.revision) return;
+  if (reading.record && reading.record->arbiter != reading.arbiter) reading.record.reset();  // a restored copy
+  watched.reading = reading;
+  watched.changed_at = same_store ? now : kLongAgo;
+  if (claim_ && claim_->pair == pair) claim_.reset();
+  for (const Side side : kSides) {
+    if (reading.record && reading.record->holders.of(side) == watched.candidate.names[Index(side)])
+      place_ = {pair, side};
+  }
+}
+
+Instant Spare::deadline() const {
+  Instant next = kNever;
+  for (const Watched& watched : watched_) next = std::min(next, watched.ask_at);
+  return next;
+}
+
+size_t Spare::pairs_in_sight() const { return std::ranges::count(watched_, Sight::kAnswered, &Watched::sight); }
+
+}  // namespace hitless::pair

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "pair/record.h"
+
+namespace hitless::pair {
+
+// An idle machine's search for a side to serve. It watches the records of the pairs that it may serve, and ends with
+// the first that names it.
+//
+// It claims one side at a time, and repeats that claim until the record has moved on, so it never wins two. Of several
+// spares, the arbiter lets one win.
+class Spare {
+ public:
+  struct Candidate {
+    std::array<std::optional<MachineName>, 2> names;  // by Side: as whom this machine would hold it, if it can
+    Duration poll;
+    Duration timeout;
+  };
+  struct Request {
+    size_t pair;
+    ArbiterRequest request;
+  };
+  struct Place {
+    size_t pair;
+    Side side;
+  };
+
+  explicit Spare(const std::vector<Candidate>& candidates);
+
+  // Call it until there is none.
+  std::optional<Request> PollRequest(Instant now);
+  void OnReply(Instant now, size_t pair, const ArbiterReply& reply);
+  Instant deadline() const;
+
+  const std::optional<Place>& place() const { return place_; }
+  size_t pairs_in_sight() const;  // those whose arbiter answers
+
+ private:
+  enum class Sight { kNotYet, kAnswered, kLost };
+  struct Watched {
+    Candidate candidate;
+    Sight sight = Sight::kNotYet;
+    Reading reading;
+    Instant changed_at = kLongAgo;
+    Instant ask_at = kLongAgo;
+    uint64_t awaited = 0;  // the id of a request
+  };
+
+  static std::optional<Side> SideOnOffer(const Watched& watched, Instant now);
+  void ChooseClaim(Instant now);
+  void Learn(Instant now, size_t pair, Reading reading);
+
+  std::vector<Watched> watched_;
+  std::optional<Request> claim_;  // it may have landed, or may yet
+  std::optional<Place> place_;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,69 @@
+#include "pair/vacancy.h"
+
+#include <fmt/core.h>
+
+#include "base/assert.h"
+
+namespace hitless::pair {
+namespace {
+
+constexpr Duration kAdoptionLead = 300ms;  // for the peers to hear that an address has moved
+constexpr Duration kHandBackPatience = 3s;
+constexpr int kPollsUntilUnclaimed = 4;  // A spare needs one to see the offer, and one more to see that we live.
+
+}  // namespace
+
+Vacancy::Vacancy(const Context& context) : context_(context), known_(holders()), known_since_(context.watch.awake()) {}
+
+void Vacancy::Step() {
+  if (known_ != holders()) {
+    Announce(std::exchange(known_, holders()));
+    known_since_ = context_.watch.awake();
+    unclaimed_reported_ = false;
+  }
+  const bool overdue = context_.watch.AwakeSince(known_since_) > kPollsUntilUnclaimed * context_.config.arbiter_poll;
+  if (known_.vacant && overdue && !context_.arbiter.lost() && !std::exchange(unclaimed_reported_, true)) {
+    context_.log.Write(Severity::kAlarm, "no_spare",
+                       "No spare has claimed the mate's side. The pair stays unprotected.");
+  }
+  if (handing_back() &&
+      (known_.of(side()).empty() || context_.watch.AwakeSince(*hand_back_asked_at_) > kHandBackPatience)) {
+    hand_back_asked_at_.reset();
+  }
+}
+
+void Vacancy::Announce(const Holders& former) {
+  const MachineName& holder = known_.of(side());
+  if (holder != former.of(side())) {
+    context_.log.Write(Severity::kWarning, "side_changed_hands",
+                       fmt::format("The mate's side now belongs to {}.", holder.empty() ? "its own machine" : holder));
+  } else if (known_.vacant) {
+    context_.log.Write(Severity::kWarning, "side_vacant", "The mate has long been silent. A spare may claim its side.");
+  }
+}
+
+void Vacancy::Amend(Record& desired) const {
+  HITLESS_ASSERT(desired.holders == known_);
+  const Duration limit = context_.config.vacant_after;
+  // Each holder has that long to make itself heard.
+  const bool had_its_time = known_.vacant || context_.watch.AwakeSince(known_since_) >= limit;
+  desired.holders.vacant = context_.config.has_spares() && !desired.standby && had_its_time && !context_.mate.alive() &&
+                           context_.mate.silence() >= limit;
+  if (drops_holder() && !desired.standby) {
+    desired.holders.names[Index(side())].clear();
+    desired.holders.vacant = false;
+  }
+}
+
+std::optional<std::string> Vacancy::RequestHandBack() {
+  if (holders().of(side()).empty()) return "no spare holds that side";
+  if (context_.arbiter.lost()) return "the arbiter cannot be reached";
+  if (!handing_back()) hand_back_asked_at_ = context_.watch.awake();
+  return std::nullopt;
+}
+
+bool Vacancy::drops_holder() const {
+  return handing_back() && context_.watch.AwakeSince(*hand_back_asked_at_) >= kAdoptionLead;
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,160 @@
+#!/usr/bin/python3
+"""Pairs that share spares on one etcd, each machine in a namespace of its own.
+
+Run as a program, it has thirty pairs share three spares, and five machines die for good:
+
+    HITLESS_BIN=build/bin tests/operations/spared_fleet.py
+"""
+
+import json
+import random
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from rig import Gateway, Host, await_protection, eventually
+
+OFFICE = "10.3.255.1"
+ETCD = f"http://{OFFICE}:2379"
+PEER = "http://127.0.0.1:2380"
+
+
+class SparedFleet:
+    def __init__(self, folder, pairs, spares, settings=""):
+        self.folder, self.settings = folder, settings
+        self.pairs = [f"pair{number}" for number in range(pairs)]
+        self.spares = dict.fromkeys(f"spare{number}" for number in range(spares))  # Their own addresses.
+        self.gateways = {}
+        self.office = Host(folder)
+        self.hosts = [self.office]
+
+    def start(self):
+        self.office.shell(f"ip link add switch up type bridge; ip address add {OFFICE}/16 dev switch")
+        urls = ("--listen-client-urls", f"{ETCD},http://127.0.0.1:2379", "--advertise-client-urls", ETCD)
+        urls += ("--listen-peer-urls", PEER, "--initial-advertise-peer-urls", PEER)
+        self.office.start("etcd", *urls, "--initial-cluster", f"default={PEER}", "--bcrypt-cost", 4)
+        eventually(lambda: self.office.run("etcdctl", "user", "add", "root:secret").returncode == 0)
+        self.office.shell("etcdctl auth enable; echo secret >root.password")
+        for number, pair in enumerate(self.pairs):
+            self._start_pair(pair, number)
+        await_protection(*self.gateways.values())
+        for name in self.spares:
+            self._start_spare(name)
+        eventually(lambda: list(self.spare_states().values()) == ["idle"] * len(self.spares))
+
+    def _add_machine(self):
+        host, number = Host(self.folder, beside=self.office), len(self.hosts)
+        self.hosts.append(host)
+        self.office.shell(f"ip link add to{number} up master switch type veth peer name eth0 netns {host.pid}")
+        host.shell(
+            "ip link set eth0 up" + "".join(f"; ip address add 10.{net}.254.{number}/16 dev eth0" for net in (2, 3))
+        )
+        return host, f"10.3.254.{number}"
+
+    def _start_pair(self, pair, number):
+        service, link, management = (
+            f"10.{net}.{number}.1{size},10.{net}.{number}.2{size}" for net, size in ((1, "/16"), (2, ""), (3, ""))
+        )
+        addresses = ("--service", service, "--link", link, "--management", management)
+        self.office.ask("init", pair, *addresses, "--etcd", ETCD, "--interface", "eth0", "--spares", "eth0,eth0")
+        self.office.shell(f"ETCDCTL_USER=root:secret sh {pair}/arbiter/add-user.sh")
+        for node, address in zip("ab", management.split(",")):
+            config = self.folder / pair / node / "hitless.toml"
+            text = config.read_text().replace("[spares]", f'[spares]\nname = "{pair}-{node}"\n{self.settings}')
+            config.write_text(f"realtime_priority = 0\nshards = 1\n{text}")
+            self.gateways[pair, node] = Gateway(self._add_machine()[0], config, address)
+        for node in "ab":
+            self.gateways[pair, node].start()
+
+    def _start_spare(self, name):
+        host, self.spares[name] = self._add_machine()
+        for pair in self.pairs:
+            copy = self.folder / name / "pairs" / pair
+            shutil.copytree(self.folder / pair / "a", copy, ignore=shutil.ignore_patterns("state", "run"))
+            text = (copy / "hitless.toml").read_text()
+            for folder in ("state", "run"):
+                text = text.replace(f'_dir = "{folder}"', f'_dir = "{self.folder / name / folder}"')
+            (copy / "hitless.toml").write_text(text)
+        host.start("hitless", "spare", "--name", name, self.folder / name / "pairs")
+
+    def ask(self, *arguments):
+        login = ("--endpoints", ETCD, "--user", "root", "--password-file", "root.password")
+        return self.office.ask("fleet", "status", *arguments, *login, expect=None)
+
+    def spare_states(self):
+        return {each["spare"]: each["serves"] or each["state"] for each in self.ask("--spares")}
+
+    def metric(self, address, name):
+        text = self.office.run("curl", "-s", "-m", 1, "--noproxy", "*", f"http://{address}/metrics").stdout
+        return next((float(line.split()[-1]) for line in text.splitlines() if line.startswith(name + "{")), None)
+
+    def power_off(self, place):
+        gateway = self.gateways[place]
+        self.office.shell(f"ip link set to{self.hosts.index(gateway.host)} down")
+        gateway.kill()
+
+    def power_on(self, place):
+        gateway = self.gateways[place]
+        self.office.shell(f"ip link set to{self.hosts.index(gateway.host)} up")
+        gateway.start()
+
+    def claims(self):
+        """Each spare, with every side that any revision of any record has given it."""
+        watch = ("etcdctl", "--user", "root:secret", "watch", "--rev", 1, "--prefix", "/hitless/pairs/")
+        lines = self.office.run("timeout", 1, *watch).stdout.splitlines()
+        claims = {}
+        for key, value in zip(lines[1::3], lines[2::3]):
+            for node, spare in json.loads(value).get("held_by", {}).items() if key.endswith("/record") else ():
+                claims.setdefault(spare, set()).add(f"{key.split('/')[3]}/{node}")
+        return claims
+
+    def lose_for_good(self, places, within_s):
+        """More machines die than there are spares. Returns how long each pair that got one took to be protected."""
+        survivors = {
+            pair: f"{self.gateways[pair, 'b' if node == 'a' else 'a'].management}:7412" for pair, node in places
+        }
+        began = time.monotonic()
+        for place in places:
+            self.power_off(place)
+        eventually(lambda: all(self.metric(each, "hitless_protected") == 0 for each in survivors.values()))
+        took_s = {}
+        while len(took_s) < len(self.spares):
+            assert time.monotonic() - began < within_s, f"only these were protected again in time: {took_s}"
+            for pair, address in survivors.items():
+                if pair not in took_s and self.metric(address, "hitless_protected") == 1:
+                    took_s[pair] = round(time.monotonic() - began, 2)
+        claims = self.claims()
+        assert all(len(sides) == 1 for sides in claims.values()), claims
+        assert {spare: sides.pop() for spare, sides in claims.items()} == self.spare_states()
+        for pair in survivors.keys() - took_s.keys():
+            eventually(lambda: self.metric(survivors[pair], "hitless_side_vacant") == 1)
+            eventually(lambda: any(f" {pair}/" in line and " no_spare: " in line for line in open(self.folder / "log")))
+        assert [self.metric(f"{own}:7415", "hitless_spare_idle") for own in self.spares.values()] == [0] * len(
+            self.spares
+        )
+        unprotected = {each["pair"] for each in self.ask() if each["health"] != "protected"}
+        assert unprotected == survivors.keys() - took_s.keys()
+        return took_s
+
+    def close(self):
+        for host in reversed(self.hosts):
+            host.close()
+
+
+def main(seed):
+    with tempfile.TemporaryDirectory(prefix="hitless-") as folder:
+        fleet, dice = SparedFleet(Path(folder), pairs=30, spares=3), random.Random(seed)
+        try:
+            fleet.start()
+            places = [(pair, dice.choice("ab")) for pair in dice.sample(fleet.pairs, 5)]
+            print(f"Dying: {places}")
+            print(f"Seconds until protected again: {fleet.lose_for_good(places, within_s=10)}")
+            print(f"The spares hold {fleet.spare_states()}, none was claimed twice, and two pairs raised the alert.")
+        finally:
+            fleet.close()
+
+
+if __name__ == "__main__":
+    main(seed=sys.argv[1:] and sys.argv[1] or None)

@@ -17,7 +17,7 @@ Payload Payload::Join(std::vector<Payload> pieces) {
     checksum = Crc32c(piece.view(), checksum);
   }
   Payload payload;
-  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true, checksum}, std::move(pieces)};
+  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true, checksum}, 0, std::move(pieces)};
   return payload;
 }
 
@@ -29,16 +29,17 @@ Payload Payload::CopyTogether() const {
 }
 
 Payload Payload::CopyInPieces(size_t piece_size) const {
-  const auto is_full = [&](const Payload& piece) { return piece.size() == piece_size; };
-  const std::span<const Payload> present = pieces();
-  if (present.back().size() <= piece_size && std::all_of(present.begin(), present.end() - 1, is_full)) return *this;
+  if (joined() && static_cast<const JoinedBlock*>(block_)->piece_size == piece_size) return *this;
   const Payload flat = Flat();
   std::vector<Payload> cut;
   cut.reserve((size() + piece_size - 1) / piece_size);
   for (size_t at = 0; at < size(); at += piece_size) {
     cut.emplace_back(flat.view().subspan(at, std::min(piece_size, size() - at)));
   }
-  return Join(std::move(cut));
+  Payload payload;
+  payload.block_ =
+      new JoinedBlock{{1, block_->size, true, checksum()}, static_cast<uint32_t>(piece_size), std::move(cut)};
+  return payload;
 }
 
 bool operator==(const Payload& a, const Payload& b) {

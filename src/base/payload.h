@@ -81,6 +81,7 @@ class Payload {
   };
   static_assert(sizeof(Block) == kHeaderSize);
   struct JoinedBlock : Block {
+    uint32_t piece_size;  // if it was cut
     std::vector<Payload> pieces;
   };
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <variant>
 
-#include "base/codec.h"
+#include "base/checksum.h"
 #include "sctp/user.h"
 
 // What a mailbox holds for its application. Each kind has a number, which is added to the type of the record that
@@ -64,28 +64,36 @@ struct Answered {
 
 using Notice = std::variant<Up, SendFailed, Down, Answered>;
 
-// Roughly what it takes to restate.
-inline size_t SizeOf(const Received& received) { return sctp::Charge(received.message.payload.size()); }
-inline size_t SizeOf(const SendFailed& failed) { return sctp::Charge(failed.send.message.payload.size()); }
-size_t SizeOf(const auto&) { return sizeof(Notice); }
-
 // A message or a notice. Millions may wait, nearly all of them messages, so a notice is kept out of line.
+//
+// It carries its own size and checksum. A node that rejoins walks over all of them, and to look at each one's payload
+// for those would take three times as long.
 class Delivery {
  public:
-  explicit Delivery(Received received) : received_(std::move(received)) { Pack(received_.message.payload); }
-  explicit Delivery(Notice notice) {
-    if (auto* const failed = std::get_if<SendFailed>(&notice)) Pack(failed->send.message.payload);
-    notice_ = std::make_unique<const Notice>(std::move(notice));
+  explicit Delivery(Received received)
+      : size_(received.message.payload.size()), checksum_(ChecksumOf(Received::kKind, received)) {
+    Pack(received.message.payload);
+    content_ = std::move(received);
+  }
+  explicit Delivery(Notice notice)
+      : size_(sizeof notice),
+        checksum_(std::visit([](const auto& content) { return ChecksumOf(content.kKind, content); }, notice)) {
+    if (auto* const failed = std::get_if<SendFailed>(&notice)) {
+      size_ = failed->send.message.payload.size();
+      Pack(failed->send.message.payload);
+    }
+    content_ = std::make_unique<const Notice>(std::move(notice));
   }
 
-  // For a walk over millions that reads each payload's size or checksum, and little else.
-  static constexpr ptrdiff_t kPrefetchDistance = 24;
-  void Prefetch() const { received_.message.payload.Prefetch(); }
-  void PrefetchBytes() const { received_.message.payload.PrefetchBytes(); }
-  void Visit(auto&& visitor) const { notice_ ? std::visit(visitor, *notice_) : visitor(received_); }
+  size_t charge() const { return sctp::Charge(size_); }  // what it takes of receive memory
+  uint32_t checksum() const { return checksum_; }
+  void PrefetchBytes() const {
+    if (received()) received()->message.payload.PrefetchBytes();
+  }
+  void Visit(auto&& visitor) const { received() ? visitor(*received()) : std::visit(visitor, notice()); }
 
   friend bool operator==(const Delivery& a, const Delivery& b) {
-    return a.notice_ && b.notice_ ? *a.notice_ == *b.notice_ : a.notice_ == b.notice_ && a.received_ == b.received_;
+    return a.received() || b.received() ? a.content_ == b.content_ : a.notice() == b.notice();
   }
 
  private:
@@ -96,8 +104,12 @@ class Delivery {
     if (payload.size() > kPieceSize && !payload.joined()) payload = payload.Cut(kPieceSize);
   }
 
-  Received received_;
-  std::unique_ptr<const Notice> notice_;
+  const Received* received() const { return std::get_if<Received>(&content_); }
+  const Notice& notice() const { return *std::get<std::unique_ptr<const Notice>>(content_); }
+
+  [[no_unique_address]] std::variant<Received, std::unique_ptr<const Notice>> content_;  // the rest is in its padding
+  uint32_t size_ : 24;
+  uint32_t checksum_;
 };
 static_assert(sizeof(Delivery) == 48);
 

@@ -9,15 +9,9 @@ namespace {
 
 constexpr size_t kLookAhead = 6;
 
-// What a delivery takes of receive memory, and of which association's window. A notice takes of none.
-struct Cost {
-  AssociationId window;
-  size_t bytes = 0;
-};
-
-Cost CostOf(const Received& received) { return {received.association, sctp::Charge(received.message.payload.size())}; }
-Cost CostOf(const SendFailed& failed) { return {{}, sctp::Charge(failed.send.message.payload.size())}; }
-Cost CostOf(const auto&) { return {{}, sctp::Charge(sizeof(Notice))}; }
+// The association whose window a delivery takes up. A notice takes up none.
+AssociationId WindowOf(const Received& received) { return received.association; }
+AssociationId WindowOf(const auto&) { return {}; }
 
 }  // namespace
 
@@ -69,13 +63,14 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   const size_t count = last - first + 1;
   const auto begin = earlier.deliveries_.begin() + static_cast<ptrdiff_t>(first - earlier.before_first() - 1);
   const auto end = begin + static_cast<ptrdiff_t>(count);
-  auto ahead = end - std::min(Delivery::kPrefetchDistance, end - begin);
+  auto ahead = end - std::min(kWalkAhead, end - begin);
   for (auto delivery = end; delivery != begin;) {
-    if (ahead != begin) (--ahead)->Prefetch();
+    if (ahead != begin) __builtin_prefetch(&*--ahead);
     earlier.Leave(*--delivery);
     delivery->Visit(
         Overloaded{[&](const Down& down) { earlier.moved_downs_.push_back(down.info); }, [](const auto&) {}});
-    Enter(deliveries_.emplace_front(std::move(*delivery)));
+    Enter(*delivery);
+    deliveries_.push_front(std::move(*delivery));
   }
   earlier.deliveries_.erase(begin, end);
   earlier.position_.last.value -= count;
@@ -96,10 +91,9 @@ const Down* Mailbox::NextClosingAfter(AssociationId id) const {
 
 void Mailbox::Enter(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
-    const Cost cost = CostOf(content);
-    associations_->ChargeUnread(cost.window, cost.bytes);
+    associations_->ChargeUnread(WindowOf(content), delivery.charge());
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
-               [&](const SendFailed&) { failed_send_bytes_ += cost.bytes; },
+               [&](const SendFailed&) { failed_send_bytes_ += delivery.charge(); },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
 }
@@ -116,10 +110,9 @@ void Mailbox::Expect(const Delivery& delivery) const {
 
 void Mailbox::Leave(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
-    const Cost cost = CostOf(content);
-    associations_->RefundUnread(cost.window, cost.bytes);
+    associations_->RefundUnread(WindowOf(content), delivery.charge());
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
-               [&](const SendFailed&) { failed_send_bytes_ -= cost.bytes; },
+               [&](const SendFailed&) { failed_send_bytes_ -= delivery.charge(); },
                [&](const Down& down) { closing_.erase(down.info.id); }}(content);
   });
 }

@@ -19,6 +19,9 @@ namespace hitless::mailbox {
 // On a follower that is catching up, the oldest deliveries may not have arrived yet.
 class Mailbox {
  public:
+  // A long queue lies in small pieces all over memory. A walk over millions asks the cache for them this far ahead.
+  static constexpr ptrdiff_t kWalkAhead = 64;
+
   Mailbox(sctp::Store& associations, Position position)
       : associations_(&associations), position_(std::move(position)) {}
 

@@ -50,12 +50,11 @@ bool Snapshot::StepNewest(size_t count) {
 }
 
 size_t Snapshot::RestateNewest(const Remainder& remainder) {
-  size_t size = 0;
-  store_.Find(remainder.queue.application)->at(remainder.newest).Visit([&]<typename Content>(const Content& content) {
+  const Delivery& delivery = store_.Find(remainder.queue.application)->at(remainder.newest);
+  delivery.Visit([&]<typename Content>(const Content& content) {
     out_.Record(Restated<Content>{remainder.queue.application, remainder.newest, content});
-    size = SizeOf(content);
   });
-  return size;
+  return delivery.charge();
 }
 
 }  // namespace hitless::mailbox

@@ -52,13 +52,13 @@ void Follower::Record(const mailbox::Fact& fact) {
   Restate(fact);
 }
 
-std::optional<uint64_t> Follower::Reuse(const QueueName& queue, uint64_t last) {
+std::optional<uint64_t> Follower::Reuse(const QueueName& queue, uint64_t entry) {
   if (!holdings_) return std::nullopt;
-  const std::optional<Range> range = holdings_->Match(queue, last);
+  const std::optional<Holdings::Match> match = holdings_->Find(queue, entry);
   restated_ += holdings_->TakeEffort();
-  if (!range) return std::nullopt;
-  Restate(RangeReused{queue, *range});
-  return range->first;
+  if (!match) return std::nullopt;
+  if (match->is_new) Restate(RangeReused{queue, match->range});
+  return match->range.first;
 }
 
 // All output waits for this, so the pacer has no say in it. Back-pressure has bounded how much there is.

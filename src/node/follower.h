@@ -54,7 +54,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   // The snapshot's way in.
   void Record(const sctp::Fact& fact) override;
   void Record(const mailbox::Fact& fact) override;
-  std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t last) override;
+  std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t entry) override;
   void Restate(const auto& fact);
   void AdvanceUrgent();
   bool StepUrgent();

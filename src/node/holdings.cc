@@ -15,33 +15,42 @@ void Holdings::Add(const std::vector<QueueRanges>& piece, bool last) {
   complete_ = last;
   for (const auto& [queue, ranges] : piece) {
     if (size_ += ranges.size(); size_ > kMostRanges) return;
-    std::vector<Range>& known = ranges_[queue];
-    for (const Range& range : ranges)
-      known.insert(std::ranges::upper_bound(known, range.last, {}, &Range::last), range);
+    std::vector<Offer>& offers = offers_[queue];
+    for (const Range& range : ranges) {
+      offers.insert(std::ranges::upper_bound(offers, range.last, {}, &Range::last), Offer{range});
+    }
   }
 }
 
-std::optional<Range> Holdings::Match(const QueueName& queue, uint64_t last) {
-  const auto found = complete_ ? ranges_.find(queue) : ranges_.end();
-  if (found == ranges_.end()) return std::nullopt;
-  for (const Range& theirs : std::ranges::equal_range(found->second, last, {}, &Range::last)) {
-    const Summary ours = Summarise(replica_, queue, theirs.first, {.last = last});
-    effort_ += ours.entries * kEffortOfAnEntry;
-    if (ours.range.first != theirs.first) continue;  // It has been consumed in part.
-    if (ours.range.digest == theirs.digest) {
-      Count(queue.kind, ours);
-      return theirs;
-    }
-    ++counters_.ranges_differing;
+std::optional<Holdings::Match> Holdings::Find(const QueueName& queue, uint64_t entry) {
+  const auto found = complete_ ? offers_.find(queue) : offers_.end();
+  if (found == offers_.end()) return std::nullopt;
+  std::vector<Offer>& offers = found->second;
+  const auto next = std::ranges::lower_bound(offers, entry, {}, &Range::last);
+  if (next == offers.end()) return std::nullopt;
+  const uint64_t last = queue.kind == QueueName::Kind::kChunks ? next->last : entry;
+  for (auto offer = next; offer != offers.end() && offer->last == last; ++offer) {
+    if (offer->first > entry) continue;
+    const bool is_new = offer->verdict == Verdict::kUnchecked;
+    if (is_new) offer->verdict = Check(queue, *offer);
+    if (offer->verdict == Verdict::kSame) return Match{*offer, is_new};
   }
   return std::nullopt;
 }
 
-void Holdings::Count(QueueName::Kind kind, const Summary& reused) {
+Holdings::Verdict Holdings::Check(const QueueName& queue, const Range& theirs) {
+  const Summary ours = Summarise(replica_, queue, theirs.first, {.last = theirs.last});
+  effort_ += ours.entries * kEffortOfAnEntry;
+  if (ours.range.first != theirs.first) return Verdict::kUseless;  // It has been consumed in part.
+  if (ours.range.last != theirs.last || ours.range.digest != theirs.digest) {
+    ++counters_.ranges_differing;
+    return Verdict::kUseless;
+  }
   using enum QueueName::Kind;
-  (kind == kDeliveries ? counters_.deliveries_reused
-   : kind == kSends    ? counters_.sends_reused
-                       : counters_.chunks_reused) += reused.entries;
+  (queue.kind == kDeliveries ? counters_.deliveries_reused
+   : queue.kind == kSends    ? counters_.sends_reused
+                             : counters_.chunks_reused) += ours.entries;
+  return Verdict::kSame;
 }
 
 }  // namespace hitless::node

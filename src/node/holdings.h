@@ -19,17 +19,26 @@ class Holdings {
   // Until then the mate is still reading its copies, and nothing may be moved out of them.
   bool complete() const { return complete_; }
 
-  // A range that ends with entry `last`, and is the same on both nodes.
-  std::optional<Range> Match(const QueueName& queue, uint64_t last);
+  // A range that is the same on both nodes, as sctp::Reuser asks for it.
+  struct Match {
+    Range range;
+    bool is_new;  // it has not been returned before
+  };
+  std::optional<Match> Find(const QueueName& queue, uint64_t entry);
   // The work since the last call, as the bytes of a snapshot that would take as long.
   size_t TakeEffort() { return std::exchange(effort_, 0); }
 
  private:
-  void Count(QueueName::Kind kind, const Summary& reused);
+  enum class Verdict : uint8_t { kUnchecked, kSame, kUseless };
+  struct Offer : Range {
+    Verdict verdict = Verdict::kUnchecked;
+  };
+
+  Verdict Check(const QueueName& queue, const Range& theirs);
 
   const Replica& replica_;
   Counters& counters_;
-  absl::btree_map<QueueName, std::vector<Range>> ranges_;  // in order of their last entry
+  absl::btree_map<QueueName, std::vector<Offer>> offers_;  // in order of their last entry
   size_t size_ = 0;
   bool complete_ = false;
   size_t effort_ = 0;

@@ -1,13 +1,13 @@
 #include "node/range.h"
 
-#include "base/digest.h"
+#include "base/checksum.h"
 
 namespace hitless::node {
 namespace {
 
 using Kind = QueueName::Kind;
 
-constexpr ptrdiff_t kLookAhead = mailbox::Delivery::kPrefetchDistance;
+constexpr size_t kLookAhead = 16;
 
 class Summariser {
  public:
@@ -18,22 +18,23 @@ class Summariser {
     return number <= limit_.last && !has_enough && summary_.bytes < limit_.most_bytes;
   }
 
-  void Add(uint64_t number, size_t bytes, const auto&... content) {
+  void Add(uint64_t number, size_t bytes, uint32_t checksum) {
     if (summary_.entries++ == 0) summary_.range.first = number;
     summary_.range.last = number;
     summary_.bytes += bytes;
-    digest_.Add(number, content...);
+    checksums_.push_back(checksum);
   }
 
   Summary Finish() {
-    summary_.range.digest = digest_.Finish();
+    summary_.range.digest =
+        Crc64({reinterpret_cast<const uint8_t*>(checksums_.data()), checksums_.size() * sizeof(uint32_t)});
     return summary_;
   }
 
  private:
   const SummaryLimit limit_;
   Summary summary_;
-  Digest digest_;
+  std::vector<uint32_t> checksums_;
 };
 
 void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& summariser) {
@@ -41,12 +42,10 @@ void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& s
   const uint64_t last = mailbox.position().last.value;
   uint64_t number = std::clamp(from, last - deliveries.size() + 1, last + 1);
   auto delivery = deliveries.end() - static_cast<ptrdiff_t>(last + 1 - number);
-  auto ahead = delivery + std::min(kLookAhead, deliveries.end() - delivery);
+  auto ahead = delivery + std::min(mailbox::Mailbox::kWalkAhead, deliveries.end() - delivery);
   for (; number <= last && summariser.Wants(number); ++number, ++delivery) {
-    if (ahead != deliveries.end()) ahead++->Prefetch();
-    delivery->Visit([&]<typename Content>(const Content& content) {
-      summariser.Add(number, mailbox::SizeOf(content), Content::kKind, content);
-    });
+    if (ahead != deliveries.end()) __builtin_prefetch(&*ahead++);
+    summariser.Add(number, delivery->charge(), delivery->checksum());
   }
 }
 
@@ -54,13 +53,13 @@ void AddSends(const sctp::SendQueue& queue, uint64_t from, Summariser& summarise
   const sctp::Ring<sctp::QueuedSend>& sends = queue.sends();
   for (size_t i = queue.CountBefore({from}); i < sends.size() && summariser.Wants(sends[i].first_tsn.value); ++i) {
     if (i + kLookAhead < sends.size()) sends[i + kLookAhead].send.message.payload.Prefetch();
-    summariser.Add(sends[i].first_tsn.value, sctp::Charge(sends[i].send.message.payload.size()), sends[i]);
+    summariser.Add(sends[i].first_tsn.value, sctp::Charge(sends[i].send.message.payload.size()), ChecksumOf(sends[i]));
   }
 }
 
 void AddChunks(const sctp::ReassemblyQueue::Chunks& chunks, uint64_t from, Summariser& summariser) {
   for (auto held = chunks.lower_bound({from}); held != chunks.end() && summariser.Wants(held->first.value); ++held) {
-    summariser.Add(held->first.value, sctp::Charge(held->second.payload.size()), held->second);
+    summariser.Add(held->first.value, sctp::Charge(held->second.payload.size()), ChecksumOf(held->first, held->second));
   }
 }
 

@@ -12,7 +12,7 @@ using sctp::QueueName;
 struct Range {
   uint64_t first = 0;
   uint64_t last = 0;
-  uint64_t digest = 0;  // of each entry's number and all its content
+  uint64_t digest = 0;  // of all that is in its entries
   uint8_t copy = 0;
 
   static void Fields(auto& self, auto&& visit) { visit(self.first, self.last, self.digest, self.copy); }

@@ -36,7 +36,7 @@ endfunction()
 
 copies_test(copies_are_kept_and_reused_rightly 3 1 0)
 foreach(defect ERASE_ON_DEMOTION ERASE_WHEN_DEPOSED ERASE_JOURNAL_TO_FOLLOW FREE_BEFORE_WHOLE DROP_PARTIAL_COPY
-               TRUST_PLACE_IN_ANY_EPOCH REUSE_UNCHECKED)
+               TRUST_PLACE_IN_ANY_EPOCH REUSE_UNCHECKED REVEAL_WHAT_NEITHER_HAS)
   string(TOLOWER ${defect} name)
   copies_test(catches_${name} 2 1 0 ${defect})
 endforeach()

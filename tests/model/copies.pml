@@ -8,6 +8,7 @@
      1. A follower that is whole has the primary's message at every index that it has reached.
      2. Only a fault takes from a node a message that has been revealed. When the lineage ends, it can spool them all.
      3. A journal is erased only when the working copy in memory has every revealed message that is in it.
+     4. Until the first crash, a message is revealed only when the mate or the journal has it too.
 
    Each DEFECT_ macro removes one rule. check.sh shows that a property then fails. */
 
@@ -39,6 +40,7 @@ byte epoch = 1;
 bit log_is_kept;      /* the primary has its log from the follower's place on */
 bit journal_is_named; /* by the record, as the journal of its primary */
 bit recorded_primary;
+byte mate_had; /* how much of the log, when output stopped waiting for it */
 byte messages;
 byte crashes;
 byte revealed; /* ghost: a set of messages */
@@ -84,12 +86,24 @@ inline Log() { self.journal.at[self.journal_reached] = self.working.at[self.jour
 #define MayStopJournal (Journals && mate.role == STANDBY)
 inline StopJournal() { EraseJournal(); journal_is_named = false }
 
-#define MayReveal(index) (self.role == PRIMARY && index < self.reached && (mate.role == STANDBY || journal_is_named) && \
-                          (mate.role != STANDBY || index < mate.reached) && (!journal_is_named || index < self.journal_reached))
+/* What the mate never had goes to a new journal first, and output waits for it. */
+#ifdef DEFECT_REVEAL_WHAT_NEITHER_HAS
+#define IsJournalled(index) (index < self.journal_reached)
+#else
+#define IsJournalled(index) (index < self.journal_reached && (index < mate_had || self.journal.at[index] != 0))
+#endif
+#define MayReveal(index) (self.role == PRIMARY && index < self.reached && \
+                          (mate.role == STANDBY -> index < mate.reached : journal_is_named) && \
+                          (!journal_is_named || IsJournalled(index)))
+inline Reveal(index) {
+  revealed = revealed | One(self.working.at[index]);
+  assert(crashes > 0 || (One(self.working.at[index]) & (Holds(mate) | In(self.journal))))
+}
 
 #define MayDemote (self.role == PRIMARY && mate.role == STANDBY)
 inline Demote() {
   mate.role = CATCHING_UP;
+  mate_had = mate.reached;
 #ifdef DEFECT_ERASE_ON_DEMOTION
   Clear(mate.working)
 #endif
@@ -161,6 +175,7 @@ inline BecomePrimary() { epoch++; self.epoch = epoch; self.role = PRIMARY; recor
 inline TakeOver() {
   BecomePrimary();
   journal_is_named = false;
+  mate_had = self.reached;
   mate.role = JOINING;
 #ifdef DEFECT_ERASE_WHEN_DEPOSED
   Clear(mate.working)
@@ -186,7 +201,7 @@ inline Crash() {
 
 #define ForIndex(index) \
   :: Step(MayFill(index), self.journal.at[index] = self.working.at[index]) \
-  :: Step(MayReveal(index), revealed = revealed | One(self.working.at[index])) \
+  :: Step(MayReveal(index), Reveal(index)) \
   :: Step(MayRestate(index), self.working.at[index] = mate.working.at[index]) \
   :: Step(MayReuse(self.kept, index), Reuse(self.kept, index)) \
   :: Step(MayReuse(self.partial, index), Reuse(self.partial, index))
@@ -206,7 +221,7 @@ end:
   :: Step(MayStepAside, self.role = JOINING)
   :: Step(MayBegin, Begin())
   :: Step(MayFree, Free())
-  :: Step(MayBeAdmitted, self.role = STANDBY)
+  :: Step(MayBeAdmitted, self.role = STANDBY; mate_had = 0)
   :: Step(MayTakeOver, TakeOver())
   :: Step(MayResume, Resume())
   :: Step(crashes < CRASHES, Crash())

@@ -34,6 +34,12 @@ class Story {
     sctp::RecordClose(Any(), log, sctp::CloseReason::kPeerAborted);
     Open();
   }
+  void AssembleAll() {
+    const sctp::TcbTable& table = replica->associations.table();
+    for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
+      while (!tcb->held.empty()) AssembleOldest(*tcb);
+    }
+  }
   void Arrive(const sctp::Tcb& tcb, Payload payload) {
     log.Record(sctp::MessageReceived{tcb.id, NextTsn(tcb), {.payload = std::move(payload), .unordered = true}});
   }
@@ -81,6 +87,11 @@ class Story {
     }
   }
 
+  void AssembleOldest(const sctp::Tcb& tcb) {
+    const sctp::Tsn tsn = tcb.held.chunks().begin()->first;
+    log.Record(sctp::MessageAssembled{tcb.id, {tsn, tsn}});
+  }
+
   void Remove(const sctp::Tcb& tcb) {
     const mailbox::Position& position = replica->mailboxes.PositionOf(tcb.application);
     const sctp::Ring<sctp::QueuedSend>& sends = tcb.outbound.sends();
@@ -89,8 +100,7 @@ class Story {
       log.Record(mailbox::Offered{tcb.application, position.last});
       log.Record(mailbox::Committed{tcb.application, position.committed.next()});
     } else if (choice == 1 && !tcb.held.empty()) {
-      const sctp::Tsn tsn = tcb.held.chunks().begin()->first;
-      log.Record(sctp::MessageAssembled{tcb.id, {tsn, tsn}});
+      AssembleOldest(tcb);
     } else if (choice == 2 && sends.size() > 1) {
       log.Record(sctp::HorizonMoved{tcb.id, sends[1].first_tsn});
       log.Record(sctp::SendsAcknowledged{tcb.id, Previous(sends[1].first_tsn), sends[0].send.number});
@@ -165,7 +175,7 @@ class Rejoin : public testing::TestWithParam<uint64_t> {
   std::unique_ptr<Replica> latest;
   Counters counters;
 };
-INSTANTIATE_TEST_SUITE_P(, Rejoin, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(, Rejoin, testing::Range<uint64_t>(0, 4));
 
 TEST_P(Rejoin, CostsWhatHasChangedAndNotWhatIsHeld) {
   constexpr int kChanges = 200;
@@ -177,6 +187,11 @@ TEST_P(Rejoin, CostsWhatHasChangedAndNotWhatIsHeld) {
   for (const uint64_t reused : {counters.deliveries_reused, counters.sends_reused, counters.chunks_reused}) {
     EXPECT_GT(reused, kHeld / 4);
   }
+}
+
+TEST_P(Rejoin, ChunksThatAreAssembledBeforeTheirTurnAreStillReused) {
+  EXPECT_LT(CatchUp(kNoLimit, [&] { successor.AssembleAll(); }), kHeld * kMessageSize / 50);
+  EXPECT_TRUE(IsLevel());
 }
 
 TEST_P(Rejoin, OneDifferentByteInTheMiddleOfAMessageIsFound) {

@@ -27,9 +27,9 @@ struct QueueName {
 class Reuser {
  public:
   virtual ~Reuser() = default;
-  // If the follower holds a range of `queue` that ends with entry `last`, tells it to use that, and returns the
-  // range's first entry. The follower must already have every later entry.
-  virtual std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t last) = 0;
+  // If the follower holds a range of `queue` that ends with `entry`, has it use that, and returns the range's first
+  // entry. It must already have every later one. Chunks need no order, so their range need only contain `entry`.
+  virtual std::optional<uint64_t> Reuse(const QueueName& queue, uint64_t entry) = 0;
 };
 
 }  // namespace hitless::sctp

@@ -121,8 +121,7 @@ bool Snapshot::RestateChunks(const Tcb& tcb, Extent& extent, size_t budget) {
     const auto& [tsn, chunk] = *std::prev(after);
     if (tsn < extent.first) break;
     if (spent >= budget) return false;
-    // Out of turn, a range might be named twice.
-    const auto reused_from = budget == kUnlimited ? std::nullopt : Reuse(QueueName::Kind::kChunks, tcb, tsn);
+    const std::optional<Tsn> reused_from = Reuse(QueueName::Kind::kChunks, tcb, tsn);
     if (!reused_from) out_.Record(ChunkRestated{tcb.id, tsn, chunk});
     extent.last = Previous(reused_from.value_or(tsn));
     spent += reused_from ? kStepBytes : Charge(chunk.payload.size());

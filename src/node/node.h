@@ -89,6 +89,8 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   Instant tenure() const { return context_.membership.tenure(); }
   // Another machine holds this side, and what this node had is safe. The host ends it.
   bool MayLeave() const;
+  // Another machine is running as this node, so this one must not.
+  bool side_is_taken() const { return context_.membership.side_is_taken(); }
   Status status() const;
   // Empty unless this node is primary.
   std::vector<sctp::AssociationStatus> Describe(AssociationId after, size_t limit) const;

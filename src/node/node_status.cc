@@ -26,7 +26,7 @@ Status Node::status() const {
       .link = link,
       .link_warning = link ? WarnOfLink(*link, primary_->pressed_lately()) : std::nullopt,
       .arbiter_reachable = context_.arbiter.known() && !context_.arbiter.lost(),
-      .promised = record && record->standby && promise == record->sequence,
+      .promised = record && record->standby && promise == record->edition(),
       .holds_addresses = {context_.steering.Holds(Side::kA), context_.steering.Holds(Side::kB)},
       .journal = journal() ? journal()->state() : JournalState::kOff,
       .associations = replica_->associations.associations(),

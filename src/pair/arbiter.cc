@@ -15,11 +15,21 @@ void Arbiter::Swap(Record replacement) {
   if (stray_) return;
   if (!record() && unreachable_since_) return;  // nothing is at stake yet, so this can wait for a read to get through
   replacement.sequence = sequence() + 1;
+  replacement.knocked = false;
   if (config_.single) return Accept({.arbiter = 1, .revision = replacement.sequence, .record = replacement});
   Propose(trusted_, replacement);
 }
 
+void Arbiter::Knock() {
+  if (lost() || record()->knocked) return;
+  Record knocked = *record();
+  ++knocked.sequence;
+  knocked.knocked = true;
+  Propose(trusted_, knocked);
+}
+
 void Arbiter::Restore(Record replacement) {
+  replacement.knocked = false;
   replacement.sequence = sequence() + 2;  // above any swap that the former store took unseen
   if (stray_) Propose(*stray_, replacement);
 }
@@ -151,9 +161,12 @@ void Arbiter::Learn(const Reading& reading) {
 
 void Arbiter::Accept(const Reading& reading) {
   if (reading == trusted_) return;
+  const bool only_knocked = record() && reading.record && reading.record->edition() == record()->edition() &&
+                            reading.record->lineage == record()->lineage;
   trusted_ = reading;
   hearsay_ = false;
-  changed_at_ = watch_.awake();
+  accepted_at_ = watch_.awake();
+  if (!only_knocked) changed_at_ = accepted_at_;
   unsettled_.clear();
   stray_.reset();
 }

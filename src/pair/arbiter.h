@@ -20,6 +20,8 @@ class Arbiter {
   // Asks to replace the current record, unless a swap is under way or has just failed. Call it for as long as the
   // change is wanted. The sequence number is filled in.
   void Swap(Record replacement);
+  // The same, to write the record again with nothing changed but Record::knocked.
+  void Knock();
   // The same for an arbiter that has strayed, once both nodes agree on what it should say.
   void Restore(Record replacement);
   // Asks for a read sooner than the routine one.
@@ -42,6 +44,7 @@ class Arbiter {
   const Reading& reading() const { return trusted_; }
   const std::optional<Record>& record() const { return trusted_.record; }
   Duration unchanged_for() const { return watch_.AwakeSince(changed_at_); }
+  Duration knocked_for() const { return record() && record()->knocked ? watch_.AwakeSince(accepted_at_) : 0s; }
   // We have record() only on the mate's word.
   bool hearsay() const { return hearsay_; }
   // When the latest request was made that found the arbiter holding record().
@@ -81,7 +84,8 @@ class Arbiter {
   bool hearsay_ = false;
   std::optional<Reading> stray_;
   std::vector<Record> unsettled_;
-  Instant changed_at_ = kLongAgo;
+  Instant accepted_at_ = kLongAgo;
+  Instant changed_at_ = kLongAgo;  // by more than a knock
   Instant confirmed_at_ = kLongAgo;
   std::optional<Instant> unreachable_since_;
   Duration backoff_ = 0s;  // the least time from one read to the next

@@ -35,7 +35,7 @@ struct Stance {
   Duration lease{};              // granted from the echoed stamp; zero for none
   bool arbiter_lost = false;     // from a primary, this asks for the promise
   bool arbiter_strayed = false;  // it has found a store that does not continue `reading`
-  uint64_t promise = 0;          // the sender will never promote on the record with this sequence number
+  uint64_t promise = 0;          // the sender will never promote on this edition of the record
   bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
   bool lacks_peers = false;      // and one reason is that no peer answers it
   bool gives_way = false;        // a primary that is less fit than its standby: it asks that to swap the roles

@@ -12,7 +12,7 @@ bool NamesJournal(const Record& record, const Remains& remains) {
 }
 
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
-  return record.standby && !mate.HasOutlived(record.standby->incarnation) && mate.stance().promise != record.sequence;
+  return record.standby && !mate.HasOutlived(record.standby->incarnation) && mate.stance().promise != record.edition();
 }
 
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.

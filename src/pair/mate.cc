@@ -35,8 +35,8 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
 
   const bool answers_us = AnswersUs(heartbeat);
   if (heartbeat.sent.process != latest_.sent.process) {
-    // It is, or may be, a straggler from before a restart.
-    if (alive() && (!answers_us || heartbeat.sent.process == former_process_)) return true;
+    // It may be a straggler from before a restart, or a second machine with the same name. A successor can wait.
+    if (alive()) return true;
     ForgetProcess();
   }
 
@@ -54,7 +54,6 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
 }
 
 void Mate::ForgetProcess() {
-  former_process_ = latest_.sent.process;
   latest_ = {};
   sequences_ = {};
   heard_at_ = repeated_at_ = {kLongAgo, kLongAgo};

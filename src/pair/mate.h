@@ -75,7 +75,6 @@ class Mate {
   const Watch& watch_;
 
   Heartbeat latest_{};
-  uint64_t former_process_ = 0;
   Instant latest_arrived_at_ = kLongAgo;
   std::array<uint64_t, 2> sequences_{};
   std::array<Instant, 2> heard_at_{kLongAgo, kLongAgo};

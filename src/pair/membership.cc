@@ -104,7 +104,7 @@ void Membership::ConsiderPromise() {
   const bool asked = context_.mate.IsAliveAs(record()->primary.incarnation) && mate.role == Role::kPrimary &&
                      mate.arbiter_lost && mate.reading == context_.arbiter.reading();
   if (!asked || has_promised()) return;
-  promise_ = record()->sequence;
+  promise_ = record()->edition();
   context_.log.Write(Severity::kWarning, "promised",
                      "Both nodes have lost the arbiter. This one will not promote meanwhile.");
 }
@@ -112,33 +112,38 @@ void Membership::ConsiderPromise() {
 void Membership::StepJoining() {
   if (is_named_primary()) return Become(Role::kPrimary);
   if (is_displaced()) return StepDisplaced();
+  knock_.Listen();
   switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
     case Prospect::kWait:
       if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();
-      return;
+      return knock_.KnockIfQuiet(in_role_for());
     case Prospect::kFollow:
       if (remains_) remains_->sound = false;  // The lineage has gone on without it.
       return Become(Role::kCatchingUp);
     case Prospect::kSpool:
       return GiveUpRemains();
     case Prospect::kEnd:
-      return context_.arbiter.Swap(Successor(Reason::kEnded));
+      return EndLineage(Reason::kEnded);
     case Prospect::kResume:
       context_.arbiter.Swap(Successor(Reason::kResumed));
       break;
     case Prospect::kFound:
-      context_.arbiter.Swap(Successor(record() ? Reason::kAfresh : Reason::kFirstStart));
+      EndLineage(record() ? Reason::kAfresh : Reason::kFirstStart);
       break;
   }
   if (is_named_primary()) Become(Role::kPrimary);
 }
 
-// While the primary is only silent, we keep our place in its log. It may also have swapped us in with its last breath.
+void Membership::EndLineage(Reason reason) {
+  if (knock_.FindsNobody()) context_.arbiter.Swap(Successor(reason));
+}
+
 void Membership::StepDisplaced() {
   if (!record_is_confirmed()) return context_.arbiter.ReadSoon();
   if (remains_) GiveUpRemains();
 }
 
+// While the primary is only silent, we keep our place in its log. It may also have swapped us in with its last breath.
 void Membership::StepCatchingUp(const Progress& progress) {
   if (progress.whole) remains_.reset();
   if (is_named_standby() && !corrupt_) return Become(Role::kStandby);
@@ -198,6 +203,7 @@ void Membership::OnHandedOver(const Reading& reading) {
 void Membership::Become(Role role) {
   primary_.reset();
   witnesses_.Dismiss();
+  knock_.Forget();
   role_ = role;
   if (!is_following()) dismissed_ = corrupt_ = false;  // They are of the log, which a follower keeps in either role.
   role_began_at_ = context_.watch.awake();

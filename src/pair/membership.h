@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pair/joining_rules.h"
+#include "pair/knock.h"
 #include "pair/primary_rules.h"
 
 namespace hitless::pair {
@@ -49,6 +50,8 @@ class Membership {
   PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
   const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
 
+  // Another machine is running as this node.
+  bool side_is_taken() const { return role_ == Role::kJoining && knock_.found_side_taken(); }
   const Witnesses& witnesses() const { return witnesses_; }
 
   // Until when this node may speak on the peers' network.
@@ -71,6 +74,7 @@ class Membership {
   void ConsiderPromise();
   void StepJoining();
   void StepDisplaced();
+  void EndLineage(Reason reason);
   void StepCatchingUp(const Progress& progress);
   void StepStandby(const Progress& progress);
   void StepPrimary(const Progress& progress);
@@ -99,7 +103,7 @@ class Membership {
   }
   bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
   bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
-  bool has_promised() const { return record() && promise_ == record()->sequence; }
+  bool has_promised() const { return record() && promise_ == record()->edition(); }
   Duration in_role_for() const { return context_.watch.AwakeSince(role_began_at_); }
 
   const Context context_;
@@ -112,11 +116,12 @@ class Membership {
   Instant role_began_at_;
   Instant joined_at_;  // on the real clock
   Witnesses witnesses_{context_};
+  Knock knock_{context_};
   std::optional<PrimaryRules> primary_;
   std::optional<Remains> remains_;
   std::optional<End> end_;
 
-  uint64_t promise_ = 0;                    // the sequence number of the record on which we will never promote
+  uint64_t promise_ = 0;                    // the edition of the record on which we will never promote
   std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
   std::optional<Lineage> ended_;            // nobody can bring it back
   Instant quiet_until_ = kLongAgo;          // of a former primary

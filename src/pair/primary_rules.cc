@@ -36,7 +36,7 @@ PrimaryRules::PrimaryRules(const Context& context, Witnesses& witnesses)
 
 void PrimaryRules::Step(const Progress& progress) {
   vacancy_.Step();
-  if (promised()) promised_on_ = record().sequence;
+  if (promised()) promised_on_ = record().edition();
   linked_ = progress.linked;
   if (context_.mate.LogNetwork()) link_worked_at_ = context_.watch.awake();
   detour_.Step(progress.follower, gating_.has_value());
@@ -244,11 +244,12 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
 }
 
 // Any later record releases the standby from its promise. A lone primary's also tells the mate that it lives, and
-// marks every shorter copy of the journal as old.
+// marks every shorter copy of the journal as old. And it answers a knock.
 bool PrimaryRules::IsRenewalDue() const {
   if (context_.arbiter.lost()) return false;
   const bool renews_routinely = !has_standby() || journal();
-  return promised() || (renews_routinely && context_.arbiter.unchanged_for() >= context_.config.arbiter_poll);
+  return promised() || record().knocked ||
+         (renews_routinely && context_.arbiter.unchanged_for() >= context_.config.arbiter_poll);
 }
 
 std::optional<std::string> PrimaryRules::RequestSwitchover() {

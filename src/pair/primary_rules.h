@@ -67,7 +67,7 @@ class PrimaryRules {
     return has_standby() || (context_.config.journal_optional && !context_.config.single);
   }
   bool promised() const {
-    return context_.mate.stance().promise == record().sequence || promised_on_ == record().sequence;
+    return context_.mate.stance().promise == record().edition() || promised_on_ == record().edition();
   }
 
   const Context context_;

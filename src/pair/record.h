@@ -43,11 +43,15 @@ struct Record {
   Reason reason = Reason::kFirstStart;
   std::optional<FormerLineage> former;
   Holders holders;
+  // A node that is joining has written the record again, to find out whether its primary lives: see Knock.
+  bool knocked = false;
 
+  // The sequence number of what it says. A knock changes nothing, so a promise outlasts it.
+  uint64_t edition() const { return sequence - knocked; }
   friend bool operator==(const Record&, const Record&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason,
-          self.former, self.holders);
+          self.former, self.holders, self.knocked);
   }
 };
 

@@ -49,3 +49,11 @@ foreach(defect ADMIT_FORMER_HOLDER ADMIT_WHILE_OFFERED OFFER_STANDBYS_SIDE CLAIM
   string(TOLOWER ${defect} name)
   add_test(NAME model.catches_${name} COMMAND ${check_spares} 4 1 ${defect})
 endforeach()
+
+model_test(safe_through_one_way_loss 5 0 0)
+model_catches(ACT_UNHEARD 3 0 0)
+set_tests_properties(model.safe_through_one_way_loss model.catches_act_unheard PROPERTIES ENVIRONMENT LOSSES=1)
+
+model_test(safe_through_knocks 4 1 0)
+model_catches(KNOCK_ENDS_PROMISE 4 0 0)
+set_tests_properties(model.safe_through_knocks model.catches_knock_ends_promise PROPERTIES ENVIRONMENT KNOCKS=1)

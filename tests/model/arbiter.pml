@@ -1,7 +1,5 @@
 /* The arbiter: a sequence of revisions. */
 
-#define NOBODY 0
-
 /* Epochs, lineages and journals are named by the revision that began them. */
 typedef Record {
   unsigned lineage : 4;
@@ -12,6 +10,7 @@ typedef Record {
   unsigned standby_incarnation : 4; /* of the other side, or NOBODY */
   unsigned replaced_epoch : 4;      /* what starting afresh put an end to */
   bit foreign;                      /* found in a wiped or restored store, not written to it */
+  bit knocked;                      /* the revision before, written again by a joining node */
 }
 
 /* A node may learn of any revision, however late: from an answer, from a poll or from its mate. */
@@ -33,14 +32,15 @@ inline Copy(to, from) {
   to.primary_incarnation = from.primary_incarnation;
   to.standby_incarnation = from.standby_incarnation;
   to.replaced_epoch = from.replaced_epoch;
-  to.foreign = from.foreign
+  to.foreign = from.foreign;
+  to.knocked = from.knocked
 }
 
 /* A swap is lost, or lands at once. That covers landing late, even after its sender has died: nobody can tell a swap
    that is still on its way from one that has landed and not yet been heard of. */
 inline Arbitrate() {
   if
-  :: d_step { draft_expects == latest -> latest++; Copy(history[latest], draft) }
+  :: d_step { draft_expects == latest && !IsMute(me) -> latest++; Copy(history[latest], draft); CheckHealthyNodeIsNamed() }
   :: true
   fi;
   d_step { Copy(draft, no_record); draft_expects = 0 }

@@ -6,8 +6,13 @@
    The property: whoever takes over, reveals a fact, or hands deliveries over as exact, holds every fact that has
    been revealed in that lineage. Two primaries that both spoke would break it, and so would a lost message.
 
+   With one-way loss there is a second property, in loss.pml.
+
    Each DEFECT_ macro removes one rule. check.sh shows that the property then fails. */
 
+#define NOBODY 0
+
+#include "loss.pml"
 #include "arbiter.pml"
 
 #define JOINING 0
@@ -25,6 +30,7 @@ typedef Node {
   unsigned promised : 4; /* the revision on which it will never promote */
   bit unsettled;         /* a swap of its own may yet land... */
   bit admitting;         /* ...and one such names the mate */
+  bit witnessed;         /* the arbiter has answered it since the loss began */
   bit journaling;
   bit whole;             /* ghost: its memory has every fact revealed in its lineage */
 }
@@ -46,6 +52,11 @@ byte crashes;
 #define self node[me]
 #define mate node[1 - me]
 #define known history[self.seen]
+#ifdef DEFECT_KNOCK_ENDS_PROMISE
+#define edition self.seen
+#else
+#define edition (self.seen - known.knocked) /* a promise outlasts a knock */
+#endif
 #define expected (self.foreign -> self.foreign : self.seen)
 #define NamesMePrimary (Exists(known) && known.primary == me && known.primary_incarnation == self.incarnation)
 #define NamesMeStandby (known.primary != me && known.standby_incarnation == self.incarnation)
@@ -59,10 +70,10 @@ byte crashes;
 #else
 #define MateAcknowledges (mate.incarnation == self.gated_on && mate.role == FOLLOWER && mate.epoch == self.epoch)
 #endif
-#define MayReveal (self.role == PRIMARY && (self.gated_on == NOBODY || MateAcknowledges))
+#define MayReveal (self.role == PRIMARY && (self.gated_on == NOBODY || (MateAcknowledges && loss == NO_LOSS)))
 
 /* The mate has caught up, and from now on output waits for it. */
-#define MayLevel (self.role == PRIMARY && self.gated_on == NOBODY && mate.role != PRIMARY && \
+#define MayLevel (loss == NO_LOSS && self.role == PRIMARY && self.gated_on == NOBODY && mate.role != PRIMARY && \
                   history[mate.seen].epoch == self.epoch)
 inline Level() {
   self.gated_on = mate.incarnation;
@@ -72,7 +83,7 @@ inline Level() {
   mate.whole = self.whole
 }
 
-#define HoldsPromise (promise_sent[1 - me] == self.seen)
+#define HoldsPromise (promise_sent[1 - me] != 0 && promise_sent[1 - me] == edition)
 #if defined(DEFECT_DROP_WITHOUT_SWAP)
 #define MateCannotPromote true
 #elif defined(DEFECT_FORGET_ADMISSION)
@@ -106,7 +117,7 @@ inline StartJournal() {
 #define MayStopJournal (self.journaling && disk[me].journal != known.journal)
 #endif
 
-#define MayLearn(revision) (revision > expected && revision <= latest)
+#define MayLearn(revision) (!IsDeaf(me) && revision > expected && revision <= latest)
 #define MayLearnFromMate (self.foreign && mate.seen > self.seen)
 
 proctype Machine(bit me) {
@@ -115,7 +126,7 @@ end:
   :: d_step { MayReveal -> Reveal() }
   :: d_step { MayLevel -> Level() }
   :: d_step { MayGoAlone -> self.gated_on = NOBODY }
-  :: d_step { MayPromise -> self.promised = self.seen; promise_sent[me] = self.seen }
+  :: d_step { MayPromise -> self.promised = edition; promise_sent[me] = edition }
   :: d_step { MayStartJournal -> StartJournal() }
   :: d_step { MayStopJournal -> self.journaling = false }
 
@@ -123,6 +134,8 @@ end:
   :: Swap(MayDrop, Drop)
   :: Swap(MaySwitchOver, SwitchOver)
   :: Swap(MayTakeOver, TakeOver)
+  :: Swap(MayRelieve, Relieve)
+  :: d_step { MayKnock -> Knock() }
   :: Swap(MayResume, Resume)
   :: Swap(MayStartAfresh, StartAfresh)
 
@@ -131,6 +144,9 @@ end:
   :: d_step { MayLearn(latest - 2) -> Learn(latest - 2) }
   :: d_step { MayLearn(latest - 3) -> Learn(latest - 3) }
   :: d_step { MayLearnFromMate -> Learn(mate.seen) }
+  :: d_step { MayFailHalfway -> FailHalfway(DEAF) }
+  :: d_step { MayFailHalfway -> FailHalfway(MUTE) }
+  :: d_step { MayHearArbiter -> self.witnessed = true }
   :: d_step { crashes < CRASHES -> crashes++; Restart() }
   od
 }

@@ -6,6 +6,7 @@
 inline DraftAsPrimary() {
   Copy(draft, known);
   draft.foreign = false;
+  draft.knocked = false;
   draft.primary = me;
   draft.primary_incarnation = self.incarnation;
   draft.standby_incarnation = NOBODY
@@ -44,7 +45,7 @@ inline Admit() {
 }
 
 /* A primary that is alone already uses it to void a journal that it cannot keep up. */
-#define MayDrop MayRewrite
+#define MayDrop (MayRewrite && MayActAgainstMate)
 inline Drop() {
   DraftAsPrimary();
   draft.journal = (known.standby_incarnation == NOBODY -> next : known.journal)
@@ -61,15 +62,31 @@ inline SwitchOver() {
 }
 
 #ifdef DEFECT_BREAK_PROMISE
-#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby)
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate)
 #else
-#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && self.promised != self.seen)
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && self.promised != edition)
 #endif
 inline TakeOver() {
   DraftNewEpoch();
 #ifdef DEFECT_PROMOTE_WITHOUT_SWAP
   self.role = PRIMARY;
 #endif
+}
+
+/* The primary gives way, and the standby writes the switchover for it. */
+#define MayRelieve MayTakeOver
+inline Relieve() {
+  DraftNewEpoch();
+  draft.standby_incarnation = known.primary_incarnation
+}
+
+/* It may come from a third machine, which has read the latest record and knows nothing else. */
+#define MayKnock (KNOCKS && me == 0 && latest < REVISIONS && Exists(history[latest]) && !history[latest].knocked && \
+                  !history[latest].foreign)
+inline Knock() {
+  latest++;
+  Copy(history[latest], history[latest - 1]);
+  history[latest].knocked = true
 }
 
 #ifdef DEFECT_RESUME_FROM_ANY_JOURNAL
@@ -85,8 +102,8 @@ inline Resume() {
 }
 
 /* Also the first start, and the swap that only ends a lineage. It inherits nothing, so it is safe whoever is alive. */
-#define MayGiveUp (self.role == JOINING || (self.role == FOLLOWER && self.promised == self.seen))
-#define MayStartAfresh (MayGiveUp && MaySwap && (latest > 0 || me == 0))
+#define MayGiveUp (self.role == JOINING || (self.role == FOLLOWER && self.promised == edition))
+#define MayStartAfresh (MayGiveUp && MayActAgainstMate && MaySwap && (latest > 0 || me == 0))
 inline StartAfresh() {
   DraftNewEpoch();
   draft.lineage = next;

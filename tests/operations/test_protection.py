@@ -71,6 +71,18 @@ def test_a_wrong_name_is_refused_or_leaves_nothing_behind(make_site):
     assert b.host.shell("cat /proc/sys/net/ipv4/neigh/eth0/retrans_time_ms") == "1000\n"
 
 
+def test_a_second_machine_that_is_started_as_the_primary_is_refused(site):
+    site.b.kill()
+    eventually(lambda: site.a.status()["standby"] is None)
+    second = site._add_host("second", "198.51.100.3", "203.0.113.3")
+    config, text = site.a.config.with_name("second.toml"), site.a.config.read_text()
+    for theirs, ours in (('"state"', '"second"'), ('"run"', '"second"'), ("100.1", "100.3"), ("113.1", "113.3")):
+        text = text.replace(theirs, ours)
+    config.write_text(text)
+    assert "another machine is running as node a" in second.run("hitless", "run", config).stderr
+    assert (site.a.status()["role"], site.a.status()["epoch"]) == ("primary", 1)
+
+
 @pytest.mark.skipif(not PRIVILEGED, reason="the fence needs BPF")
 def test_the_fence_follows_a_clock_that_is_behind_the_hosts(make_site):
     site = make_site()

@@ -41,6 +41,53 @@ TEST_F(Pair, OfTwoNodesThatLoseEachOtherTheOneWithPeersWins) {
   EXPECT_EQ(world_.store.record->primary, b_->membership.self());
 }
 
+// A second machine with the same `node`, which shares nothing with the pair but the arbiter.
+class SecondMachine : public Pair, public testing::WithParamInterface<Side> {
+ protected:
+  // Returns whether it was refused.
+  bool RunBesideIt(Duration duration) {
+    Machine nowhere(world_, Other(GetParam()));
+    nowhere.running = false;
+    bool refused = false;
+    for (const Instant end = world_.now + duration; world_.now < end; Run(1ms)) {
+      Turn(second_, nowhere);
+      refused = refused || second_.membership.side_is_taken();
+    }
+    return refused;
+  }
+
+  Machine second_{world_, GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(, SecondMachine, testing::Values(Side::kA, Side::kB));
+
+TEST_P(SecondMachine, IsRefusedByAProtectedPairAndChangesNothing) {
+  const Record before = *world_.store.record;
+  EXPECT_TRUE(RunBesideIt(5s));
+  RunBesideIt(2 * second_.config.afresh_after);
+  EXPECT_EQ(world_.store.record->primary, before.primary);
+  EXPECT_EQ(world_.store.record->standby, before.standby);
+  EXPECT_EQ(world_.store.record->journal, before.journal);
+}
+
+TEST_P(SecondMachine, NeverEndsTheLineageOfALonePrimary) {
+  b_->running = false;
+  Run(1s);
+  EXPECT_EQ(RunBesideIt(2 * second_.config.afresh_after), GetParam() == Side::kA);
+  EXPECT_EQ(world_.store.record->primary, a_->membership.self());
+}
+
+TEST_P(SecondMachine, KnockDoesNotReleaseTheStandbyFromItsPromise) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(3s);
+  a_->heard = b_->heard = false;
+  Run(1s);
+  ASSERT_FALSE(AWaitsForB());
+  b_->reaches_arbiter = true;
+  RunBesideIt(5s);
+  ASSERT_TRUE(b_->arbiter.record()->knocked);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
 // Two nodes that probe one peer.
 class Probing : public testing::Test {
  protected:

@@ -306,7 +306,7 @@ TEST_F(Pair, RecordOfALaterLineageStillShowsThatAJournalWasTakenOverFrom) {
   a_->running = false;
   Run(100ms);
   b_ = std::make_unique<Machine>(world_, Side::kB);
-  Run(100ms);
+  Run(100ms + kUnansweredKnock);
   ASSERT_NE(world_.store.record->lineage, journal.lineage);
   EXPECT_FALSE(IsLastWholeState(journal, *world_.store.record));
 }
@@ -441,6 +441,7 @@ TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheJournalThatTheRecordNames) {
     a_ = std::make_unique<Machine>(world_, Side::kA);
     a_->membership.Inherit({record.lineage, record.epoch, mark, sound});
     Run(50ms);
+    if (world_.store.record->knocked) Run(kUnansweredKnock);
     EXPECT_EQ(RoleOf(a_), Role::kPrimary);
     EXPECT_EQ(a_->spooled.has_value(), world_.store.record->lineage != record.lineage);
     return world_.store.record->reason;

@@ -10,6 +10,8 @@
 // Two nodes' rules and an arbiter, with no data behind them.
 namespace hitless::pair {
 
+inline constexpr Duration kUnansweredKnock = Config().arbiter_poll + 2 * Config().arbiter_timeout;
+
 class World : public Random, public EventLog {
  public:
   uint64_t Next() override { return ++drawn_; }

@@ -60,6 +60,7 @@ NamedRecord Decode(const Json& json) {
         json.value("held_by", Json::object()).value(named.machines[Index(side)].name, "");
   }
   record.holders.vacant = json.value("vacant", false);
+  record.knocked = json.value("knocked", false);
   if (json.contains("former")) {
     record.former = {LineageFromJson(json["former"].at("lineage")), JournalFromJson(json["former"].at("journal"))};
   }
@@ -88,6 +89,7 @@ std::string ToJson(const NamedRecord& named) {
     if (!record.holders.of(side).empty()) json["held_by"][machines[Index(side)].name] = record.holders.of(side);
   }
   if (record.holders.vacant) json["vacant"] = true;
+  if (record.knocked) json["knocked"] = true;
   if (const auto& former = record.former) {
     json["former"] = {{"lineage", former->lineage.number()}, {"journal", JournalToJson(former->journal)}};
   }

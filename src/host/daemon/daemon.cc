@@ -58,6 +58,7 @@ absl::Status Daemon::Run(int signals) {
     deadline = gateway_.Turn();
     ReportRole(ToString(gateway_.node().role()));
     NoteOwnershipOnce();
+    if (gateway_.node().side_is_taken()) return RefuseSide();
     duty_cycle_->EndTurn(due, woke);
   }
   duty_cycle_.reset();  // Freeing everything is no work for a real-time thread.
@@ -100,6 +101,15 @@ void Daemon::ReportRole(std::string_view role) {
     const absl::Status status = RunCommand(command, kRoleHookPatience);
     if (!status.ok()) log_.Write(Severity::kWarning, "role_hook_failed", std::string(status.message()));
   });
+}
+
+absl::Status Daemon::RefuseSide() {
+  duty_cycle_.reset();
+  ReportRole("stopped");
+  const std::string why = fmt::format("another machine is running as node {} of {}, so this one will not",
+                                      config_.self().name, config_.pair);
+  log_.Write(Severity::kAlarm, "side_taken", "Stopping: " + why + ".");
+  return absl::FailedPreconditionError(why);
 }
 
 void Daemon::NoteOwnershipOnce() {

@@ -52,6 +52,7 @@ class Daemon {
   void BeginStopping();
   void ReportRole(std::string_view role);
   void NoteOwnershipOnce();
+  absl::Status RefuseSide();
   bool MayStop(Instant now);
 
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();

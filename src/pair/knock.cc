@@ -1,0 +1,49 @@
+#include "pair/knock.h"
+
+namespace hitless::pair {
+
+bool Knock::NamesAnybody() const {
+  const std::optional<Record>& record = context_.arbiter.record();
+  return !context_.config.single && record && record->reason != Reason::kEnded;
+}
+
+// A swap of our predecessor's may land after we have started, but not upon a knock that we have made since.
+void Knock::Listen() {
+  if (!NamesAnybody()) return Forget();
+  const Record& record = *context_.arbiter.record();
+  if (record.knocked && has_knocked_) knocked_on_ = record;
+  if (record.knocked || !knocked_on_) return;
+  const bool names_same_holder =
+      record.primary.side == context_.config.side || (record.standby && record.standby == knocked_on_->standby);
+  if (record.primary != knocked_on_->primary || !names_same_holder) return Forget();
+  if (!answered_at_) answered_at_ = context_.watch.now();
+}
+
+void Knock::Forget() {
+  has_knocked_ = false;
+  knocked_on_.reset();
+  answered_at_.reset();
+}
+
+void Knock::KnockIfQuiet(Duration joining_for) {
+  if (!NamesAnybody() || context_.mate.IsAliveAs(context_.arbiter.record()->primary.incarnation)) return;
+  if (std::min(joining_for, context_.arbiter.unchanged_for()) >= answer_within()) FindsNobody();
+}
+
+bool Knock::FindsNobody() {
+  if (!NamesAnybody()) return true;
+  if (answered_at_ && context_.arbiter.unchanged_for() < answer_within()) return false;  // We have just had our answer.
+  if (!context_.arbiter.record()->knocked) {
+    has_knocked_ = true;
+    context_.arbiter.Knock();
+  }
+  return context_.arbiter.knocked_for() >= answer_within();
+}
+
+// A primary that has just woken may answer before it finds that its standby is dead, so we look once more.
+bool Knock::found_side_taken() const {
+  return answered_at_ && !context_.arbiter.record()->knocked &&
+         context_.arbiter.confirmed_at() >= *answered_at_ + context_.config.arbiter_poll / 2;
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "pair/context.h"
+
+namespace hitless::pair {
+
+// Keeps a joining node from ending a lineage that is alive.
+//
+// A node that has just started takes its predecessor for dead, and a mate that it cannot hear for silent. Both are
+// wrong if it is a second machine with the same `node`, and then the arbiter is all that it shares with the pair. So it
+// first knocks there: it writes the record again, with a mark. A live primary finds that at its next poll, and answers
+// by writing the record without it.
+class Knock {
+ public:
+  explicit Knock(const Context& context) : context_(context) {}
+
+  // At each step of a joining node.
+  void Listen();
+  void Forget();
+  // Knocks if the primary is not heard and has long not written the record, so that a second machine learns early.
+  void KnockIfQuiet(Duration joining_for);
+  // Knocks. Returns true once that has gone unanswered, or if the record names nobody.
+  bool FindsNobody();
+
+  // The primary has answered, and goes on naming another incarnation of our side.
+  bool found_side_taken() const;
+
+ private:
+  bool NamesAnybody() const;
+  Duration answer_within() const { return context_.config.arbiter_poll + 2 * context_.config.arbiter_timeout; }
+
+  const Context context_;
+  bool has_knocked_ = false;
+  std::optional<Record> knocked_on_;
+  std::optional<Instant> answered_at_;  // on the real clock
+};
+
+}  // namespace hitless::pair

@@ -50,7 +50,8 @@ struct Relay {
   static constexpr uint8_t kType = 4;
   sctp::Datagram datagram;
   bool answered = false;
-  static void Fields(auto& self, auto&& visit) { visit(self.datagram, self.answered); }
+  bool late = false;  // it came while the link was down
+  static void Fields(auto& self, auto&& visit) { visit(self.datagram, self.answered, self.late); }
 };
 
 // A packet that has passed the gate, and should leave from the follower's address.

@@ -134,7 +134,9 @@ void Primary::ReceiveRelayed() {
     link::Relay relay;
     decoder(relay);
     datagrams.push_back(relay.datagram);
-    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby : relayed);
+    arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
+                       : relay.late   ? sctp::Arrival::kReplayed
+                                      : relayed);
   }
   engine_->Expect(datagrams);
   for (size_t i = 0; i < datagrams.size(); ++i) Receive(datagrams[i], arrivals[i]);

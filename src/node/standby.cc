@@ -17,6 +17,7 @@ constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
 
 // So that one stranger takes no more than about 25 Mbit/s of the link.
 constexpr Duration kStrangersByte = 30ns;
+constexpr int kMissedPerTurn = 256;
 constexpr Duration kRedialAfter = 20ms;
 constexpr Duration kSessionPatience = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
@@ -58,8 +59,13 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
 
 Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
   if (!kept) Keep(datagram);
-  if (!linked()) return sctp::work::kPacket;
   const bool shadowing = context_.config.pair.shadowing;
+  if (!linked()) {
+    if (!shadowing && sctp::HasNewData(replica_.associations, datagram)) {
+      missed_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
+    }
+    return sctp::work::kPacket;
+  }
   const bool to_us =
       !shadowing || sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
   const bool may_speak = to_us && context_.membership.fence() > context_.watch.now();
@@ -95,6 +101,20 @@ void Standby::TrimTail() {
     const sctp::Datagram datagram{tail_.front().route, tail_.front().packet};
     if (shadowing && sctp::HasNewData(replica_.associations, datagram)) Relay(datagram, /*answered=*/false);
   }
+}
+
+// A peer mostly sends such DATA again by itself. But usrsctp waits two seconds if its INIT was repeated, and aborts a
+// close that takes that long. Once we are in sync, the replica shows what the primary still lacks.
+bool Standby::RelayMissed() {
+  missed_.DropBefore(context_.watch.awake() - kLongestTail);
+  if (!linked() || context_.membership.role() != pair::Role::kStandby) return false;
+  for (int count = 0; count < kMissedPerTurn && !missed_.empty(); ++count, missed_.Pop()) {
+    const sctp::Datagram datagram{missed_.front().route, missed_.front().packet};
+    if (!sctp::HasNewData(replica_.associations, datagram)) continue;
+    if (!context_.link.Offer(session_->connection, link::Relay{.datagram = datagram, .late = true})) return false;
+    ++context_.counters.packets_relayed;
+  }
+  return !missed_.empty();
 }
 
 void Standby::Keep(const sctp::Datagram& datagram) {
@@ -173,7 +193,8 @@ Instant Standby::EndTurn() {
 
   TrimTail();
   overhearing_.Expire(context_.watch.now());
-  return SendHoldings() ? context_.watch.now() : deferred_due;
+  const bool more_missed = RelayMissed();
+  return SendHoldings() || more_missed ? context_.watch.now() : deferred_due;
 }
 
 // A piece that is lost with its connection only means that those payloads are sent again.

@@ -46,6 +46,8 @@ class Standby {
   void Relay(const sctp::Datagram& datagram, bool answered);
   void Forward(const link::Emit& emit);
   void TrimTail();
+  // Returns whether there are more to relay at once.
+  bool RelayMissed();
   void Keep(const sctp::Datagram& datagram);
   // Returns whether there is more to send at once.
   bool SendHoldings();
@@ -72,6 +74,7 @@ class Standby {
   replication::Position acknowledged_;
 
   PacketQueue tail_;
+  PacketQueue missed_;  // DATA that came while the link was down
   Overhearing overhearing_;
   FairQueue shares_;
   Bytes answer_;

@@ -45,6 +45,7 @@ void Spare::ChooseClaim(Instant now) {
     Record claimed = *watched.reading.record;
     HITLESS_ASSERT(!claimed.standby);
     ++claimed.sequence;
+    claimed.knocked = false;
     claimed.holders.names[Index(*side)] = *watched.candidate.names[Index(*side)];
     claimed.holders.vacant = false;
     claim_ = {pair, {.expected = watched.reading, .replacement = claimed}};

@@ -11,7 +11,8 @@ constexpr bool kIs = std::is_same_v<std::variant_alternative_t<kType, decltype(E
 static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLESS_DOWN, Down> &&
               kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
-              kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered>);
+              kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered> &&
+              kIs<HITLESS_PATH_CHANGED, PathChanged>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
@@ -38,20 +39,28 @@ void Carry(hitless_event& flat, const Spooled& spooled) {
   Flag(flat, spooled.damaged, HITLESS_DAMAGED);
 }
 
+std::string Joined(const std::vector<std::string>& addresses) {
+  std::string joined;
+  for (const std::string& address : addresses) joined += (joined.empty() ? "" : " ") + address;
+  return joined;
+}
+
 }  // namespace
 
 void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   std::vector<hitless_association>& list = lists_.emplace_back();
   std::vector<uint64_t>& contexts = contexts_.emplace_back();
+  std::vector<const char*>& local_addresses = local_addresses_.emplace_back();
   for (const Up& up : associations) {
     contexts.push_back(up.context);
-    std::string& addresses = addresses_.emplace_back();
-    for (const std::string& address : up.peer_addresses) addresses += (addresses.empty() ? "" : " ") + address;
+    local_addresses.push_back(addresses_.emplace_back(Joined(up.local_addresses)).c_str());
+    const std::string& addresses = addresses_.emplace_back(Joined(up.peer_addresses));
     list.push_back({up.association, up.restart_of, addresses.c_str(), up.peer_port, up.local_port, up.inbound_streams,
                     up.outbound_streams});
   }
   flat.associations = list.data();
   flat.contexts = contexts.data();
+  flat.local_addresses = local_addresses.data();
   flat.association_count = list.size();
 }
 
@@ -59,6 +68,7 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
   events_.clear();
   lists_.clear();
   contexts_.clear();
+  local_addresses_.clear();
   addresses_.clear();
   for (const Event& event : events) {
     hitless_event& flat = events_.emplace_back();
@@ -74,6 +84,14 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
                             flat.reason = static_cast<hitless_close_reason>(down.reason);
                             Flag(flat, down.inbound_may_be_missing, HITLESS_INBOUND_MAY_BE_MISSING);
                             Flag(flat, down.sends_may_be_missing, HITLESS_SENDS_MAY_BE_MISSING);
+                            flat.abort_cause = down.abort_cause;
+                            flat.abort_information = down.abort_information.data();
+                            flat.abort_information_size = down.abort_information.size();
+                          },
+                          [&](const PathChanged& path) {
+                            flat.association = path.association;
+                            flat.peer_address = path.peer_address.c_str();
+                            Flag(flat, path.up, HITLESS_PATH_UP);
                           },
                           [&](const SendFailed& failed) {
                             Carry(flat, failed.message, failed.context);

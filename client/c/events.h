@@ -19,6 +19,7 @@ class FlatEvents {
   std::vector<hitless_event> events_;
   std::deque<std::vector<hitless_association>> lists_;
   std::deque<std::vector<uint64_t>> contexts_;
+  std::deque<std::vector<const char*>> local_addresses_;
   std::deque<std::string> addresses_;
 };
 

@@ -32,6 +32,7 @@ inline Up ToUp(const sctp::AssociationInfo& info) {
       info.id.value,         {},          info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,
       info.restart_of.value, info.context};
   for (const IpAddress& address : info.peer_addresses) up.peer_addresses.push_back(address.ToString());
+  for (const IpAddress& address : info.local_addresses) up.local_addresses.push_back(address.ToString());
   return up;
 }
 

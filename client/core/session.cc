@@ -186,7 +186,8 @@ Event Session::ToEvent(const mailbox::SendFailed& failed) {
 
 Event Session::ToEvent(const mailbox::Down& down) {
   ledger_.OnDown(down);
-  return {Down{down.info.id.value, ToReason(down.reason), down.inbound_may_be_missing, down.sends_may_be_missing}};
+  return {Down{down.info.id.value, ToReason(down.reason), down.inbound_may_be_missing, down.sends_may_be_missing,
+               down.cause.code, down.cause.information}};
 }
 
 bool Session::IsFull(bool for_sends) const {

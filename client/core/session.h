@@ -81,6 +81,9 @@ class Session {
   Event ToEvent(const mailbox::SendFailed& failed);
   Event ToEvent(const mailbox::Down& down);
   static Event ToEvent(const mailbox::Answered& answered) { return {ToAnswered(answered)}; }
+  static Event ToEvent(const mailbox::PathChanged& path) {
+    return {PathChanged{path.association.value, path.peer_address.ToString(), path.up}};
+  }
 
   Lineage lineage_;
   mailbox::InstanceId instance_;

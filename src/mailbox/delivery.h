@@ -45,10 +45,11 @@ struct Down {
   bool inbound_may_be_missing = false;
   RequestNumber last_queued;          // each send up to this one was either confirmed or has been reported as failed
   bool sends_may_be_missing = false;  // later ones may have been accepted, and forgotten
+  sctp::AbortCause cause;
 
   friend bool operator==(const Down&, const Down&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued, Appended(self.sends_may_be_missing));
+    visit(self.info, self.reason, self.inbound_may_be_missing, self.last_queued, self.sends_may_be_missing, self.cause);
   }
 };
 
@@ -62,7 +63,17 @@ struct Answered {
   static void Fields(auto& self, auto&& visit) { visit(self.context, self.answer); }
 };
 
-using Notice = std::variant<Up, SendFailed, Down, Answered>;
+struct PathChanged {
+  static constexpr uint8_t kKind = 10;
+  AssociationId association;
+  IpAddress peer_address;
+  bool up = false;
+
+  friend bool operator==(const PathChanged&, const PathChanged&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.peer_address, self.up); }
+};
+
+using Notice = std::variant<Up, SendFailed, Down, Answered, PathChanged>;
 
 // A message or a notice. Millions may wait, nearly all of them messages, so a notice is kept out of line.
 //

@@ -274,7 +274,7 @@ struct SpoolGone {
 };
 
 using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
-                                 Delivered<Down>, Delivered<Answered>, Inherited, Attached, Deposed, Refusal,
-                                 SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone>;
+                                 Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
+                                 Deposed, Refusal, SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone>;
 
 }  // namespace hitless::mailbox::frame

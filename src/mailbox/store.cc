@@ -73,10 +73,14 @@ void Store::OnSendFailed(const std::string& application, AssociationId id, sctp:
 }
 
 void Store::OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
-                   sctp::MayBeMissing missing) {
+                   sctp::MayBeMissing missing, const sctp::AbortCause& cause) {
   const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;
   Open(application)
-      .Append(Delivery(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends}));
+      .Append(Delivery(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends, cause}));
+}
+
+void Store::OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) {
+  Open(application).Append(Delivery(PathChanged{id, peer, up}));
 }
 
 void Store::OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) {

@@ -35,8 +35,9 @@ class Store : public sctp::User {
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, sctp::Send send,
                     sctp::SendOutcome outcome) override;
-  void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
-              sctp::MayBeMissing missing) override;
+  void OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason, sctp::MayBeMissing missing,
+              const sctp::AbortCause& cause) override;
+  void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override;
   void OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) override;
 
   friend bool operator==(const Store& a, const Store& b) { return a.mailboxes_ == b.mailboxes_; }

@@ -47,13 +47,14 @@ struct AssociationInfo {
   // Unlike the id, these are the same in every copy of the state.
   VerificationTag local_tag;
   VerificationTag peer_tag;
-  uint64_t context = 0;  // of the order to connect, if it came of one
+  uint64_t context = 0;                    // of the order to connect, if it came of one
+  std::vector<IpAddress> local_addresses;  // of both machines; the one that the handshake used comes first
 
   uint64_t tags() const { return uint64_t{local_tag.value} << 32 | peer_tag.value; }
   friend bool operator==(const AssociationInfo&, const AssociationInfo&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.id, self.peer_addresses, self.peer_port, self.local_port, self.inbound_streams, self.outbound_streams,
-          self.send_buffer, self.restart_of, self.local_tag, self.peer_tag, self.context);
+          self.send_buffer, self.restart_of, self.local_tag, self.peer_tag, self.context, self.local_addresses);
   }
 };
 
@@ -73,6 +74,17 @@ enum class CloseReason : uint8_t {
 // What came of an order. A connect that succeeds is answered by its association.
 enum class Answer : uint8_t { kDone, kNotPermitted, kInUse, kNoRoom, kRefused, kUnreachable, kCancelled };
 
+// The first cause in the peer's ABORT (RFC 9260, 3.3.10). The code is zero if there was none.
+struct AbortCause {
+  static constexpr size_t kMostInformation = 512;  // the rest is cut off
+
+  uint16_t code = 0;
+  Bytes information;
+
+  friend bool operator==(const AbortCause&, const AbortCause&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.code, self.information); }
+};
+
 // What an association's notices cannot account for.
 struct MayBeMissing {
   bool inbound = false;  // data that we had SACKed goes undelivered, or the last messages skipped a lost one
@@ -89,7 +101,10 @@ class User {
   virtual void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) = 0;
   // Once for each unconfirmed send, in order, before OnDown.
   virtual void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) = 0;
-  virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) = 0;
+  virtual void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing,
+                      const AbortCause& cause) = 0;
+  // No path leads to one of the peer's addresses any more, or one does again (RFC 6458, 6.1.2).
+  virtual void OnPathChanged(const std::string& /*application*/, AssociationId, const IpAddress&, bool /*up*/) {}
   // For a handshake that an order began.
   virtual void OnConnectFailed(const std::string& /*application*/, uint64_t /*context*/, Answer) {}
 };

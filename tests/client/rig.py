@@ -49,6 +49,9 @@ class Gateway:
     def start(self):
         self._process = subprocess.Popen([BIN / "hitless", "run", "--config", self._configuration])
 
+    def signal(self, number):
+        self._process.send_signal(number)
+
     def kill(self):
         self._process.kill()
         self._process.wait()

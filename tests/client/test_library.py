@@ -1,6 +1,7 @@
 import os
 import select
 import shutil
+import signal
 
 import hitless
 import pytest
@@ -11,9 +12,20 @@ def test_a_message_keeps_all_its_attributes(near, peer, attach):
     application = attach(near.socket)
     up = application.next(hitless.Up)
     assert (up.peer_addresses, up.local_port, up.outbound_streams) == (["127.0.0.2"], 7, 256)
+    assert up.local_addresses == ["127.0.0.1"]
     payload = os.urandom(1 << 20)
     peer.client.await_acceptance(peer.client.send(hitless.Message(peer.association, payload, 5, 46, True)), PATIENCE_S)
     assert application.next(hitless.Message) == hitless.Message(up.association, payload, 5, 46, True)
+
+
+def test_a_peer_that_freezes_is_down_and_then_up_again(near, far, peer, attach):
+    application = attach(near.socket)
+    association = application.next(hitless.Up).association
+    far.signal(signal.SIGSTOP)
+    application.client.send(hitless.Message(association, b"anyone?"))
+    assert application.next(hitless.PathChanged) == hitless.PathChanged(association, "127.0.0.2", up=False)
+    far.signal(signal.SIGCONT)
+    assert application.next(hitless.PathChanged) == hitless.PathChanged(association, "127.0.0.2", up=True)
 
 
 def test_the_descriptor_is_readable_just_while_there_is_work(near, peer, attach):
@@ -40,7 +52,8 @@ def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near,
     assert [each.message.context for each in failed] == list(range(sent - len(failed), sent))
     assert failed[-1].never_sent
     assert peer.next(hitless.Down).reason == hitless.CloseReason.APPLICATION_ABORTED
-    assert application.next(hitless.Down).reason == hitless.CloseReason.PEER_ABORTED
+    down = application.next(hitless.Down)
+    assert (down.reason, down.abort_cause) == (hitless.CloseReason.PEER_ABORTED, 12)
     with pytest.raises(hitless.NoAssociation):
         peer.client.send(hitless.Message(peer.association, b"more"))
 

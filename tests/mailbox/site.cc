@@ -34,6 +34,7 @@ std::string Line(const client::Event& event) {
         return fmt::format("spooled '{}'{}{}{}", Text(spooled.checkpoint), spooled.exact ? " exact" : "",
                            spooled.late ? " late" : "", spooled.damaged ? " damaged" : "");
       },
+      [](const client::PathChanged& path) { return path.peer_address + (path.up ? " up" : " down"); },
       [](const client::Deposed&) { return std::string("deposed"); },
       [](const client::Lost&) { return std::string("lost"); },
       [](const client::Accepted& accepted) { return fmt::format("accepted {}", accepted.ticket); },

@@ -55,7 +55,7 @@ class Footprint : public ::testing::Test, Recorder, PacketSink, Random, EventLog
   void OnMessage(const std::string&, AssociationId, Message, Extent) override {}
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
   void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
-  void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing) override {}
+  void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing, const AbortCause&) override {}
 
   std::mt19937_64 generator;
   Bytes last_sent;

@@ -230,6 +230,29 @@ TEST_F(TwoNetworks, PeerThatObeysIsSteeredOffALostNetwork) {
   EXPECT_EQ(peer.LastPacketWith(kAsconf).route.local, kA2);
 }
 
+TEST_F(TwoNetworks, ApplicationHearsOnceOfAnAddressThatNoMachineReachesWhoeverIsPrimary) {
+  using Changes = std::vector<std::pair<IpAddress, bool>>;
+  ConnectAndLearn();
+  EXPECT_EQ(inbox().ups[0].local_addresses, (std::vector{kA1, kB2, kA2, kB1}));
+  Live(3min, [](const Route& route) { return OnOneNetwork(route) && route.local != kA2; });
+  EXPECT_EQ(inbox().path_changes, Changes{});
+  const Works first_only = [](const Route& route) { return OnOneNetwork(route) && route.remote == kP1; };
+  Live(3min, first_only);
+  gateway.HandOver();
+  Live(1min, first_only);
+  EXPECT_EQ(inbox().path_changes, (Changes{{kP2, false}}));
+  Live(1min);
+  EXPECT_EQ(inbox().path_changes, (Changes{{kP2, false}, {kP2, true}}));
+}
+
+TEST_F(TwoNetworks, ApplicationHearsWhyThePeerAborted) {
+  Connect();
+  peer.Send([](wire::Writer& writer) {
+    writer.NestChunk(kAbort, 0, [&] { writer.PutCause(wire::CauseCode::kUserInitiatedAbort, Bytes(600, 'x')); });
+  });
+  EXPECT_EQ(inbox().last_cause, (AbortCause{12, Bytes(AbortCause::kMostInformation, 'x')}));
+}
+
 TEST_F(TwoNetworks, EveryPacketOfAnAssociationBearsItsGroupsDscp) {
   group().dscp = 46;
   Connect();

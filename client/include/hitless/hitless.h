@@ -41,6 +41,7 @@ typedef enum {
   HITLESS_WRITABLE = 9,
   HITLESS_REFUSED = 10,
   HITLESS_ANSWERED = 11,
+  HITLESS_PATH_CHANGED = 12,
 } hitless_event_type;
 
 typedef enum {
@@ -80,6 +81,7 @@ enum {
   HITLESS_FRESH = 32,                 /* RESUMED */
   HITLESS_EXACT = 64,                 /* SPOOLED */
   HITLESS_DAMAGED = 128,              /* SPOOLED */
+  HITLESS_PATH_UP = 256,              /* PATH_CHANGED */
 };
 
 /* Zero and NULL stand for the defaults. */
@@ -141,21 +143,26 @@ typedef struct {
 typedef struct {
   hitless_event_type type;
   uint32_t flags;
-  uint64_t association;                    /* MESSAGE, UP, DOWN, SEND_FAILED, WRITABLE */
+  uint64_t association;                    /* MESSAGE, UP, DOWN, SEND_FAILED, WRITABLE, PATH_CHANGED */
   hitless_message message;                 /* MESSAGE, SEND_FAILED */
   const hitless_association* associations; /* RESUMED; one for UP */
   size_t association_count;
   const void* checkpoint; /* RESUMED, SPOOLED */
   size_t checkpoint_size;
-  uint64_t ticket;             /* ACCEPTED */
-  const char* endpoint;        /* REFUSED */
-  const char* refusal;         /* REFUSED */
-  hitless_close_reason reason; /* DOWN */
-  hitless_name name;           /* MESSAGE; only the lineage for SPOOLED */
-  uint64_t spooled_messages;   /* SPOOLED */
-  uint64_t spooled_sends;      /* SPOOLED */
-  hitless_answer answer;       /* ANSWERED */
-  const uint64_t* contexts;    /* one for ANSWERED, and one for each of `associations` */
+  uint64_t ticket;                    /* ACCEPTED */
+  const char* endpoint;               /* REFUSED */
+  const char* refusal;                /* REFUSED */
+  hitless_close_reason reason;        /* DOWN */
+  hitless_name name;                  /* MESSAGE; only the lineage for SPOOLED */
+  uint64_t spooled_messages;          /* SPOOLED */
+  uint64_t spooled_sends;             /* SPOOLED */
+  hitless_answer answer;              /* ANSWERED */
+  const uint64_t* contexts;           /* one for ANSWERED, and one for each of `associations` */
+  const char* const* local_addresses; /* one list, separated by spaces, for each of `associations` */
+  const char* peer_address;           /* PATH_CHANGED */
+  const void* abort_information;      /* DOWN */
+  size_t abort_information_size;
+  uint16_t abort_cause; /* DOWN */
 } hitless_event;
 
 /* Returns NULL, and writes the reason to `error`, if the options are wrong. */

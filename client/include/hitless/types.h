@@ -102,6 +102,7 @@ struct Up {
   uint16_t outbound_streams = 0;
   Association restart_of = 0;  // the association that the peer's restart ended, if any
   uint64_t context = 0;        // of the Connect that opened it, or the one that it restarts; otherwise zero
+  std::vector<std::string> local_addresses;  // of both machines; the one that the handshake used comes first
 };
 
 // Tells one message from every other that a pair has ever received. Unlike an association's id it is the same in every
@@ -152,6 +153,18 @@ struct Down {
   CloseReason reason = CloseReason::kShutdown;
   bool inbound_may_be_missing = false;  // acknowledged data was not delivered, or the last messages skipped one
   bool sends_may_be_missing = false;    // an earlier instance's sends may have failed, and cannot be listed
+  // With kPeerAborted, the first cause in the ABORT (RFC 9260, 3.3.10); zero if it had none. For 12, an abort by the
+  // peer's application, the information is that application's reason. Only the first 512 bytes are kept.
+  uint16_t abort_cause = 0;
+  std::vector<uint8_t> abort_information;
+};
+
+// One of the peer's addresses has stopped answering, from whichever machine it is tried, or answers again (RFC 6458,
+// 6.1.2). The association goes on by any other. All are up at first, and a takeover changes none.
+struct PathChanged {
+  Association association = 0;
+  std::string peer_address;
+  bool up = false;
 };
 
 // This instance now owns the application's mailbox, and goes on from the last commit of any instance.
@@ -218,7 +231,8 @@ struct Answered {
 };
 
 struct Event {
-  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered>
+  std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
+               PathChanged>
       what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
 

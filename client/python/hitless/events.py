@@ -66,6 +66,7 @@ class Up(Event):
     outbound_streams: int
     restart_of: int
     context: int = 0
+    local_addresses: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -74,6 +75,15 @@ class Down(Event):
     reason: CloseReason
     inbound_may_be_missing: bool
     sends_may_be_missing: bool
+    abort_cause: int = 0
+    abort_information: bytes = b""
+
+
+@dataclass
+class PathChanged(Event):
+    association: int
+    peer_address: str
+    up: bool
 
 
 @dataclass
@@ -153,6 +163,7 @@ def _associations(event: native.Event) -> list[Up]:
             flat.outbound_streams,
             flat.restart_of,
             event.contexts[index],
+            event.local_addresses[index].decode().split(),
         )
         for index, flat in enumerate(event.associations[: event.association_count])
     ]
@@ -174,6 +185,11 @@ _CONVERTERS = {
         CloseReason(flat.reason),
         _has(flat, native.INBOUND_MAY_BE_MISSING),
         _has(flat, native.SENDS_MAY_BE_MISSING),
+        flat.abort_cause,
+        ctypes.string_at(flat.abort_information, flat.abort_information_size),
+    ),
+    native.PATH_CHANGED: lambda flat: PathChanged(
+        flat.association, flat.peer_address.decode(), _has(flat, native.PATH_UP)
     ),
     native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT)),
     native.RESUMED: lambda flat: Resumed(_checkpoint(flat), _associations(flat), _has(flat, native.FRESH)),

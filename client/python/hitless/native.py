@@ -6,8 +6,9 @@ from pathlib import Path
 
 MANUAL_COMMIT, REPORT_ACCEPTANCE = 1, 2
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
-EXACT, DAMAGED = 64, 128
+EXACT, DAMAGED, PATH_UP = 64, 128, 256
 MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED, ANSWERED = range(12)
+PATH_CHANGED = 12
 OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT, STATE_LOST = range(7)
 NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED = range(7, 10)
 
@@ -89,6 +90,11 @@ class Event(ctypes.Structure):
         ("spooled_sends", c_uint64),
         ("answer", c_int),
         ("contexts", POINTER(c_uint64)),
+        ("local_addresses", POINTER(c_char_p)),
+        ("peer_address", c_char_p),
+        ("abort_information", c_void_p),
+        ("abort_information_size", c_size_t),
+        ("abort_cause", c_uint16),
     ]
 
 

@@ -54,7 +54,7 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
       OnHeartbeatAck(chunk);
       break;
     case ChunkType::kAbort:
-      return reflected ? Outcome() : Ending{CloseReason::kPeerAborted, "the peer aborted it"};
+      return reflected ? Outcome() : Ending::Aborted(chunk, "the peer aborted it");
     case ChunkType::kShutdown:
       return OnShutdown(chunk, reading);
     case ChunkType::kShutdownAck:

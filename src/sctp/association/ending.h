@@ -8,10 +8,18 @@ namespace hitless::sctp {
 // A finding that an association is over. It is returned upwards, so that nothing is destroyed while it is in use.
 struct Ending {
   CloseReason reason = CloseReason::kShutdown;
-  std::string_view why;                // for the log
-  std::optional<Objection> objection;  // to send in an ABORT
-  bool state_in_doubt = false;         // the peer may know of more than we remember
+  std::string_view why;                  // for the log
+  std::optional<Objection> objection;    // to send in an ABORT
+  bool state_in_doubt = false;           // the peer may know of more than we remember
+  std::optional<Objection> peers_cause;  // in the ABORT that it sent
 
+  static Ending Aborted(const wire::Chunk& abort, std::string_view why) {
+    Ending ending{CloseReason::kPeerAborted, why};
+    if (const auto causes = wire::Causes::Parse(abort.value()); causes && !causes->empty()) {
+      ending.peers_cause = Objection{causes->front().type(), causes->front().value()};
+    }
+    return ending;
+  }
   static Ending Violation(std::string_view why) {
     return {CloseReason::kProtocolViolation, why, Objection{wire::CauseCode::kProtocolViolation, AsBytes(why)}};
   }

@@ -17,6 +17,19 @@ constexpr size_t kSendsReturnedPerTurn = 8192;
 constexpr Duration kLingerIfBehind = 8ms;
 constexpr Duration kLongestLinger = 25ms;
 
+AbortCause CauseOf(const Ending& ending) {
+  if (!ending.peers_cause) return {};
+  const ByteView all = ending.peers_cause->information;
+  const ByteView kept = all.first(std::min(all.size(), AbortCause::kMostInformation));
+  return {static_cast<uint16_t>(ending.peers_cause->code), {kept.begin(), kept.end()}};
+}
+
+// For the log. The information is the peer's own bytes, and stays out of it.
+std::string Explain(const Ending& ending) {
+  if (!ending.peers_cause) return std::string(ending.why);
+  return fmt::format("{}, with cause {}", ending.why, static_cast<uint16_t>(ending.peers_cause->code));
+}
+
 }  // namespace
 
 Roster::Entry& Roster::Add(const Tcb& tcb) { return entries_.Add(tcb.id, std::make_unique<Entry>(context_, tcb)); }
@@ -87,7 +100,7 @@ void Roster::Close(const Tcb& tcb, const Ending& ending) {
   context_.work += work::kOpeningOrClosing;
   if (ending.reason == CloseReason::kShutdown) context_.shutdowns.Add(tcb.identity.key(), context_.now);
   entries_.Erase(id);
-  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt);
+  RecordClose(tcb, context_.recorder, ending.reason, ending.state_in_doubt, CauseOf(ending));
   on_closed_(id);
 }
 
@@ -95,7 +108,7 @@ void Roster::Report(const Tcb& tcb, const Ending& ending) {
   Counters& counters = context_.counters;
   if (!tcb.is_up()) {
     context_.log.Write(Severity::kWarning, "dial_failed",
-                       fmt::format("Could not open {}: {}.", NameOf(tcb), ending.why));
+                       fmt::format("Could not open {}: {}.", NameOf(tcb), Explain(ending)));
   } else if (ending.reason == CloseReason::kShutdown) {
     ++counters.associations_shut_down;
     context_.log.Write(Severity::kInfo, "association_down", fmt::format("Shut down {}.", NameOf(tcb)));
@@ -103,7 +116,8 @@ void Roster::Report(const Tcb& tcb, const Ending& ending) {
     ++counters.associations_failed;
     if (ending.reason == CloseReason::kPeerRestarted) ++counters.peer_restarts;
     if (ending.reason == CloseReason::kProtocolViolation) ++counters.protocol_violations;
-    context_.log.Write(Severity::kWarning, "association_failed", fmt::format("Lost {}: {}.", NameOf(tcb), ending.why));
+    context_.log.Write(Severity::kWarning, "association_failed",
+                       fmt::format("Lost {}: {}.", NameOf(tcb), Explain(ending)));
   }
 }
 

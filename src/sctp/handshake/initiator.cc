@@ -96,7 +96,7 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
     // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.
     Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   } else if (chunk.type() == ChunkType::kAbort && !chunk.tag_reflected()) {
-    roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer refused"});
+    roster_.Close(tcb, Ending::Aborted(chunk, "the peer refused"));
   } else if (chunk.type() == ChunkType::kError && echoed && ReportsStaleCookie(chunk)) {
     roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
   }

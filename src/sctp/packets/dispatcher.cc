@@ -111,7 +111,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
     // A peer that has ignored the standby's address answers a probe from there like this, and means nothing by it.
     const auto side = SideOf(context_.config, incoming.route.local);
     if (side == Other(context_.config.side) && !tcb->steering.HasReached(*side)) return;
-    roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer does not know it"});
+    roster_.Close(*tcb, Ending::Aborted(chunk, "the peer does not know it"));
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
     if (tcb->state == State::kShutdownAckSent) roster_.Close(*tcb, {CloseReason::kShutdown});
   } else if (!incoming.replayed()) {

@@ -42,8 +42,9 @@ struct Closed {
   CloseReason reason = CloseReason::kShutdown;
   bool inbound_may_be_missing = false;
   bool horizon_unknown = false;  // the state is stale, so any send may have left, and some may be forgotten
+  AbortCause cause;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.id, self.reason, self.inbound_may_be_missing, self.horizon_unknown);
+    visit(self.id, self.reason, self.inbound_may_be_missing, self.horizon_unknown, self.cause);
   }
 };
 

@@ -85,7 +85,8 @@ bool Store::On(const Closed& fact) {
       user_.OnSendFailed(tcb->application, fact.id, sends[i].send,
                          never_sent ? SendOutcome::kNeverSent : SendOutcome::kUnknown);
     }
-    user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown});
+    user_.OnDown(tcb->application, fact.id, fact.reason, {fact.inbound_may_be_missing, fact.horizon_unknown},
+                 fact.cause);
     --associations_up_;
     tcb->account->counters.associations_failed += fact.reason != CloseReason::kShutdown;
   } else if (tcb->connect_context != 0) {
@@ -108,6 +109,11 @@ bool Store::On(const Closed& fact) {
 bool Store::On(const AddressesChanged& fact) {
   Tcb* const tcb = table_.Find(fact.id);
   if (!tcb || !fact.addresses.IsValid() || !table_.IsFree(fact.id, tcb->identity, fact.addresses)) return false;
+  for (const PeerAddress& address : fact.addresses.list) {
+    const auto before = tcb->addresses.IndexOf(address.ip);
+    if (!tcb->is_up() || !before || tcb->addresses.list[*before].unreachable == address.unreachable) continue;
+    user_.OnPathChanged(tcb->application, fact.id, address.ip, !address.unreachable);
+  }
   table_.SetAddresses(*tcb, fact.addresses);
   return true;
 }
@@ -191,7 +197,8 @@ AssociationInfo Store::InfoOf(AssociationId id) const {
                        .restart_of = tcb->restart_of,
                        .local_tag = tcb->identity.local_tag,
                        .peer_tag = tcb->identity.peer_tag,
-                       .context = tcb->connect_context};
+                       .context = tcb->connect_context,
+                       .local_addresses = {tcb->local_addresses.begin(), tcb->local_addresses.end()}};
   for (const PeerAddress& address : tcb->addresses.list) info.peer_addresses.push_back(address.ip);
   return info;
 }

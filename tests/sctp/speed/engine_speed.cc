@@ -73,7 +73,7 @@ class End : Recorder, PacketSink, Random, EventLog, User {
   void OnMessage(const std::string&, AssociationId, Message, Extent) override {}
   void OnConfirmed(const std::string&, AssociationId, RequestNumber) override {}
   void OnSendFailed(const std::string&, AssociationId, sctp::Send, SendOutcome) override {}
-  void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing) override {}
+  void OnDown(const std::string&, AssociationId, CloseReason, MayBeMissing, const AbortCause&) override {}
 
   Config config_;
   std::mt19937_64 generator_;

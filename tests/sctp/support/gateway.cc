@@ -26,7 +26,13 @@ void Inbox::OnSendFailed(const std::string&, AssociationId, Send send, SendOutco
   failed_sends.emplace_back(std::move(send), outcome);
 }
 
-void Inbox::OnDown(const std::string&, AssociationId id, CloseReason reason, MayBeMissing missing) {
+void Inbox::OnPathChanged(const std::string&, AssociationId, const IpAddress& peer, bool up) {
+  path_changes.emplace_back(peer, up);
+}
+
+void Inbox::OnDown(const std::string&, AssociationId id, CloseReason reason, MayBeMissing missing,
+                   const AbortCause& cause) {
+  last_cause = cause;
   downs.push_back({id, reason, missing.inbound, missing.sends});
 }
 

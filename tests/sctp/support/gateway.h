@@ -24,7 +24,9 @@ struct Inbox : User {
   void OnMessage(const std::string& application, AssociationId id, Message message, Extent) override;
   void OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) override;
   void OnSendFailed(const std::string& application, AssociationId id, Send send, SendOutcome outcome) override;
-  void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing) override;
+  void OnDown(const std::string& application, AssociationId id, CloseReason reason, MayBeMissing missing,
+              const AbortCause& cause) override;
+  void OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) override;
   void OnConnectFailed(const std::string&, uint64_t context, Answer answer) override { answers[context] = answer; }
 
   std::vector<std::string> texts() const;
@@ -38,6 +40,8 @@ struct Inbox : User {
   RequestNumber confirmed;
   std::vector<std::pair<Send, SendOutcome>> failed_sends;
   std::vector<Down> downs;
+  AbortCause last_cause;
+  std::vector<std::pair<IpAddress, bool>> path_changes;
   std::map<uint64_t, Answer> answers;
 };
 

@@ -88,6 +88,15 @@ TEST_F(ConfigTest, PeersMayNotOverlapAndAllowKnowsOnlyTheirNames) {
                   .starts_with(R"(h.toml:12: `allow` has "north")"));
 }
 
+TEST_F(ConfigTest, ListenerThatChoosesItsAddressesNeedsOneOfEachMachine) {
+  const std::string listener = "[[listener]]\nport = 1\napplication = 'echo'\nlocal_addresses = ";
+  EXPECT_EQ(LoadPairWith(listener + "['192.0.2.2', '192.0.2.1']").value().node.sctp.listeners[0].local_addresses.size(),
+            2);
+  EXPECT_TRUE(
+      ProblemWith(listener + "['192.0.2.1']").ends_with("an address of each node, and the same families for both"));
+  EXPECT_TRUE(ProblemWith(listener + "['192.0.2.9']").ends_with("has 192.0.2.9, which is no node's `service`"));
+}
+
 TEST_F(ConfigTest, ListenersTakeTheirGroupsTimers) {
   const Config config = LoadPairWith(R"(
 [[listener]]

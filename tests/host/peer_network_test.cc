@@ -56,6 +56,23 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderThroughSmallTurnsAndLargeOnes) {
   EXPECT_EQ(last_route_, (sctp::Route{Address(6), Address(5), Ports().sctp_udp}));
 }
 
+TEST_P(PeerNetworkTest, PacketLeavesWithItsDscpAndHopLimit) {
+  const SocketAddress to(Address(7), Ports().sctp_udp);
+  const FileDescriptor socket = BindSocket(to, SOCK_DGRAM, IPPROTO_UDP).value();
+  for (const int option : {IP_RECVTOS, IP_RECVTTL}) SetOption(socket.get(), SOL_IP, option, 1);
+  const Bytes packet = PacketOf(1, 1);
+  a_.Send({.route = {Address(5), Address(7), to.port()}, .packet = packet, .dscp = 46, .hop_limit = 247}, 0);
+
+  alignas(cmsghdr) std::array<char, 128> control;
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  ASSERT_TRUE(RunUntil([&] { return Flushed() && recvmsg(socket.get(), &message, MSG_DONTWAIT) >= 0; }));
+  std::map<int, int> options;
+  for (cmsghdr* each = CMSG_FIRSTHDR(&message); each; each = CMSG_NXTHDR(&message, each)) {
+    options[each->cmsg_type] = *CMSG_DATA(each);
+  }
+  EXPECT_EQ(options, (std::map<int, int>{{IP_TOS, 46 << 2}, {IP_TTL, 247}}));
+}
+
 TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesItBack) {
   std::vector<Bytes> sent;
   for (const Instant end = Now() + 200ms; Now() < end;) {

@@ -208,7 +208,10 @@ TEST_F(TwoNetworks, RepeatedShutdownIsAnsweredByAnotherPath) {
   ConnectAndLearn();
   peer.Send(peer.Shutdown(0));
   const Ends first = PathOf(kShutdownAck);
-  peer.Send(peer.Shutdown(0));
+  for (int repeat = 0; repeat < 4; ++repeat) {
+    gateway.Advance(100ms);
+    peer.Send(peer.Shutdown(0));
+  }
   EXPECT_NE(PathOf(kShutdownAck), first);
 }
 

@@ -14,8 +14,6 @@ void Closer::Begin() {
 }
 
 void Closer::OnShutdown() {
-  // A peer whose timer is shorter than ours would otherwise keep our answer on a dead path.
-  if (tcb_.state == State::kShutdownAckSent && retransmit_at_ != kNever) paths_.OnLoss(paths_.Best());
   if (tcb_.state < State::kShutdownReceived) Enter(State::kShutdownReceived);
   Remind();
 }
@@ -45,7 +43,10 @@ Outcome Closer::OnShutdownComplete() const {
 // There is no T5-shutdown-guard. A peer that is still sending, perhaps into a closed window, must lose nothing.
 void Closer::Remind() {
   if (tcb_.state == State::kShutdownSent) paths_.OnPeerHeard();
-  retransmit_at_ = kNever;
+  // The timer of a SHUTDOWN ACK runs on, or a peer that asks often enough would keep our answer on a dead path for
+  // ever.
+  if (tcb_.state != State::kShutdownAckSent) retransmit_at_ = kNever;
+  reminded_ = true;
 }
 
 void Closer::ExpireTimer() {
@@ -59,7 +60,7 @@ void Closer::Flush(Bundler& bundler) {
   if (tcb_.state == State::kEstablished || !tcb_.outbound.all_acknowledged()) return;
   if (tcb_.state == State::kShutdownPending) Enter(State::kShutdownSent);
   if (tcb_.state == State::kShutdownReceived) Enter(State::kShutdownAckSent);
-  if (retransmit_at_ != kNever) return;
+  if (!std::exchange(reminded_, false) && retransmit_at_ != kNever) return;
 
   const Path& path = paths_.Best();
   if (tcb_.state == State::kShutdownSent) {
@@ -68,7 +69,7 @@ void Closer::Flush(Bundler& bundler) {
   } else {
     bundler.AddChunk(paths_.RouteOf(path), wire::ChunkType::kShutdownAck);
   }
-  retransmit_at_ = context_.now + paths_.DestinationOf(path).rto.value();
+  retransmit_at_ = std::min(retransmit_at_, context_.now + paths_.DestinationOf(path).rto.value());
 }
 
 }  // namespace hitless::sctp

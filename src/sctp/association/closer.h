@@ -32,6 +32,7 @@ class Closer {
   Paths& paths_;
   Instant retransmit_at_ = kNever;  // T2-shutdown; kNever also when a chunk is owed now
   uint8_t unasked_acks_ = 0;
+  bool reminded_ = false;
 };
 
 }  // namespace hitless::sctp

@@ -113,7 +113,7 @@ const Path& Paths::Best() const {
 }
 
 void Paths::OnTimeout(Path& path) {
-  OnLoss(path);
+  CountAgainst(path);
   CountAgainstDestination(path.destination);
   AskTheOthers(path);
 }
@@ -127,7 +127,7 @@ void Paths::OnHeartbeatLost(Path& path) {
                                       path.heartbeat_sent_at >= destination.timed_out_at;
   const bool speaks_for_peer =
       &path == &Best() && absl::c_none_of(destinations_, awaits_sack) && path.heartbeat_sent_at >= silent_at_;
-  OnLoss(path);
+  CountAgainst(path);
   if (speaks_for_destination) CountAgainstDestination(path.destination);
   if (!speaks_for_peer) return;
   OnPeerSilent();
@@ -139,7 +139,7 @@ void Paths::OnPeerSilent() {
   silent_at_ = context_.now;
 }
 
-void Paths::OnLoss(Path& path) {
+void Paths::CountAgainst(Path& path) {
   if (!CountError(path.errors, tcb_.group.path_max_retransmissions) || NeedsProof(path)) return;
   ++context_.counters.path_failures;
   context_.log.Write(Severity::kWarning, "path_down", fmt::format("{} does not answer.", NameOf(path)));

@@ -100,8 +100,6 @@ class Paths {
   void OnTimeout(Path& path);
   void OnHeartbeatLost(Path& path);
   void OnAnswer(Path& path);
-  // Something sent on it was lost, which is held against that path alone.
-  void OnLoss(Path& path);
   // Something hints that the path is not as we think. It gets a heartbeat, unless it has just had one.
   void Suspect(Path& path, Path::Suspicion suspicion);
 
@@ -114,6 +112,7 @@ class Paths {
 
  private:
   bool Works(const Path& path) const;
+  void CountAgainst(Path& path);
   void CountAgainstDestination(size_t index);
   void AskTheOthers(const Path& failed);
   void RecordReachability(size_t destination, bool unreachable);

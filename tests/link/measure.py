@@ -12,7 +12,7 @@ import sys
 
 KINDS = ("cubic", "bbr", "stripes", "datagrams")
 RATED_MBIT_S = 150
-SECONDS = 5
+SECONDS = 4
 STANDBY = "10.9.0.2"
 PROGRAMS = sys.argv[1]
 A, B, SWITCH = (f"link-{os.getpid()}-{name}" for name in ("a", "b", "switch"))

@@ -54,8 +54,10 @@ void MateFeed::EndTurn(bool gating) {
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
   if (session()) round_trip_ = context_.environment.Measure(session_.connection).least_round_trip;
-  const replication::BackPressure::Backlog waiting{backlog(), follower_.feed().Delay(awake)};
-  context_.counters.back_pressure += back_pressure_.Note(awake, gating ? waiting : decltype(waiting){}, round_trip_);
+  context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
+                                                                 .delay = follower_.feed().Delay(awake),
+                                                                 .round_trip = round_trip_,
+                                                                 .requests_wait = context_.requests_wait});
 }
 
 void MateFeed::SendUpTo(size_t backlog) {
@@ -91,7 +93,7 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released) const 
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,
-          .held_back = back_pressure_.HeldBack(context_.watch.awake(), context_.requests_wait)};
+          .held_back = back_pressure_.HeldBack(context_.watch.awake())};
 }
 
 }  // namespace hitless::node

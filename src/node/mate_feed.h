@@ -29,6 +29,7 @@ class MateFeed {
   pair::Incarnation incarnation() const { return incarnation_; }
   pair::FollowerProgress progress(replication::LogIndex released) const;
   const replication::BackPressure& back_pressure() const { return back_pressure_; }
+  replication::BackPressure& back_pressure() { return back_pressure_; }
   // With the facts of this turn.
   size_t backlog() const { return follower_.feed().backlog() + follower_.feed().unsealed(); }
 

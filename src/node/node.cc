@@ -120,6 +120,7 @@ void Node::OnApplicationOpened(ConnectionId id, std::string application) {
 
 void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
   context_.watch.Advance(now);
+  if (primary_) primary_->OnRequestsRead(bytes.size());
   server_.OnBytes(now, id, bytes);
 }
 

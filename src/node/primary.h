@@ -25,6 +25,9 @@ class Primary final : private sctp::PacketSink {
   replication::OutputGate& gate() { return gate_; }
 
   void OnPacket(const sctp::Datagram& datagram);
+  void OnRequestsRead(size_t bytes) {
+    if (mate_) mate_->back_pressure().OnRequestsRead(bytes);
+  }
   // Returns false for a message that breaks the protocol.
   bool OnLinkMessage(ConnectionId id, const link::Message& message);
 

@@ -14,8 +14,8 @@ namespace hitless::pair {
 // come from, and that may go on for as long as the promise of 3 s allows.
 class Lateness {
  public:
-  // The rest of the 3 s is for the drop, and for working off what has waited.
-  static constexpr Duration kLongestBackPressure = 2400ms;
+  // The rest of the 3 s is for an estimate that is too low, and for working off what has waited.
+  static constexpr Duration kLongestBackPressure = 2s;
 
   Lateness(const Config& config, Instant awake) : config_(config), drag_(awake) {}
 

@@ -145,7 +145,7 @@ const char* PrimaryRules::Describe(Trouble trouble) {
     case Trouble::kNoLink:
       return "the link is down";
     case Trouble::kSlow:
-      return "the mate is too slow to acknowledge the log";
+      return "the mate or the link is too slow for the log";
     case Trouble::kNone:
       break;
   }

@@ -18,7 +18,7 @@ struct FollowerProgress {
   size_t snapshot_size = 0;        // of one that began now, roughly
   std::optional<Network> network;  // of its connection, while it has one
   Duration round_trip{};           // of that network
-  Duration held_back{};            // how long, at most, a message has waited for room in the log
+  Duration held_back{};            // about how long a message has waited for room in the log
 };
 
 struct JournalProgress {

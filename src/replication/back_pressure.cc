@@ -13,45 +13,56 @@ constexpr int kPeriodsUntilRelieved = 4;
 
 constexpr double kLeastLimit = 128 * kKiB;
 constexpr double kGreatestLimit = 8 * kMiB;
+
+// With less of the link than this, the applications are getting only the trickle that keeps them attached.
+constexpr double kShareOfStarvedRequests = 0.1;
 // It holds a few packets, so every SACK renews it, and none is needed to open it.
 constexpr size_t kNarrowestWindow = 4 * kKiB;
 
 }  // namespace
 
 size_t BackPressure::Limit(double share) const {
-  return static_cast<size_t>(std::min(share * std::max(per_period_, kLeastLimit), kGreatestLimit));
+  return static_cast<size_t>(std::min(share * std::max(acknowledged_per_period_, kLeastLimit), kGreatestLimit));
 }
 
 // At a steady rate this comes to that rate times the period. While the link has room, it doubles in each round trip.
 void BackPressure::OnAcknowledged(Instant now, size_t bytes) {
   const Duration passed = now - std::exchange(acknowledged_at_, now);
-  per_period_ = (per_period_ + bytes) * Milliseconds(period_) / Milliseconds(period_ + passed);
+  const double kept = Milliseconds(period_length_) / Milliseconds(period_length_ + passed);
+  acknowledged_per_period_ = (acknowledged_per_period_ + bytes) * kept;
 }
 
-Duration BackPressure::Note(Instant now, Backlog backlog, Duration round_trip) {
-  period_ = std::min(kShortestPeriod + kRoundTripsInPeriod * round_trip, kLongestPeriod);
+Duration BackPressure::Note(Instant now, const Reading& reading) {
+  period_length_ = std::min(kShortestPeriod + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod);
   // One large message fills the backlog on any link. Only a slow one keeps it so.
-  held_requests_ |= HoldsRequests(backlog.bytes) && backlog.delay >= period_ / 4;
-  held_packets_ |= HoldsPackets(backlog.bytes) && backlog.delay >= period_ / 2;
-  if (now - judged_at_ < period_) return 0s;
+  period_.held_requests |= HoldsRequests(reading.backlog) && reading.delay >= period_length_ / 4;
+  period_.held_packets |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
+  if (now - judged_at_ < period_length_) return 0s;
+
   const Instant began_at = std::exchange(judged_at_, now);
   JudgePackets(began_at);
-  return JudgeRequests(began_at, now);
+  JudgeRequests(began_at, now, reading.requests_wait);
+  return std::exchange(period_, {}).held_requests ? now - began_at : 0s;
 }
 
-Duration BackPressure::JudgeRequests(Instant began_at, Instant now) {
-  if (!std::exchange(held_requests_, false)) {
-    if (now - pressed_at_ >= kPeriodsUntilRelieved * period_) pressed_since_ = kNever;
-    return 0s;
+void BackPressure::JudgeRequests(Instant began_at, Instant now, Duration requests_wait) {
+  const Duration relief = kPeriodsUntilRelieved * period_length_;
+  if (period_.held_requests) held_requests_at_ = now;
+  // A link that is often busy is not the limit, so long as requests get through at once in between.
+  const bool caught_up = !period_.held_requests && requests_wait < period_length_ / 4;
+  if (caught_up || now - held_requests_at_ >= relief) return spell_.reset();
+  if (!spell_) {
+    spell_.emplace(began_at);
+    spell_bytes_ = 0;
   }
-  pressed_since_ = std::min(pressed_since_, began_at);
-  pressed_at_ = now;
-  if (now - pressed_since_ > 2 * kPeriodsUntilRelieved * period_) lasted_until_ = now;
-  return now - began_at;
+  spell_->Note(now, spell_bytes_ += period_.request_bytes, requests_wait);
+  if (now - spell_->began_at() > 2 * relief) lasted_until_ = now;
 }
 
 void BackPressure::JudgePackets(Instant began_at) {
-  if (std::exchange(held_packets_, false)) {
+  // One commit may be as large as the limit, so a full backlog alone is not the peers' doing.
+  requests_per_period_ += (period_.request_bytes - requests_per_period_) / 2;
+  if (period_.held_packets && requests_per_period_ < kShareOfStarvedRequests * Limit(1)) {
     window_ = window_ ? std::max(*window_ / 2, kNarrowestWindow) : Limit(1);
     closed_since_ = std::min(closed_since_, began_at);
   } else if (window_ && *window_ < Limit(1)) {
@@ -62,9 +73,10 @@ void BackPressure::JudgePackets(Instant began_at) {
   }
 }
 
-Duration BackPressure::HeldBack(Instant now, Duration requests_wait) const {
-  const auto since = [&](Instant then) { return now - std::min(then, now); };
-  return std::max(std::min(requests_wait, since(pressed_since_)), since(closed_since_));
+// A peer does not say how long its messages wait. The busiest association bears nearly all of the overload.
+Duration BackPressure::HeldBack(Instant now) const {
+  const Duration peers_wait = (now - std::min(closed_since_, now)) * 4 / 5;
+  return std::max(peers_wait, spell_ ? spell_->wait() : 0s);
 }
 
 }  // namespace hitless::replication

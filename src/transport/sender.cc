@@ -9,6 +9,7 @@ constexpr size_t kMostUnsent = 256 * kKiB;
 constexpr size_t kMostSpareBytes = 2 * kMiB;
 // Probes back off only this far, because every association waits while the link is out.
 constexpr Duration kSlowestProbe = 8ms;
+constexpr Duration kWorthDoubling = 2ms;
 constexpr Duration kLeastReordering = 250us;
 constexpr Duration kGreatestReordering = 16ms;
 constexpr Duration kReorderingRemembered = 5s;
@@ -50,6 +51,10 @@ Instant Sender::ProbeAt() const {
 Instant Sender::deadline() const { return may_send() ? window_.paced_until() : ProbeAt(); }
 
 std::optional<Sender::Transmission> Sender::Poll(Instant now, uint64_t number) {
+  if (const auto segment = std::exchange(to_double_, std::nullopt); segment >= oldest_) {
+    if (segments_[*segment - oldest_].state == State::kInFlight)
+      return Transmission{*segment, segments_[*segment - oldest_].bytes};
+  }
   if (now < deadline()) return std::nullopt;
   if (!may_send()) {
     ++probes_;
@@ -60,6 +65,8 @@ std::optional<Sender::Transmission> Sender::Poll(Instant now, uint64_t number) {
     index = Find(State::kLost, std::max(none_lost_before_, oldest_) - oldest_);
     none_lost_before_ = oldest_ + index;
     --lost_;
+    // Everything waits for it, and on a long link a second loss is dear.
+    if (round_trip_.floor() > kWorthDoubling && window_.IsCalm(now, round_trip_)) to_double_ = oldest_ + index;
   } else {
     ++sent_;
   }

@@ -86,6 +86,8 @@ class Sender {
   uint64_t none_lost_before_ = kFirstNumber;
   size_t in_flight_ = 0;  // bytes
 
+  std::optional<uint64_t> to_double_;  // a segment that has just been repeated
+
   Instant sent_at_ = kLongAgo;
   int probes_ = 0;
   Duration reordering_{};  // how late a datagram may be, beyond a round trip; zero until one has been

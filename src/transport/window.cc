@@ -20,6 +20,10 @@ constexpr double kPacingGain = 2;
 
 }  // namespace
 
+bool Window::IsCalm(Instant now, const RoundTrip& round_trip) const {
+  return !round_trip.queue_stands() && now - congested_at_ >= kCalmAfter + 2 * round_trip.floor();
+}
+
 void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
   const auto takes = std::chrono::duration_cast<Duration>(round_trip.smoothed() * (size / (kPacingGain * bytes_)));
   paced_until_ = std::max(paced_until_, now - kPacingCredit) + takes;
@@ -28,11 +32,8 @@ void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
 void Window::OnArrived(Instant now, size_t size, size_t in_flight, const RoundTrip& round_trip) {
   lost_lately_ -= lost_lately_ / kDatagramsRemembered;
   if (2 * in_flight < bytes()) return;  // A window that is not used has not been tested (RFC 7661).
-  const Duration calm_for = now - congested_at_;
-  double growth = calm_for > kLongCalmAfter ? 1 : kCalmGrowth;
-  if (round_trip.queue_stands() || calm_for < kCalmAfter + 2 * round_trip.floor()) {
-    growth = kCongestedGrowth * segment_size_ / bytes_;
-  }
+  const double calm_growth = now - congested_at_ > kLongCalmAfter ? 1 : kCalmGrowth;
+  const double growth = IsCalm(now, round_trip) ? calm_growth : kCongestedGrowth * segment_size_ / bytes_;
   bytes_ = std::min(bytes_ + growth * size, kGreatestWindow);
 }
 

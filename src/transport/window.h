@@ -15,6 +15,8 @@ class Window {
   explicit Window(size_t segment_size) : segment_size_(segment_size) {}
 
   bool HasRoom(size_t in_flight) const { return in_flight < bytes(); }
+  // There has been no sign of congestion for a few round trips.
+  bool IsCalm(Instant now, const RoundTrip& round_trip) const;
   Instant paced_until() const { return paced_until_; }
   size_t bytes() const { return static_cast<size_t>(bytes_); }
 

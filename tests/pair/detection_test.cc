@@ -131,7 +131,7 @@ TEST_F(Pair, StandbyThatIsSteadilySomewhatSlowIsDroppedWithinASecond) {
 }
 
 TEST_F(Pair, StandbyWhoseLogAdvancesIsKeptForAsLongAsMessagesCanWait) {
-  b_->lag = {.delay = 160ms, .held_back = 2s};
+  b_->lag = {.delay = 160ms, .held_back = 1900ms};
   Run(10s);
   ASSERT_TRUE(AWaitsForB());
   for (; AWaitsForB() && b_->lag.held_back < 5s; Run(1ms)) b_->lag.held_back += 1ms;

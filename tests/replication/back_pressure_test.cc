@@ -17,12 +17,17 @@ class Pressure : public testing::Test {
         pressure_.OnAcknowledged(now_, batches_.front().bytes);
       }
       for (packets_ += packet_rate_; packets_ >= kMessage && !pressure_.HoldsPackets(backlog_);) Take(packets_);
-      for (requests_ += request_rate_; requests_ >= kMessage && !pressure_.HoldsRequests(backlog_);) Take(requests_);
+      for (requests_ += request_rate_; requests_ >= commit_size_ && !pressure_.HoldsRequests(backlog_);) {
+        Take(requests_, commit_size_);
+        pressure_.OnRequestsRead(commit_size_);
+      }
       const Duration delay = batches_.empty() ? 0s : now_ - batches_.front().sealed_at;
       longest_commit_ = std::max(longest_commit_, delay);
-      pressure_.Note(now_, {backlog_, delay}, round_trip_);
+      pressure_.Note(now_, {backlog_, delay, round_trip_, std::min(RequestsWait(), longest_seen_)});
     }
   }
+
+  Duration RequestsWait() const { return Duration(1ms) * requests_ / std::max<size_t>(request_rate_, 1); }
 
   void Take(size_t& waiting, size_t bytes = kMessage) {
     waiting -= bytes;
@@ -43,6 +48,8 @@ class Pressure : public testing::Test {
   size_t link_rate_ = 30'000;  // these three in bytes a millisecond
   size_t packet_rate_ = 0;
   size_t request_rate_ = 0;
+  size_t commit_size_ = kMessage;
+  Duration longest_seen_ = 300ms;  // The application keeps the rest to itself.
   Duration round_trip_ = 100us;
   size_t packets_ = 0, requests_ = 0;  // that wait
   size_t backlog_ = 0;
@@ -67,18 +74,35 @@ TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileTheLinkCanCarryThePeers) {
   EXPECT_EQ(packets_, 0);
   EXPECT_FALSE(pressure_.window());
   EXPECT_NEAR(requests_, 3000 * 10'000, 1e6);
-  EXPECT_EQ(pressure_.HeldBack(now_, 1500ms), 1500ms);
+}
+
+TEST_F(Pressure, WaitThatGrowsOutOfSightIsEstimatedAndFallsAgainOnceTheLinkHasRoom) {
+  packet_rate_ = request_rate_ = 20'000;
+  Run(3s);
+  EXPECT_NEAR(Milliseconds(pressure_.HeldBack(now_)), Milliseconds(RequestsWait()), 200);
+  packet_rate_ = 0;
+  Run(1s);
+  EXPECT_NEAR(Milliseconds(pressure_.HeldBack(now_)), Milliseconds(RequestsWait()), 300);
+  Run(3s);
+  EXPECT_EQ(pressure_.HeldBack(now_), 0s);
+}
+
+TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {
+  packet_rate_ = request_rate_ = 20'000;
+  commit_size_ = kMiB;
+  Run(3s);
+  EXPECT_GT(pressure_.window().value_or(kMiB), 256 * kKiB);
 }
 
 TEST_F(Pressure, WindowsCloseWhileThePeersAloneAreTooMuchAndOpenAfterwards) {
   packet_rate_ = 40'000;
   Run(2s);
   EXPECT_EQ(pressure_.window(), 4 * kKiB);
-  EXPECT_GT(pressure_.HeldBack(now_, 0s), 1500ms);
+  EXPECT_GT(pressure_.HeldBack(now_), 1200ms);
   packet_rate_ = packets_ = 0;
   Run(1s);
   EXPECT_FALSE(pressure_.window());
-  EXPECT_EQ(pressure_.HeldBack(now_, 0s), 0s);
+  EXPECT_EQ(pressure_.HeldBack(now_), 0s);
 }
 
 TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
@@ -90,9 +114,8 @@ TEST_F(Pressure, DistantLinkWithRoomHoldsNothingBackForLong) {
 }
 
 TEST_F(Pressure, WaitThatIsNotTheLinksFaultDoesNotCountAgainstTheStandby) {
-  request_rate_ = 10'000;
-  Run(3s);
-  EXPECT_EQ(pressure_.HeldBack(now_, 3s), 0s);
+  for (int turn = 0; turn < 3000; ++turn) pressure_.Note(now_ += 1ms, {.requests_wait = 3s});
+  EXPECT_EQ(pressure_.HeldBack(now_), 0s);
 }
 
 TEST_F(Pressure, LargeMessagesThatEachFillAThinLinkForAMomentAreNoOverload) {
@@ -100,7 +123,7 @@ TEST_F(Pressure, LargeMessagesThatEachFillAThinLinkForAMomentAreNoOverload) {
   for (int message = 0; message < 30; ++message) {
     Take(requests_ += kMiB, kMiB);
     Run(300ms);
-    EXPECT_LT(pressure_.HeldBack(now_, 0s), 500ms);
+    EXPECT_LT(pressure_.HeldBack(now_), 500ms);
   }
 }
 

@@ -114,12 +114,23 @@ void Faults::RollBack() {
 void Faults::HoldUpLog() {
   Announce("log held up");
   // With nowhere to move to, a log that stands still for longer must cost the standby.
-  const Duration length = dice_.Between(150ms, site_.plan.config.pair.link_fallback ? 350ms : 240ms);
+  const bool can_move = site_.plan.config.pair.link_fallback;
+  const Duration length = dice_.Between(150ms, can_move ? 350ms : 240ms);
   const uint64_t drops = run_.times("event: unprotected");
-  site_.fabric.weather(Wire::kLink).streams_wait_until = run_.now() + length;
+  Weather& link = site_.fabric.weather(Wire::kLink);
+  link.streams_wait_until = run_.now() + length;
+  if (can_move && dice_.Percent(50)) link.log_lost_until = link.streams_wait_until;
   run_.Until(run_.now() + length + dice_.Between(-100ms, 100ms));
   run_.Require(run_.times("event: unprotected") == drops, "a log that was {:.0f} ms late cost the pair its standby",
                Milliseconds(length));
+}
+
+void Faults::StrikeLonePrimary() {
+  Machine* primary = site_.primary();
+  if (!primary) return;
+  Announce("power loss, after load or loss had cost the standby", primary);
+  site_.PowerOff(*primary);
+  MendAfter(dice_.Between(3s, 5s), [this, primary] { site_.Start(*primary); });
 }
 
 void Faults::Pause(Machine& machine) {

@@ -18,6 +18,8 @@ class Faults {
   // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way
   // of doing that to the primary and to the standby.
   void CutAsNumbered(uint64_t number);
+  // For a pair that has just given up its standby with no fault to explain that.
+  void StrikeLonePrimary();
   bool all_mended() const { return unmended_ == 0; }
 
  private:

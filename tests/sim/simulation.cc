@@ -12,12 +12,24 @@ constexpr Duration kLookEvery = 50ms;
 constexpr std::string_view kStuck = "long after the last fault";
 
 // Runs until `obstacle` has none to report.
-void Await(Run& run, const std::function<std::optional<std::string>()>& obstacle) {
-  const Instant limit = run.now() + kPatience;
+void Await(Site& site, const std::function<std::optional<std::string>()>& obstacle, Duration patience = kPatience) {
+  Run& run = site.run;
+  const Instant limit = run.now() + patience;
   while (const auto found = obstacle()) {
     run.Require(run.now() < limit, "{}, {}", kStuck, *found);
     run.Until(run.now() + kLookEvery);
   }
+}
+
+// Only after several faults at once has a peer backed off to its longest timeout. With factory timers that is a minute,
+// and it may spend each try of a handshake on the address that is dead.
+Duration PatienceWithPeers(const Plan& plan) {
+  constexpr int kLongTimeouts = 12;
+  Duration patience = kPatience;
+  for (const PeerProfile& peer : plan.peers) {
+    if (plan.kind == Class::kMultiple) patience = std::max(patience, kLongTimeouts * peer.rto_max);
+  }
+  return patience;
 }
 
 void AwaitMending(Run& run, const Faults& faults) {
@@ -25,7 +37,7 @@ void AwaitMending(Run& run, const Faults& faults) {
 }
 
 void AwaitProtection(Site& site) {
-  Await(site.run, [&]() -> std::optional<std::string> {
+  Await(site, [&]() -> std::optional<std::string> {
     if (site.IsProtected()) return std::nullopt;
     return "the pair has not regained its redundancy";
   });
@@ -39,15 +51,26 @@ void AwaitChangeOfRole(Site& site) {
   while (changes() == before && site.run.now() < limit) site.run.Until(site.run.now() + 500us);
 }
 
+// Returns as soon as it has.
+bool DropsStandbyWithin(Run& run, Duration length) {
+  const auto drops = [&] { return run.times("event: unprotected"); };
+  const uint64_t before = drops();
+  for (const Instant end = run.now() + length; drops() == before && run.now() < end;) {
+    run.Until(std::min(run.now() + 5ms, end));
+  }
+  return drops() != before;
+}
+
 void InjectSingly(Site& site, Faults& faults) {
   Run& run = site.run;
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
     AwaitProtection(site);
-    // Load or loss may cost the pair its standby meanwhile. Neither is a failure, so the next fault is still the first.
-    run.Until(run.now() + run.dice.Between(0ms, 700ms));
-    if (!site.IsProtected()) run.Count("fault: struck a pair that load or loss had left unprotected");
-    if (site.plan.hitches) faults.HoldUpLog();
-    site.plan.cuts ? faults.CutAsNumbered(*site.plan.cuts) : faults.Inject();
+    if (DropsStandbyWithin(run, run.dice.Between(0ms, 700ms))) {
+      faults.StrikeLonePrimary();  // Neither load nor loss is a failure, so this is still the first.
+    } else {
+      if (site.plan.hitches) faults.HoldUpLog();
+      site.plan.cuts ? faults.CutAsNumbered(*site.plan.cuts) : faults.Inject();
+    }
     AwaitMending(run, faults);
     // Until the last one's effects have died down, another would be a second fault.
     run.Until(run.now() + 1s);
@@ -78,10 +101,13 @@ void InjectTogether(Site& site, Faults& faults) {
 
 // Whatever the faults have left it with, the machine that remains must come to serve by itself.
 void AwaitServiceFromLastMachine(Site& site) {
-  Await(site.run, [&]() -> std::optional<std::string> {
-    if (site.IsServing()) return std::nullopt;
-    return "the last machine does not serve";
-  });
+  Await(
+      site,
+      [&]() -> std::optional<std::string> {
+        if (site.IsServing()) return std::nullopt;
+        return "the last machine does not serve";
+      },
+      PatienceWithPeers(site.plan));
   site.run.Count("runs that ended on one machine");
   site.ReplaceLostMachine();
 }
@@ -89,7 +115,7 @@ void AwaitServiceFromLastMachine(Site& site) {
 // Applications read a spool only from a machine that serves. So the operator has the spare that has one take a side.
 void BringInIdleSpools(Site& site) {
   const auto await_readers = [&] {
-    Await(site.run, [&]() -> std::optional<std::string> {
+    Await(site, [&]() -> std::optional<std::string> {
       if (!site.IsProtected()) return "the pair has not regained its redundancy";
       return site.HasSpoolToRead() ? std::optional("a spool has not been released") : std::nullopt;
     });
@@ -98,7 +124,7 @@ void BringInIdleSpools(Site& site) {
     Machine& standby = site.MateOf(*site.primary());
     site.run.Trace("run", "{} is stopped, for {} to bring its spool", Name(standby.place), Name(spare->place));
     site.KillGateway(standby);
-    Await(site.run, [&]() -> std::optional<std::string> {
+    Await(site, [&]() -> std::optional<std::string> {
       return spare->idle() ? std::optional("the spare has not taken the side") : std::nullopt;
     });
     site.Start(standby);
@@ -115,11 +141,13 @@ void Play(Site& site, Traffic& traffic, Faults& faults) {
   if (site.plan.loses_a_machine) AwaitServiceFromLastMachine(site);
   if (site.plan.rolls_back) traffic.Greet();  // What a peer has sent shows only when it sends more.
   if (site.plan.config.pair.has_spares()) BringInIdleSpools(site);
-  Await(run, [&] { return site.Unsettled(); });
+  Await(
+      site, [&] { return site.Unsettled(); }, PatienceWithPeers(site.plan));
   run.Trace("run", "all is settled");
   traffic.Greet();
   run.Until(run.now() + kLookEvery);
-  Await(run, [&] { return site.Unsettled(); });
+  Await(
+      site, [&] { return site.Unsettled(); }, PatienceWithPeers(site.plan));
 }
 
 }  // namespace

@@ -157,7 +157,7 @@ void Peer::Dial() {
     const Chunk echo{ChunkType::kCookieEcho, 0, handshake_->cookie};
     transmit_(terms.gateway_addresses.front(), {profile_.port, gateway_port_, terms.gateway_tag, {echo}});
   }
-  dial_due_ = run_.now() + (tries < 4 ? profile_.rto_min : profile_.rto_max);
+  dial_due_ = run_.now() + std::min(profile_.rto_min * (tries < 4 ? 1 : 1 << (tries - 2)), profile_.rto_max);
 }
 
 void Peer::Establish(const Terms& terms) {

@@ -121,6 +121,22 @@ void DrawWeather(Dice& dice, Plan& plan) {
   }
 }
 
+// RFC 9260, 16. Two timeouts of such a peer are already 3 s. It spends two if it loses a packet on the live path too, or
+// if it still takes the survivor's address for dead, and no gateway can help that (docs/steering.md). So where stalls
+// are timed, it appears only where neither can happen.
+void DrawFactoryTimers(Dice& dice, Plan& plan) {
+  const bool spends_one_timeout = plan.first_loss == 0 && (plan.config.pair.adoption || plan.faults == 1);
+  if (plan.kind == Class::kSingle && !spends_one_timeout) return;
+  for (PeerProfile& peer : plan.peers) {
+    if (!dice.Percent(20)) continue;
+    peer.sack_delay = 200ms;
+    peer.rto_min = 1s;
+    peer.rto_max = 60s;
+    peer.heartbeat_interval = 30s;
+    peer.give_up_after = 6min;  // ten retransmissions
+  }
+}
+
 Plan DrawRollback(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kMultiple);
   plan.rolls_back = true;
@@ -134,6 +150,8 @@ Plan DrawRollback(Dice& dice) {
 Plan DrawHitches(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kSingle);
   plan.hitches = true;
+  // With nowhere to move to, only a link that is quick once it flows again leaves room for the longest hitch.
+  if (!plan.config.pair.link_fallback) plan.weather[Index(Wire::kLink)] = {.latency = dice.Spread(30us, 2ms)};
   return plan;
 }
 
@@ -203,6 +221,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (dice.Percent(10)) plan.config.sctp.receive_memory = 4 * plan.correspondence.largest + 32 * kKiB;
   plan.faults = plan.kind == Class::kMultiple ? dice.Between(2, 9) : dice.Between(1, 3);
   plan.loses_a_machine = plan.kind == Class::kMultiple && !plan.config.pair.single && dice.Percent(20);
+  DrawFactoryTimers(dice, plan);
   return plan;
 }
 

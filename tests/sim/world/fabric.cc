@@ -30,12 +30,12 @@ Duration Fabric::Flight(Wire wire) {
 
 void Fabric::CarryLog(const Path& path, size_t size, Action arrive) {
   const Weather& here = weather(path.wire);
-  if (run_.now() < here.streams_wait_until) return;
+  if (run_.now() < here.log_lost_until) return;
   Instant& busy_until = ports_[Index(path.from)].busy_until[Index(path.wire)];
   const Instant leaves_at = std::max(busy_until, run_.now()) + here.per_byte * size;
   if (leaves_at > run_.now() + here.per_byte * here.queue) return run_.Count("link: its queue overflowed");
   busy_until = leaves_at;
-  CarryAfter(leaves_at - run_.now(), path, std::move(arrive));
+  CarryAfter(std::max(leaves_at, here.streams_wait_until) - run_.now(), path, std::move(arrive));
 }
 
 void Fabric::CarryAfter(Duration wait, const Path& path, Action arrive) {

@@ -41,7 +41,8 @@ struct Weather {
   Duration straggle = 1ms;
   Duration per_byte = 1ns;   // of a stream, or of the log
   size_t queue = 64 * kKiB;  // bytes of the log that can wait for that rate
-  Instant streams_wait_until = kLongAgo;
+  Instant streams_wait_until = kLongAgo;  // and the log
+  Instant log_lost_until = kLongAgo;
 };
 
 // The networks: what is cut, and what becomes of a datagram.

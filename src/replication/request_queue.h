@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace hitless::replication {
+
+// Estimates how long applications' requests wait, in one spell of back-pressure.
+//
+// The library tells how long those that it holds have waited. But once it refuses sends, or the application stops
+// giving it more, the queue grows out of sight. So the rate at which requests were made is taken from the start of the
+// spell, and is assumed to go on.
+class RequestQueue {
+ public:
+  explicit RequestQueue(Instant began_at) : began_at_(began_at) {}
+
+  // Since the spell began, `bytes` have been read. The latest of them had waited for `seen_wait`.
+  void Note(Instant now, double bytes, Duration seen_wait) {
+    const Duration lasted = now - began_at_;
+    const Duration made_in = std::max(lasted - seen_wait, lasted / 16);
+    if (lasted >= kEnoughToJudgeBy) bytes_per_ms_ = std::max(bytes_per_ms_, bytes / Milliseconds(made_in));
+    const Duration unseen_wait = bytes_per_ms_ > 0 ? lasted - FromSeconds(bytes / bytes_per_ms_ / 1000) : 0s;
+    wait_ = std::max({std::min(seen_wait, lasted), unseen_wait, lasted / kLongestSpellPerWait});
+  }
+
+  Instant began_at() const { return began_at_; }
+  Duration wait() const { return wait_; }
+
+ private:
+  static constexpr Duration kEnoughToJudgeBy = 300ms;
+  // The load may grow later, unseen. So a queue that never empties counts for more and more.
+  static constexpr int kLongestSpellPerWait = 10;
+
+  Instant began_at_;
+  double bytes_per_ms_ = 0;
+  Duration wait_{};
+};
+
+}  // namespace hitless::replication

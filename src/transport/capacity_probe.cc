@@ -11,6 +11,7 @@ constexpr size_t kSmallestBurst = 16 * kKiB;
 constexpr size_t kLargestBurst = 512 * kKiB;
 constexpr Duration kLongEnoughToTime = 1ms;
 constexpr Duration kWhileGrowing = 500ms;
+constexpr Duration kWaitForReport = 2s;
 constexpr Duration kBetweenBursts = 10s;
 constexpr Duration kWaitForMorePadding = 50ms;
 
@@ -30,7 +31,7 @@ std::optional<Datagram> CapacityProbe::Poll(Instant now) {
   if (now >= next_burst_at_) {
     ++burst_;
     left_ = count_ = static_cast<uint32_t>(std::max<size_t>(burst_size_ / padding_.size(), 4));
-    next_burst_at_ = now + kBetweenBursts;
+    next_burst_at_ = now + kWaitForReport;
   }
   if (left_ == 0) return std::nullopt;
   return Datagram{{.kind = Header::Kind::kPadding, .number = burst_, .segment = --left_, .latest = count_}, padding_};
@@ -44,19 +45,22 @@ void CapacityProbe::Receive(Instant arrived_at, const Datagram& datagram) {
 void CapacityProbe::OnPadding(Instant arrived_at, const Datagram& padding) {
   const Header& header = padding.header;
   if (header.number != timing_.burst) timing_ = {.burst = header.number};
-  // If a queue overflows before the half, the last that came is the report, and has no time.
+  // If a queue overflows before the half, there is nothing to time, and the report says so.
   if (header.segment >= header.latest / 2 || timing_.began_at == kNever) {
     timing_.began_at = arrived_at;
     timing_.bytes = 0;
   } else if (arrived_at > timing_.began_at) {
-    timing_.bytes += padding.size();
+    const bool one_lost = timing_.to_come == header.segment + 2;  // by the cable: a full queue loses more
+    timing_.bytes += (one_lost ? 2 : 1) * padding.size();
   }
+  timing_.to_come = header.segment;
   timing_.ended_at = std::max(arrived_at, timing_.began_at);
   timing_.report_at = arrived_at + kWaitForMorePadding;
 }
 
 void CapacityProbe::OnReport(Instant now, const Header& report) {
   if (report.number != burst_) return;
+  next_burst_at_ = now + kBetweenBursts;
   const Duration took = report.held_us * 1us;
   if (took < kLongEnoughToTime && burst_size_ < kLargestBurst) {
     burst_size_ *= 2;

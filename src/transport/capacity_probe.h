@@ -29,6 +29,7 @@ class CapacityProbe {
     uint32_t burst = 0;
     Instant began_at = kNever;
     Instant ended_at = kNever;
+    uint32_t to_come = 0;
     uint32_t bytes = 0;  // that arrived after `began_at`
     Instant report_at = kNever;
   };

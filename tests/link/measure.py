@@ -49,7 +49,8 @@ def network(round_trip_ms=0, loss_percent=0, mbit_s=0, queue_ms=0):
             rule = f'iifname "port-*" numgen random mod 1000000 < {round(loss_percent * 10_000)} drop'
             inside(SWITCH, f"nft 'table bridge t {{ chain c {{ type filter hook forward priority 0; {rule}; }}; }}'")
         if mbit_s:
-            inside(SWITCH, f"tc qdisc add dev port-b root tbf rate {mbit_s}mbit burst 16000 latency {queue_ms}ms")
+            port = "in-a" if round_trip_ms else "port-b"  # Behind a wire, the queue would form in the wire.
+            inside(SWITCH, f"tc qdisc add dev {port} root tbf rate {mbit_s}mbit burst 16000 latency {queue_ms}ms")
         if round_trip_ms:
             delay = ("--delay-ms", round_trip_ms / 2)
             wire = stack.enter_context(start(SWITCH, "hitless-wire", "wire-a", "wire-b", *delay, stdin=subprocess.PIPE))

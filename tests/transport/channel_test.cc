@@ -125,7 +125,7 @@ TEST_P(Capacity, IsFoundWithinSecondsAndHoldsUpTheLogOnlyBriefly) {
   out_.bytes_per_s = GetParam();
   a_.probe.emplace(kDatagramSize, now_);
   b_.probe.emplace(kDatagramSize, now_);
-  EXPECT_LT(Run(6s, 1e5).back(), 20ms);
+  EXPECT_LT(Run(9s, 1e5).back(), 20ms);
   EXPECT_NEAR(a_.probe->capacity(), GetParam(), GetParam() / 10);
 }
 

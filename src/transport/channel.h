@@ -11,8 +11,8 @@ class Channel {
   static constexpr size_t kLongestLastWords = 256 * kKiB;
 
   // `round_trip` is a first guess, as from the handshake.
-  Channel(size_t datagram_size, Duration round_trip)
-      : body_size_(datagram_size - sizeof(Header)), sender_(body_size_, round_trip) {}
+  Channel(size_t datagram_size, Duration round_trip, Sharing sharing)
+      : body_size_(datagram_size - sizeof(Header)), sender_(body_size_, round_trip, sharing) {}
 
   // Returns how much it took. It takes more as what it has is sent.
   size_t Write(ByteView bytes) { return sender_.Write(bytes); }

@@ -25,8 +25,8 @@ class Sender {
     ByteView bytes;
   };
 
-  Sender(size_t segment_size, Duration round_trip)
-      : segment_size_(segment_size), round_trip_(round_trip), window_(segment_size) {}
+  Sender(size_t segment_size, Duration round_trip, Sharing sharing)
+      : segment_size_(segment_size), round_trip_(round_trip), window_(segment_size, sharing) {}
 
   // Returns how much it took.
   size_t Write(ByteView bytes);

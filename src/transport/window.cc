@@ -12,7 +12,9 @@ constexpr size_t kRunThatShowsCongestion = 3;  // By chance, at a loss of 2%, on
 constexpr double kShareThatShowsCongestion = 0.08;
 constexpr double kDatagramsRemembered = 256;
 constexpr Duration kCalmAfter = 50ms;
-constexpr Duration kLongCalmAfter = 1s;  // It then doubles, as at first.
+// TCP takes seconds to regain what it gives up at a loss, and we must not take that meanwhile.
+constexpr Duration kSharedCalmAfter = 4s;
+constexpr int kCalmsUntilDoubling = 20;  // as at first
 
 // The loop sends once in a turn, so it may catch up on about that much.
 constexpr Duration kPacingCredit = 2ms;
@@ -20,8 +22,11 @@ constexpr double kPacingGain = 2;
 
 }  // namespace
 
+Window::Window(size_t segment_size, Sharing sharing)
+    : segment_size_(segment_size), calm_after_(sharing == Sharing::kShared ? kSharedCalmAfter : kCalmAfter) {}
+
 bool Window::IsCalm(Instant now, const RoundTrip& round_trip) const {
-  return !round_trip.queue_stands() && now - congested_at_ >= kCalmAfter + 2 * round_trip.floor();
+  return !round_trip.queue_stands() && now - congested_at_ >= calm_after_ + 2 * round_trip.floor();
 }
 
 void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
@@ -32,7 +37,7 @@ void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
 void Window::OnArrived(Instant now, size_t size, size_t in_flight, const RoundTrip& round_trip) {
   lost_lately_ -= lost_lately_ / kDatagramsRemembered;
   if (2 * in_flight < bytes()) return;  // A window that is not used has not been tested (RFC 7661).
-  const double calm_growth = now - congested_at_ > kLongCalmAfter ? 1 : kCalmGrowth;
+  const double calm_growth = now - congested_at_ > kCalmsUntilDoubling * calm_after_ ? 1 : kCalmGrowth;
   const double growth = IsCalm(now, round_trip) ? calm_growth : kCongestedGrowth * segment_size_ / bytes_;
   bytes_ = std::min(bytes_ + growth * size, kGreatestWindow);
 }

@@ -5,17 +5,21 @@
 
 namespace hitless::transport {
 
+// Whether others live on the network too.
+enum class Sharing { kOurs, kShared };
+
 // Congestion control that tells a full queue from a bad cable; see journal/link-transport.md.
 //
 // A loss counts only if a queue was standing, or if it looks like the work of a short queue or a policer: several
 // datagrams in a row, or more of them than any cable in use loses. Where there is such congestion the window behaves as
-// TCP's does, so it shares a network fairly. Where there is none it grows fast, to whatever the log needs.
+// TCP's does, so it shares a network fairly. Where there has been none for a while it grows fast, to whatever the log
+// needs.
 class Window {
  public:
-  explicit Window(size_t segment_size) : segment_size_(segment_size) {}
+  Window(size_t segment_size, Sharing sharing);
 
   bool HasRoom(size_t in_flight) const { return in_flight < bytes(); }
-  // There has been no sign of congestion for a few round trips.
+  // There has been no sign of congestion for a while.
   bool IsCalm(Instant now, const RoundTrip& round_trip) const;
   Instant paced_until() const { return paced_until_; }
   size_t bytes() const { return static_cast<size_t>(bytes_); }
@@ -28,6 +32,7 @@ class Window {
 
  private:
   const size_t segment_size_;
+  const Duration calm_after_;
   double bytes_ = 256 * kKiB;
   double lost_lately_ = 0;  // the share of the last few hundred datagrams
   Instant congested_at_ = kLongAgo;

@@ -39,7 +39,10 @@ FileDescriptor Connect(int listener, const SocketAddress& standby, const std::st
 }
 
 std::unique_ptr<Carrier> Open(const std::string& kind, int listener, const SocketAddress& standby) {
-  if (kind == "datagrams") return LinkCarrier::Open(Connect(listener, standby, "cubic"), 1, 0).value();
+  if (kind.starts_with("datagrams")) {
+    const auto sharing = kind.ends_with("shared") ? transport::Sharing::kShared : transport::Sharing::kOurs;
+    return LinkCarrier::Open(Connect(listener, standby, "cubic"), 1, 0, sharing).value();
+  }
   if (kind == "stripes") {
     std::vector<FileDescriptor> sockets;
     while (sockets.size() < 8) sockets.push_back(Connect(listener, standby, "cubic"));

@@ -10,9 +10,9 @@ import os
 import subprocess
 import sys
 
-KINDS = ("cubic", "bbr", "stripes", "datagrams")
+KINDS = ("cubic", "bbr", "stripes", "datagrams", "datagrams-shared")
 RATED_MBIT_S = 150
-SECONDS = 4
+SECONDS = os.environ.get("LENGTH_S", 4)
 STANDBY = "10.9.0.2"
 PROGRAMS = sys.argv[1]
 A, B, SWITCH = (f"link-{os.getpid()}-{name}" for name in ("a", "b", "switch"))

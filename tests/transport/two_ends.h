@@ -34,7 +34,7 @@ class TwoEnds : public testing::Test {
   static constexpr Duration kTurn = 250us;
 
   struct End {
-    Channel channel{kDatagramSize, 1ms};
+    Channel channel{kDatagramSize, 1ms, Sharing::kOurs};
     std::optional<CapacityProbe> probe;
     Bytes received;
   };

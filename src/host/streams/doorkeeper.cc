@@ -207,7 +207,9 @@ void Doorkeeper::Advance(Handshakes::iterator handshake) {
 
 absl::StatusOr<std::unique_ptr<Carrier>> Doorkeeper::CarrierFor(Handshake& handshake) const {
   if (handshake.party != Party::kMate) return std::make_unique<SocketCarrier>(std::move(handshake.socket));
-  return LinkCarrier::Open(std::move(handshake.socket), handshake.session->Export("hitless link token"), link_dscp_);
+  const bool on_link = handshake.remote.address() == mate_addresses_[Index(pair::Network::kLink)].address();
+  return LinkCarrier::Open(std::move(handshake.socket), handshake.session->Export("hitless link token"), link_dscp_,
+                           on_link ? transport::Sharing::kOurs : transport::Sharing::kShared);
 }
 
 void Doorkeeper::FailDial(ConnectionId id, const SocketAddress& mate, std::string_view why) {

@@ -15,7 +15,8 @@ constexpr int kBatchesPerSend = 32;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Carrier>> LinkCarrier::Open(FileDescriptor lifeline, uint64_t token, uint8_t dscp) {
+absl::StatusOr<std::unique_ptr<Carrier>> LinkCarrier::Open(FileDescriptor lifeline, uint64_t token, uint8_t dscp,
+                                                           transport::Sharing sharing) {
   absl::StatusOr<DatagramSocket> socket = DatagramSocket::Beside(lifeline.get());
   if (!socket.ok()) return socket.status();
   SetDscp(socket->descriptor(), dscp);
@@ -23,14 +24,16 @@ absl::StatusOr<std::unique_ptr<Carrier>> LinkCarrier::Open(FileDescriptor lifeli
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(lifeline.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::unique_ptr<Carrier>(new LinkCarrier(std::move(lifeline), *std::move(socket), token, info.tcpi_rtt * 1us));
+  return std::unique_ptr<Carrier>(
+      new LinkCarrier(std::move(lifeline), *std::move(socket), token, info.tcpi_rtt * 1us, sharing));
 }
 
-LinkCarrier::LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip)
+LinkCarrier::LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip,
+                         transport::Sharing sharing)
     : lifeline_(std::move(lifeline)),
       socket_(std::move(socket)),
       token_(token),
-      channel_(socket_.datagram_size(), round_trip),
+      channel_(socket_.datagram_size(), round_trip, sharing),
       probe_(socket_.datagram_size(), Now()) {}
 
 LinkCarrier::~LinkCarrier() {

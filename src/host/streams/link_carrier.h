@@ -15,7 +15,8 @@ namespace hitless::host {
 class LinkCarrier final : public Carrier {
  public:
   // Both ends must have the same `token`, and nobody else.
-  static absl::StatusOr<std::unique_ptr<Carrier>> Open(FileDescriptor lifeline, uint64_t token, uint8_t dscp);
+  static absl::StatusOr<std::unique_ptr<Carrier>> Open(FileDescriptor lifeline, uint64_t token, uint8_t dscp,
+                                                       transport::Sharing sharing);
   ~LinkCarrier() override;
 
   Received Receive(std::span<uint8_t> space) override;
@@ -32,7 +33,8 @@ class LinkCarrier final : public Carrier {
   transport::Quality quality() const override;
 
  private:
-  LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip);
+  LinkCarrier(FileDescriptor lifeline, DatagramSocket socket, uint64_t token, Duration round_trip,
+              transport::Sharing sharing);
   size_t FillBatch(std::span<iovec>& parts);
 
   SocketCarrier lifeline_;

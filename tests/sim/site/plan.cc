@@ -121,9 +121,9 @@ void DrawWeather(Dice& dice, Plan& plan) {
   }
 }
 
-// RFC 9260, 16. Two timeouts of such a peer are already 3 s. It spends two if it loses a packet on the live path too, or
-// if it still takes the survivor's address for dead, and no gateway can help that (docs/steering.md). So where stalls
-// are timed, it appears only where neither can happen.
+// RFC 9260, 16. Two timeouts of such a peer are already 3 s. It spends two if it loses a packet on the live path too,
+// or if it still takes the survivor's address for dead, and no gateway can help that (docs/steering.md). So where
+// stalls are timed, it appears only where neither can happen.
 void DrawFactoryTimers(Dice& dice, Plan& plan) {
   const bool spends_one_timeout = plan.first_loss == 0 && (plan.config.pair.adoption || plan.faults == 1);
   if (plan.kind == Class::kSingle && !spends_one_timeout) return;

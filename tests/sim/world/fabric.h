@@ -39,8 +39,8 @@ struct Weather {
   unsigned duplication = 0;
   unsigned straggling = 0;  // held up for as long as `straggle`
   Duration straggle = 1ms;
-  Duration per_byte = 1ns;   // of a stream, or of the log
-  size_t queue = 64 * kKiB;  // bytes of the log that can wait for that rate
+  Duration per_byte = 1ns;                // of a stream, or of the log
+  size_t queue = 64 * kKiB;               // bytes of the log that can wait for that rate
   Instant streams_wait_until = kLongAgo;  // and the log
   Instant log_lost_until = kLongAgo;
 };

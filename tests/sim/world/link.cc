@@ -6,7 +6,10 @@ constexpr size_t kDatagramSize = 1460;
 constexpr uint64_t kToken = 1;
 
 LinkEnd::LinkEnd(Fabric& fabric, const Path& path)
-    : fabric_(fabric), path_(path), channel_(kDatagramSize, 2 * fabric.Latency(path.wire)) {}
+    : fabric_(fabric),
+      path_(path),
+      channel_(kDatagramSize, 2 * fabric.Latency(path.wire),
+               path.wire == Wire::kLink ? transport::Sharing::kOurs : transport::Sharing::kShared) {}
 
 Instant LinkEnd::Flush(Instant now) {
   size_t taken = 0;

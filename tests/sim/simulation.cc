@@ -21,14 +21,12 @@ void Await(Site& site, const std::function<std::optional<std::string>()>& obstac
   }
 }
 
-// Only after several faults at once has a peer backed off to its longest timeout. With factory timers that is a minute,
-// and it may spend each try of a handshake on the address that is dead.
+// A peer may spend every try of a handshake on an address that is dead, or on a cookie that has been used. With factory
+// timers that takes minutes. For any other peer this is no longer than kPatience.
 Duration PatienceWithPeers(const Plan& plan) {
-  constexpr int kLongTimeouts = 12;
+  constexpr int kLongTimeouts = 7;
   Duration patience = kPatience;
-  for (const PeerProfile& peer : plan.peers) {
-    if (plan.kind == Class::kMultiple) patience = std::max(patience, kLongTimeouts * peer.rto_max);
-  }
+  for (const PeerProfile& peer : plan.peers) patience = std::max(patience, kLongTimeouts * peer.rto_max);
   return patience;
 }
 

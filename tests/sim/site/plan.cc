@@ -172,7 +172,11 @@ Plan DrawRejoins(Dice& dice) {
 Plan DrawCuts(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kSingle);
   plan.faults = 1;
-  for (PeerProfile& peer : plan.peers) peer.give_up_after = 2500ms;
+  for (const PeerProfile brisk; PeerProfile & peer : plan.peers) {
+    std::tie(peer.rto_min, peer.rto_max, peer.heartbeat_interval) =
+        std::tie(brisk.rto_min, brisk.rto_max, brisk.heartbeat_interval);
+    peer.give_up_after = 2500ms;
+  }
   return plan;
 }
 

@@ -42,6 +42,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [judge](judge.md): Judging 100 million messages in seconds.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
+- [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [client-library](client-library.md): The client library's threads.
 - [m3ua](m3ua.md): A real signalling program through a failover.
 - [operator-commands](operator-commands.md): Commands that never hold up the loop.

@@ -51,7 +51,9 @@ void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   std::vector<hitless_association>& list = lists_.emplace_back();
   std::vector<uint64_t>& contexts = contexts_.emplace_back();
   std::vector<const char*>& local_addresses = local_addresses_.emplace_back();
+  std::vector<hitless_progress>& progress = progress_.emplace_back();
   for (const Up& up : associations) {
+    progress.push_back({up.association, 0, up.checkpoint.data(), up.checkpoint.size()});
     contexts.push_back(up.context);
     local_addresses.push_back(addresses_.emplace_back(Joined(up.local_addresses)).c_str());
     const std::string& addresses = addresses_.emplace_back(Joined(up.peer_addresses));
@@ -61,6 +63,7 @@ void FlatEvents::List(hitless_event& flat, std::span<const Up> associations) {
   flat.associations = list.data();
   flat.contexts = contexts.data();
   flat.local_addresses = local_addresses.data();
+  flat.progress = progress.data();
   flat.association_count = list.size();
 }
 
@@ -69,10 +72,12 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
   lists_.clear();
   contexts_.clear();
   local_addresses_.clear();
+  progress_.clear();
   addresses_.clear();
   for (const Event& event : events) {
     hitless_event& flat = events_.emplace_back();
     flat.type = static_cast<hitless_event_type>(event.what.index());
+    flat.sequence = event.sequence;
     Flag(flat, event.maybe_seen, HITLESS_MAYBE_SEEN);
     std::visit(Overloaded{[&](const Message& message) { Carry(flat, message, 0); },
                           [&](const Up& up) {

@@ -31,6 +31,16 @@ Outgoing ToOutgoing(const hitless_message& message) {
           message.unordered != 0, message.context};
 }
 
+std::vector<Outgoing> ToOutgoing(const hitless_message* sends, size_t count) {
+  std::vector<Outgoing> outgoing;
+  for (const hitless_message& message : std::span(sends, count)) outgoing.push_back(ToOutgoing(message));
+  return outgoing;
+}
+
+std::optional<std::span<const uint8_t>> ToCheckpoint(const void* data, size_t size) {
+  return data ? std::optional(ToBytes(data, size)) : std::nullopt;
+}
+
 Options ToOptions(const hitless_options& given) {
   const auto text = [](const char* string) { return std::string(string ? string : ""); };
   Options options{.application = text(given.application),
@@ -39,6 +49,7 @@ Options ToOptions(const hitless_options& given) {
                   .private_key_file = text(given.private_key_file),
                   .authority_file = text(given.authority_file),
                   .auto_commit = (given.flags & HITLESS_MANUAL_COMMIT) == 0,
+                  .per_association = (given.flags & HITLESS_PER_ASSOCIATION) != 0,
                   .report_acceptance = (given.flags & HITLESS_REPORT_ACCEPTANCE) != 0};
   for (size_t i = 0; i < given.endpoint_count; ++i) options.endpoints.push_back(text(given.endpoints[i]));
   if (given.receive_buffer != 0) options.receive_buffer = given.receive_buffer;
@@ -85,10 +96,21 @@ hitless_status hitless_send(hitless_client* client, const hitless_message* messa
 
 hitless_status hitless_commit(hitless_client* client, const hitless_message* sends, size_t send_count,
                               const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket) {
-  std::vector<Outgoing> outgoing;
-  for (const hitless_message& message : std::span(sends, send_count)) outgoing.push_back(ToOutgoing(message));
-  const auto state = checkpoint ? std::optional(ToBytes(checkpoint, checkpoint_size)) : std::nullopt;
-  return Report(client->client->Commit(outgoing, state, ToTimeout(timeout_ms)), ticket);
+  return Report(client->client->Commit(ToOutgoing(sends, send_count), ToCheckpoint(checkpoint, checkpoint_size),
+                                       ToTimeout(timeout_ms)),
+                ticket);
+}
+
+hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
+                                       const hitless_message* sends, size_t send_count, const void* checkpoint,
+                                       size_t checkpoint_size, int timeout_ms, uint64_t* ticket) {
+  std::vector<Progress> entries;
+  for (const hitless_progress& each : std::span(progress, progress_count)) {
+    entries.push_back({each.association, each.through, ToCheckpoint(each.checkpoint, each.checkpoint_size)});
+  }
+  return Report(client->client->CommitProgress(entries, ToOutgoing(sends, send_count),
+                                               ToCheckpoint(checkpoint, checkpoint_size), ToTimeout(timeout_ms)),
+                ticket);
 }
 
 uint64_t hitless_full_association(void) { return last_full; }

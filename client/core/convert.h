@@ -8,6 +8,7 @@ namespace hitless::client {
 
 namespace frame = mailbox::frame;
 
+static_assert(kMaxAssociationCheckpointSize == mailbox::kMaxAssociationCheckpointSize);
 static_assert(kMaxCheckpointSize == mailbox::kMaxCheckpointSize && kMaxSendsInCommit == frame::kMaxSendsInCommit &&
               kMaxUncommittedEvents == frame::kMaxUncommitted);
 

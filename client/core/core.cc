@@ -22,7 +22,8 @@ Result RefusalOf(const Outgoing& message, Status status) {
 }  // namespace
 
 Core::Core(Options options, Transport& transport, Random& random)
-    : options_(std::move(options)), random_(random), inbox_(options_.report_acceptance) {
+    : options_(std::move(options)), random_(random), inbox_(options_.report_acceptance, options_.per_association) {
+  if (options_.per_association) options_.auto_commit = false;
   for (size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
     links_.emplace_back(options_, endpoint, transport);
   }
@@ -73,6 +74,10 @@ void Core::OnFrame(Instant now, size_t endpoint, const RawRecord& record) {
 
 Instant Core::Flush(Instant now) {
   FollowLineages(now);
+  if (Tally* const tally = inbox_.tally();
+      tally && tally->is_far_behind() && inbox_.owner() && inbox_.losses_waiting() == 0) {
+    current_->Commit(last_ticket_, inbox_.taken(), {}, std::nullopt, tally->SetAllAside());
+  }
   if (current_) current_->Flush(now, links_);
   const bool reads_spools = inbox_.owner() && inbox_.losses_waiting() == 0;
   spools_.Flush(now, links_, reads_spools ? current_.get() : nullptr);
@@ -154,34 +159,55 @@ Result Core::Send(const Outgoing& message) {
 }
 
 Result Core::Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint) {
+  return Record(inbox_.tally() ? inbox_.tally()->Everything() : std::vector<Progress>(), sends, checkpoint);
+}
+
+Result Core::CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                            std::optional<ByteView> checkpoint) {
+  if (!inbox_.tally() || progress.size() > kMaxSendsInCommit) return {Status::kInvalid};
+  return Record(progress, sends, checkpoint);
+}
+
+Result Core::Record(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                    std::optional<ByteView> checkpoint) {
   if (!inbox_.owner()) return {Status::kNotOwner};
+  Tally* const tally = inbox_.tally();
+  if (tally && tally->CountReleased(progress) > kMaxUncommittedEvents) return {Status::kInvalid};
   if (sends.size() > kMaxSendsInCommit || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) {
     return {Status::kInvalid};
   }
   size_t bytes = 0;
+  for (const Progress& each : progress) {
+    const size_t size = each.checkpoint ? each.checkpoint->size() : 0;
+    bytes += size;
+    if (size > kMaxAssociationCheckpointSize || bytes > kMaxBytesInCommit) return {Status::kInvalid};
+  }
   for (const Outgoing& message : sends) {
     bytes += message.payload.size();
     if (!HasValidSize(message) || bytes > kMaxBytesInCommit) return {Status::kInvalid};
   }
-  if (inbox_.losses_waiting() > 0) return WriteOff(sends, checkpoint);
+  if (inbox_.losses_waiting() > 0) return WriteOff(progress, sends, checkpoint);
   for (const Outgoing& message : sends) {
     const Status status = current_->Admit(message);
     if (status != Status::kOk && status != Status::kNoAssociation) return RefusalOf(message, status);
   }
   if (const Status status = current_->HasRoom(!sends.empty()); status != Status::kOk) return {status};
   const Result result = Issue();
-  current_->Commit(result.ticket, inbox_.taken(), sends, checkpoint);
+  current_->Commit(result.ticket, inbox_.taken(), sends, checkpoint,
+                   tally ? std::optional(tally->Consume(result.ticket, progress)) : std::nullopt);
   return result;
 }
 
 // A commit in a lineage of whose loss the application has yet to hear. There is nowhere to record it but here.
-Result Core::WriteOff(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint) {
+Result Core::WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                      std::optional<ByteView> checkpoint) {
   if (checkpoint) (losses_.end() - inbox_.losses_waiting())->checkpoint.assign(checkpoint->begin(), checkpoint->end());
   for (const Outgoing& outgoing : sends) {
     const frame::Outgoing send = ToFrame(outgoing);
     inbox_.PushOwn({SendFailed{ToMessage(send.association, send.message), send.context, SendOutcome::kNeverSent}});
   }
   const Result result = Issue();
+  if (inbox_.tally()) inbox_.tally()->Consume(result.ticket, progress);
   inbox_.Commit(inbox_.taken());
   inbox_.NoteWrittenOff(result.ticket);
   return result;

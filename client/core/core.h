@@ -27,6 +27,8 @@ class Core {
 
   Result Send(const Outgoing& message);
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
+  Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                        std::optional<ByteView> checkpoint);
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
@@ -45,7 +47,10 @@ class Core {
   void MoveOn(Instant now, const Lineage& lineage);
   void StepDown(Instant now);
   void Bid(Lineage lineage, bool incumbent);
-  Result WriteOff(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
+  Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                std::optional<ByteView> checkpoint);
+  Result WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                  std::optional<ByteView> checkpoint);
   Result Issue() { return {Status::kOk, ++last_ticket_}; }
 
   Options options_;

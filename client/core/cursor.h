@@ -13,8 +13,8 @@ using mailbox::DeliveryNumber;
 class Cursor {
  public:
   // The next delivery has come. It counts as taken, and as committed, once the event at `place` does.
-  void Advance(Place place, size_t frame_size) {
-    received_ = received_.next();
+  void Advance(DeliveryNumber number, Place place, size_t frame_size) {
+    received_ = number;
     waiting_.push_back({place, received_, frame_size});
     waiting_bytes_ += frame_size;
   }
@@ -30,8 +30,14 @@ class Cursor {
     }
   }
 
-  // Past what earlier owners have committed.
-  void StartAfter(DeliveryNumber number) { received_ = taken_ = committed_ = number; }
+  // Past what earlier owners have committed. They may have left some aside, from `first_aside` on.
+  void StartAfter(DeliveryNumber number, DeliveryNumber first_aside) {
+    gaps_through_ = number;
+    received_ = taken_ = committed_ = first_aside == DeliveryNumber{} ? number : DeliveryNumber{first_aside.value - 1};
+  }
+  bool IsNext(DeliveryNumber number) const {
+    return number > received_ && number <= std::max(received_, gaps_through_).next();
+  }
 
   DeliveryNumber received() const { return received_; }
   DeliveryNumber taken() const { return taken_; }
@@ -45,6 +51,7 @@ class Cursor {
     size_t frame_size;
   };
 
+  DeliveryNumber gaps_through_;
   DeliveryNumber received_;
   DeliveryNumber taken_;
   DeliveryNumber committed_;

@@ -31,7 +31,13 @@ void Inbox::NoteRefused(Refused refused) {
   refused_.push_back(std::move(refused));
 }
 
+void Inbox::NoteAccepted(Ticket ticket) {
+  settled_ = std::max(settled_, ticket);
+  if (tally_) tally_->Settle(ticket, had_);
+}
+
 void Inbox::NoteWrittenOff(Ticket ticket) {
+  if (tally_) tally_->Settle(ticket, had_);
   if (ticket <= settled_) return;
   if (written_off_.empty() || written_off_.back().second != settled_) written_off_.emplace_back(settled_, settled_);
   written_off_.back().second = settled_ = ticket;
@@ -68,10 +74,13 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
 
 void Inbox::NoteTaken(const Entry& entry) {
   taken_ = entry.place;
-  if (const auto* message = entry.event.As<Message>()) {
-    uncommitted_.push_back({entry.place, message->name, entry.last_tsn});
-  } else if (entry.event.As<Resumed>()) {
+  if (entry.event.As<Resumed>()) {
     owner_ = true;
+    if (tally_) tally_->Reset({entry.event.sequence});
+  } else if (tally_ && entry.event.sequence != 0) {
+    tally_->OnTaken(entry.event, entry.last_tsn);
+  } else if (const auto* message = entry.event.As<Message>()) {
+    uncommitted_.push_back({entry.place, message->name, entry.last_tsn});
   } else if (entry.event.As<Lost>()) {
     owner_ = false;
     --losses_waiting_;

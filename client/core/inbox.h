@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/strong.h"
-#include "core/name_set.h"
+#include "core/tally.h"
 
 namespace hitless::client {
 
@@ -14,7 +14,9 @@ using Place = Strong<struct PlaceTag, uint64_t>;
 // What the application has yet to receive, and how far it has got. The gateway's credit bounds it.
 class Inbox {
  public:
-  explicit Inbox(bool report_acceptance) : report_acceptance_(report_acceptance) {}
+  Inbox(bool report_acceptance, bool per_association) : report_acceptance_(report_acceptance) {
+    if (per_association) tally_.emplace();
+  }
 
   // `last_tsn` is that of a message's last fragment.
   void Push(Event event, uint64_t last_tsn = 0);
@@ -26,7 +28,7 @@ class Inbox {
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
   void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
-  void NoteAccepted(Ticket ticket) { settled_ = std::max(settled_, ticket); }
+  void NoteAccepted(Ticket ticket);
   // No gateway has these requests, but the notices that follow Lost account for them.
   void NoteWrittenOff(Ticket ticket);
 
@@ -42,6 +44,7 @@ class Inbox {
   bool has_spooled_waiting() const { return spooled_.has_value(); }
   // The messages that this instance has committed, in any lineage, or has released from a spool.
   NameSet& had() { return had_; }
+  Tally* tally() { return tally_ ? &*tally_ : nullptr; }  // only if each association is committed by itself
   bool IsWrittenOff(Ticket ticket) const;
   Ticket settled() const { return settled_; }
   Place pushed() const { return pushed_; }
@@ -69,6 +72,7 @@ class Inbox {
   std::deque<Refused> refused_;
   std::optional<Spooled> spooled_;
   std::deque<Uncommitted> uncommitted_;  // taken
+  std::optional<Tally> tally_;           // in place of those
   NameSet had_;
   size_t losses_waiting_ = 0;
   Place pushed_;

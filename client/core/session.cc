@@ -35,7 +35,7 @@ void Session::Flush(Instant now, std::span<Link> links) {
 
 void Session::WriteRequests(Bytes& output) {
   Append(output, backlog_.TakeUnwritten());
-  if (cursor_.committed() <= attachment_.committed) return;
+  if (options_.per_association || cursor_.committed() <= attachment_.committed) return;
   attachment_.committed = cursor_.committed();
   AppendRecord(output, frame::Consumed{attachment_.committed});
 }
@@ -121,8 +121,8 @@ void Session::OnAttached(const frame::Attached& attached) {
 }
 
 void Session::Introduce(const frame::Attached& attached) {
-  cursor_.StartAfter(attached.committed);
-  attachment_.committed = attached.committed;
+  cursor_.StartAfter(attached.committed, attached.first_aside);
+  attachment_.committed = cursor_.committed();
   last_request_ = attached.last_request;
   first_request_ = last_request_.next();
   checkpoint_ = attached.checkpoint;
@@ -130,10 +130,10 @@ void Session::Introduce(const frame::Attached& attached) {
   std::vector<Up> associations;
   for (const frame::Inherited& inherited : std::exchange(attachment_.inherited, {})) {
     ledger_.OnInherited(inherited);
-    if (!inherited.up_to_come) associations.push_back(ToUp(inherited.info));
+    if (!inherited.up_to_come) associations.emplace_back(ToUp(inherited.info)).checkpoint = inherited.checkpoint;
   }
   const bool fresh = attached.last_request == RequestNumber{} && attached.committed == DeliveryNumber{};
-  inbox_.Push({Resumed{checkpoint_, std::move(associations), fresh}});
+  inbox_.Push({.what = Resumed{checkpoint_, std::move(associations), fresh}, .sequence = attached.committed.value});
 }
 
 LostOwnership Session::ReportLoss() {
@@ -155,15 +155,16 @@ void Session::Accept(RequestNumber through) {
 
 template <typename Content>
 Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, size_t frame_size) {
-  if (delivery.number != cursor_.received().next()) return Verdict::kNonsense;
+  if (!cursor_.IsNext(delivery.number)) return Verdict::kNonsense;
   Event event = ToEvent(delivery.content);
+  event.sequence = delivery.number.value;
   event.maybe_seen = delivery.number <= attachment_.maybe_seen;
   if constexpr (std::is_same_v<Content, mailbox::Received>) {
     inbox_.Push(std::move(event), delivery.content.tsns.last.value);
   } else {
     inbox_.Push(std::move(event));
   }
-  cursor_.Advance(inbox_.pushed(), frame_size);
+  cursor_.Advance(delivery.number, inbox_.pushed(), frame_size);
   attachment_.credit -= static_cast<int64_t>(frame_size);
   return Verdict::kFine;
 }
@@ -207,10 +208,11 @@ void Session::Send(Ticket ticket, const Outgoing& outgoing) {
   backlog_.Add(send, {last_request_, ticket});
 }
 
-void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends,
-                     std::optional<ByteView> checkpoint) {
+void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
+                     std::optional<Tally::Step> step) {
   cursor_.Follow(inbox_);
-  frame::Commit commit{.first = last_request_.next(), .through = cursor_.taken()};
+  frame::Commit commit{.first = last_request_.next(), .through = step ? step->through : cursor_.taken()};
+  if (step) commit.selection = std::move(step->selection);
   if (checkpoint) commit.checkpoint = checkpoint_ = Bytes(checkpoint->begin(), checkpoint->end());
   commit.sends.reserve(sends.size());
   for (const Outgoing& outgoing : sends) {

@@ -36,7 +36,8 @@ class Session {
   Status HasRoom(bool for_sends);
   Status Admit(const Outgoing& outgoing) { return ledger_.Admit(outgoing); }
   void Send(Ticket ticket, const Outgoing& outgoing);
-  void Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
+  void Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
+              std::optional<Tally::Step> step = std::nullopt);
   void Close(Ticket ticket, AssociationId id, bool abort);
   void Order(Ticket ticket, const sctp::Order& order);
 

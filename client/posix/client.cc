@@ -81,6 +81,10 @@ class ThreadedClient : public Client {
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint, Duration timeout) override {
     return Request(timeout, [&] { return core_.Commit(sends, checkpoint); });
   }
+  Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
+                        std::optional<ByteView> checkpoint, Duration timeout) override {
+    return Request(timeout, [&] { return core_.CommitProgress(progress, sends, checkpoint); });
+  }
   Result Shutdown(Association association) override {
     return Request(0s, [&] { return core_.Close(association, /*abort=*/false); });
   }

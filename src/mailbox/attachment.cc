@@ -63,7 +63,7 @@ Instant Attachment::Report(Instant now, Bytes& out) {
 
 // An association that closes during the walk moves from SCTP's store to the mailbox's closing ones, and keeps its id.
 bool Attachment::StepRollCall(Bytes& out) {
-  for (size_t step = 0; step < kRollCallStep; ++step) {
+  for (size_t step = 0; step < kRollCallStep && out.size() < kOutputPerTurn; ++step) {
     const std::optional<AssociationId> live = service_.associations.NextAfter(*roll_call_after_);
     const Down* closing = resuming_ ? nullptr : mailbox_.NextClosingAfter(*roll_call_after_);
     if (closing && (!live || closing->info.id < *live)) {
@@ -71,7 +71,8 @@ bool Attachment::StepRollCall(Bytes& out) {
       AppendRecord(out, frame::Inherited{.term = term_,
                                          .info = closing->info,
                                          .up_to_come = mailbox_.IsOpening(closing->info.id),
-                                         .unconfirmed = closing->last_queued});
+                                         .unconfirmed = closing->last_queued,
+                                         .checkpoint = mailbox_.CheckpointOf(closing->info.id)});
     } else if (live) {
       roll_call_after_ = live;
       Mention(*live, out);
@@ -93,20 +94,23 @@ void Attachment::Mention(AssociationId id, Bytes& out) {
                                      .info = service_.associations.InfoOf(id),
                                      .up_to_come = mailbox_.IsOpening(id),
                                      .queued = sending.queued,
-                                     .unconfirmed = sending.queued > 0 ? sending.last_queued : RequestNumber{}});
+                                     .unconfirmed = sending.queued > 0 ? sending.last_queued : RequestNumber{},
+                                     .checkpoint = mailbox_.CheckpointOf(id)});
 }
 
 void Attachment::Welcome(Bytes& out) {
   const Position& position = mailbox_.position();
   welcomed_ = true;
   accepted_ = position.last_request;
-  AppendRecord(out, frame::Attached{.term = term_,
-                                    .last_request = position.last_request,
-                                    .committed = position.committed,
-                                    .maybe_seen = position.maybe_seen,
-                                    .send_memory = send_memory_,
-                                    .checkpoint = resuming_ ? Bytes() : position.checkpoint,
-                                    .first_owner = first_owner_});
+  AppendRecord(out, frame::Attached{
+                        .term = term_,
+                        .last_request = position.last_request,
+                        .committed = position.committed,
+                        .maybe_seen = position.maybe_seen,
+                        .send_memory = send_memory_,
+                        .checkpoint = resuming_ ? Bytes() : position.checkpoint,
+                        .first_owner = first_owner_,
+                        .first_aside = mailbox_.aside().empty() ? DeliveryNumber{} : mailbox_.aside().begin()->first});
 }
 
 // Nothing is offered to an owner that has stopped reading, or its successor would be told that it may have seen it all.
@@ -119,19 +123,30 @@ bool Attachment::OfferMore() {
   return true;
 }
 
+// Behind the cursor, only what is aside is left.
+void Attachment::SkipConsumed() {
+  const DeliveryNumber committed = mailbox_.position().committed;
+  if (delivered_ >= committed) return;
+  const auto next = mailbox_.aside().upper_bound(delivered_);
+  delivered_ = next == mailbox_.aside().end() ? committed : DeliveryNumber{next->first.value - 1};
+}
+
 bool Attachment::Deliver() {
   for (; !offers_.empty() && offers_.front().mark <= line_.outbox.passed(); offers_.pop_front()) {
     deliverable_ = offers_.front().through;
   }
-  delivered_ = std::max(delivered_, mailbox_.position().committed);
+  SkipConsumed();
   for (size_t sent = 0; CanDeliver() && sent < kOutputPerTurn; sent += output_.size()) {
-    for (output_.clear(); CanDeliver() && output_.size() < kOutputAtOnce; ++counters_.deliveries) {
+    for (output_.clear(); CanDeliver() && output_.size() < kOutputAtOnce; ++counters_.deliveries, SkipConsumed()) {
       const size_t start = output_.size();
       delivered_ = delivered_.next();
-      if (delivered_ + kPrefetchAhead <= deliverable_) mailbox_.at(delivered_ + kPrefetchAhead).PrefetchBytes();
-      mailbox_.at(delivered_).Visit([&]<typename Content>(const Content& content) {
-        AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
-      });
+      const bool aside = delivered_ <= mailbox_.position().committed;
+      if (!aside && delivered_ + kPrefetchAhead <= deliverable_)
+        mailbox_.at(delivered_ + kPrefetchAhead).PrefetchBytes();
+      (aside ? mailbox_.aside().at(delivered_) : mailbox_.at(delivered_))
+          .Visit([&]<typename Content>(const Content& content) {
+            AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
+          });
       credit_ -= static_cast<int64_t>(output_.size() - start);
     }
     line_.outbox.SendNow(line_.id, output_);

@@ -42,6 +42,7 @@ class Attachment {
   void Welcome(Bytes& out);
   Instant Report(Instant now, Bytes& out);
   bool OfferMore();
+  void SkipConsumed();
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
   Service service_;

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "mailbox/delivery.h"
-#include "mailbox/names.h"
+#include "mailbox/selection.h"
 
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
@@ -18,10 +18,12 @@ struct Position {
   DeliveryNumber offered;
   DeliveryNumber last;
   Bytes checkpoint;
+  uint64_t aside = 0;  // how many deliveries up to `committed` have been set aside, and are still there
 
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint);
+    visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,
+          self.aside);
   }
 };
 
@@ -52,7 +54,10 @@ struct Committed {
   std::string application;
   DeliveryNumber through;
   std::optional<Bytes> checkpoint;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, self.checkpoint); }
+  Selection selection;  // It removes the checkpoint of each association whose Down is consumed.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.application, self.through, self.checkpoint, self.selection);
+  }
 };
 
 // A send that no association could take comes back.
@@ -82,6 +87,13 @@ struct PositionRestated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.position); }
 };
 
+struct CheckpointRestated {
+  static constexpr uint8_t kType = 91;
+  std::string application;
+  AssociationCheckpoint checkpoint;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.checkpoint); }
+};
+
 template <typename Content>
 struct Restated {
   static constexpr uint8_t kType = 71 + Content::kKind;
@@ -91,9 +103,9 @@ struct Restated {
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.number, self.content); }
 };
 
-using Fact =
-    std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>, Restated<Received>,
-                 Restated<SendFailed>, Restated<Down>, OrderAnswered, Restated<Answered>, Restated<PathChanged>>;
+using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
+                          Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
+                          Restated<Answered>, Restated<PathChanged>>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -37,19 +37,60 @@ bool Mailbox::CountRequests(RequestNumber through) {
   return true;
 }
 
-bool Mailbox::Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint) {
-  if (through > position_.offered || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
+bool Mailbox::Fits(DeliveryNumber through, const Selection& selection) const {
+  const auto lie_in = [](const std::vector<DeliveryNumber>& numbers, DeliveryNumber after, DeliveryNumber last) {
+    return numbers.empty() || (std::ranges::adjacent_find(numbers, std::greater_equal()) == numbers.end() &&
+                               after < numbers.front() && numbers.back() <= last);
+  };
+  const auto is_small = [](const AssociationCheckpoint& each) {
+    return each.bytes.size() <= kMaxAssociationCheckpointSize;
+  };
+  return through <= position_.offered && lie_in(selection.set_aside, position_.committed, through) &&
+         lie_in(selection.released, {}, position_.committed) && selection.released.size() <= position_.aside &&
+         std::ranges::all_of(selection.checkpoints, is_small);
+}
+
+// A follower may lack some of the deliveries. It is then restated those that stay.
+bool Mailbox::Commit(const Committed& commit) {
+  const auto& [application, through, checkpoint, selection] = commit;
+  if (!Fits(through, selection) || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
+  for (const DeliveryNumber number : selection.released) {
+    if (const auto released = aside_.extract(number)) Leave(released.mapped());
+  }
+  auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
   for (; before_first() < through; deliveries_.pop_front()) {
     if (kLookAhead < through - before_first()) Expect(deliveries_[kLookAhead]);
-    Leave(deliveries_.front());
+    if (stays != selection.set_aside.end() && *stays == before_first().next()) {
+      aside_.emplace_hint(aside_.end(), *stays++, std::move(deliveries_.front()));
+    } else {
+      Leave(deliveries_.front());
+    }
   }
+  position_.aside += selection.set_aside.size() - selection.released.size();
   position_.committed = std::max(position_.committed, through);
   if (checkpoint) position_.checkpoint = *checkpoint;
+  return std::ranges::all_of(selection.checkpoints, [&](const auto& each) { return SetCheckpoint(each); });
+}
+
+bool Mailbox::SetCheckpoint(const AssociationCheckpoint& checkpoint) {
+  if (checkpoint.bytes.size() > kMaxAssociationCheckpointSize) return false;
+  checkpoints_.erase(checkpoint.association);
+  if (!checkpoint.bytes.empty()) checkpoints_.emplace(checkpoint.association, checkpoint.bytes);
   return true;
 }
 
+Bytes Mailbox::CheckpointOf(AssociationId id) const {
+  const auto found = checkpoints_.find(id);
+  return found == checkpoints_.end() ? Bytes() : found->second;
+}
+
 bool Mailbox::Restate(DeliveryNumber number, Delivery delivery) {
-  if (number <= position_.committed) return true;
+  if (number <= position_.committed) {
+    if (aside_.size() < position_.aside && !aside_.contains(number)) {
+      Enter(aside_.emplace(number, std::move(delivery)).first->second);
+    }
+    return true;
+  }
   if (number < before_first() || number > position_.last) return false;
   if (number == before_first()) Enter(deliveries_.emplace_front(std::move(delivery)));
   return true;

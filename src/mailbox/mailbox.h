@@ -16,6 +16,8 @@ namespace hitless::mailbox {
 // One application's durable state: its position, and the deliveries that it has not committed. Each takes up receive
 // memory until it is committed, and a message its association's window too.
 //
+// Most lie beyond the cursor, `committed`, with no gaps. Those that it has passed and left are *aside*.
+//
 // On a follower that is catching up, the oldest deliveries may not have arrived yet.
 class Mailbox {
  public:
@@ -29,7 +31,10 @@ class Mailbox {
   void Claim(InstanceId owner);
   [[nodiscard]] bool Offer(DeliveryNumber through);
   [[nodiscard]] bool CountRequests(RequestNumber through);
-  [[nodiscard]] bool Commit(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
+  [[nodiscard]] bool Commit(const Committed& commit);
+  [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
+  // Whether the numbers of a commit are in order, and on the right sides of the cursor.
+  bool Fits(DeliveryNumber through, const Selection& selection) const;
   [[nodiscard]] bool Restate(DeliveryNumber number, Delivery delivery);
   // Restates the deliveries just before our oldest by moving them out of an earlier copy of this mailbox.
   [[nodiscard]] bool MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
@@ -39,20 +44,25 @@ class Mailbox {
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
   const std::deque<Delivery>& deliveries() const { return deliveries_; }
   const Delivery& at(DeliveryNumber number) const;
+  const absl::btree_map<DeliveryNumber, Delivery>& aside() const { return aside_; }
+  const absl::btree_map<AssociationId, Bytes>& checkpoints() const { return checkpoints_; }
+  Bytes CheckpointOf(AssociationId id) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
 
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }
+  bool IsClosing(AssociationId id) const { return closing_.contains(id); }
   const Down* NextClosingAfter(AssociationId id) const;
   // Associations whose Down has moved to a later copy. Some of their messages may have stayed.
   const std::vector<sctp::AssociationInfo>& moved_downs() const { return moved_downs_; }
 
   friend bool operator==(const Mailbox& a, const Mailbox& b) {
-    return a.position_ == b.position_ && a.deliveries_ == b.deliveries_;
+    return a.position_ == b.position_ && a.deliveries_ == b.deliveries_ && a.aside_ == b.aside_ &&
+           a.checkpoints_ == b.checkpoints_;
   }
 
   // Some of the oldest are still to be restated.
-  bool lacks_deliveries() const { return before_first() > position_.committed; }
+  bool lacks_deliveries() const { return before_first() > position_.committed || aside_.size() < position_.aside; }
 
  private:
   void Enter(const Delivery& delivery);
@@ -62,6 +72,8 @@ class Mailbox {
   sctp::Store* associations_;
   Position position_;
   std::deque<Delivery> deliveries_;  // the last is number position_.last
+  absl::btree_map<DeliveryNumber, Delivery> aside_;
+  absl::btree_map<AssociationId, Bytes> checkpoints_;
   absl::btree_set<AssociationId> opening_;
   absl::btree_map<AssociationId, const Down*> closing_;
   std::vector<sctp::AssociationInfo> moved_downs_;

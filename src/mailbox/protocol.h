@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/time.h"
 #include "mailbox/delivery.h"
+#include "mailbox/selection.h"
 #include "mailbox/spool_contents.h"
 #include "sctp/state/standing_orders.h"
 
@@ -15,7 +16,7 @@ inline constexpr uint32_t kMagic = 0x534c5448;  // "HTLS"
 inline constexpr uint16_t kVersion = 2;
 
 inline constexpr size_t kMaxHelloSize = kKiB;
-inline constexpr size_t kMaxSize = 5 * kMiB;
+inline constexpr size_t kMaxSize = 6 * kMiB;
 inline constexpr size_t kMaxSendsInCommit = 8192;
 inline constexpr size_t kMaxCredit = 16 * kMiB;
 // A commit frees what it consumes in one step, so this bounds how long that can take.
@@ -92,7 +93,10 @@ struct Commit {
   DeliveryNumber through;
   std::optional<Bytes> checkpoint;
   std::vector<Outgoing> sends;
-  static void Fields(auto& self, auto&& visit) { visit(self.first, self.through, self.checkpoint, self.sends); }
+  std::optional<Selection> selection;  // Without one it consumes what is aside too, up to `through`.
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.first, self.through, self.checkpoint, self.sends, self.selection);
+  }
 };
 
 struct Close {
@@ -187,8 +191,9 @@ struct Inherited {
   bool up_to_come = false;    // its Up is not committed, so it is named here only for its send queue
   uint64_t queued = 0;        // in units of sctp::Charge
   RequestNumber unconfirmed;  // the last of its sends that may yet fail; zero if none
+  Bytes checkpoint;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.info, self.up_to_come, self.queued, self.unconfirmed);
+    visit(self.term, self.info, self.up_to_come, self.queued, self.unconfirmed, self.checkpoint);
   }
 };
 
@@ -198,12 +203,13 @@ struct Attached {
   RequestNumber last_request;
   DeliveryNumber committed;
   DeliveryNumber maybe_seen;
-  uint64_t send_memory = 0;  // for this application's unconfirmed sends, in units of sctp::Charge
-  Bytes checkpoint;          // only for a new owner
-  bool first_owner = false;  // no other instance has had this mailbox
+  uint64_t send_memory = 0;    // for this application's unconfirmed sends, in units of sctp::Charge
+  Bytes checkpoint;            // only for a new owner
+  bool first_owner = false;    // no other instance has had this mailbox
+  DeliveryNumber first_aside;  // the oldest that is set aside; zero if none
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
-          self.first_owner);
+          self.first_owner, self.first_aside);
   }
 };
 

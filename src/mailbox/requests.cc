@@ -46,6 +46,7 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
   if (IsSpent(commit.first + commit.sends.size())) return {};
   if (Outcome refusal = CheckNext(commit.first)) return refusal;
   if (Outcome refusal = CheckConsumed(commit.through)) return refusal;
+  if (Outcome refusal = CheckSelection(commit)) return refusal;
   if (commit.sends.size() > frame::kMaxSendsInCommit) return Refusal{Fault::kMalformed, "a commit has too many sends"};
   if (commit.checkpoint && commit.checkpoint->size() > kMaxCheckpointSize) {
     return Refusal{Fault::kMalformed, "a checkpoint is too large"};
@@ -62,14 +63,16 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
     }
     Queue(commit.sends[index]);
   }
-  Consume(commit.through, commit.checkpoint);
+  Consume(commit.through, commit.checkpoint, commit.selection ? *commit.selection : AllAsideThrough(commit.through));
   last_ = last_.next();
   return {};
 }
 
 Requests::Outcome Requests::Execute(const frame::Consumed& consumed) {
   if (Outcome refusal = CheckConsumed(consumed.through)) return refusal;
-  if (consumed.through > mailbox_.position().committed) Consume(consumed.through, std::nullopt);
+  Selection aside = AllAsideThrough(consumed.through);
+  if (consumed.through <= mailbox_.position().committed && aside.empty()) return {};
+  Consume(consumed.through, std::nullopt, std::move(aside));
   return {};
 }
 
@@ -89,7 +92,7 @@ Requests::Outcome Requests::Execute(const frame::Order& request) {
   const sctp::Order& order = request.order;
   if (!order.IsValid()) return Refusal{Fault::kMalformed, "an order lacks a port, an address or a context"};
   if (service_.associations.inbound_bytes() >= config_.receive_memory + kSendMemorySlack && order.context != 0 &&
-      mailbox_.size() > frame::kMaxUncommitted) {
+      mailbox_.size() + mailbox_.aside().size() > frame::kMaxUncommitted) {
     return Refusal{Fault::kOverrun, "too many answers are not committed"};
   }
   last_ = request.number;
@@ -152,14 +155,50 @@ void Requests::Queue(const frame::Outgoing& outgoing) {
   }
 }
 
-void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint) {
-  ++counters_.commits;
-  reopened_.clear();
-  for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
-    const auto note = [&](const Received& received) { reopened_.push_back(received.association); };
-    mailbox_.at(number).Visit(Overloaded{note, [](const auto&) {}});
+Requests::Outcome Requests::CheckSelection(const frame::Commit& commit) const {
+  if (!commit.selection) return {};
+  const Selection& selection = *commit.selection;
+  const auto is_aside = [&](DeliveryNumber number) { return mailbox_.aside().contains(number); };
+  if (selection.released.size() <= frame::kMaxUncommitted && selection.checkpoints.size() <= frame::kMaxSendsInCommit &&
+      mailbox_.Fits(commit.through, selection) && std::ranges::all_of(selection.released, is_aside)) {
+    return {};
   }
-  service_.recorder.Record(Committed{application_, through, checkpoint});
+  return Refusal{Fault::kMalformed, "a commit's selection is too large, or names deliveries that are not there"};
+}
+
+// An earlier owner may have left some.
+Selection Requests::AllAsideThrough(DeliveryNumber through) const {
+  Selection selection;
+  for (const auto& [number, delivery] : mailbox_.aside()) {
+    if (number > through) break;
+    selection.released.push_back(number);
+  }
+  return selection;
+}
+
+void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection) {
+  ++counters_.commits;
+  std::erase_if(selection.checkpoints, [&](const AssociationCheckpoint& each) {
+    const Sending sending = service_.associations.SendingOf(each.association);
+    return sending ? sending->application != application_ : !mailbox_.IsClosing(each.association);
+  });
+  const bool keeps_checkpoints = !selection.checkpoints.empty() || !mailbox_.checkpoints().empty();
+  reopened_.clear();
+  const Overloaded note{[&](const Received& received) { reopened_.push_back(received.association); },
+                        [&](const Down& down) {
+                          if (keeps_checkpoints) selection.checkpoints.push_back({down.info.id, {}});
+                        },
+                        [](const auto&) {}};
+  for (const DeliveryNumber number : selection.released) mailbox_.aside().at(number).Visit(note);
+  auto stays = selection.set_aside.begin();
+  for (DeliveryNumber number = mailbox_.position().committed.next(); number <= through; number = number.next()) {
+    if (stays != selection.set_aside.end() && *stays == number) {
+      ++stays;
+    } else {
+      mailbox_.at(number).Visit(note);
+    }
+  }
+  service_.recorder.Record(Committed{application_, through, checkpoint, std::move(selection)});
   for (const AssociationId id : reopened_) service_.engine.OnWindowOpened(id);
 }
 

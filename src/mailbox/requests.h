@@ -30,7 +30,9 @@ class Requests {
   Outcome CheckConsumed(DeliveryNumber through) const;
   void Expect(std::span<const frame::Outgoing> sends) const;
   void Queue(const frame::Outgoing& outgoing);
-  void Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint);
+  Outcome CheckSelection(const frame::Commit& commit) const;
+  Selection AllAsideThrough(DeliveryNumber through) const;
+  void Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection);
 
   Service service_;
   const sctp::Config& config_;

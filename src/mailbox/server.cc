@@ -333,7 +333,7 @@ std::vector<ApplicationStatus> Server::Describe() const {
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
       ApplicationStatus& status = by_name[name];
-      status.uncommitted = mailbox.size();
+      status.uncommitted = mailbox.size() + mailbox.aside().size();
       status.not_yet_offered = mailbox.position().last - mailbox.position().offered;
       status.checkpoint_size = mailbox.position().checkpoint.size();
     }

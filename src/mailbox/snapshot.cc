@@ -28,6 +28,32 @@ bool Snapshot::StepPayloads() {
       }
       emitted += RestateNewest(remainder);
     }
+    if (RestateAside(mailbox, remainder, emitted) || RestateCheckpoints(mailbox, remainder, emitted)) return true;
+  }
+  return false;
+}
+
+// A delivery keeps its number when it is set aside, so the same walk downwards finds each that the follower lacks.
+bool Snapshot::RestateAside(const Mailbox& mailbox, Remainder& remainder, size_t& emitted) {
+  for (auto entry = mailbox.aside().upper_bound(remainder.newest); entry != mailbox.aside().begin();) {
+    if (emitted >= kStepSize) return true;
+    const DeliveryNumber number = (--entry)->first;
+    entry->second.Visit([&]<typename Content>(const Content& content) {
+      out_.Record(Restated<Content>{remainder.queue.application, number, content});
+    });
+    emitted += entry->second.charge();
+    remainder.newest = {number.value - 1};
+  }
+  return false;
+}
+
+bool Snapshot::RestateCheckpoints(const Mailbox& mailbox, Remainder& remainder, size_t& emitted) {
+  const auto& checkpoints = mailbox.checkpoints();
+  for (auto entry = checkpoints.upper_bound(remainder.checkpoints_after); entry != checkpoints.end(); ++entry) {
+    if (emitted >= kStepSize) return true;
+    out_.Record(CheckpointRestated{remainder.queue.application, {entry->first, entry->second}});
+    emitted += sctp::Charge(entry->second.size());
+    remainder.checkpoints_after = entry->first;
   }
   return false;
 }

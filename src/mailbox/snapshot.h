@@ -23,9 +23,13 @@ class Snapshot {
     sctp::QueueName queue;
     DeliveryNumber newest;  // that the follower lacks
     size_t hurried = 0;
+    AssociationId checkpoints_after;
   };
 
   size_t RestateNewest(const Remainder& remainder);  // returns its size
+  // Each returns whether some are left, when `emitted` has reached a step's worth.
+  bool RestateAside(const Mailbox& mailbox, Remainder& remainder, size_t& emitted);
+  bool RestateCheckpoints(const Mailbox& mailbox, Remainder& remainder, size_t& emitted);
 
   const Store& store_;
   Recorder& out_;

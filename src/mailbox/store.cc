@@ -9,7 +9,7 @@ bool IsSane(const Position& position) {
   constexpr DeliveryNumber kUnreachable{uint64_t{1} << 62};
   return position.committed <= position.offered && position.maybe_seen <= position.offered &&
          position.offered <= position.last && position.last < kUnreachable &&
-         position.checkpoint.size() <= kMaxCheckpointSize;
+         position.aside <= position.committed.value && position.checkpoint.size() <= kMaxCheckpointSize;
 }
 
 }  // namespace
@@ -30,8 +30,10 @@ bool Store::Change(const Requested& fact) {
   return Find(fact.application) && Open(fact.application).CountRequests(fact.through);
 }
 
-bool Store::Change(const Committed& fact) {
-  return Find(fact.application) && Open(fact.application).Commit(fact.through, fact.checkpoint);
+bool Store::Change(const Committed& fact) { return Find(fact.application) && Open(fact.application).Commit(fact); }
+
+bool Store::Change(const CheckpointRestated& fact) {
+  return Find(fact.application) && Open(fact.application).SetCheckpoint(fact.checkpoint);
 }
 
 bool Store::Change(const Returned& fact) {

@@ -48,6 +48,7 @@ class Store : public sctp::User {
   bool Change(const Offered& fact);
   bool Change(const Requested& fact);
   bool Change(const Committed& fact);
+  bool Change(const CheckpointRestated& fact);
   bool Change(const Returned& fact);
   bool Change(const OrderAnswered& fact);
   bool Change(const PositionRestated& fact);

@@ -53,14 +53,18 @@ Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(co
 void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
   for (const sctp::AssociationInfo& info : mailbox.moved_downs()) remnants_[info.id].info = info;
   const mailbox::Position& position = mailbox.position();
-  for (auto number = mailbox.before_first().next(); number <= position.last; number = number.next()) {
-    mailbox.at(number).Visit(Overloaded{
+  const auto take = [&](mailbox::DeliveryNumber number, const mailbox::Delivery& delivery) {
+    delivery.Visit(Overloaded{
         [&](const mailbox::Received& received) {
           remnants_[received.association].messages.push_back(
               {received.tsns, &received.message, number <= position.offered});
         },
         [&](const mailbox::SendFailed& failed) { remnants_[failed.association].sends.push_back(&failed.send); },
         [&](const mailbox::Down& down) { remnants_[down.info.id].info = down.info; }, [](const auto&) {}});
+  };
+  for (const auto& [number, delivery] : mailbox.aside()) take(number, delivery);
+  for (auto number = mailbox.before_first().next(); number <= position.last; number = number.next()) {
+    take(number, mailbox.at(number));
   }
 }
 

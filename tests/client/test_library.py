@@ -90,3 +90,15 @@ def test_a_gateway_that_restarts_with_nothing_is_reported(folder, near, peer, at
     application.next(hitless.Lost)
     assert application.next(hitless.SendFailed).message.payload == b"while it was down"
     assert application.next(hitless.Down) == hitless.Down(association, hitless.CloseReason.GATEWAY_FAILED, True, False)
+
+
+def test_an_association_is_committed_by_itself_with_its_own_checkpoint(near, peer, attach):
+    first = attach(near.socket, per_association=True)
+    for text in (b"one", b"two"):
+        peer.client.send(hitless.Message(peer.association, text))
+    one, _ = first.next(hitless.Message), first.next(hitless.Message)
+    first.client.await_acceptance(first.client.commit_progress([hitless.Progress(one.association, one.sequence, b"1")]))
+    first.client.close()
+    second = attach(near.socket, per_association=True)
+    assert [each.checkpoint for each in second.next(hitless.Resumed).associations] == [b"1"]
+    assert second.next(hitless.Message).payload == b"two"

@@ -6,7 +6,21 @@
 namespace hitless::mailbox::testing {
 namespace {
 
-void DoSomething(Replica& primary, Random& random) {
+// Leaves about half of what it passes, and releases a few of what was left before.
+Committed CommitSome(const Mailbox& mailbox, const std::string& application, AssociationId id, Random& random) {
+  const Position& position = mailbox.position();
+  Committed commit{application, std::min(position.offered, position.committed + random.Next() % 16)};
+  for (DeliveryNumber number = position.committed.next(); number <= commit.through; number = number.next()) {
+    if (random.Next() % 2 == 0) commit.selection.set_aside.push_back(number);
+  }
+  for (const auto& [number, delivery] : mailbox.aside()) {
+    if (random.Next() % 20 == 0) commit.selection.released.push_back(number);
+  }
+  commit.selection.checkpoints.push_back({id, Bytes(random.Next() % 3 * 4000)});
+  return commit;
+}
+
+void DoSomething(Replica& primary, Random& random, bool selective = false) {
   const std::string application = random.Next() % 2 == 0 ? "app" : "other";
   const Position position = primary.mailboxes.PositionOf(application);
   const auto id = primary.associations.NextAfter({primary.associations.next_id().value - 1 - random.Next() % 5});
@@ -24,17 +38,21 @@ void DoSomething(Replica& primary, Random& random) {
   } else if (choice < 8) {
     primary.Record(
         Committed{application, std::min(position.offered, position.committed + random.Next() % 8), Bytes(3)});
+  } else if (selective && choice < 11) {
+    primary.Record(Offered{application, position.last});
+    primary.Record(CommitSome(*primary.mailboxes.Find(application), application, *id, random));
   } else {
     primary.Arrive(*id, std::string(1 + random.Next() % 20'000, 'x'));
   }
 }
 
 TEST(Snapshot, FollowerEndsUpEqualWhateverHappensMeanwhile) {
-  for (uint64_t seed = 1; seed <= 50; ++seed) {
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    const bool selective = seed > 50;
     SeededRandom random(seed);
     Replica primary;
     primary.Record(sctp::Founded{.next_id = {100}});
-    for (int i = 0; i < 300; ++i) DoSomething(primary, random);
+    for (int i = 0; i < 300; ++i) DoSomething(primary, random, selective);
 
     Replica follower;
     Snapshot snapshot(primary.mailboxes, follower);
@@ -42,9 +60,10 @@ TEST(Snapshot, FollowerEndsUpEqualWhateverHappensMeanwhile) {
     }
     while (snapshot.StepPayloads()) {
       primary.log.clear();
-      for (int i = 0; i < 10; ++i) DoSomething(primary, random);
+      for (int i = 0; i < 10; ++i) DoSomething(primary, random, selective);
       follower.Replay(primary.log);
     }
+    ASSERT_FALSE(follower.mailboxes.lacks_deliveries());
     ASSERT_TRUE(follower.mailboxes == primary.mailboxes) << "seed " << seed;
     ASSERT_TRUE(follower.associations == primary.associations) << "seed " << seed;
   }

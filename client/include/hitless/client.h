@@ -33,6 +33,11 @@ class Client {
   virtual Result Commit(std::span<const Outgoing> sends = {},
                         std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
                         std::chrono::nanoseconds timeout = {}) = 0;
+  // The same, with Options::per_association: it consumes only what `progress` says, and events of no association.
+  // It takes at most kMaxSendsInCommit entries, and is kInvalid if they consume more than kMaxUncommittedEvents.
+  virtual Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends = {},
+                                std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
+                                std::chrono::nanoseconds timeout = {}) = 0;
   virtual Result Shutdown(Association association) = 0;  // once what is queued has been confirmed
   virtual Result Abort(Association association) = 0;
 

@@ -69,6 +69,7 @@ typedef enum {
 enum {
   HITLESS_MANUAL_COMMIT = 1,
   HITLESS_REPORT_ACCEPTANCE = 2,
+  HITLESS_PER_ASSOCIATION = 4,
 };
 
 /* hitless_event.flags */
@@ -139,6 +140,13 @@ typedef struct {
   uint32_t heartbeat_interval_ms;
 } hitless_tuning;
 
+typedef struct {
+  uint64_t association;
+  uint64_t through;
+  const void* checkpoint; /* NULL keeps the last one */
+  size_t checkpoint_size;
+} hitless_progress;
+
 /* Fields that do not concern the type are zero. */
 typedef struct {
   hitless_event_type type;
@@ -163,6 +171,8 @@ typedef struct {
   const void* abort_information;      /* DOWN */
   size_t abort_information_size;
   uint16_t abort_cause; /* DOWN */
+  uint64_t sequence;
+  const hitless_progress* progress; /* RESUMED: the checkpoint of each of `associations` */
 } hitless_event;
 
 /* Returns NULL, and writes the reason to `error`, if the options are wrong. */
@@ -180,6 +190,9 @@ hitless_status hitless_commit(hitless_client* client, const hitless_message* sen
                               const void* checkpoint, size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
 /* After HITLESS_QUEUE_FULL on this thread: whose queue that is, or zero for the library's own. */
 uint64_t hitless_full_association(void);
+hitless_status hitless_commit_progress(hitless_client* client, const hitless_progress* progress, size_t progress_count,
+                                       const hitless_message* sends, size_t send_count, const void* checkpoint,
+                                       size_t checkpoint_size, int timeout_ms, uint64_t* ticket);
 hitless_status hitless_shutdown(hitless_client* client, uint64_t association, uint64_t* ticket);
 hitless_status hitless_abort(hitless_client* client, uint64_t association, uint64_t* ticket);
 /* `tuning` may be NULL. `addresses` are separated by spaces. */

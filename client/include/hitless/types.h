@@ -3,6 +3,7 @@
 #include <chrono>
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -16,8 +17,9 @@ using Ticket = uint64_t;       // numbers this client's requests from 1
 
 inline constexpr size_t kMaxMessageSize = 1 << 20;
 inline constexpr size_t kMaxCheckpointSize = 64 << 10;
+inline constexpr size_t kMaxAssociationCheckpointSize = 8 << 10;
 inline constexpr size_t kMaxSendsInCommit = 8192;
-inline constexpr size_t kMaxBytesInCommit = 4 << 20;  // of its sends' payloads
+inline constexpr size_t kMaxBytesInCommit = 4 << 20;  // of its sends' payloads, and its associations' checkpoints
 // The gateway delivers no further until some of these have been committed.
 inline constexpr size_t kMaxUncommittedEvents = 65536;
 
@@ -33,6 +35,8 @@ struct Options {
 
   // Each Receive commits what earlier ones returned. If false, only Commit does: call it after every batch.
   bool auto_commit = true;
+  // Each association is committed at its own pace, with Progress, and holds up no other. There is no automatic commit.
+  bool per_association = false;
   bool report_acceptance = false;  // whether there are Accepted events
   // Bytes of events that may wait in the library. Word of more room travels behind the sends, so with much less than
   // this a backlog of those starves the deliveries.
@@ -70,6 +74,13 @@ struct Peer {
   uint16_t port = 0;
 };
 
+// How far the application has got with one association.
+struct Progress {
+  Association association = 0;
+  uint64_t through = 0;  // its events up to this Event::sequence are consumed; zero for no further ones
+  std::optional<std::span<const uint8_t>> checkpoint;  // lasts until the association's Down is consumed
+};
+
 enum class Status {
   kOk,
   kQueueFull,      // try again after a Writable event
@@ -103,6 +114,7 @@ struct Up {
   Association restart_of = 0;  // the association that the peer's restart ended, if any
   uint64_t context = 0;        // of the Connect that opened it, or the one that it restarts; otherwise zero
   std::vector<std::string> local_addresses;  // of both machines; the one that the handshake used comes first
+  std::vector<uint8_t> checkpoint;           // only in Resumed: that of its last Progress
 };
 
 // Tells one message from every other that a pair has ever received. Unlike an association's id it is the same in every
@@ -235,10 +247,20 @@ struct Event {
                PathChanged>
       what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
+  uint64_t sequence = 0;    // grows from one event of an association to the next; zero in the notices that follow Lost
 
   template <typename T>
   const T* As() const {
     return std::get_if<T>(&what);
+  }
+  // Zero if it concerns none.
+  Association association() const {
+    const auto of = [](const auto& content) -> Association {
+      if constexpr (requires { content.message; }) return content.message.association;
+      if constexpr (requires { content.association; }) return content.association;
+      return 0;
+    };
+    return std::visit(of, what);
   }
 };
 

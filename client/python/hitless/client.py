@@ -124,6 +124,7 @@ class Client:
         private_key_file=None,
         authority_file=None,
         auto_commit: bool = True,
+        per_association: bool = False,
         report_acceptance: bool = False,
         receive_buffer: int = 0,
         patience: float = 0,
@@ -138,7 +139,9 @@ class Client:
             *(os.fsencode(file or "") for file in files),
             receive_buffer,
             round(patience * 1000),
-            (0 if auto_commit else native.MANUAL_COMMIT) | (native.REPORT_ACCEPTANCE if report_acceptance else 0),
+            (0 if auto_commit else native.MANUAL_COMMIT)
+            | (native.REPORT_ACCEPTANCE if report_acceptance else 0)
+            | (native.PER_ASSOCIATION if per_association else 0),
         )
         error = ctypes.create_string_buffer(1024)
         self._open_handle = native.open_client(options, error, len(error))
@@ -177,6 +180,24 @@ class Client:
         flat, ticket = [_flatten(message) for message in sends], ctypes.c_uint64()
         arguments = ((native.Message * len(flat))(*flat), len(flat), checkpoint, len(checkpoint or b""))
         _persist(lambda wait_ms: native.commit(self._handle, *arguments, wait_ms, ticket), timeout)
+        return ticket.value
+
+    def commit_progress(
+        self,
+        progress: Iterable[events.Progress],
+        sends: Iterable[events.Message] = (),
+        checkpoint: bytes | None = None,
+        timeout: float | None = 0,
+    ) -> int:
+        progress = list(progress)  # It keeps the checkpoints alive.
+        entries = [
+            native.Progress(association, through, ctypes.cast(state, ctypes.c_void_p), len(state or b""))
+            for association, through, state in progress
+        ]
+        flat, ticket = [_flatten(message) for message in sends], ctypes.c_uint64()
+        arguments = ((native.Progress * len(entries))(*entries), len(entries))
+        arguments += ((native.Message * len(flat))(*flat), len(flat), checkpoint, len(checkpoint or b""))
+        _persist(lambda wait_ms: native.commit_progress(self._handle, *arguments, wait_ms, ticket), timeout)
         return ticket.value
 
     def shutdown(self, association: int) -> int:

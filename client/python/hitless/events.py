@@ -38,9 +38,18 @@ class Answer(enum.Enum):
     CANCELLED = 6
 
 
+class Progress(NamedTuple):
+    """An association's events up to the sequence `through` are consumed."""
+
+    association: int
+    through: int = 0
+    checkpoint: bytes | None = None
+
+
 @dataclass
 class Event:
     maybe_seen: bool = field(default=False, kw_only=True)
+    sequence: int = field(default=0, kw_only=True, compare=False)
 
 
 @dataclass
@@ -67,6 +76,7 @@ class Up(Event):
     restart_of: int
     context: int = 0
     local_addresses: list[str] = field(default_factory=list)
+    checkpoint: bytes = b""
 
 
 @dataclass
@@ -164,12 +174,13 @@ def _associations(event: native.Event) -> list[Up]:
             flat.restart_of,
             event.contexts[index],
             event.local_addresses[index].decode().split(),
+            _checkpoint(event.progress[index]),
         )
         for index, flat in enumerate(event.associations[: event.association_count])
     ]
 
 
-def _checkpoint(event: native.Event) -> bytes:
+def _checkpoint(event: native.Event | native.Progress) -> bytes:
     return ctypes.string_at(event.checkpoint, event.checkpoint_size)
 
 
@@ -213,5 +224,6 @@ _CONVERTERS = {
 
 def from_native(flat: native.Event) -> Event:
     event = _CONVERTERS[flat.type](flat)
+    event.sequence = flat.sequence
     event.maybe_seen = _has(flat, native.MAYBE_SEEN)
     return event

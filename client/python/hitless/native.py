@@ -4,7 +4,7 @@ import ctypes
 from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
-MANUAL_COMMIT, REPORT_ACCEPTANCE = 1, 2
+MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION = 1, 2, 4
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
 EXACT, DAMAGED, PATH_UP = 64, 128, 256
 MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED, ANSWERED = range(12)
@@ -71,6 +71,15 @@ class Tuning(ctypes.Structure):
     ]
 
 
+class Progress(ctypes.Structure):
+    _fields_ = [
+        ("association", c_uint64),
+        ("through", c_uint64),
+        ("checkpoint", c_void_p),
+        ("checkpoint_size", c_size_t),
+    ]
+
+
 class Event(ctypes.Structure):
     _fields_ = [
         ("type", c_int),
@@ -95,6 +104,8 @@ class Event(ctypes.Structure):
         ("abort_information", c_void_p),
         ("abort_information_size", c_size_t),
         ("abort_cause", c_uint16),
+        ("sequence", c_uint64),
+        ("progress", POINTER(Progress)),
     ]
 
 
@@ -116,6 +127,19 @@ descriptor = _function("descriptor", c_int, c_void_p)
 send = _function("send", c_int, c_void_p, POINTER(Message), c_int, _TICKET)
 commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char_p, c_size_t, c_int, _TICKET)
 full_association = _function("full_association", c_uint64)
+commit_progress = _function(
+    "commit_progress",
+    c_int,
+    c_void_p,
+    POINTER(Progress),
+    c_size_t,
+    POINTER(Message),
+    c_size_t,
+    c_char_p,
+    c_size_t,
+    c_int,
+    _TICKET,
+)
 shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
 abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
 listen = _function("listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning), _TICKET)

@@ -1,0 +1,88 @@
+#include "core/tally.h"
+
+#include "base/assert.h"
+
+namespace hitless::client {
+
+std::span<const Tally::Taken> Tally::Queue::UpTo(uint64_t sequence) const {
+  const std::span<const Taken> all = std::span(taken).subspan(first);
+  return {all.begin(), std::ranges::upper_bound(all, mailbox::DeliveryNumber{sequence}, {}, &Taken::number)};
+}
+
+void Tally::Reset(mailbox::DeliveryNumber committed) {
+  *this = {};
+  cursor_ = committed;
+}
+
+void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
+  const mailbox::DeliveryNumber number{event.sequence};
+  if (number > cursor_) {
+    consumed_.push_back(false);
+    HITLESS_ASSERT(number == cursor_ + consumed_.size());
+  }
+  const Message* const message = event.As<Message>();
+  queues_[event.association()].taken.push_back({number, message ? message->name : MessageName{}, last_tsn});
+}
+
+std::vector<Progress> Tally::Everything() const {
+  std::vector<Progress> progress;
+  for (const auto& [association, queue] : queues_) progress.push_back({association, UINT64_MAX});
+  std::ranges::sort(progress, {}, &Progress::association);
+  return progress;
+}
+
+size_t Tally::CountReleased(std::span<const Progress> progress) const {
+  size_t count = 0;
+  for (const Progress& each : progress) {
+    const auto queue = queues_.find(each.association);
+    if (queue != queues_.end()) count += queue->second.UpTo(std::min(each.through, cursor_.value)).size();
+  }
+  return count;
+}
+
+Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress) {
+  mailbox::Selection selection;
+  size_t reach = 0;
+  const auto consume = [&](Association association, uint64_t through) {
+    const auto found = queues_.find(association);
+    if (found == queues_.end()) return;
+    Queue& queue = found->second;
+    for (const Taken& taken : queue.UpTo(through)) {
+      ++queue.first;
+      if (taken.name != MessageName{}) unsettled_.emplace_back(ticket, taken);
+      if (taken.number <= cursor_) {
+        selection.released.push_back(taken.number);
+      } else {
+        consumed_[taken.number - cursor_ - 1] = true;
+        reach = std::max<size_t>(reach, taken.number - cursor_);
+      }
+    }
+    if (2 * queue.first < queue.taken.size()) return;
+    queue.taken.erase(queue.taken.begin(), queue.taken.begin() + static_cast<ptrdiff_t>(std::exchange(queue.first, 0)));
+    if (queue.taken.empty()) queues_.erase(found);
+  };
+  consume(0, UINT64_MAX);
+  for (const Progress& each : progress) {
+    consume(each.association, each.through);
+    if (!each.checkpoint) continue;
+    selection.checkpoints.push_back({{each.association}, {each.checkpoint->begin(), each.checkpoint->end()}});
+  }
+  std::ranges::sort(selection.released);
+  return MoveCursor(reach, std::move(selection));
+}
+
+Tally::Step Tally::MoveCursor(size_t count, mailbox::Selection selection) {
+  for (; count > 0; --count, consumed_.pop_front()) {
+    cursor_ = cursor_.next();
+    if (!consumed_.front()) selection.set_aside.push_back(cursor_);
+  }
+  return {cursor_, std::move(selection)};
+}
+
+void Tally::Settle(Ticket ticket, NameSet& had) {
+  for (; !unsettled_.empty() && unsettled_.front().first <= ticket; unsettled_.pop_front()) {
+    had.Add(unsettled_.front().second.name, unsettled_.front().second.last_tsn);
+  }
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "core/convert.h"
+#include "core/name_set.h"
+
+namespace hitless::client {
+
+// For an application that commits each association by itself: the events that it has taken, and not yet consumed.
+//
+// The mailbox still has one cursor. A commit moves that as far as the latest event that it consumes, and names the
+// others on the way, which the gateway sets aside. A later commit releases those by number.
+class Tally {
+ public:
+  struct Step {
+    mailbox::DeliveryNumber through;
+    mailbox::Selection selection;
+  };
+
+  // For a new ownership, whose cursor stands there.
+  void Reset(mailbox::DeliveryNumber committed);
+  void OnTaken(const Event& event, uint64_t last_tsn);
+
+  std::vector<Progress> Everything() const;
+  size_t CountReleased(std::span<const Progress> progress) const;
+  Step Consume(Ticket ticket, std::span<const Progress> progress);
+  // The gateway delivers only so far beyond the cursor, so that must move even while nothing is consumed.
+  bool is_far_behind() const { return consumed_.size() >= kMaxUncommittedEvents / 8; }
+  Step SetAllAside() { return MoveCursor(consumed_.size(), {}); }
+
+  // Notes the messages that the commits up to `ticket` consumed.
+  void Settle(Ticket ticket, NameSet& had);
+
+ private:
+  struct Taken {
+    mailbox::DeliveryNumber number;
+    MessageName name;  // all zero for a notice
+    uint64_t last_tsn = 0;
+  };
+  // A deque would take half a kilobyte for each association.
+  struct Queue {
+    std::vector<Taken> taken;
+    size_t first = 0;
+
+    std::span<const Taken> UpTo(uint64_t sequence) const;
+  };
+
+  Step MoveCursor(size_t count, mailbox::Selection selection);
+
+  absl::flat_hash_map<Association, Queue> queues_;  // zero has the events of no association
+  mailbox::DeliveryNumber cursor_;
+  std::deque<bool> consumed_;  // for each event beyond it
+  std::deque<std::pair<Ticket, Taken>> unsettled_;
+};
+
+}  // namespace hitless::client

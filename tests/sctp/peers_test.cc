@@ -248,5 +248,16 @@ TEST_P(Peers, PacketBuysOneWalkOverWhatIsOutstandingAndPaysForIt) {
   EXPECT_LT(work_of(acknowledge + renege + acknowledge + renege), work::kPacket + walk);
 }
 
+TEST_P(Peers, RestartedPeerMayEndTheShutdownFromAnAddressThatItNeverConfirmed) {
+  peer.other_addresses = {kPeerSecond};
+  Connect();
+  peer.Send(peer.Shutdown(0));
+  MaybeHandOver(0s);
+  other.SendWithTag(peer.tag.next(), other.Plain(kShutdownComplete, {}, wire::kTagReflected));
+  EXPECT_TRUE(inbox().downs.empty());
+  other.SendWithTag(peer.tag, other.Plain(kShutdownComplete, {}, wire::kTagReflected));
+  EXPECT_TRUE(EndedBy(CloseReason::kShutdown));
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

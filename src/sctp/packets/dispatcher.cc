@@ -97,7 +97,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   // queue of their own, and an ABORT would end the attempt just as we accept it.
   if (IsLoneHeartbeat(incoming.chunks) && acceptor_.MayBeOpening(incoming)) return;
 
-  const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint());
+  const Tcb* const tcb = context_.store.table().FindByEndpoint(incoming.endpoint(), incoming.header.tag);
   const wire::Chunk chunk = incoming.chunks.front();
   // While our INIT is unanswered, the packet is of an earlier association. Until the peer drops that, usrsctp may send
   // its INIT ACK to that one's primary address, which may be dead.

@@ -224,7 +224,7 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
   const wire::CommonHeader header = wire::Packet::Parse(outgoing.packet).value().header;
   const Identity reflected{outgoing.route.transport, header.source_port, header.destination_port, header.tag};
   const Tcb* tcb = store.table().FindByKey(reflected.key());
-  if (!tcb) tcb = store.table().FindByEndpoint(PeerEndpoint::Of(reflected, outgoing.route.remote));
+  if (!tcb) tcb = store.table().FindByEndpoint(PeerEndpoint::Of(reflected, outgoing.route.remote), header.tag);
   return tcb && tcb->is_up() && (tcb->identity.peer_tag == header.tag || tcb->identity.local_tag == header.tag);
 }
 

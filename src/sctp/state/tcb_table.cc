@@ -21,6 +21,12 @@ const Tcb* TcbTable::FindByEndpoint(const PeerEndpoint& endpoint) const {
   return found ? *found : nullptr;
 }
 
+const Tcb* TcbTable::FindByEndpoint(const PeerEndpoint& endpoint, VerificationTag peer_tag) const {
+  if (const Tcb* const owner = FindByEndpoint(endpoint)) return owner;
+  const auto* const found = by_unconfirmed_.Find({endpoint, peer_tag.value});
+  return found ? *found : nullptr;
+}
+
 const Tcb* TcbTable::After(AssociationId id) const {
   const auto next = ids_.upper_bound(id);
   return next == ids_.end() ? nullptr : Find(*next);
@@ -101,14 +107,16 @@ std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
 void TcbTable::Index(const Tcb& tcb) {
   by_key_[tcb.identity.key()] = &tcb;
   for (const PeerAddress& address : tcb.addresses.list) {
-    if (address.confirmed) by_endpoint_[PeerEndpoint::Of(tcb.identity, address.ip)] = &tcb;
+    const PeerEndpoint endpoint = PeerEndpoint::Of(tcb.identity, address.ip);
+    (address.confirmed ? by_endpoint_[endpoint] : by_unconfirmed_[{endpoint, tcb.identity.peer_tag.value}]) = &tcb;
   }
 }
 
 void TcbTable::Unindex(const Tcb& tcb) {
   by_key_.Erase(tcb.identity.key());
   for (const PeerAddress& address : tcb.addresses.list) {
-    if (address.confirmed) by_endpoint_.Erase(PeerEndpoint::Of(tcb.identity, address.ip));
+    const PeerEndpoint endpoint = PeerEndpoint::Of(tcb.identity, address.ip);
+    address.confirmed ? by_endpoint_.Erase(endpoint) : by_unconfirmed_.Erase({endpoint, tcb.identity.peer_tag.value});
   }
 }
 

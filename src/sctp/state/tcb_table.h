@@ -32,6 +32,8 @@ class TcbTable {
   Tcb* Find(AssociationId id);
   const Tcb* FindByKey(uint64_t identity_key) const;
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint) const;
+  // The same, or else one that has only named that endpoint, if its peer has this tag.
+  const Tcb* FindByEndpoint(const PeerEndpoint& endpoint, VerificationTag peer_tag) const;
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
@@ -71,6 +73,7 @@ class TcbTable {
   absl::btree_set<AssociationId> ids_;
   SplitMap<uint64_t, const Tcb*> by_key_;
   SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
+  SplitMap<std::pair<PeerEndpoint, uint32_t>, const Tcb*> by_unconfirmed_;  // with the peer's tag
 };
 
 }  // namespace hitless::sctp

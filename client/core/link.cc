@@ -56,8 +56,10 @@ Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
   }
   if (state_ == State::kDialling) return now + options_.patience / 4;
 
+  const Duration interval = std::clamp(role_.ping_interval, frame::kPingInterval,
+                                       std::max<Duration>(frame::kPingInterval, options_.patience / 4));
   // Among requests too, so that the gateway can tell how long those have waited.
-  if (announced_ != instance || now >= pinged_at_ + frame::kPingInterval) {
+  if (announced_ != instance || now >= pinged_at_ + interval) {
     announced_ = instance;
     pinged_at_ = now;
     AppendRecord(output_, frame::Ping{instance, now});
@@ -66,7 +68,7 @@ Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
     transport_.Write(endpoint_, output_);
     output_.clear();
   }
-  return pinged_at_ + frame::kPingInterval;
+  return pinged_at_ + interval;
 }
 
 }  // namespace hitless::client

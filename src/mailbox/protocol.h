@@ -24,7 +24,7 @@ inline constexpr uint64_t kMaxUncommitted = 65536;
 
 inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 
-inline constexpr Duration kPingInterval = 10ms;
+inline constexpr Duration kPingInterval = 10ms;  // the shortest; a Role may ask for a longer one
 inline constexpr Duration kRoleInterval = 50ms;
 
 // From the library.
@@ -167,9 +167,10 @@ struct Role {
   Epoch epoch;
   std::optional<Lineage> former;  // the lineage that this one replaced
   SpoolListing spools;
+  Duration ping_interval = kPingInterval;
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools);
+    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval));
   }
 };
 

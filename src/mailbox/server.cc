@@ -35,8 +35,9 @@ void Detach(Connection& connection) {
 
 }  // namespace
 
-Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters)
-    : config_(config), outbox_(outbox), spools_(spools), log_(log), counters_(counters) {}
+Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
+               Duration ping_interval)
+    : config_(config), outbox_(outbox), spools_(spools), log_(log), counters_(counters), succession_(ping_interval) {}
 
 Server::~Server() = default;
 
@@ -199,7 +200,7 @@ Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   }
   if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
   // The silence may be our own, if we were paused or not reading. It counts once the candidate has been heard twice.
-  if (candidate.heard_before <= signs.last_heard + frame::kPingInterval && signs.connected) return kNever;
+  if (candidate.heard_before <= signs.last_heard + succession_.ping_interval() && signs.connected) return kNever;
   Admit(candidate, *candidate.candidacy);
   return now;
 }
@@ -267,7 +268,10 @@ void Server::ChangeTerm(Instant now) {
 
 void Server::Announce(const Connection& connection) {
   if (!connection.greeted) return;
-  frame::Role role{.term = term_, .serving = service_.has_value(), .spools = spools_.List(connection.application)};
+  frame::Role role{.term = term_,
+                   .serving = service_.has_value(),
+                   .spools = spools_.List(connection.application),
+                   .ping_interval = succession_.ping_interval()};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   outbox_.SendNow(connection.id, Encode(role));

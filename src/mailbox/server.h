@@ -21,7 +21,8 @@ struct Connection;
 // of role, so that after a takeover an application has only to attach.
 class Server {
  public:
-  Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters);
+  Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
+         Duration ping_interval = frame::kPingInterval);
   ~Server();
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.

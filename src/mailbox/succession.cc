@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "mailbox/protocol.h"
-
 namespace hitless::mailbox {
 namespace {
 
-constexpr Duration kSilenceWhileAttached = 10 * frame::kPingInterval;
+constexpr int kPingsMissedWhileAttached = 10;
 // After a takeover the owner may well have died with the primary, and every message waits for its twin.
-constexpr Duration kSilenceAfterTakeover = 3 * frame::kPingInterval;
+constexpr int kPingsMissedAfterTakeover = 3;
 constexpr Duration kTimeToAttach = 10ms;
 // After a restart, an owner that is alive has first to dial again.
 constexpr Duration kTimeToConnect = 250ms;
@@ -25,8 +23,10 @@ void Succession::OnDeparted(InstanceId instance) {
 }
 
 Instant Succession::GoneAt(const OwnerSigns& signs) const {
-  if (signs.attached) return signs.last_heard + kSilenceWhileAttached;
-  if (signs.connected) return std::max(signs.last_heard + kSilenceAfterTakeover, term_began_ + kTimeToAttach);
+  if (signs.attached) return signs.last_heard + kPingsMissedWhileAttached * ping_interval_;
+  if (signs.connected) {
+    return std::max(signs.last_heard + kPingsMissedAfterTakeover * ping_interval_, term_began_ + kTimeToAttach);
+  }
   if (std::find(departed_.begin(), departed_.end(), signs.owner) != departed_.end()) return kLongAgo;
   return term_began_ + kTimeToConnect;
 }

@@ -19,6 +19,10 @@ struct OwnerSigns {
 // but never a right answer, since all that it asks afterwards is refused.
 class Succession {
  public:
+  explicit Succession(Duration ping_interval) : ping_interval_(ping_interval) {}
+
+  Duration ping_interval() const { return ping_interval_; }
+
   void OnTermBegan(Instant now) { term_began_ = now; }
   void OnDeparted(InstanceId instance);  // its connection has closed
 
@@ -26,6 +30,7 @@ class Succession {
   Instant GoneAt(const OwnerSigns& signs) const;
 
  private:
+  Duration ping_interval_;
   Instant term_began_ = kLongAgo;
   std::deque<InstanceId> departed_;
 };

@@ -10,7 +10,8 @@ Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
       recovery_(std::make_unique<Recovery>(environment)),
       replica_(std::make_unique<Replica>()),
-      server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox) {}
+      server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
+              context_.config.pair.ping_interval()) {}
 
 Node::~Node() = default;
 

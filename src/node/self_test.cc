@@ -72,7 +72,8 @@ void SelfTest::TestPeers(const sctp::Store& store) {
 
 // While input lies unread, an application's silence means nothing.
 void SelfTest::TestApplications() {
-  const pair::ApplicationSet heard = server_.HeardSince(context_.watch.now() - pair::Audience::kSilence);
+  const pair::ApplicationSet heard =
+      server_.HeardSince(context_.watch.now() - context_.config.pair.application_silence());
   const pair::ApplicationSet mates = mate_fitness().applications;
   audience_.Step(tests_applications() ? heard : heard | audience_.heard(), mates);
 }

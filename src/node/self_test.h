@@ -34,7 +34,9 @@ class SelfTest {
   bool IsPaired() const;
   bool CanProbe() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.overload.lagging; }
-  bool tests_applications() const { return reads_requests_ && context_.overload.behind < pair::Audience::kSilence / 2; }
+  bool tests_applications() const {
+    return reads_requests_ && context_.overload.behind < context_.config.pair.application_silence() / 2;
+  }
   pair::Fitness mate_fitness() const;
 
   Context& context_;

@@ -11,11 +11,9 @@ namespace hitless::pair {
 // hear. So pings that go on arriving show that the way is open in both directions.
 class Audience {
  public:
-  static constexpr Duration kSilence = 100ms;  // ten pings
-
   explicit Audience(const Watch& watch) : watch_(watch) {}
 
-  // Each set has the applications that a node has heard within kSilence.
+  // Each set has the applications that a node has heard within Config::application_silence.
   void Step(ApplicationSet ours, ApplicationSet mates) {
     if (mates & ~std::exchange(mates_, mates)) mate_gained_at_ = watch_.awake();
     ours_ = ours;

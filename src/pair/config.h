@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <algorithm>
+
 #include "base/names.h"
 #include "base/time.h"
 #include "pair/holders.h"
@@ -45,6 +47,10 @@ struct Config {
   Duration least_vacant_after() const {
     return 2 * std::max({arbiter_poll + arbiter_timeout, suspect_after, patience});
   }
+
+  // How often applications are asked to ping. A pair that is in no hurry need not be woken a hundred times a second.
+  Duration ping_interval() const { return std::clamp<Duration>(suspect_after / 4, 10ms, 100ms); }
+  Duration application_silence() const { return 10 * ping_interval(); }
 };
 
 }  // namespace hitless::pair

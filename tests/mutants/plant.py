@@ -39,7 +39,7 @@ class Copy:
             if path.is_file() and name.parts[0] != "build" and str(name) not in names:
                 path.unlink()
         for name in names:
-            self._restore(name)
+            self._update(name)
         self._log.write_text("")
         self._must("cmake", "--preset", "release", "-DHITLESS_WHOLE_PROGRAM=OFF")
 
@@ -50,13 +50,14 @@ class Copy:
 
     def tests_that_miss(self, mutant):
         path = self._tree / mutant.file
-        path.write_text(path.read_text().replace(mutant.right, mutant.wrong))
+        right = path.read_text()
+        path.write_text(right.replace(mutant.right, mutant.wrong))
         try:
             return [test for test in mutant.tests if self.passes(test)]
         finally:
-            self._restore(mutant.file)
+            path.write_text(right)
 
-    def _restore(self, name):
+    def _update(self, name):
         source, copy = _ROOT / name, self._tree / name
         if not copy.exists() or copy.read_bytes() != source.read_bytes():
             copy.parent.mkdir(parents=True, exist_ok=True)

@@ -61,6 +61,11 @@ TEST_F(Segment, AnyFlippedBitInASyncedBatchIsCorruption) {
   }
 }
 
+TEST_F(Segment, NothingIsReadPastABatchThatIsMissingWhole) {
+  bytes_.erase(bytes_.begin() + starts_[1], bytes_.begin() + starts_[2]);
+  EXPECT_EQ(Read(bytes_), std::pair(1, Ending::kCorrupt));
+}
+
 TEST_F(Segment, BlocksOfAnotherSegmentAreNotRead) { EXPECT_EQ(Read(bytes_, kSegment + 1).first, 0); }
 
 }  // namespace

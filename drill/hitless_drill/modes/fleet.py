@@ -12,8 +12,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..drill import Drill
-from ..errors import CannotRun
+from ..errors import CannotRun, DrillFailed
 from ..faults import timeline
+from ..site import cores
 from ..subjects.arbiters import EtcdArbiter
 from ..waiting import sleep_until
 from ..workload.workload import Expect
@@ -24,6 +25,7 @@ _LEADER_DIES_AT = 0.7  # Of the duration.
 _SET_UP_AT_ONCE = 12
 _CORES_PER_ETCD_CORE = 5
 _FAILURES_SHOWN = 10
+_SATURATED = 0.9  # Of a core, over a second.
 
 # An idle gateway's heartbeats take a tenth of a core, which is nothing on a machine of its own. Here hundreds share
 # one, so they beat more slowly, and none may shut out the others with a real-time priority.
@@ -48,16 +50,17 @@ async def run(setting, progress, options):
     await etcd.bring_up()
     await _set_up(drills)
     progress.origin_ns = judged.choose_origin(len(drills))
-    _, load, _ = await asyncio.gather(
+    _, load, busy, _ = await asyncio.gather(
         judged.play(drills, progress, timeline.play),
         _measure(etcd, setting.workload, progress),
+        _watch_cores(drills, progress),
         _kill_leader(etcd, setting.workload, progress),
     )
     await asyncio.gather(*(drill.finish() for drill in drills))
     struck_ns = [drill.injector.blows[0].begin_ns for drill in drills if drill.injector.blows]
     if struck_ns and all(struck_ns):
         progress.say(f"The first faults struck within {(max(struck_ns) - min(struck_ns)) / 1e6:.0f} ms of each other.")
-    return report([drill.setting for drill in drills], load, progress, options)
+    return report([drill.setting for drill in drills], load, progress, options, busy)
 
 
 def crowd(setting):
@@ -66,10 +69,10 @@ def crowd(setting):
 
 def _deal_cores(etcd, drills):
     """A pair's programs mostly wake each other, which is far cheaper on one core. etcd gets cores to itself."""
-    cores = sorted(os.sched_getaffinity(0))
-    for_etcd = len(cores) // _CORES_PER_ETCD_CORE
-    etcd.host.cores = cores[:for_etcd]
-    for drill, core in zip(drills, itertools.cycle(cores[for_etcd:])):
+    ours = sorted(os.sched_getaffinity(0))
+    for_etcd = len(ours) // _CORES_PER_ETCD_CORE
+    etcd.host.cores = ours[:for_etcd]
+    for drill, core in zip(drills, itertools.cycle(ours[for_etcd:])):
         for host in (*drill.topology.hosts, drill.topology.switch.host):
             if host is not etcd.host:
                 host.cores = [core]
@@ -87,9 +90,31 @@ async def _set_up(drills):
 
     async def set_up(drill):
         async with room:
-            await drill.set_up()
+            before = cores.ticks(_cores_of(drill))
+            try:
+                await drill.set_up()
+            except DrillFailed as error:
+                if (busy := cores.busy_since(before, _cores_of(drill))) < _SATURATED:
+                    raise
+                raise CannotRun(f"this machine is too small, for a core was {busy:.0%} busy. {error}") from None
 
     await asyncio.gather(*map(set_up, drills))
+
+
+def _cores_of(drill):
+    return drill.topology.machines["a"].cores
+
+
+async def _watch_cores(drills, progress):
+    """For each pair, how busy its core was in its worst second before any fault. No failure explains that."""
+    workload = drills[0].setting.workload
+    worst = dict.fromkeys((tuple(_cores_of(drill)) for drill in drills), 0)
+    await sleep_until(progress.origin_ns)
+    for second in range(1, 1 + int(min((fault.at_s for fault in workload.fault), default=workload.duration_s))):
+        before = {own: cores.ticks(own) for own in worst}
+        await sleep_until(progress.origin_ns + second * 1e9)
+        worst = {own: max(busy, cores.busy_since(before[own], own)) for own, busy in worst.items()}
+    return [worst[tuple(_cores_of(drill))] for drill in drills]
 
 
 async def _kill_leader(etcd, workload, progress):
@@ -117,12 +142,16 @@ async def _measure(etcd, workload, progress):
     }
 
 
-def _judge(setting):
+def _judge(setting, core_busy):
     path = setting.path("report.json")
     status = judged.judge(setting, path, None, quietly=True)
     if not path.exists():
         raise CannotRun(f"{setting.pair} could not be judged")
-    return status, json.loads(path.read_text())
+    verdict = json.loads(path.read_text())
+    if status == 1 and core_busy >= _SATURATED and all("; the limit is" in each for each in verdict["failures"]):
+        verdict["failures"] = [f"{each} Its core was {core_busy:.0%} busy." for each in verdict["failures"]]
+        return 2, verdict  # Only late, and the machine says why. A loss or a restart still fails.
+    return status, verdict
 
 
 def _show(summary, failures, progress):
@@ -140,9 +169,9 @@ def _show(summary, failures, progress):
         progress.say(f"  failure: {failure}")
 
 
-def report(settings, etcd_load, progress, options):
+def report(settings, etcd_load, progress, options, cores_busy=itertools.repeat(0)):
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        statuses, reports = zip(*pool.map(_judge, settings))
+        statuses, reports = zip(*pool.map(_judge, settings, cores_busy))
     status = 1 if 1 in statuses else max(statuses)
     takeovers = sorted(ms for report in reports for ms in report["takeover_ms"])
     summed = ("messages", "lost", "duplicated", "reordered", "corrupted", "restarts", "takeovers")

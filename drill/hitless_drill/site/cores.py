@@ -41,6 +41,6 @@ def ticks(cores=None):
     return sum(idle + waiting for _, _, _, idle, waiting, *_ in times), sum(map(sum, times))
 
 
-def busy_since(earlier):
-    idle, whole = (now - then for now, then in zip(ticks(), earlier))
+def busy_since(earlier, cores=None):
+    idle, whole = (now - then for now, then in zip(ticks(cores), earlier))
     return 1 - idle / whole if whole else 0

@@ -10,7 +10,7 @@ endfunction()
 
 model_test(safe_through_crashes 5 1 0)
 model_test(safe_through_an_arbiter_reset 5 0 1)
-model_test(safe_through_both 3 1 1)
+model_test(safe_through_both 4 1 1)
 
 model_catches(PROMOTE_WITHOUT_SWAP 3 0 0)
 model_catches(DROP_WITHOUT_SWAP 3 0 0)
@@ -24,6 +24,7 @@ model_catches(BREAK_PROMISE 3 0 0)
 model_catches(ABANDON_NAMED_JOURNAL 2 1 0)
 model_catches(RESUME_FROM_ANY_JOURNAL 3 1 0)
 model_catches(ANYONE_HAS_LAST_WORD 4 1 0)
+model_catches(ANY_JOURNAL_IS_EXACT 4 1 0)
 model_catches(FORGET_SWAPS_ON_STRAYING 4 0 1)
 model_catches(RESTORE_ON_OLD_PROMISE 5 0 1)
 model_catches(TRUST_RESTORED_RECORD 4 1 1)
@@ -36,7 +37,8 @@ endfunction()
 
 copies_test(copies_are_kept_and_reused_rightly 3 1 0)
 foreach(defect ERASE_ON_DEMOTION ERASE_WHEN_DEPOSED ERASE_JOURNAL_TO_FOLLOW FREE_BEFORE_WHOLE DROP_PARTIAL_COPY
-               TRUST_PLACE_IN_ANY_EPOCH REUSE_UNCHECKED REVEAL_WHAT_NEITHER_HAS)
+               TRUST_PLACE_IN_ANY_EPOCH REUSE_UNCHECKED REVEAL_WHAT_NEITHER_HAS SPOOL_ONLY_THE_LATEST
+               ERASE_JOURNAL_BEFORE_SPOOL_IS_SYNCED)
   string(TOLOWER ${defect} name)
   copies_test(catches_${name} 2 1 0 ${defect})
 endforeach()

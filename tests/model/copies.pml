@@ -6,8 +6,9 @@
 
    The properties:
      1. A follower that is whole has the primary's message at every index that it has reached.
-     2. Only a fault takes from a node a message that has been revealed. When the lineage ends, it can spool them all.
-     3. A journal is erased only when the working copy in memory has every revealed message that is in it.
+     2. Only a fault takes from a node a message that has been revealed. When the lineage ends, it spools them all.
+     3. A journal is erased only when the working copy in memory has every revealed message that is in it, or the
+        spool on the disk has.
      4. Until the first crash, a message is revealed only when the mate or the journal has it too.
 
    Each DEFECT_ macro removes one rule. check.sh shows that a property then fails. */
@@ -32,6 +33,8 @@ typedef Node {
   Copy partial; /* left by a catch-up that was abandoned */
   Copy journal;
   byte journal_reached;
+  byte spooling; /* two sets of messages: handed to the spool, and synced there */
+  byte spooled;
   byte had; /* ghost: the set of messages that it has held since its last fault */
 }
 
@@ -41,6 +44,7 @@ bit log_is_kept;      /* the primary has its log from the follower's place on */
 bit journal_is_named; /* by the record, as the journal of its primary */
 bit recorded_primary;
 byte mate_had; /* how much of the log, when output stopped waiting for it */
+bit ended;
 byte messages;
 byte crashes;
 byte revealed; /* ghost: a set of messages */
@@ -50,7 +54,7 @@ byte revealed; /* ghost: a set of messages */
 
 #define One(message) ((1 << (message)) >> 1)
 #define In(copy) (One(copy.at[0]) | One(copy.at[1]))
-#define Holds(n) (In(n.working) | In(n.kept) | In(n.partial) | In(n.journal))
+#define Holds(n) (In(n.working) | In(n.kept) | In(n.partial) | In(n.journal) | n.spooling | n.spooled)
 #define Lacks(copy, reached, index) (index < reached && copy.at[index] == 0)
 #define IsWhole(copy, reached) (!Lacks(copy, reached, 0) && !Lacks(copy, reached, 1))
 #define Follows (self.role == CATCHING_UP || self.role == STANDBY)
@@ -66,7 +70,7 @@ inline Audit(n) {
 #define Step(guard, action) d_step { guard -> action; Audit(self); Audit(mate) }
 
 inline EraseJournal() {
-  assert((In(self.journal) & revealed & ~In(self.working)) == 0);
+  assert((In(self.journal) & revealed & ~(In(self.working) | self.spooled)) == 0);
   Clear(self.journal);
   self.journal_reached = 0
 }
@@ -169,7 +173,13 @@ inline Free() { Clear(self.kept); Clear(self.partial); EraseJournal() }
 
 /* Changes of epoch, and faults. */
 
-inline BecomePrimary() { epoch++; self.epoch = epoch; self.role = PRIMARY; recorded_primary = me; log_is_kept = false }
+inline BecomePrimary() {
+  epoch++;
+  self.epoch = epoch;
+  self.role = PRIMARY;
+  recorded_primary = me;
+  log_is_kept = false
+}
 
 #define MayTakeOver (self.role == STANDBY && epoch < EPOCHS)
 inline TakeOver() {
@@ -182,7 +192,7 @@ inline TakeOver() {
 #endif
 }
 
-#define MayResume (self.role == JOINING && recorded_primary == me && journal_is_named && epoch < EPOCHS && \
+#define MayResume (!ended && self.role == JOINING && recorded_primary == me && journal_is_named && epoch < EPOCHS && \
                    IsWhole(self.journal, self.journal_reached))
 inline Resume() {
   BecomePrimary();
@@ -196,8 +206,30 @@ inline Crash() {
   self.reached = self.journal_reached;
   Clear(self.kept);
   Clear(self.partial);
+  self.spooling = 0;
   self.had = 0
 }
+
+/* The end of the lineage. The journal stands in for the spool until that is synced. */
+
+#define MayEnd (!ended && self.role == JOINING && mate.role != PRIMARY)
+inline End() { ended = true; mate.role = JOINING; epoch = 0; mate_had = 0; log_is_kept = false }
+
+#define MaySpool (ended && (In(self.working) | In(self.kept) | In(self.partial)))
+inline Spool() {
+  self.spooling = In(self.working);
+#ifndef DEFECT_SPOOL_ONLY_THE_LATEST
+  self.spooling = self.spooling | In(self.kept) | In(self.partial);
+#endif
+  Clear(self.working);
+  Clear(self.kept);
+  Clear(self.partial);
+  self.reached = 0;
+#ifdef DEFECT_ERASE_JOURNAL_BEFORE_SPOOL_IS_SYNCED
+  EraseJournal()
+#endif
+}
+inline SyncSpool() { self.spooled = self.spooled | self.spooling; self.spooling = 0; EraseJournal() }
 
 #define ForIndex(index) \
   :: Step(MayFill(index), self.journal.at[index] = self.working.at[index]) \
@@ -224,6 +256,9 @@ end:
   :: Step(MayBeAdmitted, self.role = STANDBY; mate_had = 0)
   :: Step(MayTakeOver, TakeOver())
   :: Step(MayResume, Resume())
+  :: Step(MayEnd, End())
+  :: Step(MaySpool, Spool())
+  :: Step(self.spooling, SyncSpool())
   :: Step(crashes < CRASHES, Crash())
   :: IsWrong -> assert(false)
   od

@@ -3,7 +3,7 @@
    Any step may be taken whenever its guard holds, so every timeout may fire wrongly, and a pause, a cut or a lost
    message is a step that is not taken. No lease is modelled, because safety must not rest on one.
 
-   The property: whoever takes over, reveals a fact, or hands deliveries over as exact, holds every fact that has
+   The property: whoever takes over, reveals a fact, or calls a spool exact, holds every fact that has
    been revealed in that lineage. Two primaries that both spoke would break it, and so would a lost message.
 
    With one-way loss there is a second property, in loss.pml.
@@ -129,6 +129,7 @@ end:
   :: d_step { MayPromise -> self.promised = edition; promise_sent[me] = edition }
   :: d_step { MayStartJournal -> StartJournal() }
   :: d_step { MayStopJournal -> self.journaling = false }
+  :: d_step { MaySpoolJournal -> SpoolJournal() }
 
   :: Swap(MayAdmit, Admit)
   :: Swap(MayDrop, Drop)

@@ -32,6 +32,7 @@ inline Restart() {
 inline Promote() {
   if
   :: known.lineage == known.epoch -> /* afresh */
+     assert(!HasLastWord || self.whole);
      self.journaling = false;
      self.whole = true
   :: known.lineage != known.epoch && self.role == JOINING -> /* resumed */
@@ -45,15 +46,30 @@ inline Promote() {
   self.gated_on = known.standby_incarnation
 }
 
-/* The mate has started afresh. Only the last primary of the old lineage has the last word on it. Anyone else, and any
-   journal, may still hand over what it has, but flagged as possibly seen and incomplete, which claims nothing. */
+/* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory, and the
+   journal that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
 #ifdef DEFECT_ANYONE_HAS_LAST_WORD
 #define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
 #else
 #define HasLastWord (self.role == PRIMARY && known.replaced_epoch == self.epoch)
 #endif
 
-inline Retire() {
+#ifdef DEFECT_ANY_JOURNAL_IS_EXACT
+#define JournalHasLastWord true
+#else
+#define JournalHasLastWord (disk[me].journal == known.replaced_journal)
+#endif
+
+/* The journal stays on the disk until its spool is safe, which may be long after the node has gone on. */
+#define MaySpoolJournal (disk[me].journal != 0 && Exists(known) && disk[me].lineage != known.lineage)
+inline SpoolJournal() {
+  assert(!JournalHasLastWord || disk[me].whole);
+  disk[me].journal = 0;
+  disk[me].lineage = 0;
+  disk[me].whole = false
+}
+
+inline StepAside() {
   if
   :: HasLastWord -> assert(self.whole)
   :: else
@@ -77,7 +93,7 @@ inline Trust(revision) {
      self.epoch = known.epoch;
      self.gated_on = NOBODY;
      self.journaling = false
-  :: else -> Retire()
+  :: else -> StepAside()
   fi
 }
 

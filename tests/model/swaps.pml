@@ -101,11 +101,12 @@ inline Resume() {
   draft.journal = known.journal
 }
 
-/* Also the first start, and the swap that only ends a lineage. It inherits nothing, so it is safe whoever is alive. */
-#define MayGiveUp (self.role == JOINING || (self.role == FOLLOWER && self.promised == edition))
-#define MayStartAfresh (MayGiveUp && MayActAgainstMate && MaySwap && (latest > 0 || me == 0))
+/* Also the first start, and the swap that only ends a lineage. It inherits nothing, so it is safe whoever is alive, and
+   in any role: a primary ends its own lineage when an application has seen more of it, or its end. */
+#define MayStartAfresh (MayActAgainstMate && MaySwap && (latest > 0 || me == 0))
 inline StartAfresh() {
   DraftNewEpoch();
   draft.lineage = next;
-  draft.replaced_epoch = (self.foreign -> 0 : known.epoch)
+  draft.replaced_epoch = (self.foreign -> 0 : known.epoch);
+  draft.replaced_journal = (self.foreign -> 0 : known.journal)
 }

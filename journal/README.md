@@ -14,8 +14,9 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [draining](draining.md): Why delivering a 4 GB backlog was slow, and why a mate could not catch up meanwhile.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
-- [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it.
-- [salvage](salvage.md): Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
+- [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
+- [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
 - [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.

@@ -1,5 +1,7 @@
 # Two copies of a lost lineage
 
+This design was replaced by [the spool](spool.md). It is last in the tree at `4f1461a`.
+
 **The problem.** After several failures both machines can come back with a copy of a lineage that has ended, in either
 order and minutes apart. Each is a piece of the true history, perhaps with its oldest deliveries missing, perhaps with a
 tail that nobody replicated, and with SACKed messages that wait behind a lost one. Two seeds in 100,000 had shown a late
@@ -8,7 +10,7 @@ message out of stream order. Two million seeds of the same code failed 46 times,
 **The rule.** Passing on a message that may lie behind a hole gives the hole up. So such a message is taken only from the
 copy that has the *last word*, and its association then takes no message from any other. Everything else is common
 history, and is read once, by number. `client/core/history.h` holds the rule, and
-[the protocol](../docs/application-protocol.md#when-state-is-lost) says who has the last word.
+the protocol says who has the last word.
 
 Three things count as "behind a hole", and each used to be treated in its own way:
 

@@ -184,7 +184,7 @@ unproven, so a loss went unreported. A resumption now only adds to the probation
 ## Still open
 
 - At d1f74ed, about one `multiple` seed in 150,000 has two instances commit the same message, in the ways that
-  [failures.md](../docs/failures.md#limits-of-salvage) lists (353987, 560124782, 560440792, 560443646). The check does not excuse them. In 560399772 a
+  failures.md then listed (353987, 560124782, 560440792, 560443646). The check does not excuse them. In 560399772 a
   message is lost with notice while a retired node restarts, we think behind a hole. So we think of 1322395, where the instance cannot hear the mate.
   Four more repeats (560613510, 560690541, 590149050, 600241686) and a restart after a dial that failed (590079035) were not traced.
 - At a32efc6, of 100,000 new seeds of each class and of the mix, two failed, both by such a repeat after a fresh start: 7071711 of the mix,

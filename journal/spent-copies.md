@@ -1,5 +1,7 @@
 # A copy that its primary has left behind
 
+This design was replaced by [the spool](spool.md). It is last in the tree at `4f1461a`.
+
 **The problem.** A standby is paused or cut off, and dropped. The lone primary's application goes on committing. Then the primary is
 wiped or stays away, and the standby's copy is salvaged. It holds as uncommitted what the dead instance has long since committed, and
 gave it to the twin again, flagged. Three of 200 random double-fault workloads failed so, and a drill made for it repeated 699

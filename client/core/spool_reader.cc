@@ -188,16 +188,20 @@ Event SpoolReader::Take(SpoolSource& source) {
     unreleased_sends_.insert(NameOfSend(source.send()));
     event.what = SendFailed{ToMessage(id, source.send().message), source.send().context, SendOutcome::kUnknown};
   }
+  all_released_ = false;
   source.Pop();
   return event;
 }
 
 Status SpoolReader::Release() {
+  // A caller that has timed out asks again, and the spool may have gone meanwhile.
+  if (Readiness() == Status::kNoSpool && all_released_ && release_status_ == Status::kOk) return Status::kOk;
   if (const Status status = Readiness(); status != Status::kOk) return status;
   inbox_.had().AddAll(std::exchange(unreleased_, {}));
   if (released_sends_.size() > kMostSendsRemembered) released_sends_.clear();
   released_sends_.merge(unreleased_sends_);
   for (SpoolSource& source : sources_) source.Release();
+  all_released_ = true;
   release_status_ = std::ranges::all_of(sources_, &SpoolSource::release_recorded) ? Status::kOk : Status::kTimedOut;
   return Status::kOk;
 }

@@ -53,6 +53,7 @@ class SpoolReader {
   std::pair<AssociationId, uint64_t> introduced_;
   bool exact_ = false;
   bool may_have_been_read_ = false;  // by another instance
+  bool all_released_ = false;        // that the application has read
   Status release_status_ = Status::kNoSpool;
 
   // What the application has read, and not released, while it has been the owner. Its successor gets that again.

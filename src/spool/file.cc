@@ -46,7 +46,8 @@ std::optional<uint64_t> FindFrame(Folder& folder, SpoolId id, uint64_t offset) {
     const std::optional<Bytes> window = folder.Read(FileName(id), offset, kWindow);
     unreadable = window ? 0 : unreadable + 1;
     if (!window) continue;
-    if (const auto found = std::ranges::search(*window, marker)) return offset + (found.begin() - window->begin());
+    const auto found = std::search(window->begin(), window->end(), marker.begin(), marker.end());
+    if (found != window->end()) return offset + (found - window->begin());
     if (window->size() < kWindow) break;
   }
   return std::nullopt;

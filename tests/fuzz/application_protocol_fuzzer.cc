@@ -45,6 +45,7 @@ class Improviser {
   void Fill(std::string& text) { text = input_.ConsumeBool() ? "app" : "other"; }
   void Fill(Payload& payload) { payload = Payload(Bytes(Byte())); }
   void Fill(IpAddress&) {}
+  void Fill(Instant& instant) { instant = Instant(Duration(input_.ConsumeIntegral<int64_t>())); }
   void Fill(frame::Hello& hello) { Fill(hello.application); }
   template <typename T>
   void Fill(Appended<T>& appended) {

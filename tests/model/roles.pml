@@ -29,6 +29,14 @@ inline Restart() {
   self.foreign = 0
 }
 
+/* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory, and the
+   journal that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
+#ifdef DEFECT_ANYONE_HAS_LAST_WORD
+#define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
+#else
+#define HasLastWord (self.role == PRIMARY && known.replaced_epoch == self.epoch)
+#endif
+
 inline Promote() {
   if
   :: known.lineage == known.epoch -> /* afresh */
@@ -45,14 +53,6 @@ inline Promote() {
   self.epoch = known.epoch;
   self.gated_on = known.standby_incarnation
 }
-
-/* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory, and the
-   journal that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
-#ifdef DEFECT_ANYONE_HAS_LAST_WORD
-#define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
-#else
-#define HasLastWord (self.role == PRIMARY && known.replaced_epoch == self.epoch)
-#endif
 
 #ifdef DEFECT_ANY_JOURNAL_IS_EXACT
 #define JournalHasLastWord true

@@ -56,8 +56,8 @@ class TenureReader {
     }
     Settle(tenure_.inherited.value_or(0), tenure_.succeeded);
     for (const Record& record : open_) {
-      const bool needs_commit =
-          tenure_.inherited || (run_.application_is_local && record.entry.kind == Kind::kReceived);
+      const bool needs_commit = tenure_.inherited || ((run_.application_is_local || tenure_.followed_by_spool) &&
+                                                      record.entry.kind == Kind::kReceived);
       needs_commit ? ledger_.EnterUncommitted(record) : ledger_.Enter(record, host_);
       if (tenure_.until != kNever) ledger_.EnterPassedOver(record);
     }

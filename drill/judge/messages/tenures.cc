@@ -26,6 +26,10 @@ bool HasConfirmedCommit(const Tenure& tenure, uint64_t after = 0) {
   return FindRecord(tenure, confirms).has_value();
 }
 
+bool HasHadSpool(const Tenure& tenure) {
+  return FindRecord(tenure, [](const Entry& entry) { return entry.kind == drill::kSpooled; }).has_value();
+}
+
 bool Names(const Entry& checkpoint, const Tenure& tenure) {
   return static_cast<uint64_t>(checkpoint.due_ns) == tenure.resumed.entry.id;
 }
@@ -87,6 +91,7 @@ void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
     const uint64_t named_commit = Names(resumed.entry, tenure) ? resumed.entry.size : 0;
     if (resumed.entry.due_ns == 0 && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure, named_commit)) {
       tenures[heir].starts_afresh = true;
+      tenure.followed_by_spool = std::ranges::any_of(tenures.subspan(heir), HasHadSpool);
       tenure.inherited = FindSpooledCommit(run, tenure, tenures.subspan(heir));
       heir = index;
     } else if (Names(resumed.entry, tenure)) {

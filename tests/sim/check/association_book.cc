@@ -29,6 +29,11 @@ Conversation AssociationBook::OnBegan(uint16_t peer_port) {
   return conversations_.size() - 1;
 }
 
+void AssociationBook::OnAcknowledged(Conversation conversation) {
+  Instant& first = conversations_[conversation].first_acknowledged;
+  first = std::min(first, run_.now());
+}
+
 void AssociationBook::OnEnded(Conversation conversation, Ending ending) {
   run_.Trace("book", "conversation {} ended by {}", conversation, Describe(ending));
   run_.Count(fmt::format("peer: ended by {}", Describe(ending)));
@@ -119,6 +124,17 @@ bool AssociationBook::IsExplained(Conversation conversation) const {
   return AnyMatch(conversation, [](const ApplicationAccount& account) {
     return account.abort_asked || (account.down && IsFailure(account.down->reason));
   });
+}
+
+// A dial opens at the gateway only when the peer's COOKIE ACK gets through, which can be long after the peer sent it.
+bool AssociationBook::MayBeForgotten(Conversation conversation) const {
+  const PeerAccount& peer = conversations_[conversation];
+  const auto was_up_before = [&](const ApplicationAccount& account) {
+    return account.up && *account.up < circumstances_.forgotten_from;
+  };
+  const bool opened_late = circumstances_.MayBeForgotten(peer.first_acknowledged) &&
+                           (peer.association == 0 || !was_up_before(associations_.at(peer.association)));
+  return circumstances_.MayBeForgotten(peer.established) || opened_late;
 }
 
 bool AssociationBook::ToldInboundMayBeMissing(Conversation conversation) const {

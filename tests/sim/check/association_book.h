@@ -47,6 +47,7 @@ class AssociationBook {
 
   Conversation OnBegan(uint16_t peer_port);
   void OnEstablished(Conversation conversation) { conversations_[conversation].established = run_.now(); }
+  void OnAcknowledged(Conversation conversation);
   void OnEnded(Conversation conversation, Ending ending);
 
   void OnUp(const client::Up& up, const Occasion& occasion);
@@ -64,9 +65,8 @@ class AssociationBook {
   void CheckIsUp(client::Association association, const Occasion& occasion);
 
   uint16_t PortOf(Conversation conversation) const { return conversations_[conversation].port; }
-  bool MayBeForgotten(Conversation conversation) const {
-    return circumstances_.MayBeForgotten(conversations_[conversation].established);
-  }
+  // A journal may have forgotten that it opened.
+  bool MayBeForgotten(Conversation conversation) const;
   bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= circumstances_.LossDatesFrom(instant); }
   bool ToldInboundMayBeMissing(Conversation conversation) const;
   bool ToldSendsMayBeMissing(client::Association association) const;
@@ -79,6 +79,7 @@ class AssociationBook {
     uint64_t failed_dials_before = 0;
     bool met_failed_dial = false;  // the gateway gave one up while this lasted
     Instant established = kNever;
+    Instant first_acknowledged = kNever;
     std::optional<Ending> ending;
     client::Association association = 0;
   };

@@ -24,7 +24,10 @@ class Ledger : public Witness {
   Conversation OnBegan(uint16_t peer_port) override { return book_.OnBegan(peer_port); }
   void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
-  void OnAcknowledged(uint32_t letter) override { entries_[letter].acknowledged = true; }
+  void OnAcknowledged(uint32_t letter) override {
+    entries_[letter].acknowledged = true;
+    book_.OnAcknowledged(entries_[letter].conversation);
+  }
   void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
 
   // The application's side.

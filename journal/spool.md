@@ -1,0 +1,55 @@
+# The spool
+
+**Nothing of an ended lineage enters an application's events. Each node writes what it has left to a spool on its disk, which the application reads
+apart and releases. Every message has a name that is the same in every copy, so a repeat can be told and nothing need be held back.**
+
+## The problem
+
+[Salvage](salvage.md) put what was left of a lineage into the event stream, whose promise is exactly once and in order. But the commit cursor may have died with the
+lineage, and then nobody can keep that promise. Salvage guessed. It repeated committed messages in about 1 of 1,800 `multiple` seeds, and gave up acknowledged ones about as
+often. The simulator passed those seeds because it had an excuse for each case. Every rare seed had added a rule: holes, tails, last words, [horizons in the arbiter's
+record](spent-copies.md), and three timers in the customer's process to break deadlocks.
+
+## The choices
+
+**One format, and no rename.** The plan was that a journal becomes a spool by a rename. Then every reader, `hitless spool` too, must replay facts into a whole store, and
+there are two formats. But a rename has a merit: it works on a full disk, so what was durable stays durable. We keep that merit in another way. The journal's segments stay
+where they are until the spool is synced, and recovery returns a copy for each lineage that it finds.
+
+**The node does not wait.** The plan had it rejoin once the spool was synced. That needs a role, and holds up the new lineage for as long as a slow disk takes. The copy stays in memory until the
+sync either way, so waiting only bounds the memory. Counting the copy against `receive_memory` does that too, and was needed for a failed disk anyway. So there is no such role.
+
+**What an instance has had is kept by name, and not by delivery number.** Numbers cost nothing on the healthy path. But a deposed primary's tail has the same messages under other numbers, and
+a held chunk has no number at all; that is how salvage began. A mark for each stream is wrong for unordered messages, and loses one if a peer numbers a stream against its TSNs. So the library keeps ranges of
+TSNs, normally one for each association. The price is a hash lookup for each message in the library, and 16 more bytes for each waiting message and in each frame.
+
+**A message counts as had once it is committed, accepted or not.** If receiving were enough, an application that drops uncommitted work on `Resumed` would lose it. For the same reason `Lost` never
+shares a batch with the messages before it.
+
+**The library never goes back.** An arbiter that forgets can let an ended lineage be served again. We first designed a way back, with a flag for whether the arbiter had lately vouched for a node. It
+needed a rule for each thing that the instance had meanwhile taken from the spool. Now the library tells that node that its lineage has ended, and the node begins another. That costs a needless restart
+in about 1 of 1,500 `multiple` seeds, and it replaced all three timers.
+
+**Spools are sorted by tags and TSN.** Then two of them can be merged as they are read, with a block of each in memory. The TSNs only decide whose turn it is, so one spool keeps stream order even for a peer
+that numbers against them.
+
+## What it deleted, honestly
+
+We expected to delete far more than we added. In `src/` and `client/` the change removed 1,734 lines and added 993 to the files that were there. The spool itself is another 1,641, before the operator's commands. What
+shrank is the number of rules: the role, the record's horizons, and sixteen documented exceptions, of which four are left.
+
+## What the stricter checks found
+
+The simulator now looks into each machine's memory, journal and spools around every fault. A message is excused only if a fault took it from each machine that had it. With that check 33,000 seeds passed at once, and we believed them.
+
+`link-then-power` then lost 1,538 messages. While the link was cut, 170 ms of traffic waited in the gate. When the standby was dropped, the gate opened as soon as the new journal had synced its *first* batch. Those messages were older
+than the journal and newer than the standby's copy, so they were acknowledged with one copy. Now the journal is first given what the standby never confirmed.
+
+The simulator had missed it twice over. It excused a message that had only ever been in one memory, and its states were so small that a snapshot fitted in one batch. With both mended it found the same hole in a
+takeover, about once in 15,000 seeds: the first turn replayed packets before the journal had begun. It found it once more where the standby had restarted. It still does not find the first case in 12,000 seeds, so
+that one has a test of its own, and a rule in the model.
+
+The model, once it had the rule for an exact journal and its bound of four revisions, a crash and a reset, showed why the record must be the arbiter's own word of late. On an older
+revision, a node calls a journal exact although its lineage was revived and went on. The code already waited for that word.
+
+`rollback` showed that the next TSN in order proves nothing about a forgotten gap block. An association that fails within 8,192 TSNs of a resumption now says that messages may be missing.

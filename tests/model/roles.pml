@@ -60,8 +60,10 @@ inline Promote() {
 #define JournalHasLastWord (disk[me].journal == known.replaced_journal)
 #endif
 
-/* The journal stays on the disk until its spool is safe, which may be long after the node has gone on. */
-#define MaySpoolJournal (disk[me].journal != 0 && Exists(known) && disk[me].lineage != known.lineage)
+/* A node decides that on the arbiter's own word, which it has asked for since it began to join. An older revision may
+   be from a store that has since been replaced, and the lineage with it. */
+#define MaySpoolJournal (self.role == JOINING && self.seen == latest && disk[me].journal != 0 && Exists(known) && \
+                         disk[me].lineage != known.lineage)
 inline SpoolJournal() {
   assert(!JournalHasLastWord || disk[me].whole);
   disk[me].journal = 0;

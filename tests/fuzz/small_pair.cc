@@ -47,6 +47,7 @@ class SmallPair::Host final : public node::Environment {
   void OrderSpool(spool::Order order) override {
     if (const auto* keep = std::get_if<spool::Keep>(&order)) {
       for (const spool::Copy& copy : keep->copies) {
+        pair_.spooled_bytes += copy.bytes();
         for (const std::string& application : spool::Extract::ApplicationsOf(copy)) spool::Extract(copy, application);
       }
     }

@@ -46,6 +46,7 @@ class SmallPair {
   bool disk_hangs = false;
   size_t connection_backlog = 0;
   size_t sacks = 0;  // that the peer has had
+  size_t spooled_bytes = 0;
   Hook on_link = [](Bytes&) {};
   Hook on_heartbeat = [](Bytes&) {};
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "small_pair.h"
+#include "wire/packet.h"
 
 namespace hitless::node {
 namespace {
@@ -123,6 +124,28 @@ TEST(Primary, DirectiveIsSafeOnlyOnceTheStandbyHasIt) {
   pair.RunFor(30ms);
   EXPECT_TRUE(pair.node(Side::kA).IsSafe(receipt));
   EXPECT_EQ(pair.node(Side::kB).store().directives().blocks.size(), 1u);
+}
+
+TEST(Standby, ForwardsNothingOfAnotherEpoch) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const Epoch present = pair.node(Side::kA).status().reading.record->epoch;
+  Bytes packet;
+  wire::Writer writer = wire::BeginPacket(packet, {});
+  writer.NestChunk(wire::ChunkType::kSack, 0, [&] { packet.resize(packet.size() + 12); });
+  wire::SealPacket(packet);
+  for (const auto& [epoch, forwarded] : {std::pair(present.next(), 0), std::pair(present, 1)}) {
+    bool sent = false;
+    pair.on_link = [&, epoch = epoch](Bytes& bytes) {  // The primary speaks first, with the fact of a directive.
+      if (std::exchange(sent, true)) return;
+      Bytes emit;
+      AppendRecord(emit, link::Emit{epoch, {.packet = packet}});
+      bytes.insert(bytes.begin(), emit.begin(), emit.end());
+    };
+    pair.Give(Side::kA, sctp::Directive::kBlock, {.name = std::to_string(forwarded)});
+    pair.RunFor(20ms);
+    EXPECT_EQ(pair.sacks, forwarded);
+  }
 }
 
 TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {

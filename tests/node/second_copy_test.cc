@@ -69,5 +69,41 @@ TEST_F(SecondCopy, JournalHasWhatANewPrimaryReplaysBeforeThatIsSacked) {
   EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kReplayed);
 }
 
+TEST_F(SecondCopy, ResumedJournalStaysUntilItsSuccessorIsWhole) {
+  pair.Kill(Side::kB);
+  pair.RunFor(2s);
+  pair.Kill(Side::kA);
+  const uint64_t resumed = pair.journal(Side::kA).rbegin()->first;
+  pair.Start(Side::kA);
+  int turns_filling = 0;
+  for (; pair.node(Side::kA).status().journal != JournalState::kComplete; pair.RunFor(1ms)) {
+    turns_filling += pair.node(Side::kA).status().journal == JournalState::kFilling;
+    ASSERT_TRUE(pair.journal(Side::kA).contains(resumed));
+  }
+  EXPECT_GT(turns_filling, 2);
+}
+
+TEST_F(SecondCopy, OutlastsACatchUpThatNeverEndsAndThenGoesToTheSpool) {
+  pair.Kill(Side::kB);
+  pair.RunFor(2s);  // A's journal is complete.
+  const fuzz::SmallPair::Journal journal = pair.journal(Side::kA);
+  pair.Start(Side::kB);
+  pair.RunFor(2s);
+  pair.Kill(Side::kA);
+  pair.RunFor(1s);
+  pair.journal(Side::kA) = journal;
+  pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kCatchingUp);
+  EXPECT_GE(pair.node(Side::kA).status().kept_bytes, kBacklog * 500);
+  EXPECT_EQ(pair.journal(Side::kA), journal);
+
+  pair.Kill(Side::kB);
+  pair.RunFor(2 * pair::Config().afresh_after);
+  EXPECT_GE(pair.spooled_bytes, kBacklog * 500);
+  EXPECT_TRUE(pair.journal(Side::kA).contains(journal.rbegin()->first)) << "until the spool is safe";
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -10,6 +10,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
+- [rejoining](rejoining.md): Keeping every copy, and making a rejoin cost what has changed: the kept log, and payloads reused by their digests.
 - [held-state](held-state.md): What made turns long with gigabytes held, and where the memory went.
 - [draining](draining.md): Why delivering a 4 GB backlog was slow, and why a mate could not catch up meanwhile.
 - [application-protocol](application-protocol.md): Exactly once between the gateway and its application.

@@ -107,9 +107,7 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   auto ahead = end - std::min(kWalkAhead, end - begin);
   for (auto delivery = end; delivery != begin;) {
     if (ahead != begin) __builtin_prefetch(&*--ahead);
-    earlier.Leave(*--delivery);
-    delivery->Visit(
-        Overloaded{[&](const Down& down) { earlier.moved_downs_.push_back(down.info); }, [](const auto&) {}});
+    earlier.GiveAway(*--delivery);
     Enter(*delivery);
     deliveries_.push_front(std::move(*delivery));
   }
@@ -118,6 +116,16 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   earlier.position_.offered = std::min(earlier.position_.offered, earlier.position_.last);
   earlier.position_.maybe_seen = std::min(earlier.position_.maybe_seen, earlier.position_.last);
   return true;
+}
+
+// An earlier copy never opens a window again, so it is spared the search for the message's association.
+void Mailbox::GiveAway(const Delivery& delivery) {
+  delivery.Visit(Overloaded{[&](const Received&) { associations_->DisownUnread(delivery.charge()); },
+                            [&](const Down& down) {
+                              moved_downs_.push_back(down.info);
+                              Leave(delivery);
+                            },
+                            [&](const auto&) { Leave(delivery); }});
 }
 
 const Delivery& Mailbox::at(DeliveryNumber number) const {

@@ -68,6 +68,7 @@ class Mailbox {
   void Enter(const Delivery& delivery);
   void Expect(const Delivery& delivery) const;
   void Leave(const Delivery& delivery);
+  void GiveAway(const Delivery& delivery);
 
   sctp::Store* associations_;
   Position position_;

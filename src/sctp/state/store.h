@@ -26,6 +26,8 @@ class Store {
   // The user says how much of what was delivered is still unread, in Charge() units. The association may have closed.
   void ChargeUnread(AssociationId id, size_t bytes);
   void RefundUnread(AssociationId id, size_t bytes);
+  // For a copy that is being taken apart, in which only the total still matters.
+  void DisownUnread(size_t bytes) { unread_bytes_ -= bytes; }
 
   struct Sending {
     std::string_view application;

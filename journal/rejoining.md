@@ -60,8 +60,7 @@ Each figure is the time from a pause of 300 ms until the pair is protected again
 | hash the bytes at the rejoin (cc1142c) | 3.65 (*) | 12.6 (**) | | |
 | each payload has a checksum from birth (4ea372d) | 0.49, 0.51 | 2.12, 2.25 | | |
 | the same, with prefetching (3a7115b) | | 1.15, 1.42 | 0.93, 0.99 | 0.47, 0.88 |
-| each delivery has its size and checksum too (1df8088) | | 1.02, 1.14 | SENDS | |
-| the old copy's windows are not kept up | LARGE | SMALL | | HOLES |
+| each delivery has its size and checksum too (1df8088) | | 1.02, 1.14 | 0.56, 0.61 | |
 
 (*) One rejoin, during which the new primary was paused too. (**) The same, with the load at 195,000 messages/s while the queues filled. That was more than the
 machine could carry: the standby was dropped before any fault, and two associations were aborted. The later runs fill at 75,000.
@@ -78,11 +77,10 @@ the old copy's totals would have to be adopted with them. We did not build that.
 
 When 4 GB of holes filled at once, the peers sent faster than the link could carry, and the standby was dropped. Each attempt to catch up was then abandoned within about a second. One cause
 was that a message which is assembled ahead of the snapshot had its chunks sent again, though the mate held them. Now the whole range around such a chunk is named at once.
-HOLESTEXT
 
 ## The checks
 
 `tests/model/copies.pml` has these rules, and eight ways to break them. With a log of three entries it had 14 million states, so it has two, which is enough for all eight.
 
-In the simulator's usual runs little is held, and only 2% of them reused a payload. The class `rejoin` holds much more, and about 11% of its runs do. Its first thousand seeds found
+In the simulator's usual runs little is held, and only 2% of them reused a payload. The class `rejoin` holds much more, and about 13% of its runs do. Its first thousand seeds found
 a bug in the reading of spools, where a partial copy knew an association by its id alone.

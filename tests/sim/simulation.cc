@@ -59,6 +59,18 @@ bool DropsStandbyWithin(Run& run, Duration length) {
   return drops() != before;
 }
 
+// Until a node has the first facts of a new copy, beside an earlier one.
+void AwaitHalfARejoin(Site& site) {
+  const auto is_half_way = [](const Machine* machine) {
+    const auto copies = machine->gateway() ? machine->gateway()->copies() : std::vector<const node::Replica*>{};
+    return copies.size() > 1 && copies.front()->associations.founded();
+  };
+  const Instant limit = site.run.now() + 3s;
+  while (std::ranges::none_of(site.machines, is_half_way) && site.run.now() < limit) {
+    site.run.Until(site.run.now() + 200us);
+  }
+}
+
 void InjectSingly(Site& site, Faults& faults) {
   Run& run = site.run;
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
@@ -87,7 +99,9 @@ void InjectTogether(Site& site, Faults& faults) {
     } else {
       faults.Inject();
     }
-    if (run.dice.Percent(35)) {
+    if (site.plan.rejoins && run.dice.Percent(60)) {
+      AwaitHalfARejoin(site);
+    } else if (run.dice.Percent(35)) {
       AwaitChangeOfRole(site);
       run.Until(run.now() + run.dice.Spread(50us, 20ms));
     } else {

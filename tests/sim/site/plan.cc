@@ -165,6 +165,7 @@ Plan DrawRejoins(Dice& dice) {
   plan.between_bursts = plan.correspondence.largest > 20'000 ? 60ms : 25ms;
   plan.weather[Index(Wire::kPeers)].loss = dice.OneOf({0, 8, 8});
   plan.weather[Index(Wire::kLink)].per_byte = dice.OneOf({1ns, 200ns, 200ns});
+  if (dice.Percent(50)) plan.config.snapshot_steps_per_turn = 1;
   return plan;
 }
 

@@ -67,10 +67,14 @@ void HeartbeatSocket::SetKeys(const Config& config) {
   for (const Key& key : config.accepted_keys()) inbound_.emplace_back(KeyFor(key, config, network_, config.mate()));
 }
 
-void HeartbeatSocket::Send(ByteView heartbeat) {
+ByteView HeartbeatSocket::Sign(ByteView heartbeat) {
   datagram_.assign(heartbeat.begin(), heartbeat.end());
   Append(datagram_, outbound_->Sign(heartbeat));
-  latest_.Post(datagram_);
+  return datagram_;
+}
+
+void HeartbeatSocket::Send(ByteView heartbeat) {
+  latest_.Post(Sign(heartbeat));
   sent_at_ = Now();
   Transmit(datagram_);
 }

@@ -20,6 +20,7 @@ class HeartbeatSocket {
 
   void SetKeys(const Config& config);
   void Send(ByteView heartbeat);
+  ByteView Sign(ByteView heartbeat);  // Returns the datagram, which lasts until the next call of either.
   // Hands over what has arrived, up to a limit. The loop calls it too.
   void Receive();
   // Whether of late the mate's address has sent only heartbeats that our keys do not verify.

@@ -83,6 +83,9 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   // This node's copy of the associations, the peers' accounts and the directives.
   const sctp::Store& store() const;
 
+  // For the host to send like a heartbeat when this process has died, after it has closed the fence.
+  Bytes DeathNotice() const { return context_.mate.OurDeathNotice(); }
+
   Role role() const { return role_; }
   bool hears_mate() const { return context_.mate.alive(); }
   // Where there are spares: until when the host may use this side's link and management addresses.

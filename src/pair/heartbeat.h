@@ -81,4 +81,13 @@ struct Heartbeat {
   static void Fields(auto& self, auto&& visit) { visit(self.sequence, self.sent, self.echo, self.stance); }
 };
 
+// Sent like a heartbeat, by the host of a process that has died, once it has closed that process's fence.
+struct DeathNotice {
+  static constexpr uint8_t kType = 3;
+
+  uint64_t process = 0;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.process); }
+};
+
 }  // namespace hitless::pair

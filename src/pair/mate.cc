@@ -25,6 +25,10 @@ Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
 
 bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) {
   const auto raw = TakeRecord(bytes);
+  if (const auto notice = raw ? DecodeRecordAs<DeathNotice>(*raw) : std::nullopt) {
+    OnDeath(*notice);
+    return true;
+  }
   const auto decoded = raw ? DecodeRecordAs<Heartbeat>(*raw) : std::nullopt;
   if (!decoded) return false;
   const Heartbeat& heartbeat = *decoded;
@@ -53,7 +57,22 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   return true;
 }
 
+// Its fence is closed, so the lease that we granted it is over.
+void Mate::OnDeath(const DeathNotice& notice) {
+  if (notice.process != latest_.sent.process) return;
+  has_died_ = true;
+  lease_granted_until_ = granted_to_predecessors_until_;
+}
+
+Bytes Mate::OurDeathNotice() const {
+  Bytes encoded;
+  AppendRecord(encoded, DeathNotice{ours_.sent.process});
+  return encoded;
+}
+
 void Mate::ForgetProcess() {
+  has_died_ = false;
+  granted_to_predecessors_until_ = lease_granted_until_;
   latest_ = {};
   sequences_ = {};
   heard_at_ = repeated_at_ = {kLongAgo, kLongAgo};
@@ -114,6 +133,7 @@ Duration Mate::suspected_after() const {
 }
 
 Duration Mate::UntilSilent(Network network) const {
+  if (has_died_) return 0s;
   const Duration limit = suspected_after();
   const Duration until_repeat_fades = limit - watch_.AwakeSince(repeated_at_[Index(network)]);
   return std::max(limit - Silence(network), std::min(until_repeat_fades, config_.patience - Silence(network)));

@@ -27,6 +27,8 @@ class Mate {
   // The heartbeat to send on every network, if one is due or `stance` is news. Call it when the mate's have been read.
   std::optional<ByteView> PollHeartbeat(Stance stance);
   Instant deadline() const;
+  // What the host is to send in place of our heartbeats when this process has died.
+  Bytes OurDeathNotice() const;
 
   // The last that it said, however long ago.
   const Stance& stance() const { return latest_.stance; }
@@ -37,6 +39,8 @@ class Mate {
   // For how long it has been saying that it hears us on no network.
   Duration deaf_for() const { return deaf_since_ ? watch_.AwakeSince(*deaf_since_) : 0s; }
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
+  // Its host has said so. Otherwise a mate that is not alive is only suspected.
+  bool has_died() const { return has_died_; }
   // The silence after which it counts as gone.
   Duration suspected_after() const;
   // To be added to every limit on how long something may take to cross the network.
@@ -67,6 +71,7 @@ class Mate {
  private:
   Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[Index(network)]); }
   Duration UntilSilent(Network network) const;
+  void OnDeath(const DeathNotice& notice);
   void ForgetProcess();
   void Believe(const Heartbeat& heartbeat);
   bool AnswersUs(const Heartbeat& heartbeat) const;
@@ -85,8 +90,10 @@ class Mate {
   Allowance allowance_;
   Distance distance_{config_};
   bool hung_up_ = false;
+  bool has_died_ = false;
   Lease lease_held_;
   Instant lease_granted_until_ = kLongAgo;
+  Instant granted_to_predecessors_until_ = kLongAgo;
 
   Heartbeat ours_{};
   Bytes encoded_;

@@ -32,7 +32,7 @@ void Witnesses::Dismiss() {
 }
 
 Witnesses::Doubt Witnesses::FindDoubt() const {
-  if (context_.mate.since_round_trip() >= early_silence()) return Doubt::kSilence;
+  if (context_.mate.has_died() || context_.mate.since_round_trip() >= early_silence()) return Doubt::kSilence;
   return context_.mate.LogNetwork() ? Doubt::kNone : Doubt::kNoLink;
 }
 
@@ -53,6 +53,7 @@ void Witnesses::Call(const Testimony& testimony) {
 }
 
 Duration Witnesses::handicap() const {
+  if (context_.mate.has_died()) return 0s;  // Nobody fitter is left to go first.
   const Duration unit = context_.config.suspect_after;
   const Stance& mate = context_.mate.stance();
   // With adoption a standby gives up its address when the link fails, so it may be unable to show that it is better.

@@ -13,6 +13,15 @@ TEST_F(Pair, LateLoopOfEitherNodeIsNoFailure) {
   EXPECT_EQ(world_.store, before);
 }
 
+TEST_F(Pair, DeathNoticeSparesTheSilenceAndTheLeaseButOnlyOfTheProcessThatItNames) {
+  b_->mate.OnHeartbeat(Network::kLink, Machine(world_, Side::kA).mate.OurDeathNotice());
+  EXPECT_TRUE(b_->mate.alive());
+  b_->peers_answer = false;
+  b_->mate.OnHeartbeat(Network::kLink, a_->mate.OurDeathNotice());
+  b_->mate.OnHeartbeat(Network::kLink, a_->last_heartbeat);
+  EXPECT_LE(TimeTakeover(), 4ms);
+}
+
 TEST_F(Pair, HungLoopIsTakenOverWhenPatienceEnds) {
   a_->vouched_for = true;
   EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 4);

@@ -57,6 +57,11 @@ absl::Status Gateway::Start() {
   if (!kernel.ok()) return kernel.status();
   kernel_ = *std::move(kernel);
   if (absl::Status status = side_addresses_.Start(config_, log_); !status.ok()) return status;
+  if (!config_.node.pair.single) {
+    auto watch = DeathWatch::Start(config_, [this] { kernel_->SetFence(kLongAgo); });
+    if (!watch.ok()) return watch.status();
+    death_watch_ = *std::move(watch);
+  }
   absl::Status status = journal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
                                          [this] { node_.OnSegmentUnreadable(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
@@ -71,13 +76,22 @@ absl::Status Gateway::MeetMateAndArbiter() {
     if (!socket.ok()) return socket.status();
     heartbeats_.push_back(*std::move(socket));
   }
+  SignDeathNotices();
   auto arbiter = arbiter::Connect(ArbiterPart(config_));
   if (arbiter.ok()) arbiter_ = std::move(*arbiter);
   return arbiter.status();
 }
 
+void Gateway::SignDeathNotices() {
+  if (!death_watch_) return;
+  for (const pair::Network network : pair::kNetworks) {
+    death_watch_->SetNotice(network, heartbeats_[Index(network)]->Sign(node_.DeathNotice()));
+  }
+}
+
 void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
+  SignDeathNotices();
   node_.Reconfigure(Now(), config_.node.sctp, config_.node.digests);
 }
 

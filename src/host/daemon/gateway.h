@@ -3,6 +3,7 @@
 #include "host/arbiter/arbiter.h"
 #include "host/daemon/arbiter_complaints.h"
 #include "host/daemon/side_addresses.h"
+#include "host/death_watch.h"
 #include "host/heartbeat_socket.h"
 #include "host/journal/journal.h"
 #include "host/kernel/kernel.h"
@@ -42,6 +43,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
 
  private:
   absl::Status MeetMateAndArbiter();
+  void SignDeathNotices();
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
   Instant RunNode(Instant now);
@@ -87,6 +89,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;
   SideAddresses side_addresses_;
+  std::unique_ptr<DeathWatch> death_watch_;
   node::Node node_;
 };
 

@@ -42,6 +42,11 @@ void Gateway::Kill() {
   run_.Trace(name_, "dies");
   Die();
   ReportCounters();
+  // The death watch may have been killed too.
+  if (machine_.powered() && node_ && !last_heartbeats_.empty() && run_.dice.Percent(70)) {
+    machine_.fence = kLongAgo;
+    for (const pair::Network network : pair::kNetworks) Transmit(network, node_->DeathNotice());
+  }
   for (const auto& [id, end] : streams_) machine_.powered() ? end->Close() : end->Vanish();
   streams_.clear();
   links_.clear();

@@ -46,6 +46,7 @@ class Improviser {
   void Fill(Payload& payload) { payload = Payload(Bytes(Byte())); }
   void Fill(IpAddress&) {}
   void Fill(Instant& instant) { instant = Instant(Duration(input_.ConsumeIntegral<int64_t>())); }
+  void Fill(Duration& duration) { duration = Duration(input_.ConsumeIntegral<int64_t>()); }
   void Fill(frame::Hello& hello) { Fill(hello.application); }
   template <typename T>
   void Fill(Appended<T>& appended) {

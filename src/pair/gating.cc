@@ -1,0 +1,60 @@
+#include "pair/gating.h"
+
+#include <fmt/core.h>
+
+#include "base/assert.h"
+
+namespace hitless::pair {
+
+Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(context), troubles_(context, vacancy) {
+  if (!record().standby) return;
+  state_ = State::kAdmitted;
+  mate_ = record().standby->incarnation;
+}
+
+void Gating::Step(const std::optional<FollowerProgress>& follower) {
+  if (promised()) promised_on_ = record().edition();
+  troubles_.WatchLink();
+  if (state_ == State::kAlone && candidacy_.Step(follower)) {
+    state_ = State::kAdmitting;
+    mate_ = follower->incarnation;
+  }
+  if (state_ != State::kAlone) WatchMate(follower);
+  HITLESS_ASSERT(WaitsForAnyMateThatCouldPromote());
+}
+
+void Gating::WatchMate(const std::optional<FollowerProgress>& follower) {
+  troubles_.WatchLateness(follower);
+  const Trouble trouble = troubles_.Find(*mate_, follower);
+  if (state_ == State::kAdmitting && record().standby) {
+    state_ = State::kAdmitted;
+    candidacy_.OnAdmitted();
+    context_.log.Write(Severity::kInfo, "protected", "The standby is in sync: the pair is protected.");
+  }
+
+  if (trouble != Trouble::kNone) last_trouble_ = trouble;
+  const bool swapped_out = state_ == State::kAdmitted && !record().standby;
+  const bool droppable = trouble != Trouble::kNone && MateCannotPromote();
+  if (swapped_out || droppable) return Demote(trouble_ == Trouble::kNone ? last_trouble_ : trouble_);
+  trouble_ = trouble;
+}
+
+void Gating::Demote(Trouble why) {
+  if (state_ == State::kAdmitted) {
+    context_.log.Write(Severity::kAlarm, "unprotected", fmt::format("Dropped the standby: {}.", Describe(why)));
+  }
+  candidacy_.OnDemoted(*std::exchange(mate_, std::nullopt), why);
+  troubles_.ForgetLateness();
+  state_ = State::kAlone;
+  trouble_ = last_trouble_ = Trouble::kNone;
+}
+
+bool Gating::promised() const {
+  return context_.mate.stance().promise == record().edition() || promised_on_ == record().edition();
+}
+
+bool Gating::MateCannotPromote() const {
+  return !context_.arbiter.MayNameStandby() && (!record().standby || promised());
+}
+
+}  // namespace hitless::pair

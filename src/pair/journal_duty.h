@@ -1,0 +1,42 @@
+#pragma once
+
+#include "pair/context.h"
+#include "pair/drag.h"
+#include "pair/progress.h"
+
+namespace hitless::pair {
+
+// Whether a primary writes a journal, and under which id. A bad disk that it can do without is struck from the record,
+// as a bad standby is, and tried again later.
+class JournalDuty {
+ public:
+  explicit JournalDuty(const Context& context) : context_(context) {}
+
+  void Step(const std::optional<JournalProgress>& journal, bool has_standby);
+
+  // The journal to write, and that output waits for.
+  std::optional<uint64_t> Wanted(bool has_standby) const;
+  bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
+  // A record that names this voids the present journal.
+  uint64_t next_id() const { return next_id_; }
+
+ private:
+  enum class Disk { kGood, kToBeStruck, kAwaited };
+
+  void OnVoided();
+  Disk Judge(const std::optional<JournalProgress>& journal, bool has_standby);
+  bool CanSpare(bool has_standby) const {
+    return has_standby || (context_.config.journal_optional && !context_.config.single);
+  }
+  uint64_t named_id() const { return context_.arbiter.record()->journal.id; }
+
+  const Context context_;
+  uint64_t id_ = named_id();
+  uint64_t next_id_ = context_.random.Next();
+  Disk disk_ = Disk::kGood;
+  Drag drag_{context_.watch.awake()};
+  Duration rest_{};
+  Instant rests_until_ = kLongAgo;
+};
+
+}  // namespace hitless::pair

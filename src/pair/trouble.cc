@@ -1,0 +1,48 @@
+#include "pair/trouble.h"
+
+namespace hitless::pair {
+
+const char* Describe(Trouble trouble) {
+  switch (trouble) {
+    case Trouble::kReplaced:
+      return "the mate's side is going to another machine";
+    case Trouble::kRestarted:
+      return "the mate has restarted";
+    case Trouble::kSilent:
+      return "the mate is silent on every network";
+    case Trouble::kDeaf:
+      return "the mate hears this node on no network";
+    case Trouble::kNoLink:
+      return "the link is down";
+    case Trouble::kSlow:
+      return "the mate or the link is too slow for the log";
+    case Trouble::kNone:
+      break;
+  }
+  return "the mate was in doubt for a moment";
+}
+
+void TroubleWatch::WatchLink() {
+  if (context_.mate.LogNetwork()) link_worked_at_ = context_.watch.awake();
+}
+
+void TroubleWatch::WatchLateness(const std::optional<FollowerProgress>& follower) {
+  too_late_ = lateness_.IsTooMuch(context_.watch.awake(), follower.value_or(FollowerProgress{}));
+}
+
+Trouble TroubleWatch::Find(Incarnation expected, const std::optional<FollowerProgress>& follower) const {
+  if (!context_.mate.alive()) return Trouble::kSilent;
+  const bool holds_side =
+      context_.arbiter.record()->holders.of(Other(context_.config.side)) == context_.mate.stance().machine;
+  if (!holds_side || vacancy_.drops_holder()) return Trouble::kReplaced;
+  if (context_.mate.HasOutlived(expected)) return Trouble::kRestarted;
+  if (context_.mate.deaf_for() >= context_.config.suspect_after) return Trouble::kDeaf;
+  // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The allowance
+  // counts towards that: peers that give up our address meanwhile would find the mate's dead too.
+  const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.allowance(), 0s);
+  if (!follower || context_.watch.AwakeSince(link_worked_at_) > grace) return Trouble::kNoLink;
+  if (too_late_) return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
+  return Trouble::kNone;
+}
+
+}  // namespace hitless::pair

@@ -39,6 +39,8 @@ handicaps: 100 ms without a peer, and 40 ms without an application.
 | the same, in the first seconds | "there is nobody to ask" was remembered from before the first association | look at the table in every turn |
 | the same, with adoption | the standby gives up its address when the link fails, so its probes are never answered | the primary says that it lacks the peers, and then the standby does not wait for them |
 | a node that was cut off did not wait at all | its lease had just run out, and we excused a node that could not probe | a probe that cannot leave counts as unanswered |
+| a healthy node waited, and lost | an echo can be almost two heartbeats old, so the lease had run out before the probe was due | a lease that is about to end calls the witnesses too |
+| with adoption, a standby that lacked nothing waited | the primary took its address at the moment that it probed | the primary leaves a live mate its address for 20 ms more |
 | an idle pair with shadowing did not give way | only the standby heard the peers' heartbeats, and that prompted nothing | a packet that only the mate has heard prompts a probe |
 
 One wrong guess lasted three attempts. We tried to *infer* from the primary's fitness whether it lacked the peers, but a standby that suspects it stops its lease, which stops its

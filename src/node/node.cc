@@ -196,8 +196,13 @@ pair::Progress Node::GatherProgress() const {
 void Node::Steer() {
   pair::Steering& steering = context_.steering;
   const bool mate_is_leaving = primary_ && context_.membership.primary()->vacancy().handing_back();
-  steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
-                context_.hearing.unanswered_for());
+  // A primary whose lease has run out may have been deposed. Without a fence, it must not draw its successor's traffic.
+  const bool in_limbo =
+      primary_ && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
+  if (!in_limbo) {
+    steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
+                  context_.hearing.unanswered_for());
+  }
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));
   }

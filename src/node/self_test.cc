@@ -97,9 +97,11 @@ void SelfTest::Report() {
 
 pair::Testimony SelfTest::testimony() const {
   const pair::Hearing& hearing = context_.hearing;
-  const bool asks_peers = tests_peers() && has_peers_ && context_.steering.Holds(context_.config.pair.side);
+  const bool holds_address = context_.steering.Holds(context_.config.pair.side);
+  const bool asks_peers = tests_peers() && has_peers_ && holds_address;
   return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
           .peers_proven_at = hearing.proven_at(),
+          .holds_address = holds_address,
           .reads_applications = tests_applications(),
           .applications = audience_.heard(),
           .application_heard_at = server_.last_heard()};

@@ -43,8 +43,10 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   // With no answers either, it may be we who have lost the segment. Only from its own address can the mate show that.
   const bool in_doubt = unanswered >= kPeersPatience && unanswered < kPeersPatience + kTrial;
   const bool was_on_trial = std::exchange(on_trial_, in_doubt && !mate.hears_segment && (on_trial_ || !lends_));
+  if (linked && mate_.LogNetwork()) linked_at_ = watch_.awake();
   if (!linked || !mate_.LogNetwork()) {
-    lends_ = false;
+    // A mate that lives needs its address for a moment more, to find out whether the peers answer it: see Witnesses.
+    if (!mate_.alive() || watch_.AwakeSince(linked_at_) >= config_.suspect_after) lends_ = false;
   } else if (mate.hears_segment || in_doubt) {
     lends_ = true;
   } else if ((hears_peers && !settling) || was_on_trial) {

@@ -20,6 +20,7 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   if (doubt > std::exchange(doubt_, doubt)) Call(testimony);
   if (testimony.peers_proven_at >= called_at_) awaits_peers_ = false;
   if (testimony.application_heard_at >= called_at_) awaits_application_ = false;
+  holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
   if (!accusing_since_) accusing_since_ = context_.watch.awake();
   if (doubt_ != Doubt::kNone && !context_.arbiter.HasAnswered(question_)) context_.arbiter.Insist();
@@ -32,14 +33,18 @@ void Witnesses::Dismiss() {
 }
 
 Witnesses::Doubt Witnesses::FindDoubt() const {
-  if (context_.mate.has_died() || context_.mate.since_round_trip() >= early_silence()) return Doubt::kSilence;
+  if (context_.mate.has_died() || UntilSilence() <= 0s) return Doubt::kSilence;
   return context_.mate.LogNetwork() ? Doubt::kNone : Doubt::kNoLink;
 }
 
-// Longer than the jitter of two nodes' heartbeats can make it, and short enough for a probe to leave under the lease.
-Duration Witnesses::early_silence() const {
+// A silence must be longer than the jitter of two nodes' heartbeats can make it. But a probe must leave under the
+// lease, so if that is about to run out, one missed heartbeat is enough.
+Duration Witnesses::UntilSilence() const {
   const Duration interval = context_.config.heartbeat_interval;
-  return std::clamp(context_.config.suspect_after - interval * 7 / 4, interval * 3 / 2, interval * 5 / 2);
+  const Duration silence = context_.mate.since_round_trip();
+  if (context_.mate.stance().lease == 0s) return interval * 5 / 2 - silence;  // It is withheld, and not late.
+  const Duration until_lease_ends = context_.mate.lease_held().until - context_.watch.now() - interval / 4;
+  return std::clamp(until_lease_ends, interval * 5 / 4 - silence, interval * 5 / 2 - silence);
 }
 
 void Witnesses::Call(const Testimony& testimony) {
@@ -54,14 +59,14 @@ void Witnesses::Call(const Testimony& testimony) {
 
 Duration Witnesses::handicap() const {
   if (context_.mate.has_died()) return 0s;  // Nobody fitter is left to go first.
-  const Duration unit = context_.config.suspect_after;
   const Stance& mate = context_.mate.stance();
   // With adoption a standby gives up its address when the link fails, so it may be unable to show that it is better.
-  if (awaits_peers_ && !mate.lacks_peers) return kHandicapWithoutPeers * unit;
+  const int for_peers = awaits_peers_ && (holds_address_ || !mate.lacks_peers) ? kHandicapWithoutPeers : 0;
   // Pings show only that we hear an application. If the mate hears one, and not us on that network, we are mute there.
   const bool mute_on_management = context_.mate.alive() && mate.fitness.applications != 0 &&
                                   mate.hears[Index(Network::kLink)] && !mate.hears[Index(Network::kManagement)];
-  return awaits_application_ || mute_on_management ? kHandicapWithoutApplication * unit : 0s;
+  const int for_application = awaits_application_ || mute_on_management ? kHandicapWithoutApplication : 0;
+  return (for_peers + for_application) * context_.config.suspect_after;
 }
 
 bool Witnesses::allow_acting() const {
@@ -75,7 +80,7 @@ bool Witnesses::fail_us() const {
 
 Instant Witnesses::deadline() const {
   if (!watching_ || doubt_ == Doubt::kSilence) return kNever;
-  return context_.watch.now() + (early_silence() - context_.mate.since_round_trip());
+  return context_.watch.now() + UntilSilence();
 }
 
 }  // namespace hitless::pair

@@ -38,7 +38,7 @@ class Witnesses {
   Doubt FindDoubt() const;
   void Call(const Testimony& testimony);
   Duration handicap() const;
-  Duration early_silence() const;
+  Duration UntilSilence() const;
   Duration accusing_for() const { return context_.watch.AwakeSince(*accusing_since_); }
 
   const Context context_;
@@ -47,6 +47,7 @@ class Witnesses {
   Instant called_at_ = kLongAgo;  // on the real clock
   Arbiter::Question question_;
   bool awaits_peers_ = false;
+  bool holds_address_ = true;
   bool awaits_application_ = false;
   std::optional<Instant> accusing_since_;
 };

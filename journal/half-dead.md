@@ -31,7 +31,7 @@ hear the arbiter, and the wrong one can win. The same happens in the ordinary la
 So the node also probes three peers, and listens for an application's ping. These cannot be conditions, because the peers may be down and a dead primary must still be replaced. They are
 handicaps: 100 ms without a peer, and 40 ms without an application.
 
-`hitless-sim --class cuts` draws each of the 512 ways to cut one machine's four networks. The first version failed 2 of those 512, and then 16 of 5,120. Each cause was an invariant that we had not seen:
+`hitless-sim --class cuts` draws each of the 512 ways to cut one machine's four networks. The first version failed 2 of those 512, the second 16 of 5,120, and a later one still 8 of 20,480. Each cause was an invariant that we had not seen:
 
 | seen | cause | cure |
 | --- | --- | --- |
@@ -96,4 +96,25 @@ The kernel's clock in the fence is the host's, and the daemon's is that of its t
 
 ## Associations that opened during a fault
 
-CHURN
+A long soak without adoption had shown 14 associations aborted in 489 faults, most of them after repeating their INIT. With 200 associations that each close and open once a second, 12 ended so in 162 faults.
+
+**First guess, wrong:** a lost COOKIE ACK, or a handshake that a takeover had forgotten. The capture showed that every handshake was completed, and that each association then carried traffic for about four seconds.
+
+All twelve had the same story. The peer dialled an address that was down, and its third INIT was answered, 600 ms after the first. A *second* fault then swallowed one DATA chunk, and the peer's application closed the association.
+The peer did not resend that chunk for 1.9 to 2.4 s, although its RTO.Max is 400 ms. At 2 s its shutdown guard, which is five times RTO.Max, sent the ABORT.
+
+We explain the wait so, from usrsctp's behaviour and not with a debugger. It measures the first round trip from the first INIT, so it believes in 600 ms with a variance of 300. When its timer fires,
+it resends only chunks that are older than that estimate, 1.8 s, which RTO.Max does not bound. We cannot correct the estimate: the peer takes samples only from its own DATA and heartbeats.
+
+**Our part** was the second fault. In most cases the chunk had *arrived*, at a standby whose link was cut or that had just woken from a pause. The standby kept it for a takeover that never came, and then dropped it.
+It now relays such DATA when it is in sync again, if the primary still lacks it.
+
+| the same seed, 162 faults | aborted | worst stall after a fault, p90 |
+| --- | --- | --- |
+| before | 12 | 1,762 ms |
+| after | 3 | 1,202 ms |
+
+In the three that remain the chunk was sent to a machine that was wiped or cut off, so nobody had it. Adoption or shadowing avoids the repeated INIT in the first place.
+
+The same soak showed a fault of the new probes, once. A probe from the standby reached the peer just after a graceful close, and the peer's ABORT overtook its SHUTDOWN COMPLETE. The application was told of a failure.
+After our SHUTDOWN ACK everything is acknowledged both ways, so such an ABORT now completes the close.

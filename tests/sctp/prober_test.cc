@@ -92,5 +92,14 @@ TEST_P(Probes, PeerThatIgnoresTheStandbysAddressDoesNotLoseItsAssociationToAProb
   EXPECT_EQ(gateway.inbox().downs.size(), 1u);
 }
 
+TEST_P(Probes, OneThatArrivesAfterAGracefulCloseLeavesItGraceful) {
+  Connect();
+  peer.Send(peer.Shutdown(0));
+  MaybeHandOver();
+  peer.SendWithTag(peer.tag, peer.Plain(kAbort, {}, 1));
+  ASSERT_EQ(gateway.inbox().downs.size(), 1u);
+  EXPECT_EQ(gateway.inbox().downs[0].reason, CloseReason::kShutdown);
+}
+
 }  // namespace
 }  // namespace hitless::sctp::testing

@@ -108,6 +108,8 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   // RFC 9260, 8.5.1 B and C: a peer that has forgotten the association can only hand our packet's tag back.
   const bool reflected = chunk.tag_reflected() && incoming.header.tag == tcb->identity.peer_tag;
   if (reflected && chunk.type() == ChunkType::kAbort) {
+    // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
+    if (tcb->state == State::kShutdownAckSent) return roster_.Close(*tcb, {CloseReason::kShutdown});
     // A peer that has ignored the standby's address answers a probe from there like this, and means nothing by it.
     const auto side = SideOf(context_.config, incoming.route.local);
     if (side == Other(context_.config.side) && !tcb->steering.HasReached(*side)) return;

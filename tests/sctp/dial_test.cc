@@ -29,6 +29,18 @@ TEST_P(Dialing, HandshakeKeepsItsTagThroughEveryStep) {
   EXPECT_EQ(gateway.counters.dials, 1u);
 }
 
+TEST_P(Dialing, AttemptIsNotGivenUpWhileThePeerSendsData) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  for (int step = 0; step < 30; ++step) {
+    gateway.Advance(5s);
+    peer.Send(peer.Data(1, "hello"));
+  }
+  peer.Send(peer.Plain(kCookieAck) + peer.Data(1, "hello"));
+  EXPECT_EQ(inbox().texts(), Lines{"hello"});
+}
+
 TEST_P(Dialing, UnansweredCookieEchoIsRepeatedFromEachSideInTurn) {
   StartDialing();
   gateway.engine().SetMateServes(gateway.now(), true);

@@ -88,6 +88,11 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
 bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
   const wire::Chunk chunk = incoming.chunks.front();
   const bool echoed = tcb.state == State::kCookieEchoed;
+  // The peer has the association and reaches us, so only its COOKIE ACK is missing. To give up now would abort it.
+  if (const auto attempt = attempts_.find(tcb.id);
+      echoed && chunk.type() == ChunkType::kData && attempt != attempts_.end()) {
+    attempt->second.forgiven = attempt->second.transmissions;
+  }
   if (chunk.type() == ChunkType::kInitAck && !echoed) {
     OnInitAck(tcb, incoming);
   } else if (chunk.type() == ChunkType::kCookieAck && echoed) {
@@ -173,7 +178,7 @@ void Initiator::Flush() {
     const Tcb* const tcb = context_.store.table().Find(id);
     Attempt& attempt = attempts_.at(id);
     const bool unfinished = tcb && !tcb->is_up();
-    if (unfinished && attempt.transmissions <= tcb->group.init_max_retransmissions) {
+    if (unfinished && attempt.transmissions - attempt.forgiven <= tcb->group.init_max_retransmissions) {
       attempt.timeout.BackOff();
       Transmit(*tcb, attempt);
       continue;

@@ -27,6 +27,7 @@ class Initiator {
     RetransmissionTimeout timeout;
     Instant retransmit_at;  // T1-init or T1-cookie
     uint32_t transmissions = 0;
+    uint32_t forgiven = 0;  // of those, the ones before the peer was last heard
   };
 
   bool OnCookieAck(const Tcb& tcb);

@@ -8,6 +8,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
 - [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
+- [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
 - [snapshots-are-facts](snapshots-are-facts.md): Copying gigabytes to a follower without pausing: a snapshot is facts, mixed into the live log.
 - [rejoining](rejoining.md): Keeping every copy, and making a rejoin cost what has changed: the kept log, and payloads reused by their digests.

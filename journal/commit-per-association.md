@@ -30,7 +30,7 @@ not work out without the deliveries: which are released, and whose checkpoint go
 - A message that is overtaken costs 16 bytes of log, and one insertion and removal in the map.
 - The events of a stuck association wait in the application's memory too, up to its receive window. That is where a kernel would keep them.
   Holding them back at the gateway would need credit for each association, and a way to skip them in the queue.
-- A node that rejoins is sent again what is aside. Only the dense queue is reused from its earlier copy.
+- A node that rejoins reuses what is aside, but only in ranges from which nothing has been released meanwhile.
 
 ## A wrong guess
 

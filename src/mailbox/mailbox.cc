@@ -118,6 +118,18 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   return true;
 }
 
+bool Mailbox::MoveAsideFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last) {
+  if (first > last || last > position_.committed || !earlier.aside_.contains(last)) return false;
+  const auto begin = earlier.aside_.lower_bound(first);
+  const auto end = earlier.aside_.upper_bound(last);
+  for (auto entry = begin; entry != end; ++entry, --earlier.position_.aside) {
+    earlier.GiveAway(entry->second);
+    HITLESS_ASSERT(Restate(entry->first, std::move(entry->second)));
+  }
+  earlier.aside_.erase(begin, end);
+  return true;
+}
+
 // An earlier copy never opens a window again, so it is spared the search for the message's association.
 void Mailbox::GiveAway(const Delivery& delivery) {
   delivery.Visit(Overloaded{[&](const Received&) { associations_->DisownUnread(delivery.charge()); },

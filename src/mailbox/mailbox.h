@@ -38,6 +38,7 @@ class Mailbox {
   [[nodiscard]] bool Restate(DeliveryNumber number, Delivery delivery);
   // Restates the deliveries just before our oldest by moving them out of an earlier copy of this mailbox.
   [[nodiscard]] bool MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
+  [[nodiscard]] bool MoveAsideFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber last);
 
   const Position& position() const { return position_; }
   size_t size() const { return deliveries_.size(); }

@@ -35,9 +35,14 @@ bool Snapshot::StepPayloads() {
 
 // A delivery keeps its number when it is set aside, so the same walk downwards finds each that the follower lacks.
 bool Snapshot::RestateAside(const Mailbox& mailbox, Remainder& remainder, size_t& emitted) {
+  const sctp::QueueName aside{.kind = sctp::QueueName::Kind::kAside, .application = remainder.queue.application};
   for (auto entry = mailbox.aside().upper_bound(remainder.newest); entry != mailbox.aside().begin();) {
     if (emitted >= kStepSize) return true;
     const DeliveryNumber number = (--entry)->first;
+    if (const auto first = reuser_ ? reuser_->Reuse(aside, number.value) : std::nullopt) {
+      remainder.newest = {*first - 1};
+      return true;
+    }
     entry->second.Visit([&]<typename Content>(const Content& content) {
       out_.Record(Restated<Content>{remainder.queue.application, number, content});
     });

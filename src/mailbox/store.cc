@@ -54,8 +54,12 @@ bool Store::Change(const Restated<Content>& fact) {
   return Find(fact.application) && Open(fact.application).Restate(fact.number, Delivery(fact.content));
 }
 
-bool Store::MoveDeliveries(Store& from, const std::string& application, DeliveryNumber first, DeliveryNumber last) {
-  return Find(application) && from.Find(application) && Open(application).MoveFrom(from.Open(application), first, last);
+bool Store::MoveDeliveries(Store& from, const sctp::QueueName& queue, DeliveryNumber first, DeliveryNumber last) {
+  if (!Find(queue.application) || !from.Find(queue.application)) return false;
+  Mailbox& mailbox = Open(queue.application);
+  Mailbox& earlier = from.Open(queue.application);
+  return queue.kind == sctp::QueueName::Kind::kAside ? mailbox.MoveAsideFrom(earlier, first, last)
+                                                     : mailbox.MoveFrom(earlier, first, last);
 }
 
 void Store::OnUp(const std::string& application, const sctp::AssociationInfo& info) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "mailbox/mailbox.h"
+#include "sctp/state/reuse.h"
 
 namespace hitless::mailbox {
 
@@ -19,7 +20,7 @@ class Store : public sctp::User {
   // Returns false, and changes nothing, if the fact does not fit.
   [[nodiscard]] bool Apply(const Fact& fact);
   // Restates a range of deliveries by moving them out of an earlier copy. Returns false if it does not fit.
-  [[nodiscard]] bool MoveDeliveries(Store& from, const std::string& application, DeliveryNumber first,
+  [[nodiscard]] bool MoveDeliveries(Store& from, const sctp::QueueName& queue, DeliveryNumber first,
                                     DeliveryNumber last);
   // Confirmations change no mailbox; only the primary passes them on.
   void Watch(ConfirmationWatcher watcher) { watcher_ = std::move(watcher); }

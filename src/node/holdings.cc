@@ -47,9 +47,9 @@ Holdings::Verdict Holdings::Check(const QueueName& queue, const Range& theirs) {
     return Verdict::kUseless;
   }
   using enum QueueName::Kind;
-  (queue.kind == kDeliveries ? counters_.deliveries_reused
-   : queue.kind == kSends    ? counters_.sends_reused
-                             : counters_.chunks_reused) += ours.entries;
+  (queue.kind == kSends    ? counters_.sends_reused
+   : queue.kind == kChunks ? counters_.chunks_reused
+                           : counters_.deliveries_reused) += ours.entries;
   return Verdict::kSame;
 }
 

@@ -30,15 +30,17 @@ std::vector<QueueRanges> Inventory::TakePiece() {
   return piece;
 }
 
-// Every mailbox, and then the two queues of every association.
+// The two queues of every mailbox, and then the two of every association.
 bool Inventory::OpenNextQueue() {
   using Kind = QueueName::Kind;
   const mailbox::Store::Mailboxes& mailboxes = copy().mailboxes.mailboxes();
-  const auto mailbox = !queue_                             ? mailboxes.begin()
-                       : queue_->kind == Kind::kDeliveries ? mailboxes.upper_bound(queue_->application)
-                                                           : mailboxes.end();
+  const auto mailbox = !queue_                        ? mailboxes.begin()
+                       : queue_->kind == Kind::kAside ? mailboxes.upper_bound(queue_->application)
+                                                      : mailboxes.end();
   if (mailbox != mailboxes.end()) {
     queue_ = {.kind = Kind::kDeliveries, .application = mailbox->first};
+  } else if (queue_ && queue_->kind == Kind::kDeliveries) {
+    queue_->kind = Kind::kAside;
   } else if (queue_ && queue_->kind == Kind::kSends) {
     queue_->kind = Kind::kChunks;
   } else if (const sctp::Tcb* tcb = copy().associations.table().After(queue_ ? queue_->association : AssociationId{})) {

@@ -49,6 +49,13 @@ void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& s
   }
 }
 
+void AddAside(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& summariser) {
+  const auto& aside = mailbox.aside();
+  for (auto entry = aside.lower_bound({from}); entry != aside.end() && summariser.Wants(entry->first.value); ++entry) {
+    summariser.Add(entry->first.value, entry->second.charge(), ChecksumOf(entry->first, entry->second.checksum()));
+  }
+}
+
 void AddSends(const sctp::SendQueue& queue, uint64_t from, Summariser& summariser) {
   const sctp::Ring<sctp::QueuedSend>& sends = queue.sends();
   for (size_t i = queue.CountBefore({from}); i < sends.size() && summariser.Wants(sends[i].first_tsn.value); ++i) {
@@ -66,24 +73,37 @@ void AddChunks(const sctp::ReassemblyQueue::Chunks& chunks, uint64_t from, Summa
 }  // namespace
 
 size_t CountEntries(const Replica& replica, const QueueName& queue) {
-  if (queue.kind == Kind::kDeliveries) {
-    const mailbox::Mailbox* const mailbox = replica.mailboxes.Find(queue.application);
-    return mailbox ? mailbox->size() : 0;
-  }
+  const mailbox::Mailbox* const mailbox = replica.mailboxes.Find(queue.application);
   const sctp::Tcb* const tcb = replica.associations.table().Find(queue.association);
-  if (!tcb) return 0;
-  return queue.kind == Kind::kSends ? tcb->outbound.sends().size() : tcb->held.chunks().size();
+  switch (queue.kind) {
+    case Kind::kDeliveries:
+      return mailbox ? mailbox->size() : 0;
+    case Kind::kAside:
+      return mailbox ? mailbox->aside().size() : 0;
+    case Kind::kSends:
+      return tcb ? tcb->outbound.sends().size() : 0;
+    case Kind::kChunks:
+      return tcb ? tcb->held.chunks().size() : 0;
+  }
+  return 0;
 }
 
 Summary Summarise(const Replica& replica, const QueueName& queue, uint64_t from, const SummaryLimit& limit) {
   if (CountEntries(replica, queue) == 0) return {};
   Summariser summariser(limit);
-  if (queue.kind == Kind::kDeliveries) {
-    AddDeliveries(*replica.mailboxes.Find(queue.application), from, summariser);
-  } else if (const sctp::Tcb& tcb = *replica.associations.table().Find(queue.association); queue.kind == Kind::kSends) {
-    AddSends(tcb.outbound, from, summariser);
-  } else {
-    AddChunks(tcb.held.chunks(), from, summariser);
+  switch (queue.kind) {
+    case Kind::kDeliveries:
+      AddDeliveries(*replica.mailboxes.Find(queue.application), from, summariser);
+      break;
+    case Kind::kAside:
+      AddAside(*replica.mailboxes.Find(queue.application), from, summariser);
+      break;
+    case Kind::kSends:
+      AddSends(replica.associations.table().Find(queue.association)->outbound, from, summariser);
+      break;
+    case Kind::kChunks:
+      AddChunks(replica.associations.table().Find(queue.association)->held.chunks(), from, summariser);
+      break;
   }
   return summariser.Finish();
 }
@@ -93,7 +113,8 @@ bool MoveRange(const RangeReused& reused, Replica& from, Replica& to) {
   from.whole = false;
   switch (queue.kind) {
     case Kind::kDeliveries:
-      return to.mailboxes.MoveDeliveries(from.mailboxes, queue.application, {range.first}, {range.last});
+    case Kind::kAside:
+      return to.mailboxes.MoveDeliveries(from.mailboxes, queue, {range.first}, {range.last});
     case Kind::kSends:
       return to.associations.MoveSends(from.associations, queue.association, {{range.first}, {range.last}});
     case Kind::kChunks:

@@ -34,6 +34,24 @@ class Story {
     sctp::RecordClose(Any(), log, sctp::CloseReason::kPeerAborted);
     Open();
   }
+  // Each application's cursor passes all that it has, and leaves nine in ten aside.
+  void SetAside() {
+    for (const auto& [application, mailbox] : replica->mailboxes.mailboxes()) {
+      mailbox::Committed commit{application, mailbox.position().last};
+      for (auto number = mailbox.position().committed.next(); number <= commit.through; number = number.next()) {
+        if (number.value % 10 != 0) commit.selection.set_aside.push_back(number);
+      }
+      log.Record(mailbox::Offered{application, commit.through});
+      log.Record(commit);
+    }
+  }
+  void ReleaseOneAside() {
+    for (const auto& [application, mailbox] : replica->mailboxes.mailboxes()) {
+      mailbox::Committed commit{application, mailbox.position().committed};
+      commit.selection.released = {std::next(mailbox.aside().begin(), dice_() % 20)->first};
+      log.Record(commit);
+    }
+  }
   void AssembleAll() {
     const sctp::TcbTable& table = replica->associations.table();
     for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
@@ -192,6 +210,15 @@ TEST_P(Rejoin, CostsWhatHasChangedAndNotWhatIsHeld) {
 TEST_P(Rejoin, ChunksThatAreAssembledBeforeTheirTurnAreStillReused) {
   EXPECT_LT(CatchUp(kNoLimit, [&] { successor.AssembleAll(); }), kHeld * kMessageSize / 50);
   EXPECT_TRUE(IsLevel());
+}
+
+TEST_P(Rejoin, DeliveriesThatWereSetAsideAreReused) {
+  for (Story* story : {&predecessor, &successor}) story->SetAside();
+  predecessor.Branch();
+  predecessor.ReleaseOneAside();
+  EXPECT_LT(CatchUp(kNoLimit, [&] { successor.ReleaseOneAside(); }), kHeld * kMessageSize / 25);
+  EXPECT_TRUE(IsLevel());
+  EXPECT_GT(counters.deliveries_reused, kHeld / 4);
 }
 
 TEST_P(Rejoin, OneDifferentByteInTheMiddleOfAMessageIsFound) {

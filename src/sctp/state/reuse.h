@@ -11,6 +11,7 @@ namespace hitless::sctp {
 struct QueueName {
   enum class Kind : uint8_t {
     kDeliveries,  // of an application, by delivery number
+    kAside,       // the same, of those that its cursor has passed and left
     kSends,       // of an association, by first TSN
     kChunks,      // that an association holds for reassembly, by TSN
   };

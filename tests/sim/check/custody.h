@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "world/fabric.h"
 
@@ -35,8 +36,26 @@ class Custody {
              !holdings.contains(entry.first);
     });
   }
+  void OnSpooling(Place machine, const Holdings& holdings) {
+    for (const auto& [letter, source] : holdings) spooled_[Index(machine)][letter] = source.on_disk;
+  }
   void OnFault(Place machine, const Holdings& before, const Holdings& after) {
     for (const auto& [letter, source] : before) holders_[Index(machine)][letter] = {source, !after.contains(letter)};
+  }
+
+  // What the machine has let go of by itself, other than from a spool; and what it has taken off its disk although its
+  // spool is not there yet.
+  std::vector<uint32_t> GivenUp(Place machine, const Holdings& holdings) {
+    std::vector<uint32_t> letters;
+    for (const auto& [letter, held] : holders_[Index(machine)]) {
+      const auto spooled = spooled_[Index(machine)].find(letter);
+      const auto now = holdings.find(letter);
+      const bool given_up = spooled == spooled_[Index(machine)].end()
+                                ? now == holdings.end()
+                                : spooled->second && now != holdings.end() && !now->second.on_disk;
+      if (given_up && !held.destroyed) letters.push_back(letter);
+    }
+    return letters;
   }
 
   bool IsDestroyed(uint32_t letter) const {
@@ -66,6 +85,7 @@ class Custody {
 
   std::array<std::map<uint32_t, Held>, kMachines> holders_;  // by Place
   std::set<uint32_t> written_;
+  std::map<size_t, std::map<uint32_t, bool>> spooled_;  // by machine and letter: whether it was on the disk then
 };
 
 }  // namespace hitless::sim

@@ -56,6 +56,8 @@ class Ledger : public Witness {
   // The letters and notices in that transaction and its forerunners, as far as these are not known to be real.
   std::vector<uint32_t> ConsumedUnnoticed(TransactionNumber last) const;
 
+  // A machine no longer has it. That may cost nothing in the end, but only by luck.
+  void OnGivenUp(uint32_t letter);
   Custody& custody() { return custody_; }
   const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }

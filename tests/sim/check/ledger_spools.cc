@@ -21,6 +21,12 @@ std::vector<uint32_t> Ledger::ConsumedUnnoticed(TransactionNumber last) const {
   return letters;
 }
 
+void Ledger::OnGivenUp(uint32_t letter) {
+  const Entry& entry = entries_[letter];
+  const bool owed = entry.acknowledged && !entry.arrived && !entry.released && !entry.in_spooled_checkpoint;
+  run_.Require(!owed, "a node has given up its copy of letter {}", letter);
+}
+
 Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled) {
   run_.Require(circumstances_.lineage_broken(), "there is a spool, though no lineage has ended");
   run_.Count(spooled.exact ? "application: exact spool" : "application: inexact spool");

@@ -25,7 +25,11 @@ uint32_t LetterIn(const sctp::Message& message) {
 
 // Under single faults nothing at all may be lost, so there is no need to look.
 void Copies::Look(Machine& machine) {
-  if (!circumstances_.single_faults) Survey(machine);
+  if (!circumstances_.single_faults) Audit(machine);
+}
+
+void Copies::OnSpooling(Machine& machine) {
+  if (!circumstances_.single_faults) ledger_.custody().OnSpooling(machine.place, Audit(machine));
 }
 
 void Copies::Strike(Machine& machine, const Action& fault) {
@@ -37,7 +41,7 @@ void Copies::Strike(Machine& machine, const Action& fault) {
                  "a lone primary was serving without its journal");
   }
   if (circumstances_.single_faults) return fault();
-  const Custody::Holdings before = Survey(machine);
+  const Custody::Holdings before = Audit(machine);
   fault();
   ledger_.custody().OnFault(machine.place, before, Survey(machine));
 }
@@ -49,11 +53,17 @@ void Copies::OnLineage(const Lineage& lineage) {
   run_.Require(!circumstances_.single_faults, "promise 3: a node started afresh");
 }
 
+Custody::Holdings Copies::Audit(Machine& machine) {
+  Custody::Holdings holdings = Survey(machine);
+  for (const uint32_t letter : ledger_.custody().GivenUp(machine.place, holdings)) ledger_.OnGivenUp(letter);
+  return holdings;
+}
+
 Custody::Holdings Copies::Survey(Machine& machine) {
   Custody::Holdings holdings;
   SurveyJournal(machine.disk, holdings);
-  for (auto& [letter, source] : holdings) source.on_disk = true;
   SurveySpools(machine.disk, holdings);
+  for (auto& [letter, source] : holdings) source.on_disk = true;
   if (const Gateway* gateway = machine.gateway()) {
     for (const spool::Copy& copy : gateway->spool_thread().copies()) Add(copy, holdings);
     for (const node::Replica* copy : gateway->copies()) Add(ViewOf(*copy), holdings);

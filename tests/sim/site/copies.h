@@ -14,6 +14,7 @@ class Copies {
       : run_(run), arbiter_(arbiter), ledger_(ledger), circumstances_(circumstances) {}
 
   void Look(Machine& machine);
+  void OnSpooling(Machine& machine);
   // Carries out a fault that may destroy something on the machine.
   void Strike(Machine& machine, const Action& fault);
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
@@ -21,6 +22,7 @@ class Copies {
   void OnLineage(const Lineage& lineage);
 
  private:
+  Custody::Holdings Audit(Machine& machine);
   Custody::Holdings Survey(Machine& machine);
   void SurveyJournal(const Disk& disk, Custody::Holdings& holdings) const;
   void SurveySpools(Disk& disk, Custody::Holdings& holdings) const;

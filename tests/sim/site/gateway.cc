@@ -69,6 +69,7 @@ void Gateway::ReportCounters() const {
 
 Instant Gateway::Turn() {
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks()});
+  if (std::exchange(changed_role_, false)) machine_.around.copies.Look(machine_);
   if (role() == node::Role::kPrimary) WatchLineage();
   if (machine_.config.pair.has_spares()) KeepTenure();
   if (holding_) {
@@ -276,7 +277,9 @@ void Gateway::Write(Severity, std::string_view event, std::string_view message) 
   run_.Count(fmt::format("event: {}", event));
   run_.Require(event != "log_misfit", "a fact from the primary did not fit its follower");
   if (event == "role_changed") lineage_.reset();
-  if (event == "role_changed" || event == "lineage_ended") machine_.around.copies.Look(machine_);
+  changed_role_ = changed_role_ || event == "role_changed";
+  if (event == "role_changed") machine_.around.copies.Look(machine_);
+  if (event == "lineage_ended") machine_.around.copies.OnSpooling(machine_);
   Do(Effect::kEvent, [] {});
 }
 

@@ -98,6 +98,7 @@ class Gateway final : public Program, private node::Environment {
   std::map<pair::Network, Bytes> last_heartbeats_;
   int loop_hold_ups_ = 0;
   bool holding_ = false;
+  bool changed_role_ = false;       // in this turn
   std::optional<Lineage> lineage_;  // of a primary
   std::vector<Action> held_;
   ConnectionId last_connection_;

@@ -49,6 +49,9 @@ The simulator had missed it twice over. It excused a message that had only ever 
 takeover, about once in 15,000 seeds: the first turn replayed packets before the journal had begun. It found it once more where the standby had restarted. It still does not find the first case in 12,000 seeds, so
 that one has a test of its own, and a rule in the model.
 
+Two bugs that we then planted, a kept copy thrown away and a journal removed before its spool was synced, passed 8,000 seeds. A copy that is given up costs a message only if the other
+is lost in the next few milliseconds. So the simulator no longer waits for that: giving up a copy of a message that is still owed fails the run at once. The two now fail 31 and 2 of 3,000 seeds.
+
 The model, once it had the rule for an exact journal and its bound of four revisions, a crash and a reset, showed why the record must be the arbiter's own word of late. On an older
 revision, a node calls a journal exact although its lineage was revived and went on. The code already waited for that word.
 

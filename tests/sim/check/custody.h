@@ -68,8 +68,9 @@ class Custody {
     return destroyed;
   }
   // Whether it has ever been anywhere but in one machine's memory.
-  bool WasReplicated(uint32_t letter) const {
-    return written_.contains(letter) || (holders_[0].contains(letter) && holders_[1].contains(letter));
+  bool WasReplicated(uint32_t letter) const { return written_.contains(letter) || CountHolders(letter) > 1; }
+  size_t CountHolders(uint32_t letter) const {
+    return std::ranges::count_if(holders_, [&](const auto& holder) { return holder.contains(letter); });
   }
   bool WasHeldIn(uint32_t letter, uint64_t lineage) const {
     return std::ranges::any_of(holders_, [&](const auto& holder) {

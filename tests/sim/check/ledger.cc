@@ -214,7 +214,10 @@ bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (!entry.acknowledged && entry.skipped_in == 0) return true;
   if (book_.MayBeForgotten(entry.conversation) && entry.written <= circumstances_.forgotten_until) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  return told && (!entry.acknowledged || IsDestroyed(entry));
+  // A journal can forget some fragments before the last have come, so that no copy ever has the whole letter.
+  const bool split_by_rollback =
+      entry.written <= circumstances_.forgotten_until && custody_.CountHolders(entry.letter.number) == 0;
+  return told && (!entry.acknowledged || IsDestroyed(entry) || split_by_rollback);
 }
 
 bool Ledger::IsOutboundSettled(const Entry& entry) const {

@@ -290,17 +290,20 @@ class CommandLine {
   void AddSpool() {
     CLI::App* spool = app_.add_subcommand("spool", "Work on what this machine has left of lineages that have ended.")
                           ->require_subcommand(1);
-    WithJson(AddTo(*spool, "list", "List the spools that no application has released yet.",
-                   [this](Config config) { return SpoolList(config, format()); }));
-    CLI::App* exporting = AddTo(*spool, "export", "Write out their messages and sends. The spools stay as they are.",
-                                [this](Config config) { return SpoolExport(config, spool_); });
+    WithJson(AddTo(
+        *spool, "list", "List the spools that no application has released yet.",
+        [this](Config config) { return SpoolList(config, format()); }, About::kPair));
+    CLI::App* exporting = AddTo(
+        *spool, "export", "Write out their messages and sends. The spools stay as they are.",
+        [this](Config config) { return SpoolExport(config, spool_); }, About::kPair);
     Option(exporting, "--id", "ID", spool_.ids, "Only these spools")->delimiter(',')->allow_extra_args(false);
     Option(exporting, "--format", "HOW", spool_.format, "JSON lines, or packets for Wireshark")
         ->check(CLI::IsMember({"jsonl", "pcap"}))
         ->capture_default_str();
     Option(exporting, "-w,--write", "FILE", spool_.file, "Where; - is standard output")->capture_default_str();
-    CLI::App* remove = WithJson(AddTo(*spool, "remove", "Remove spools for good, unread.",
-                                      [this](Config config) { return SpoolRemove(config, spool_, format()); }));
+    CLI::App* remove = WithJson(AddTo(
+        *spool, "remove", "Remove spools for good, unread.",
+        [this](Config config) { return SpoolRemove(config, spool_, format()); }, About::kPair));
     Option(remove, "--id", "ID", spool_.ids, "Which")->delimiter(',')->allow_extra_args(false)->required();
   }
 

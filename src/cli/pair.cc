@@ -40,10 +40,15 @@ absl::StatusOr<Json> AskSpare(const host::Config& config) {
 }
 
 host::Config AsHeldNow(host::Config config) {
-  const absl::StatusOr<Json> spare = config.spares ? AskSpare(config) : absl::NotFoundError("");
-  if (!spare.ok()) return config;
-  config.away = spare->value("pair", "") != config.pair;
-  if (config.away) return config;
+  if (!config.spares) return config;
+  const absl::StatusOr<Json> spare = AskSpare(config);
+  config.away = spare.ok() && spare->value("pair", "") != config.pair;
+  if (!spare.ok() || config.away) {
+    // What it has left of a pair that is not its own is in a folder for that pair.
+    const std::filesystem::path folder = host::Seated(config, {config.node.pair.side}).state_dir;
+    if (std::error_code unseen; std::filesystem::exists(folder, unseen)) config.state_dir = folder;
+    return config;
+  }
   const Side side = spare->at("node") == config.machines.front().name ? Side::kA : Side::kB;
   const std::string machine = spare->at("state") == "own-side" ? "" : Text(spare->at("spare"));
   return host::Seated(config, {side, machine, spare->at("own_pair")});

@@ -57,7 +57,7 @@ Outcome SpoolList(const host::Config& config, Format format) {
   for (const spool::SpoolId id : *ids) {
     spools.push_back(host::SpoolToJson(spool::StatusOf(spool::ReadIndex(folder, id), spool::State::kOnDisk)));
   }
-  const Json status = Pair::Around(config).nodes.front().status.value_or(Json::object());
+  const Json status = config.away ? Json::object() : Pair::Around(config).nodes.front().status.value_or(Json::object());
   for (const Json& spool : status.value("spools", Json::array())) {
     if (spool.at("state") != "on-disk") spools.push_back(spool);
   }

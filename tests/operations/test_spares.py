@@ -27,6 +27,8 @@ def test_one_spare_serves_one_pair_and_then_the_other_when_the_first_machine_tak
     assert returned.ask("status")["held_by"] == {returned.config.parent.name: "spare0"}
     assert "is a spare now" in returned.ask("drain", expect=1)["error"]
 
+    assert returned.host.ask("spool", "list", returned.config) == []
+
     returned.ask("reclaim")
     await_protection(returned)
     assert returned.status()["held_by"] == {}

@@ -1,0 +1,83 @@
+#include "pair/spare.h"
+
+#include <gtest/gtest.h>
+
+namespace hitless::pair {
+namespace {
+
+constexpr uint64_t kStore = 7;
+
+// A spare that watches two pairs, each with a lone primary on side A.
+class SpareSearch : public testing::Test {
+ protected:
+  static Reading Offer() { return {kStore, 1, Record{.arbiter = kStore, .holders = {.vacant = true}}}; }
+
+  // A poll's time passes, in which the arbiter answers every request but swaps that are `lost`.
+  void Poll(bool lost = false) {
+    now_ += 1s;
+    while (const auto asked = spare_.PollRequest(now_)) {
+      Reading& held = arbiter_[asked->pair];
+      if (const auto& replacement = asked->request.replacement) {
+        claims_.push_back(asked->pair);
+        if (lost) continue;
+        if (asked->request.expected.revision == held.revision) held = {kStore, held.revision + 1, replacement};
+      }
+      spare_.OnReply(now_, asked->pair, {asked->request.id, held});
+    }
+  }
+  void Renew(size_t pair) { ++arbiter_.at(pair).revision; }
+
+  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms};
+  Spare spare_{{candidate_, candidate_}};
+  std::array<Reading, 2> arbiter_ = {Offer(), Offer()};
+  std::vector<size_t> claims_;
+  Instant now_;
+};
+
+TEST_F(SpareSearch, IsNotWastedOnAPrimaryThatHasDied) {
+  Poll();
+  Poll();
+  EXPECT_TRUE(claims_.empty());
+  Renew(1);
+  Poll();
+  ASSERT_TRUE(spare_.place());
+  EXPECT_EQ(spare_.place()->pair, 1);
+  EXPECT_EQ(arbiter_[1].record->holders, (Holders{{"", "spare"}}));
+}
+
+TEST_F(SpareSearch, ClaimsNothingElseUntilALostClaimCanNoLongerLand) {
+  Poll();
+  Renew(0);
+  for (int round = 0; round < 3; ++round) {
+    Renew(1);
+    Poll(/*lost=*/true);
+  }
+  EXPECT_EQ(claims_, (std::vector<size_t>{0, 0, 0}));
+
+  arbiter_[0] = {kStore, 9, Record{.arbiter = kStore, .holders = {{"", "rival"}}}};
+  Renew(1);
+  Poll();
+  ASSERT_TRUE(spare_.place());
+  EXPECT_EQ(spare_.place()->pair, 1);
+}
+
+TEST_F(SpareSearch, GoesBackToASideThatIsItsAlready) {
+  arbiter_[1].record->holders = {{"", "spare"}};
+  Poll();
+  ASSERT_TRUE(spare_.place());
+  EXPECT_EQ(spare_.place()->side, Side::kB);
+  EXPECT_TRUE(claims_.empty());
+}
+
+TEST_F(SpareSearch, BelievesNothingOfARestoredRecord) {
+  arbiter_[0].record->holders = {{"", "spare"}};
+  for (Reading& each : arbiter_) each.record->arbiter = kStore + 1;
+  Poll();
+  Renew(1);
+  Poll();
+  EXPECT_FALSE(spare_.place());
+  EXPECT_TRUE(claims_.empty());
+}
+
+}  // namespace
+}  // namespace hitless::pair

@@ -12,6 +12,7 @@ PRIVILEGED = os.geteuid() == 0
 
 OFFICE = "203.0.113.9"
 PEER = "192.0.2.100"
+SWITCH_MAC = "02:00:00:00:00:01"  # Or a bridge takes that of its lowest port, and changes it as ports are added.
 
 
 def eventually(condition, seconds=10):
@@ -110,7 +111,9 @@ class Site:
         self.folder = folder
         self.office = Host(folder)
         self.hosts = [self.office]
-        self.office.shell(f"ip link add switch up type bridge; ip address add {OFFICE}/24 dev switch")
+        self.office.shell(
+            f"ip link add switch address {SWITCH_MAC} up type bridge; ip address add {OFFICE}/24 dev switch"
+        )
         self.office.ask(
             *f"""init site {peers} --interface eth0 --transport udp --link 198.51.100.1,198.51.100.2
                 --management 203.0.113.1,203.0.113.2 --arbiter {OFFICE}:7413 --steering {steering}""".split()

@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from rig import Gateway, Host, await_protection, eventually
+from rig import SWITCH_MAC, Gateway, Host, await_protection, eventually
 
 OFFICE = "10.3.255.1"
 ETCD = f"http://{OFFICE}:2379"
@@ -31,7 +31,9 @@ class SparedFleet:
         self.hosts = [self.office]
 
     def start(self):
-        self.office.shell(f"ip link add switch up type bridge; ip address add {OFFICE}/16 dev switch")
+        self.office.shell(
+            f"ip link add switch address {SWITCH_MAC} up type bridge; ip address add {OFFICE}/16 dev switch"
+        )
         urls = ("--listen-client-urls", f"{ETCD},http://127.0.0.1:2379", "--advertise-client-urls", ETCD)
         urls += ("--listen-peer-urls", PEER, "--initial-advertise-peer-urls", PEER)
         self.office.start("etcd", *urls, "--initial-cluster", f"default={PEER}", "--bcrypt-cost", 4)

@@ -1,0 +1,42 @@
+# Spares: an offer in the record, and addresses that go with the side
+
+A primary whose mate has been silent for 5 s offers that side in the pair's record, and the first spare to swap its name in has it. The side's link and management addresses move with it, so nobody
+else's configuration changes. A machine uses those addresses only while the arbiter or its mate has lately confirmed that the side is its own.
+
+## The problem
+
+A pair whose machine died for good stayed unprotected until somebody drove out. With 600 machines, some pair nearly always is. A spare needs no new data path, since it joins as a wiped node does. What is
+new is that two machines can each believe that they are node a.
+
+## Who writes the claim
+
+| option | verdict |
+| --- | --- |
+| Each side is a key with a lease in etcd | An outage of the arbiter would free every side at once, and the embedded arbiter has no leases. |
+| The spare asks the primary, which writes its name | If the primary dies, the spare can never learn whether that swap will land. It must then wait for ever, or risk being named twice. |
+| The primary writes an offer, and the spare swaps its name in | Chosen. The offer is the primary's consent. The spare repeats its own swap until the record has moved, so it always learns the outcome. It needs nothing but the arbiter. |
+
+The first two were rejected on paper. A lone primary renews its record every second, so a spare claims only on a record that it has just seen change. It is not wasted on a pair that is wholly dead.
+
+The record holds names and not numbers, so that `status` can show them. The machine that a side was set up with has the empty name. A pair that has never used a spare thus has the record that it always had.
+
+## The fence for the link and management addresses
+
+The lease cannot fence these, since they are how a node gets its lease. They have a *tenure* instead: half of `vacant_after_ms` from the last word of the arbiter or the mate. A lone primary needs no
+such word, because applications must reach it through an outage of the arbiter. The fence is the same filter, attached twice more, and stops only ARP and neighbour discovery. A stale machine's
+heartbeats get through, and its mate ignores them by the name that they carry.
+
+We could not show that the fence is needed. A standby that was paused, or cut off, for 12 s did no harm when it came back, with `kernel.fence = false` too. Nobody happened to ask for its address by broadcast
+while it was paused, and a process that runs removes the addresses itself. The fence stays, for the day that somebody does ask.
+
+## What we had missed
+
+- A fence guards both sides' service addresses. The closed one that a machine leaves as node a would stop it from ever serving as node b, so a machine that loses its side removes it.
+- The old machine's copy belongs to a lineage that lives on. Spooled like any other, it would be offered to applications when that lineage ended, perhaps months later. So it is marked provisional, and the next whole copy on that machine removes it.
+- A primary restores a wiped arbiter only with its mate's agreement. If the lost store had taken a claim that the primary never saw, the primary would ignore the one mate that it has. So while the arbiter has strayed, any machine is heard.
+- The model found that a machine can be given its own side back just as it claims another. We left that: it serves one, and the other is offered again.
+- One start of thirty pairs in six never became protected. The test's bridge took the MAC of its lowest port, and changed it as machines were plugged in, so the first pairs lost etcd. The gateway was not at fault.
+
+## Measurements
+
+MEASURED

@@ -27,9 +27,10 @@ std::optional<Spare::Request> Spare::PollRequest(Instant now) {
 }
 
 // A lone primary renews its record at every poll. One that does not is dead, and a spare would be wasted on it.
+// A knock is no sign of it.
 std::optional<Side> Spare::SideOnOffer(const Watched& watched, Instant now) {
   const std::optional<Record>& record = watched.reading.record;
-  if (!record || !record->holders.vacant || watched.sight != Sight::kAnswered) return std::nullopt;
+  if (!record || !record->holders.vacant || record->knocked || watched.sight != Sight::kAnswered) return std::nullopt;
   const bool primary_lives = now <= watched.changed_at + watched.candidate.poll + watched.candidate.timeout;
   const Side side = Other(record->primary.side);
   return primary_lives && watched.candidate.names[Index(side)] ? std::optional(side) : std::nullopt;
@@ -61,7 +62,22 @@ void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
     watched.awaited = 0;
     watched.sight = reply.reading ? Sight::kAnswered : Sight::kLost;
   }
-  if (reply.reading && !place_) Learn(now, pair, *reply.reading);
+  if (!reply.reading || place_) return;
+  Learn(now, pair, *reply.reading);
+  ReturnIfForgotten(now, pair);
+}
+
+// A store that has lost the record offers no side, and a lone primary restores it only when it hears a mate. So the
+// other side's own machine goes back, as if there were no spares. A holder that lives has long since seen to it.
+void Spare::ReturnIfForgotten(Instant now, size_t pair) {
+  Watched& watched = watched_[pair];
+  if (const std::optional<Record>& record = watched.reading.record) {
+    watched.last_primary = record->primary.side;
+    watched.recorded_at = now;
+  } else if (watched.last_primary && !claim_ && now >= watched.recorded_at + 2 * watched.candidate.afresh_after) {
+    const Side side = Other(*watched.last_primary);
+    if (watched.candidate.names[Index(side)] == MachineName()) place_ = {pair, side};
+  }
 }
 
 void Spare::Learn(Instant now, size_t pair, Reading reading) {

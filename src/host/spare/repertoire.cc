@@ -71,8 +71,7 @@ absl::Status Repertoire::Add(Config config) {
     return Unfit(config, "must have the same state_dir and run_dir as " + pairs_.front().file.string());
   }
   const bool is_own = has_own_side_ && pairs_.empty();
-  pair::Spare::Candidate candidate = {.poll = config.node.pair.arbiter_poll,
-                                      .timeout = config.node.pair.arbiter_timeout};
+  auto candidate = pair::Spare::Candidate::For(config.node.pair);
   for (const Side side : kSides) {
     const std::optional<IpAddress> address = OwnAddressBeside(config, side, pair::Network::kManagement);
     if (!address || !OwnAddressBeside(config, side, pair::Network::kLink)) continue;

@@ -49,7 +49,7 @@ We had expected the backup route to matter most at a crash. It hardly does: the 
 | the baseline, at 0.3, inbound only | 1,024 | 1,029 | 1,024 |
 | the pair, at full load | 1,078 | 1,116 | 1,061 |
 
-Both pay one retransmission timeout of the peers'. In two of those three runs at full load, the planned switchover cost one too; at 0.3 it cost about 20 ms. We have not found out where those packets are lost.
+Both pay one retransmission timeout of the peers'. In two of those three runs at full load, the planned switchover cost one too; at 0.3 it cost about 20 ms. Three later runs, seeds 8301 to 8303, had worst stalls of 1,034 to 1,042 ms and switchovers of 70 to 129 ms. We never found where those packets had been lost.
 
 ## What went wrong
 

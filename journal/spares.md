@@ -41,4 +41,16 @@ while it was paused, and a process that runs removes the addresses itself. The f
 
 ## Measurements
 
-MEASURED
+On a machine of eight cores, at rated load, `spares` has the primary's power cut for good twice, and then a switchover.
+
+| | embedded arbiter, seeds 8201 to 8203 | etcd, seeds 18201 to 18203 |
+| --- | --- | --- |
+| redundant again, from the fault | 5.74 to 5.82 s | 5.77 to 5.91 s |
+| worst stall, which is one timeout of the `bare` peers | 1,020 to 1,030 ms | 1,027 to 1,036 ms |
+
+Five seconds of that are `vacant_after_ms`, and most of the rest is the spare's poll. The pair is unprotected meanwhile. A shorter wait would give away the side of a gateway that is merely being restarted.
+
+`tests/operations/spared_fleet.py` has thirty idle pairs share three spares on one etcd, and five machines die at once. In four runs, three pairs were protected again after 5.9 to 6.1 s. No revision of any record gave a spare a second
+side, and the other two pairs raised `no_spare`.
+
+After the fixes above, `hitless-sim --class spares` passed 30,000 new seeds. The model has no error in 3.0 million states with one spare and seven revisions, nor in 5.3 million with two spares and five.

@@ -71,6 +71,7 @@ TEST_F(SpareSearch, GoesBackToASideThatIsItsAlready) {
 
 TEST_F(SpareSearch, OnlyTheSidesOwnMachineGoesBackWhenTheRecordStaysLost) {
   spare_ = Spare({candidate_, {{"spare", ""}, 1s, 250ms, 15s}});
+  arbiter_[1].record->holders = {{"", "rival"}};
   Poll();
   arbiter_.fill({kStore + 1});
   for (int second = 1; second < 30; ++second) Poll();

@@ -163,3 +163,9 @@ were made to explain it, three of them with `vmstat` and `top` sampling beside t
 
 So we blame the host for the first, without proof. The third is the thin margin [seen before](#on-one-machine). The last two
 left the machine 53 and 55% idle over the whole run, so a pair has not become more costly. But one pass in three is no pass, and the margin is not mended.
+
+## A quiet pair, made cheaper
+
+With 80 pairs on 8 cores, as crowded as 300 on 32, the gateways took 3.7 cores and the applications' libraries 1.1, almost all of it in waking up. Each library pinged both machines
+every 10 ms, whatever the pair's own timers. The gateway now asks for a ping every quarter of `suspect_after_ms`, between 10 and 100 ms, and counts an owner's silence in pings. That left 2.5 and 0.5 cores.
+The worst wait among the spared pairs went from 147 to 33 ms, in one run of each. A pair with the default timers is not changed.

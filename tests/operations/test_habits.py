@@ -1,6 +1,8 @@
 """What operators bring from other systems: SIGHUP, a role hook, maintenance, and messages that name the mistake."""
 
+import json
 import signal
+from pathlib import Path
 
 from rig import await_protection, eventually
 
@@ -80,7 +82,17 @@ def test_status_and_the_log_name_what_is_missing(make_site):
     assert sum(cover["covered"].values()) + cover["exposed"] == 1
 
 
-def test_commands_find_the_file_that_was_named_however_it_was_named(site):
+def fields_of(value):
+    if isinstance(value, dict):
+        return {*value} | fields_of([inner for key, inner in value.items() if key != "counters"])
+    return {field for each in value for field in fields_of(each)} if isinstance(value, list) else set()
+
+
+def test_commands_find_the_file_that_was_named_and_every_field_of_the_status_is_documented(site):
+    eventually(lambda: site.a.status()["applications"])
+    page = (Path(__file__).parents[2] / "docs/status.md").read_text()
+    assert [field for field in fields_of(json.loads(site.a.get("/status")[1])) if f"`{field}`" not in page] == []
+
     def run(*command):
         return site.a.host.run(*command)
 

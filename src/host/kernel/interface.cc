@@ -16,7 +16,7 @@
 namespace hitless::host::kernel {
 namespace {
 
-constexpr Duration kLocalRouteWithin = 20ms;  // an interface that is down never gets one
+constexpr Duration kLocalRouteWithin = 100ms;  // The worker waits for a lock. An interface that is down never gets one.
 
 uint8_t AddressFamily(Family family) { return family == Family::kIpv4 ? AF_INET : AF_INET6; }
 

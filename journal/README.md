@@ -20,6 +20,10 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
 - [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
 - [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
+- [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it.
+- [salvage](salvage.md): Two copies of a lost lineage, and the one rule that keeps their messages in order.
+- [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
+- [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
 - [death-watch](death-watch.md): Telling the mate at once when only the process has died.

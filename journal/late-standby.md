@@ -1,5 +1,7 @@
 # When to drop a standby that is late
 
+The link has since [left TCP](link-transport.md), and a log that moves gets [back-pressure](back-pressure.md). The limits for one that stands still are as below.
+
 **The problem.** On separate machines a live standby was [dropped as too slow](detection.md#again-at-87ee4f6) 170 ms before a
 partition, so one failure restarted 1,999 associations. The limit was 150 ms plus the allowance. A needless drop is far worse
 than a short stall, but output waits for the standby, and a peer with `carrier` timers aborts after 0.73 s of silence.

@@ -113,6 +113,13 @@ groups:
   # Whether it keeps up.
   - name: hitless-load
     rules:
+      - alert: HitlessLinkStrained
+        expr: hitless_link_warning == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link of {{ $labels.pair }} has too little room to spare, or loses too much."
+
       - alert: HitlessSlowCommits
         expr: histogram_quantile(0.99, rate(hitless_commit_seconds_bucket[1m])) > 0.05
         for: 2m

@@ -200,6 +200,9 @@ class Examination {
                  ? host::kWhyMateIsRefused
                  : fmt::format("the mate is not heard; check the cable, and UDP and TCP port {}", config_.ports.link));
     }
+    if (const Json link = status.value("link", Json()); !link.is_null() && !link.at("warning").is_null()) {
+      Note("link", Verdict::kWarning, Text(link.at("warning")));
+    }
     Expect("pair", status.at("protected"), "protected", Verdict::kFailed,
            "unprotected: " + Text(status.at("why_unprotected")));
   }

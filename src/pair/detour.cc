@@ -11,6 +11,11 @@ constexpr Duration kStandstillWhileCatchingUp = 1s;  // Nothing waits, and a sna
 constexpr Duration kShortestDetour = 1s;
 constexpr Duration kLongestDetour = 60s;
 
+// Of a mate that runs. A patient pair must not wait to suspect it, for by then the standby is dropped.
+Duration LongestGapInHeartbeats(const Config& config) {
+  return std::min(config.suspect_after, 4 * config.heartbeat_interval);
+}
+
 }  // namespace
 
 void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) {
@@ -26,7 +31,7 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
     if (!flows && since_move < config.patience) return;
     state_ = State::kMoved;
     excused_at_ = context_.watch.awake();
-  } else if (still > std::max(bearable, config.suspect_after) && config.link_fallback && in_use &&
+  } else if (still > std::max(bearable, LongestGapInHeartbeats(config)) && config.link_fallback && in_use &&
              context_.mate.WorksBothWays(Other(*in_use))) {
     Avoid(*in_use);
   } else if (since_move > length_) {
@@ -39,7 +44,7 @@ Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower)
   const Instant awake = context_.watch.awake();
   const Role role = context_.mate.stance().role;
   const bool follows = role == Role::kCatchingUp || role == Role::kStandby;
-  const bool runs = context_.mate.silence() <= context_.config.suspect_after;
+  const bool runs = context_.mate.silence() <= LongestGapInHeartbeats(context_.config);
   const bool connected = follower && follower->network;
   const Duration still = follower ? standstill_.Note(awake, follower->delay) : 0s;
   if (!follows || !runs) excused_at_ = awake;

@@ -35,7 +35,8 @@ class RoundTrip {
   void Add(Instant now, Duration sample) {
     variation_ += (std::chrono::abs(sample - smoothed_) - variation_) / 4;  // RFC 6298, 2.3
     smoothed_ += (sample - smoothed_) / 8;
-    floor_.Add(now, sample, kFloorPeriod);
+    // One sample that is too short, as when a clock is set, would make all others look like a queue.
+    floor_.Add(now, std::max(sample, std::exchange(previous_, sample)), kFloorPeriod);
     lately_.Add(now, sample, kStandingPeriod);
   }
 
@@ -52,6 +53,7 @@ class RoundTrip {
 
   Duration smoothed_;
   Duration variation_;
+  Duration previous_{};
   RecentLeast floor_;
   RecentLeast lately_;
 };

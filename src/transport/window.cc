@@ -11,6 +11,7 @@ constexpr double kCalmGrowth = 0.25;                                      // of 
 constexpr size_t kRunThatShowsCongestion = 3;  // By chance, at a loss of 2%, once in 125,000 datagrams.
 constexpr double kShareThatShowsCongestion = 0.08;
 constexpr double kDatagramsRemembered = 256;
+constexpr double kAssuredBytesPerMs = 40'000;  // twice the rated log
 constexpr Duration kCalmAfter = 50ms;
 // TCP takes seconds to regain what it gives up at a loss, and we must not take that meanwhile.
 constexpr Duration kSharedCalmAfter = 4s;
@@ -22,11 +23,16 @@ constexpr double kPacingGain = 2;
 
 }  // namespace
 
-Window::Window(size_t segment_size, Sharing sharing)
-    : segment_size_(segment_size), calm_after_(sharing == Sharing::kShared ? kSharedCalmAfter : kCalmAfter) {}
+Duration Window::calm_after() const { return sharing_ == Sharing::kShared ? kSharedCalmAfter : kCalmAfter; }
+
+// On a network of our own, delay may be a busy host's or a longer route's, which no window cures. If it is a queue of
+// ours, that will overflow, and the losses show it.
+double Window::LeastOnDelayAlone(const RoundTrip& round_trip) const {
+  return sharing_ == Sharing::kShared ? 0 : std::max(kFirst, kAssuredBytesPerMs * Milliseconds(round_trip.floor()));
+}
 
 bool Window::IsCalm(Instant now, const RoundTrip& round_trip) const {
-  return !round_trip.queue_stands() && now - congested_at_ >= calm_after_ + 2 * round_trip.floor();
+  return !round_trip.queue_stands() && now - congested_at_ >= calm_after() + 2 * round_trip.floor();
 }
 
 void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
@@ -37,17 +43,17 @@ void Window::OnSent(Instant now, size_t size, const RoundTrip& round_trip) {
 void Window::OnArrived(Instant now, size_t size, size_t in_flight, const RoundTrip& round_trip) {
   lost_lately_ -= lost_lately_ / kDatagramsRemembered;
   if (2 * in_flight < bytes()) return;  // A window that is not used has not been tested (RFC 7661).
-  const double calm_growth = now - congested_at_ > kCalmsUntilDoubling * calm_after_ ? 1 : kCalmGrowth;
+  const double calm_growth = now - congested_at_ > kCalmsUntilDoubling * calm_after() ? 1 : kCalmGrowth;
   const double growth = IsCalm(now, round_trip) ? calm_growth : kCongestedGrowth * segment_size_ / bytes_;
   bytes_ = std::min(bytes_ + growth * size, kGreatestWindow);
 }
 
 void Window::OnLost(Instant now, Instant sent_at, size_t in_a_row, const RoundTrip& round_trip) {
   lost_lately_ += (1 - lost_lately_) / kDatagramsRemembered;
-  const bool congested =
-      round_trip.queue_stands() || in_a_row >= kRunThatShowsCongestion || lost_lately_ > kShareThatShowsCongestion;
-  if (!congested || sent_at <= congested_at_) return;  // once in a round trip
-  bytes_ = std::max(bytes_ * kBackOff, kFewestSegments * segment_size_);
+  const bool overflows = in_a_row >= kRunThatShowsCongestion || lost_lately_ > kShareThatShowsCongestion;
+  const double least = std::max(kFewestSegments * segment_size_, overflows ? 0 : LeastOnDelayAlone(round_trip));
+  if (!(overflows || round_trip.queue_stands()) || sent_at <= congested_at_) return;  // once in a round trip
+  bytes_ = std::max(bytes_ * kBackOff, std::min(bytes_, least));
   congested_at_ = now;
 }
 

@@ -16,7 +16,7 @@ enum class Sharing { kOurs, kShared };
 // needs.
 class Window {
  public:
-  Window(size_t segment_size, Sharing sharing);
+  Window(size_t segment_size, Sharing sharing) : segment_size_(segment_size), sharing_(sharing) {}
 
   bool HasRoom(size_t in_flight) const { return in_flight < bytes(); }
   // There has been no sign of congestion for a while.
@@ -31,9 +31,14 @@ class Window {
   void OnLost(Instant now, Instant sent_at, size_t in_a_row, const RoundTrip& round_trip);
 
  private:
+  static constexpr double kFirst = 256 * kKiB;
+
+  Duration calm_after() const;
+  double LeastOnDelayAlone(const RoundTrip& round_trip) const;
+
   const size_t segment_size_;
-  const Duration calm_after_;
-  double bytes_ = 256 * kKiB;
+  const Sharing sharing_;
+  double bytes_ = kFirst;
   double lost_lately_ = 0;  // the share of the last few hundred datagrams
   Instant congested_at_ = kLongAgo;
   Instant paced_until_ = kLongAgo;

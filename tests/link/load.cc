@@ -18,7 +18,6 @@
 #include "host/streams/link_carrier.h"
 #include "host/system/clock.h"
 #include "host/system/socket.h"
-#include "striped_carrier.h"
 
 namespace hitless::host {
 namespace {
@@ -42,11 +41,6 @@ std::unique_ptr<Carrier> Open(const std::string& kind, int listener, const Socke
   if (kind.starts_with("datagrams")) {
     const auto sharing = kind.ends_with("shared") ? transport::Sharing::kShared : transport::Sharing::kOurs;
     return LinkCarrier::Open(Connect(listener, standby, "cubic"), 1, 0, sharing).value();
-  }
-  if (kind == "stripes") {
-    std::vector<FileDescriptor> sockets;
-    while (sockets.size() < 8) sockets.push_back(Connect(listener, standby, "cubic"));
-    return std::make_unique<StripedCarrier>(std::move(sockets));
   }
   return std::make_unique<SocketCarrier>(Connect(listener, standby, kind));
 }

@@ -2,6 +2,7 @@
 """Measures the link's carrier beside TCP, between two network namespaces; journal/link-transport.md has the results.
 
 As root, after `cmake --build build --target link-load hitless-wire`: measure.py build/bin [loss] [sharing] [bulk]
+KINDS and LENGTH_S in the environment choose the carriers, and how long each run lasts.
 """
 
 import contextlib
@@ -10,7 +11,7 @@ import os
 import subprocess
 import sys
 
-KINDS = ("cubic", "bbr", "stripes", "datagrams", "datagrams-shared")
+KINDS = ("cubic", "bbr", "datagrams", "datagrams-shared")
 RATED_MBIT_S = 150
 SECONDS = os.environ.get("LENGTH_S", 4)
 STANDBY = "10.9.0.2"

@@ -27,6 +27,7 @@ _TROUBLES = {
     "HitlessTakeover": {"b hitless_takeover_seconds_(count|bucket)": later(0, 1)},
     "HitlessSlowTakeover": {r'b hitless_takeover_seconds_bucket.*le="(1|\+Inf)"': later(0, 1)},
     "HitlessFlapping": {"a hitless_catch_ups_total": later(1, 6)},
+    "HitlessLinkStrained": {"a hitless_link_warning": later(0, 1)},
     "HitlessSlowCommits": {r'a hitless_commit_seconds_bucket.*le="(0\.25|0\.5|1|\+Inf)"': rising(100)},
     "HitlessLoopStalls": {"b hitless_loop_stalls_total": later(0, 6)},
     "HitlessLoopBusy": {"a hitless_loop_busy_seconds_total": rising(0.9)},

@@ -38,6 +38,23 @@ TEST_P(Window, ClosesForASlowReaderAndOpensUnprompted) {
   EXPECT_EQ(LastWindow(), kWindow);
 }
 
+TEST_P(Window, LimitNarrowsWhatIsOfferedButRefusesNothingThatWasPromised) {
+  Connect();
+  MaybeHandOver();
+  gateway.StopReading();
+  gateway.engine().LimitWindows(4 * kKiB);
+  const uint32_t taken = 10;
+  for (uint32_t number = 1; number <= taken; ++number) peer.Send(peer.Data(number, std::string(1400, 'x')));
+  EXPECT_EQ(gateway.counters.refused_chunks, 0u);
+  ASSERT_FALSE(peer.Take(kSack).empty());
+  EXPECT_EQ(LastWindow(), 4 * kKiB);
+
+  gateway.engine().LimitWindows(std::nullopt);
+  for (const uint32_t number : {taken + 1, taken + 2}) peer.Send(peer.Data(number, "x"));
+  ASSERT_FALSE(peer.Take(kSack).empty());
+  EXPECT_GT(LastWindow(), kWindow / 2);
+}
+
 TEST_P(Window, RefusedProbeIsTakenAsSoonAsThereIsRoom) {
   Connect();
   gateway.StopReading();

@@ -30,6 +30,13 @@ TEST_F(TwoEnds, LossOnALongLinkDoesNotCloseTheWindow) {
   EXPECT_NEAR(Milliseconds(a_.channel.quality(now_).round_trip), 20, 0.1);
 }
 
+TEST_F(TwoEnds, LossyLinkOfOurOwnThatSuddenlyTakesLongerStillCarriesTheLog) {
+  SetBothWays(1ms, 0.02);
+  Run(200ms, kRated);
+  SetBothWays(4ms, 0.02);
+  EXPECT_LT(P99(Run(2s, kRated)), 20ms);
+}
+
 TEST_F(TwoEnds, LostLastDatagramIsSentAgainWithinAFewMilliseconds) {
   Run(100ms, 1e5);
   Run(10ms);

@@ -39,6 +39,13 @@ TEST_F(Congestion, LossCountsOnlyBehindAQueueOrInARunAndOnceInARoundTrip) {
   EXPECT_NEAR(Lose(ours_, 1), 0.7, 0.01);
 }
 
+TEST_F(Congestion, OneSampleThatIsTooShortIsNotTakenForTheFloor) {
+  Use(shared_, 30ms, 10ms);
+  round_trip_.Add(now_, 1ms);
+  Use(shared_, 60ms, 10ms);
+  EXPECT_EQ(Lose(shared_, 1), 1);
+}
+
 TEST_F(Congestion, OnASharedNetworkTheWindowLeavesToOthersWhatTheyGaveUp) {
   for (Window* window : {&ours_, &shared_}) {
     Lose(*window, 3);

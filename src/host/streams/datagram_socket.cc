@@ -99,8 +99,10 @@ bool DatagramSocket::Receive(absl::FunctionRef<void(Instant, ByteView)> handle) 
   const int count = recvmmsg(socket_.get(), messages.data(), kSlots, 0, nullptr);
   if (count < 0) return errno == EAGAIN;  // Any other error tells of one datagram of ours, and is now cleared.
 
-  const Instant now = Now();
+  // In this order. If we are held up in between, a round trip then seems longer, which a minimum ignores, and not
+  // shorter.
   const Duration wall_clock = std::chrono::system_clock::now().time_since_epoch();
+  const Instant now = Now();
   for (mmsghdr& message : std::span(messages).first(static_cast<size_t>(count))) {
     const Ancillary ancillary = Ancillary::Of(message.msg_hdr);
     const Duration age = wall_clock - ancillary.stamp.tv_sec * 1s - ancillary.stamp.tv_nsec * 1ns;

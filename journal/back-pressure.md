@@ -11,7 +11,7 @@ burst cost the standby, and the crash in the middle of it restarted all 200 asso
 ## The limit
 
 A fixed 1 MiB had been seen to pass `thin-link`. But that is 400 ms at 20 Mbit/s, and on a link of 20 ms it would cap the log at 400 Mbit/s. The limit is instead what the standby has lately acknowledged in
-one *period*, of 60 ms and four round trips. While the link has room that doubles in each round trip, so it does not get in the way of a burst.
+one *period*, of 60 ms and six round trips. While the link has room that doubles in each round trip, so it does not get in the way of a burst.
 
 ## Who waits
 
@@ -36,8 +36,9 @@ The promise is 3 s, but the wait is out of sight: it is in the peers' queues, an
 For the peers there are no stamps. Their wait is taken as four fifths of the time that their windows have been closed. With inbound traffic alone at 1.15 times the link, the standby was dropped after 2.6 to 2.7 s. The worst
 wait was 1.3 s with even traffic, and 1.9 s with skewed.
 
-**What is missed.** The estimate takes messages to wait their turn. The drill's application serves its associations in turn instead, and in two bursts without a fault a few of its messages waited 2.8 and 3.0 s. A lower limit would have
-caught that, and would have dropped the standby within about half a second of `thin-link`'s fault. We kept the protection.
+**That estimate took messages to wait their turn, and they do not.** The drill's application serves its associations in turn instead. In bursts without a fault, where the estimate peaked at about 1.6 s, some messages waited 2.8 and 3.0 s, and
+3.5 s with skewed traffic. A lower limit would have dropped the standby within about half a second of `thin-link`'s fault. So once the estimate passes 0.8 s, we assume that what joins the queue then may wait until it is empty.
+DEEP
 
 A standby that is steadily 160 ms late used to be dropped within a second. It is now kept, since nothing waits long for it. From 250 ms it is still dropped, because a large message needs a dozen round trips.
 
@@ -53,4 +54,6 @@ The simulator's `hitch` class again holds up the log for as long as 350 ms, and 
 ## The simulator
 
 It now runs the real transport, over a link with a rate, a queue, loss and distance. If a pair drops its standby with no fault in force, the primary loses power at once, and that counts as a single failure.
-MUTANT
+At first that check could not fail: with the old limit of 8 MiB put back, 8,000 seeds still passed, because no run had enough load. Some runs now have surges of 700 KB on a link of 8 Mbit/s.
+With the old limit 15 of 5,000 `noisy` seeds fail, and with the new none. When each surge was a single commit, 9 still failed. One batch then takes the link 700 ms, in which the peers hear nothing, and
+the standby has to go. That is a real limit, and is in the known issues.

@@ -69,7 +69,7 @@ void Follower::AdvanceUrgent() {
   restated_ = 0;
   if (more) return;
   urgent_.reset();
-  urgent_end_ = feed_.unsealed() > 0 ? feed_.sealed().next() : feed_.sealed();
+  urgent_end_ = !feed_.open().empty() ? feed_.sealed().next() : feed_.sealed();
 }
 
 bool Follower::StepUrgent() {

@@ -7,6 +7,10 @@ namespace {
 // the feed alone, and not in the connection as well.
 constexpr size_t kConnectionBacklog = 16 * kMiB;
 
+// A snapshot has so much in flight that even then most of its batches wait for some loss.
+constexpr double kNoticeableLoss = 0.0002;
+constexpr int kRoundTripsToMendLoss = 2;
+
 }  // namespace
 
 MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync)
@@ -53,7 +57,11 @@ void MateFeed::EndTurn(bool gating) {
   const Instant awake = context_.watch.awake();
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
-  if (session()) round_trip_ = context_.environment.Measure(session_.connection).least_round_trip;
+  if (session()) {
+    const transport::Quality link = context_.environment.Measure(session_.connection);
+    round_trip_ = link.least_round_trip;
+    follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
+  }
   context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
                                                                  .delay = follower_.feed().Delay(awake),
                                                                  .round_trip = round_trip_,

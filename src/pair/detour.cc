@@ -16,6 +16,12 @@ Duration LongestGapInHeartbeats(const Config& config) {
   return std::min(config.suspect_after, 4 * config.heartbeat_interval);
 }
 
+Duration Bearable(const Config& config, const FollowerProgress& standby) {
+  const Duration share = config.patience / kShareOfPatience;
+  // One that is dialling, as on its way back to a long link, needs several round trips that we have not measured.
+  return standby.network ? share + kRoundTripsToMendLosses * standby.round_trip : config.patience - 2 * share;
+}
+
 }  // namespace
 
 void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) {
@@ -23,9 +29,7 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
   const Duration still = StandsStillFor(follower);
   const Duration since_move = context_.watch.AwakeSince(began_at_);
   const std::optional<Network> in_use = follower && follower->network ? follower->network : context_.mate.LogNetwork();
-  const Duration bearable = gating && follower
-                                ? config.patience / kShareOfPatience + kRoundTripsToMendLosses * follower->round_trip
-                                : kStandstillWhileCatchingUp;
+  const Duration bearable = gating && follower ? Bearable(config, *follower) : kStandstillWhileCatchingUp;
   if (state_ == State::kMoving) {
     const bool flows = follower && follower->delay < since_move;
     if (!flows && since_move < config.patience) return;

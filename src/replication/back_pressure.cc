@@ -7,8 +7,8 @@ namespace hitless::replication {
 namespace {
 
 constexpr Duration kLongestPeriod = 240ms;
-// Half of them, which is what requests get, cover a commit that waits for one loss to be mended.
-constexpr int kRoundTripsInPeriod = 4;
+// Half of them, which is what requests get, cover a commit that waits for a loss to be mended each way.
+constexpr int kRoundTripsInPeriod = 6;
 constexpr int kPeriodsUntilRelieved = 4;
 
 constexpr double kLeastLimit = 128 * kKiB;

@@ -40,9 +40,9 @@ class Feed {
 
   const std::deque<Batch>& unacknowledged() const { return unacknowledged_; }
   size_t backlog() const { return backlog_; }
-  size_t unsealed() const { return open_.size(); }
   Position sealed() const { return sealed_; }
   Position acknowledged() const { return acknowledged_; }
+  Pacer& pacer() { return pacer_; }
   size_t snapshot_allowance() const { return pacer_.allowance(); }
 
  private:

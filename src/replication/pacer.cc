@@ -26,7 +26,7 @@ void Pacer::OnAcknowledged(size_t bytes, Duration delay, Instant now) {
   NoteDelay(delay, now);
   // A whole window acknowledged changes it by a quarter.
   const size_t step = std::min(bytes, window_) / 4;
-  if (delay <= least_delay_ + kTolerableQueue) {
+  if (delay <= least_delay_ + kTolerableQueue + tolerated_) {
     prompt_at_ = now;
     window_ = std::min(window_ + step, kGreatestWindow);
   } else if (prompt_at_ < now - kStandingAfter) {

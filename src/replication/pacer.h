@@ -15,6 +15,8 @@ class Pacer {
   // How many bytes of snapshot this turn may add.
   size_t allowance() const;
 
+  // A batch may be this much later without having met a queue, as when it waits for a loss to be mended.
+  void Tolerate(Duration lateness) { tolerated_ = lateness; }
   void OnSent(size_t bytes) { in_flight_ += bytes; }
   // For every batch: `bytes` of it were snapshot, and it took `delay`.
   void OnAcknowledged(size_t bytes, Duration delay, Instant now);
@@ -24,6 +26,7 @@ class Pacer {
 
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
+  Duration tolerated_{};
   Duration least_delay_ = Duration::max();
   Instant prompt_at_ = kLongAgo;  // when a batch last met no queue
   Instant period_began_ = kLongAgo;

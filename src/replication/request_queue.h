@@ -22,6 +22,8 @@ class RequestQueue {
     if (lasted >= kEnoughToJudgeBy) bytes_per_ms_ = std::max(bytes_per_ms_, bytes / Milliseconds(made_in));
     const Duration unseen_wait = bytes_per_ms_ > 0 ? lasted - FromSeconds(bytes / bytes_per_ms_ / 1000) : 0s;
     wait_ = std::max({std::min(seen_wait, lasted), unseen_wait, lasted / kLongestSpellPerWait});
+    if (wait_ >= kDeep) deep_since_ = std::min(deep_since_, now);
+    if (deep_since_ != kNever) wait_ = std::max(wait_, now - deep_since_);
   }
 
   Instant began_at() const { return began_at_; }
@@ -31,8 +33,11 @@ class RequestQueue {
   static constexpr Duration kEnoughToJudgeBy = 300ms;
   // The load may grow later, unseen. So a queue that never empties counts for more and more.
   static constexpr int kLongestSpellPerWait = 10;
+  // An application need not serve its queue in order. Once that is this long, what joins it may wait until it is empty.
+  static constexpr Duration kDeep = 800ms;
 
   Instant began_at_;
+  Instant deep_since_ = kNever;
   double bytes_per_ms_ = 0;
   Duration wait_{};
 };

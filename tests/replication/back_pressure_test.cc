@@ -78,13 +78,22 @@ TEST_F(Pressure, RequestsWaitAndPeersDoNotWhileTheLinkCanCarryThePeers) {
 
 TEST_F(Pressure, WaitThatGrowsOutOfSightIsEstimatedAndFallsAgainOnceTheLinkHasRoom) {
   packet_rate_ = request_rate_ = 20'000;
-  Run(3s);
+  Run(1400ms);
   EXPECT_NEAR(Milliseconds(pressure_.HeldBack(now_)), Milliseconds(RequestsWait()), 200);
   packet_rate_ = 0;
   Run(1s);
   EXPECT_NEAR(Milliseconds(pressure_.HeldBack(now_)), Milliseconds(RequestsWait()), 300);
   Run(3s);
   EXPECT_EQ(pressure_.HeldBack(now_), 0s);
+}
+
+TEST_F(Pressure, QueueThatHasBeenDeepCountsAgainstTheStandbyUntilItIsEmpty) {
+  packet_rate_ = request_rate_ = 20'000;
+  Run(3s);
+  packet_rate_ = 0;
+  Run(1500ms);
+  ASSERT_LT(RequestsWait(), 1s);
+  EXPECT_GT(pressure_.HeldBack(now_), 2s);
 }
 
 TEST_F(Pressure, LargeCommitsCloseNoWindowsForLong) {

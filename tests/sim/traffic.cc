@@ -7,6 +7,7 @@ constexpr size_t kPeerQueueLimit = 64;  // fragments
 Traffic::Traffic(Site& site) : site_(site), run_(site.run) {
   Repeat(site.plan.between_bursts, &Traffic::Burst);
   if (site.plan.between_upsets > 0s) Repeat(site.plan.between_upsets, &Traffic::Upset);
+  if (site.plan.surges) SurgeAfter(run_.dice.Between(0s, 1s));
   if (site.plan.hoards) Repeat(1s, &Traffic::StopAllReading);
 }
 
@@ -22,6 +23,20 @@ void Traffic::Burst() {
   const size_t messages = run_.dice.Percent(80) ? 1 : run_.dice.Between(2, 8);
   if (run_.dice.Percent(65)) return Write(site_.peers[run_.dice.Below(site_.peers.size())], messages);
   for (Application* application : site_.applications()) application->Write(messages);
+}
+
+// At even gaps, for two that overlapped could rightly cost the standby.
+void Traffic::SurgeAfter(Duration delay) {
+  constexpr int kWrites = 50, kMessages = 5;  // about 700 KB in all, in commits that each take the link little time
+  run_.After(delay, [this] {
+    if (stopped_) return;
+    for (int write = 0; write < kWrites; ++write) {
+      run_.After(write * 2ms, [this] {
+        for (Application* application : site_.applications()) application->Write(kMessages);
+      });
+    }
+    SurgeAfter(3s);
+  });
 }
 
 void Traffic::Greet() {

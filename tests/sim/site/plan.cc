@@ -223,6 +223,12 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
     plan.correspondence.largest = 200'000;
     plan.between_bursts = 60ms;
   }
+  plan.surges = plan.kind == Class::kNoisy && !plan.hoards && dice.Percent(10);
+  if (plan.surges) {
+    plan.correspondence.largest = 20'000;
+    plan.between_bursts = 300ms;
+    plan.weather[Index(Wire::kLink)].per_byte = 1us;
+  }
   if (dice.Percent(10)) plan.config.sctp.receive_memory = 4 * plan.correspondence.largest + 32 * kKiB;
   plan.faults = plan.kind == Class::kMultiple ? dice.Between(2, 9) : dice.Between(1, 3);
   plan.loses_a_machine = plan.kind == Class::kMultiple && !plan.config.pair.single && dice.Percent(20);

@@ -44,6 +44,7 @@ struct Plan {
   Duration between_bursts{};
   Duration between_upsets{};  // closes, restarts and readers that stop; zero for none
   bool hoards = false;        // readers mostly do not, so that a snapshot takes many batches
+  bool surges = false;        // now and then the application writes more than the link carries in half a second
   size_t faults = 0;
   bool loses_a_machine = false;  // until the other has been seen to serve alone
   bool rolls_back = false;

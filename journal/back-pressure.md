@@ -38,7 +38,7 @@ wait was 1.3 s with even traffic, and 1.9 s with skewed.
 
 **That estimate took messages to wait their turn, and they do not.** The drill's application serves its associations in turn instead. In bursts without a fault, where the estimate peaked at about 1.6 s, some messages waited 2.8 and 3.0 s, and
 3.5 s with skewed traffic. A lower limit would have dropped the standby within about half a second of `thin-link`'s fault. So once the estimate passes 0.8 s, we assume that what joins the queue then may wait until it is empty.
-DEEP
+The burst without a fault now costs the standby after 4.1 to 4.3 s, and the worst waits were 2.2 and 2.3 s, and 2.7 s with skewed traffic. (Counting from 1 s gave 3.1 s there.)
 
 A standby that is steadily 160 ms late used to be dropped within a second. It is now kept, since nothing waits long for it. From 250 ms it is still dropped, because a large message needs a dozen round trips.
 

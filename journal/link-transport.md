@@ -107,7 +107,8 @@ At 200,000 both were saturated, so the waits separate nothing. The CPU is within
 At the rated load on a link of 1 ms, the p99 was 7.4, 8.0 and 7.3 ms without loss, and 10.6, 9.3 and 8.1 with 1% (47e2c6b, 15 s, the same 16 cores). So 1% adds 0.8 to 3.1 ms.
 On a machine of 8 cores, which the drill's own programs crowd, two such pairs of runs were 14 and 31 ms against 27 and 30, and show nothing.
 
-FAR10
+A pair 20 ms apart, at the rated load with 0.1% loss, was never unprotected in ten minutes. The median was 29 ms, the p99 68 and the worst 328.
+With 2% loss at that distance, a switchover, a cut and two crashes lost nothing. The worst stalls were 1.2 and 1.8 s, and 3.7 s in one run before repeats went twice.
 
 ## What went wrong
 
@@ -116,6 +117,7 @@ FAR10
   looks like a queue, and every loss counts. We did not catch the sample itself, but nothing else that we know of fits. Now the clocks are read the other way round, a floor needs two samples, and on the link itself delay alone never takes the window below
   what twice the rated log needs.
 - **A queue of 1 ms overflowed unnoticed,** when only 2 ms counted as standing: 28% of what was sent was lost. Hence the smaller threshold and the rule of 8%.
+- **A snapshot crawled on a long link that lost 1%.** Its pacer took the wait for a repeat to be a queue. A wiped mate took 11.5 s to return with about 100 MB held, and takes 1.8 s now that the pacer allows two round trips for loss.
 - **A goodbye never arrived.** The simulator showed a FIN that always overtook the last datagram, so that a mate never learnt why it was dismissed. An end that closes now sends what is unacknowledged over the TCP connection.
 - **The first measurement of sharing was wrong.** The shaper stood behind the user-space wire, which then blocked and queued 140 ms where we meant 10.
 

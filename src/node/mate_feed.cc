@@ -28,6 +28,7 @@ bool MateFeed::Resume(Session session, replication::Position position) {
   if (position < follower_.feed().acknowledged() || !OnAcknowledged(position)) return false;
   session_ = session;
   sent_ = position;
+  MeasureLink();  // at once, or a long link would be judged by the round trip of a short one
   SendUpTo(kConnectionBacklog);
   ++context_.counters.link_resumptions;
   return true;
@@ -57,15 +58,17 @@ void MateFeed::EndTurn(bool gating) {
   const Instant awake = context_.watch.awake();
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
-  if (session()) {
-    const transport::Quality link = context_.environment.Measure(session_.connection);
-    round_trip_ = link.least_round_trip;
-    follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
-  }
+  if (session()) MeasureLink();
   context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
                                                                  .delay = follower_.feed().Delay(awake),
                                                                  .round_trip = round_trip_,
                                                                  .requests_wait = context_.requests_wait});
+}
+
+void MateFeed::MeasureLink() {
+  const transport::Quality link = context_.environment.Measure(session_.connection);
+  round_trip_ = link.least_round_trip;
+  follower_.feed().pacer().Tolerate(link.loss > kNoticeableLoss ? kRoundTripsToMendLoss * round_trip_ : 0s);
 }
 
 void MateFeed::SendUpTo(size_t backlog) {

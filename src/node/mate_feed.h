@@ -35,6 +35,7 @@ class MateFeed {
 
  private:
   void NoteStanding(bool gating);
+  void MeasureLink();
   void SendUpTo(size_t backlog);
 
   Context& context_;

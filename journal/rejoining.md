@@ -53,7 +53,8 @@ that its successor still holds as chunks. Those chunks are restated later, so fo
 ## What the digest costs
 
 Each figure is the time from a pause of 300 ms until the pair is protected again, so 0.3 s is the least possible. About 4 GB were held in 2,000 associations, behind a link of
-1 Gbit/s, on virtual machines with 8 cores for the whole drill. Each run pauses the primary twice. A paused *standby* was back in 0.31 to 0.43 s in every run that is not marked.
+1 Gbit/s, on virtual machines with 8 cores for the whole drill. Each run pauses the primary twice. A paused *standby* was back in 0.31 to 0.35 s, and behind holes in 0.39 to 0.84. The second marked run is left out of that.
+A standby that was paused for 11 s, which outlasts the kept log, was back 0.48 s after it woke.
 
 | the deposed primary, seconds | 500,000 unread of 8,000 bytes | 12 million unread of 250 bytes | 500,000 queued sends | 3 million chunks behind holes |
 | --- | --- | --- | --- | --- |
@@ -61,6 +62,7 @@ Each figure is the time from a pause of 300 ms until the pair is protected again
 | each payload has a checksum from birth (4ea372d) | 0.49, 0.51 | 2.12, 2.25 | | |
 | the same, with prefetching (3a7115b) | | 1.15, 1.42 | 0.93, 0.99 | 0.47, 0.88 |
 | each delivery has its size and checksum too (1df8088) | | 1.02, 1.14 | 0.56, 0.61 | |
+| the old copy's windows are not kept up (b53c090) | 0.39, 0.40 | 0.90, 0.93 | | 0.42, 0.66 |
 
 (*) One rejoin, during which the new primary was paused too. (**) The same, with the load at 195,000 messages/s while the queues filled. That was more than the
 machine could carry: the standby was dropped before any fault, and two associations were aborted. The later runs fill at 75,000.
@@ -77,6 +79,9 @@ the old copy's totals would have to be adopted with them. We did not build that.
 
 When 4 GB of holes filled at once, the peers sent faster than the link could carry, and the standby was dropped. Each attempt to catch up was then abandoned within about a second. One cause
 was that a message which is assembled ahead of the snapshot had its chunks sent again, though the mate held them. Now the whole range around such a chunk is named at once.
+
+That was not enough. The time unprotected after the holes filled went only from 13.2 s to 10.8, in one run each. We did not trace the rest. We think that the peers' own backlog
+keeps the link full, as nothing slows them while the mate is out, and that chunks which are assembled between two attempts can no longer be reused.
 
 ## The checks
 

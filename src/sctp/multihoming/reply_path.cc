@@ -4,8 +4,6 @@
 
 namespace hitless::sctp {
 
-constexpr bool kAlwaysTheWayItCame = true;
-
 void ReplyPath::OnData(Paths& paths, const Incoming& incoming, bool duplicate, Instant now) {
   using enum Path::Suspicion;
   if (duplicate && incoming.may_be_a_copy()) return;
@@ -36,7 +34,7 @@ bool ReplyPath::HasShortcut(const Paths& paths, Instant now) const {
 }
 
 const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
-  const bool through_mate = came_through_mate_ && (kAlwaysTheWayItCame || !HasShortcut(paths, now));
+  const bool through_mate = came_through_mate_ && !HasShortcut(paths, now);
   const auto rank = [&](const Path& path) {
     const bool elsewhere = path.destination != came_.destination;
     return std::tuple(!paths.IsUsable(path), !paths.IsConfirmed(path), path.errors > 0, path.doubted(), elsewhere,

@@ -27,6 +27,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
 - [death-watch](death-watch.md): Telling the mate at once when only the process has died.
+- [paths](paths.md): Two signaling networks, and paths that run through the standby: what has a timer, which way a SACK goes, and how the judge still knows a stale primary.
 - [detection](detection.md): Telling a mate that is gone from a late loop and from a network that stalls.
 - [late-standby](late-standby.md): Why the log was late on separate machines, and how long a standby is waited for.
 - [switchover](switchover.md): Swap the roles first, and hand over afterwards.

@@ -210,6 +210,14 @@ class Examination {
   void CheckCover() {
     const absl::StatusOr<Json> cover = pair_.Cover();
     if (!cover.ok()) return Note("cover", Verdict::kWarning, std::string(cover.status().message()));
+    // With two networks, one can be dead while every association still has a path from each machine.
+    for (const auto& [address, reach] : cover->at("reach").items()) {
+      Expect("paths", reach.at("reached") != 0,
+             fmt::format("{} reaches the peers of {} of its {} associations", address, Text(reach.at("reached")),
+                         Text(reach.at("associations"))),
+             Verdict::kWarning,
+             address + " reaches no peer; check its network, and the routes to the peers from there");
+    }
     if (cover->at("exposed") == 0) Note("cover", Verdict::kOk, "no association is exposed");
     for (const Json& each : cover->at("remedies")) {
       Note("cover", Verdict::kWarning, fmt::format("{} exposed: {}", Text(each.at("count")), Text(each.at("remedy"))));

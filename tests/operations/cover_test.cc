@@ -32,6 +32,18 @@ TEST(Cover, NothingCoversAnAssociationWhosePathsAllRunThroughOneMachine) {
   EXPECT_EQ(census.exposed_to[Index(Side::kA)], 1);
 }
 
+TEST(Cover, CensusShowsAnAddressThatReachesNobody) {
+  const IpAddress first = *IpAddress::Parse("192.0.2.1"), second = *IpAddress::Parse("198.51.100.1");
+  using enum sctp::PathState;
+  Census census;
+  census.Add(
+      {.paths = {{.local = first}, {.local = first, .state = kUnconfirmed}, {.local = second, .state = kInactive}}},
+      {});
+  EXPECT_EQ(census.reach[first].reached, 1);
+  EXPECT_EQ(census.reach[second].reached, 0);
+  EXPECT_EQ(census.reach[second].associations, 1);
+}
+
 TEST(Cover, TimersThatMissThePromiseAreNoCover) {
   const Outlook outlook = OutlookOf({.reached = {true, true}, .peer_failover = 2990ms}, {});
   EXPECT_EQ(outlook.cover, Cover::kNone);

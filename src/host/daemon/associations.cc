@@ -103,6 +103,10 @@ std::string Associations::ToJson(const Report& report, const Census& census) {
     json["if_lost"][report.machines[side].name] = {{"exposed", census.exposed_to[side]},
                                                    {"worst_stall_ms", census.worst_stall[side] / 1ms}};
   }
+  json["reach"] = Json::object();
+  for (const auto& [local, reach] : census.reach) {
+    json["reach"][local.ToString()] = {{"associations", reach.associations}, {"reached", reach.reached}};
+  }
   for (const auto& [remedy, count] : census.remedies) {
     json["remedies"].push_back({{"count", count}, {"remedy", remedy}});
   }

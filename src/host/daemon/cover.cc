@@ -81,6 +81,14 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   ++covered[static_cast<size_t>(outlook.cover)];
   unprobed += !outlook.probed && !pair.single;
   if (outlook.exposed()) ++remedies[outlook.remedy];
+  std::map<IpAddress, bool> works;
+  for (const sctp::PathStatus& path : association.paths) {
+    if (path.state != sctp::PathState::kUnavailable) works[path.local] |= path.state == sctp::PathState::kActive;
+  }
+  for (const auto& [local, reached] : works) {
+    ++reach[local].associations;
+    reach[local].reached += reached;
+  }
   for (const Side side : kSides) {
     // A peer that does not send there would still miss our own packets, if that machine has the only path.
     if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;

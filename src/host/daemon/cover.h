@@ -41,6 +41,13 @@ struct Census {
   std::array<size_t, 2> exposed_to{};  // by Side: those that its failure would stall beyond the promise
   std::array<Duration, 2> worst_stall{};
   std::map<std::string_view, size_t> remedies;
+  // For each service address that is in service: the associations that have paths from it, and those for which one
+  // works.
+  struct Reach {
+    size_t associations = 0;
+    size_t reached = 0;
+  };
+  std::map<IpAddress, Reach> reach;
   std::map<std::string, Peer> peers;  // by name, or else address
 
   void Add(const sctp::AssociationStatus& association, const pair::Config& pair);

@@ -78,10 +78,6 @@ PathState Paths::StateOf(const Path& path) const {
   return path.errors > 0 ? PathState::kPotentiallyFailed : PathState::kActive;
 }
 
-size_t Paths::working() const {
-  return absl::c_count_if(paths_, [&](const Path& path) { return StateOf(path) == PathState::kActive; });
-}
-
 // One timeout may be one lost packet.
 bool Paths::Works(const Path& path) const { return IsUsable(path) && !NeedsProof(path) && path.errors <= 1; }
 

@@ -74,8 +74,6 @@ class Paths {
   bool HasChoice() const;
   PathState StateOf(const Path& path) const;
   bool WorkFrom(Side side) const;
-  // How many are active. One means that the association is on its last path.
-  size_t working() const;
 
   // Lower is better.
   uint64_t RankOf(const Path& path) const;

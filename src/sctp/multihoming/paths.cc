@@ -188,6 +188,7 @@ std::string Paths::NameOf(const Path& path) const {
                      sctp::NameOf(tcb_));
 }
 
+// In an order that does not change with the peer's primary address.
 std::vector<PathStatus> Paths::Describe() const {
   std::vector<PathStatus> described;
   for (const Path& path : paths_) {
@@ -206,6 +207,9 @@ std::vector<PathStatus> Paths::Describe() const {
          .rto = destination.rto.value(),
          .congestion_window = destination.congestion.size()});
   }
+  std::ranges::stable_sort(described, {}, [&](const PathStatus& path) {
+    return std::pair(path.side != context_.config.side, tcb_.addresses.IndexOf(path.address));
+  });
   return described;
 }
 

@@ -8,6 +8,7 @@ include(cmake/Targets.cmake)
 
 add_subdirectory(src)
 add_subdirectory(client)
+add_subdirectory(exec)
 add_subdirectory(examples)
 include(cmake/Install.cmake)
 

@@ -7,4 +7,4 @@ endforeach()
 # All that a test with the label `waits` may need: on a small machine, nothing else has been built when it runs.
 add_custom_target(programs)
 add_dependencies(programs hitless hitless-capture hitless-drill-application hitless-echo hitless-judge hitless-m3ua
-                 hitless-lean-peer hitless-peer hitless-rogue hitless-wire)
+                 hitless-exec hitless-lean-peer hitless-peer hitless-rogue hitless-wire)

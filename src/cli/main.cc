@@ -52,6 +52,7 @@ class CommandLine {
     AddPeers();
     AddSpool();
     AddFleet();
+    app_.add_subcommand("exec", "Run a program, unchanged, with its SCTP sockets served by a pair.");  // See main.
   }
 
   Exit Execute(int count, char** arguments) {
@@ -367,10 +368,20 @@ class CommandLine {
   Outcome outcome_ = Exit::kDone;
 };
 
+// `hitless exec` is a program of its own, so that a machine can have it without the gateway.
+int BecomeSidecar(char** arguments) {
+  std::error_code error;
+  const auto sidecar = std::filesystem::read_symlink("/proc/self/exe", error).replace_filename("hitless-exec");
+  execv(sidecar.c_str(), arguments);
+  std::cerr << "cannot run " << sidecar.string() << "; install the package hitless-exec\n";
+  return static_cast<int>(Exit::kFailed);
+}
+
 }  // namespace
 }  // namespace hitless::cli
 
 int main(int count, char** arguments) {
+  if (count > 1 && std::string_view(arguments[1]) == "exec") return hitless::cli::BecomeSidecar(arguments + 1);
   // A gateway must outlive whoever reads its log, and a journal that reaches a size limit.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

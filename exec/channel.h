@@ -1,0 +1,203 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <netinet/sctp.h>
+#include <pthread.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <cstring>
+
+// What the preloaded library and the sidecar share. docs/exec.md has the picture.
+//
+// Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
+// Messages travel over that pair as records. Every other call is a request, on a connection of its own. What a send or
+// a receive must know lies in shared memory, so that neither waits for the sidecar.
+namespace hitless::exec {
+
+inline constexpr uint32_t kChannelVersion = 0x48580001;
+inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
+inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
+
+inline constexpr size_t kMaxMessage = 1 << 20;
+// A record holds this much of its message. The rest of a longer one comes with it, in a memory file.
+inline constexpr size_t kMaxInline = 32 << 10;
+inline constexpr size_t kMaxArgument = 128 << 10;
+// The largest message that needs no fragments, on a path of 1,500 bytes with any encapsulation.
+inline constexpr size_t kFragmentationPoint = 1384;
+
+union SocketAddress {
+  sockaddr any;
+  sockaddr_in v4;
+  sockaddr_in6 v6;
+
+  static socklen_t SizeFor(sa_family_t family) {
+    return family == AF_INET ? sizeof(sockaddr_in) : family == AF_INET6 ? sizeof(sockaddr_in6) : 0;
+  }
+  socklen_t size() const { return SizeFor(any.sa_family); }
+};
+
+// An address and port, with IPv4 in its mapped form.
+struct Endpoint {
+  std::array<uint8_t, 16> ip{};
+  uint16_t port = 0;
+
+  static Endpoint Of(const SocketAddress& address) {
+    Endpoint endpoint{.port = ntohs(address.v4.sin_port)};
+    if (address.any.sa_family == AF_INET6) {
+      std::memcpy(endpoint.ip.data(), &address.v6.sin6_addr, 16);
+    } else {
+      endpoint.ip[10] = endpoint.ip[11] = 0xff;
+      std::memcpy(&endpoint.ip[12], &address.v4.sin_addr, 4);
+    }
+    return endpoint;
+  }
+  friend auto operator<=>(const Endpoint&, const Endpoint&) = default;
+};
+
+struct Inbound {
+  enum class Kind : uint32_t {
+    kMessage,
+    kNotification,
+    kArrival,  // on a listening socket: there is an association to accept
+    kWake,     // the socket has an error
+  };
+  uint64_t serial = 0;
+  Kind kind = Kind::kMessage;
+  uint32_t size = 0;
+  sctp_sndrcvinfo info{};
+  SocketAddress from{};
+};
+
+struct Outbound {
+  uint32_t version = kChannelVersion;  // tells a record from bytes that have not passed through the library
+  uint32_t size = 0;
+  sctp_sndrcvinfo info{};
+};
+
+// A Unix socket polls writable unless a quarter of its buffer is in use. An SCTP socket must not do so while it listens
+// or connects, so it is plugged with a record that the sidecar leaves unread until then.
+inline bool Plug(int descriptor, auto&& send) {
+  static constexpr char kZeros[1024] = {};
+  int buffer = 0;
+  socklen_t size = sizeof buffer;
+  if (getsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &buffer, &size) != 0) return false;
+  Outbound header;  // with no size and no flags, it asks for nothing
+  std::array<iovec, 64> pieces;
+  pieces.fill({const_cast<char*>(kZeros), sizeof kZeros});
+  pieces[0] = {&header, sizeof header};
+  msghdr message{.msg_iov = pieces.data(), .msg_iovlen = std::min(buffer / 4 / sizeof kZeros + 2, pieces.size())};
+  return send(descriptor, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+inline constexpr int kSocketBuffer = 212'992;  // Linux's default, which the plug is large enough for
+
+struct SocketSlot {
+  std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
+  std::atomic<int> error;        // SO_ERROR
+  std::atomic<bool> one_to_many;
+  std::atomic<bool> accepting;     // a one-to-one socket that listens
+  std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait
+  std::atomic<bool> unfragmented;  // SCTP_DISABLE_FRAGMENTS
+  std::atomic<sctp_assoc_t> only;  // the association of a socket that is not one-to-many
+  std::atomic<bool> wants_sndrcv;
+  std::atomic<bool> wants_rcvinfo;
+  std::atomic<bool> wants_nxtinfo;
+
+  std::atomic<uint32_t> sleepers;   // threads that wait in a receive
+  pthread_mutex_t reading;          // robust, and shared between processes
+  std::atomic<uint64_t> last_read;  // the serial of the last record that the program has had whole
+  std::atomic<uint32_t> offset;     // how much it has had of the next
+};
+
+struct AssociationSlot {
+  std::atomic<sctp_assoc_t> id;  // zero while the slot is free
+  std::atomic<uint32_t> socket;
+  std::atomic<uint16_t> streams;
+  std::atomic<bool> closing;
+  Endpoint peer;  // the address that it was last looked up by
+  sctp_sndrcvinfo defaults;
+};
+
+// Pages take memory only once they are used.
+struct Commons {
+  static constexpr uint32_t kSlots = 1 << 18;
+
+  AssociationSlot& SlotOf(sctp_assoc_t id) { return associations[static_cast<uint32_t>(id) % kSlots]; }
+  // Remembers which association a socket last had to that peer. It may be stale, or another's.
+  std::atomic<sctp_assoc_t>& HintFor(uint32_t socket, const Endpoint& peer) {
+    uint32_t hash = socket * 65599 + peer.port;
+    for (const uint8_t octet : peer.ip) hash = hash * 65599 + octet;
+    return hints[hash % kSlots];
+  }
+
+  std::atomic<uint32_t> sockets_used;  // no slot beyond these has been
+  std::array<SocketSlot, kSlots> sockets;
+  std::array<AssociationSlot, kSlots> associations;
+  std::array<std::atomic<sctp_assoc_t>, kSlots> hints;
+};
+
+// Addresses in an argument are packed, as in RFC 6458, 9.1.
+enum class Call : uint32_t {
+  kAttach,    // returns the descriptor of the Commons
+  kSocket,    // family, type; returns a descriptor and its slot
+  kBind,      // addresses; SCTP_BINDX_ADD_ADDR, SCTP_BINDX_REM_ADDR, or zero for bind itself
+  kListen,    // backlog
+  kAccept,    // returns a descriptor, its slot and the peer's address
+  kConnect,   // addresses; returns the association, which is still connecting
+  kResolve,   // an sctp_initmsg and addresses; whether to connect if need be. Returns the association, and if it is new
+  kAwait,     // association; answered once it is connected, or has failed
+  kPeelOff,   // association, with the socket's own descriptor; returns a descriptor and its slot
+  kName,      // whether the peer's; returns an address
+  kShutdown,  // how
+  kClosed,    // a descriptor of the socket has just been closed
+  kGetOption,  // level, name; the argument goes both ways
+  kSetOption,
+  kComplain,  // a sentence, to be logged once
+};
+
+using Token = std::array<char, 32>;
+
+struct Request {
+  uint32_t version = kChannelVersion;
+  Token token{};
+  Call call = Call::kAttach;
+  uint32_t socket = 0;
+  uint64_t cookie = 0;
+  int32_t first = 0;
+  int32_t second = 0;
+};
+
+struct Reply {
+  int32_t error = 0;
+  int32_t value = 0;
+  bool is_new = false;      // kResolve
+  bool needs_plug = false;  // kConnect and kResolve, after an attempt that failed
+};
+
+// Room for one descriptor beside a record, a request or a reply.
+struct Enclosure {
+  alignas(cmsghdr) char space[CMSG_SPACE(sizeof(int))] = {};
+
+  void Expect(msghdr& message) {
+    message.msg_control = space;
+    message.msg_controllen = sizeof space;
+  }
+  void Enclose(msghdr& message, int descriptor) {
+    if (descriptor < 0) return;
+    Expect(message);
+    *CMSG_FIRSTHDR(&message) = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&message)), &descriptor, sizeof descriptor);
+  }
+  static int Of(const msghdr& message) {
+    int descriptor = -1;
+    const cmsghdr* const header = CMSG_FIRSTHDR(&message);
+    if (header && header->cmsg_len >= CMSG_LEN(sizeof descriptor)) {
+      std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
+    }
+    return descriptor;
+  }
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,168 @@
+#include "preload/calls.h"
+
+#include <algorithm>
+
+namespace hitless::exec {
+namespace {
+
+constexpr int kTimeouts[] = {SO_RCVTIMEO, SO_SNDTIMEO};
+
+// These work on the Unix socket just as they should.
+bool IsNative(int level, int name) {
+  return level == SOL_SOCKET && (name == SO_RCVTIMEO || name == SO_SNDTIMEO || name == SO_COOKIE);
+}
+
+std::span<const std::byte> BytesAt(const void* data, size_t size) {
+  return {static_cast<const std::byte*>(data), size};
+}
+std::span<std::byte> RoomOf(SocketAddress& address) { return std::as_writable_bytes(std::span(&address, 1)); }
+
+// One address, without whatever follows it in the caller's buffer.
+Result SizeOfOne(const sockaddr* address, socklen_t size) {
+  if (!address) return -EFAULT;
+  const socklen_t needed = size < sizeof(sockaddr) ? 0 : SocketAddress::SizeFor(address->sa_family);
+  return needed == 0 || size < needed ? -EINVAL : Result{needed};
+}
+
+Result InheritTimeouts(const Handle& parent, Result child) {
+  for (const int name : kTimeouts) {
+    timeval timeout{};
+    socklen_t size = sizeof timeout;
+    if (child < 0 || HITLESS_NEXT(getsockopt)(parent.descriptor, SOL_SOCKET, name, &timeout, &size) != 0) continue;
+    HITLESS_NEXT(setsockopt)(static_cast<int>(child), SOL_SOCKET, name, &timeout, size);
+  }
+  return child;
+}
+
+// RFC 6458, 9.9. The association is known even if the call returns EINPROGRESS.
+Result ConnectTo(const Handle& handle, std::span<const std::byte> addresses, sctp_assoc_t& id) {
+  const Answer begun = Ask(handle, {.call = Call::kConnect, .argument = addresses});
+  if (begun.reply.error != 0) return begun.result();
+  id = begun.reply.value;
+  PlugIfAsked(handle, begun.reply);
+  if (MustNotWait(handle.descriptor)) return -EINPROGRESS;
+  const Result result = Ask(handle, {.call = Call::kAwait, .first = id, .interruptible = true}).result();
+  if (result != -EAGAIN && result != -EINTR) handle.slot().error = 0;  // The caller has it now.
+  return result == -EAGAIN ? -EINPROGRESS : std::min<Result>(result, 0);
+}
+
+Result ConnectWithId(const Handle& handle, void* value, socklen_t* size) {
+  sctp_getaddrs_old request{};
+  if (*size < sizeof request) return -EINVAL;
+  std::memcpy(&request, value, sizeof request);
+  if (request.addr_num <= 0 || !request.addrs) return -EINVAL;
+  sctp_assoc_t id = 0;
+  const Result result = ConnectTo(handle, BytesAt(request.addrs, request.addr_num), id);
+  if (result == 0 || result == -EINPROGRESS) {
+    std::memcpy(value, &id, sizeof id);
+    *size = sizeof id;
+  }
+  return result;
+}
+
+// RFC 6458, 9.2. The sidecar takes back what waits in the socket, to sort it, so nobody may read meanwhile.
+Result PeelOff(const Handle& handle, int name, void* value, socklen_t* size) {
+  sctp_peeloff_flags_arg_t request{};
+  const socklen_t needed = name == SCTP_SOCKOPT_PEELOFF ? sizeof request.p_arg : sizeof request;
+  if (*size < needed) return -EINVAL;
+  std::memcpy(&request, value, needed);
+  const ReadingLock lock(handle.slot());
+  Answer answer = Ask(handle, {.call = Call::kPeelOff, .first = request.p_arg.associd, .enclosure = handle.descriptor});
+  const Result peeled = InheritTimeouts(handle, TakeSocket(std::move(answer), static_cast<int>(request.flags)));
+  if (peeled < 0) return peeled;
+  request.p_arg.sd = static_cast<int>(peeled);
+  std::memcpy(value, &request, *size = needed);
+  return peeled;
+}
+
+}  // namespace
+
+void CopyAddress(const SocketAddress& from, void* to, socklen_t* size) {
+  if (!to || !size) return;
+  std::memcpy(to, &from, std::min(*size, from.size()));
+  *size = from.size();
+}
+
+void PlugIfAsked(const Handle& handle, const Reply& reply) {
+  if (reply.needs_plug) Plug(handle.descriptor, RawSend);
+}
+
+Result OpenSocket(int family, int type) {
+  constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+  return TakeSocket(Ask({}, {Call::kSocket, family, type & ~kFlags}), type & kFlags);
+}
+
+Result Bind(const Handle& handle, const sockaddr* address, socklen_t size) {
+  const Result one = SizeOfOne(address, size);
+  return one < 0 ? one : Ask(handle, {.call = Call::kBind, .argument = BytesAt(address, one)}).result();
+}
+
+Result Accept(const Handle& handle, sockaddr* address, socklen_t* size, int flags) {
+  if (handle.slot().one_to_many) return -EOPNOTSUPP;
+  if ((flags & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != 0) return -EINVAL;
+  while (handle.slot().accepting) {
+    Inbound arrival;
+    const Result peeked = Checked(HITLESS_NEXT(recv)(handle.descriptor, &arrival, sizeof arrival, MSG_PEEK));
+    if (peeked <= 0) return peeked < 0 ? peeked : -EINVAL;
+    // There is one record for all who wait, which the sidecar removes with the last of them.
+    SocketAddress peer{};
+    Answer answer = Ask(handle, {.call = Call::kAccept, .room = RoomOf(peer), .enclosure = handle.descriptor});
+    if (answer.reply.error == EAGAIN) continue;
+    const Result accepted = InheritTimeouts(handle, TakeSocket(std::move(answer), flags));
+    if (accepted >= 0) CopyAddress(peer, address, size);
+    return accepted;
+  }
+  return -EINVAL;
+}
+
+Result Connect(const Handle& handle, const sockaddr* address, socklen_t size) {
+  const Result one = SizeOfOne(address, size);
+  sctp_assoc_t id = 0;
+  return one < 0 ? one : ConnectTo(handle, BytesAt(address, one), id);
+}
+
+Result Name(const Handle& handle, bool peers, sockaddr* address, socklen_t* size) {
+  if (!address || !size) return -EFAULT;
+  SocketAddress name{};
+  const Result result = Ask(handle, {.call = Call::kName, .first = peers, .room = RoomOf(name)}).result();
+  if (result == 0) CopyAddress(name, address, size);
+  return result;
+}
+
+Result GetOption(const Handle& handle, int level, int name, void* value, socklen_t* size) {
+  if (IsNative(level, name)) return Checked(HITLESS_NEXT(getsockopt)(handle.descriptor, level, name, value, size));
+  if (!size || (!value && *size != 0)) return -EFAULT;
+  if (level == SOL_SCTP && name == SCTP_SOCKOPT_CONNECTX3) return ConnectWithId(handle, value, size);
+  if (level == SOL_SCTP && (name == SCTP_SOCKOPT_PEELOFF || name == SCTP_SOCKOPT_PEELOFF_FLAGS)) {
+    return PeelOff(handle, name, value, size);
+  }
+  const std::span room(static_cast<std::byte*>(value), std::min<size_t>(*size, kMaxArgument));
+  const Answer answer = Ask(handle, {Call::kGetOption, level, name, room, room});
+  if (answer.reply.error == 0) *size = answer.size;
+  return answer.result();
+}
+
+Result SetOption(const Handle& handle, int level, int name, const void* value, socklen_t size) {
+  if (IsNative(level, name)) return Checked(HITLESS_NEXT(setsockopt)(handle.descriptor, level, name, value, size));
+  if (!value && size != 0) return -EFAULT;
+  const std::span<const std::byte> argument = BytesAt(value, size);
+  if (level == SOL_SCTP && (name == SCTP_SOCKOPT_CONNECTX || name == SCTP_SOCKOPT_CONNECTX_OLD)) {
+    sctp_assoc_t id = 0;
+    const Result result = ConnectTo(handle, argument, id);
+    return result == 0 && name == SCTP_SOCKOPT_CONNECTX ? id : result;
+  }
+  if (level == SOL_SCTP && (name == SCTP_SOCKOPT_BINDX_ADD || name == SCTP_SOCKOPT_BINDX_REM)) {
+    const int change = name == SCTP_SOCKOPT_BINDX_ADD ? SCTP_BINDX_ADD_ADDR : SCTP_BINDX_REM_ADDR;
+    return Ask(handle, {.call = Call::kBind, .first = change, .argument = argument}).result();
+  }
+  return Ask(handle, {Call::kSetOption, level, name, argument}).result();
+}
+
+// The sidecar sees the last descriptor go in any case. This tells it that no crash was the cause.
+Result Close(const Handle& handle) {
+  const Result result = Checked(syscall(SYS_close, handle.descriptor));
+  Ask(handle, {Call::kClosed});
+  return result;
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "preload/handles.h"
+
+// The socket calls of RFC 6458, for a socket that is known to be ours.
+namespace hitless::exec {
+
+// calls.cc
+Result OpenSocket(int family, int type);
+Result Bind(const Handle& handle, const sockaddr* address, socklen_t size);
+Result Accept(const Handle& handle, sockaddr* address, socklen_t* size, int flags);
+Result Connect(const Handle& handle, const sockaddr* address, socklen_t size);
+Result Name(const Handle& handle, bool peers, sockaddr* address, socklen_t* size);
+Result GetOption(const Handle& handle, int level, int name, void* value, socklen_t* size);
+Result SetOption(const Handle& handle, int level, int name, const void* value, socklen_t size);
+Result Close(const Handle& handle);
+void CopyAddress(const SocketAddress& from, void* to, socklen_t* size);
+void PlugIfAsked(const Handle& handle, const Reply& reply);
+
+// receive.cc
+Result Receive(const Handle& handle, msghdr& message, int flags);
+Result NextSize(const Handle& handle);  // FIONREAD
+
+// send.cc
+Result Send(const Handle& handle, const msghdr& message, int flags);
+
+// Only its holder may take records from the socket.
+class ReadingLock {
+ public:
+  explicit ReadingLock(SocketSlot& slot) : mutex_(slot.reading) {
+    // A reader that died left at worst a record that will be read again.
+    if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
+  }
+  ReadingLock(const ReadingLock&) = delete;
+  ~ReadingLock() { pthread_mutex_unlock(&mutex_); }
+
+ private:
+  pthread_mutex_t& mutex_;
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,163 @@
+#include "preload/handles.h"
+
+#include <dirent.h>
+#include <sys/mman.h>
+#include <sys/un.h>
+
+#include <cstdlib>
+
+namespace hitless::exec {
+namespace {
+
+constexpr size_t kMaxDescriptors = 1 << 20;  // fs.nr_open
+
+// For each descriptor its slot, plus one. The program can close one behind our back, so Find checks the cookie.
+std::array<std::atomic<uint32_t>, kMaxDescriptors> slot_of;
+std::atomic<Commons*> commons;
+
+struct Sidecar {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  socklen_t address_size = 0;  // zero if there is none
+  Token token{};
+};
+
+// Read at start-up, since a program may clear its environment.
+const Sidecar& TheSidecar() {
+  static const Sidecar sidecar = [] {
+    Sidecar found;
+    const char* const name = getenv(kAddressVariable);
+    const char* const token = getenv(kTokenVariable);
+    if (!name || !token || strlen(name) >= sizeof found.address.sun_path || strlen(token) != sizeof(Token))
+      return found;
+    std::memcpy(found.address.sun_path + 1, name, strlen(name));
+    found.address_size = offsetof(sockaddr_un, sun_path) + 1 + strlen(name);
+    std::memcpy(found.token.data(), token, sizeof(Token));
+    return found;
+  }();
+  return sidecar;
+}
+
+template <typename T>
+T OptionOf(int descriptor, int name) {
+  T value{};
+  socklen_t size = sizeof value;
+  syscall(SYS_getsockopt, descriptor, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+bool Attach() {
+  if (commons) return true;
+  const Answer answer = Ask({}, {Call::kAttach});
+  void* const mapped = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, answer.enclosure.get(), 0);
+  if (mapped == MAP_FAILED) return false;
+  madvise(mapped, sizeof(Commons), MADV_DONTDUMP);
+  Commons* none = nullptr;
+  if (!commons.compare_exchange_strong(none, static_cast<Commons*>(mapped))) munmap(mapped, sizeof(Commons));
+  return true;
+}
+
+bool IsListed(int descriptor) { return static_cast<size_t>(descriptor) < kMaxDescriptors; }
+
+Result Reach(int connection) {
+  const Sidecar& sidecar = TheSidecar();
+  Result result = -EINTR;
+  while (result == -EINTR) result = Checked(syscall(SYS_connect, connection, &sidecar.address, sidecar.address_size));
+  return result;
+}
+
+Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
+  if (question.interruptible) {
+    const auto timeout = OptionOf<timeval>(handle.descriptor, SO_SNDTIMEO);
+    syscall(SYS_setsockopt, connection, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+    return Checked(HITLESS_NEXT(recvmsg)(connection, &message, MSG_CMSG_CLOEXEC));
+  }
+  Result result = -EINTR;
+  while (result == -EINTR) result = RawReceive(connection, &message, MSG_CMSG_CLOEXEC);
+  return result;
+}
+
+[[gnu::constructor]] void FindInheritedSockets() {
+  const int saved = errno;
+  if (DIR* const folder = HasSidecar() ? opendir("/proc/self/fd") : nullptr) {
+    while (const dirent* const entry = readdir(folder)) {
+      if (entry->d_name[0] != '.') NoteIfOurs(atoi(entry->d_name));
+    }
+    closedir(folder);
+  }
+  errno = saved;
+}
+
+}  // namespace
+
+bool HasSidecar() { return TheSidecar().address_size != 0; }
+Commons& TheCommons() { return *commons; }
+SocketSlot& Handle::slot() const { return TheCommons().sockets[index]; }
+
+std::optional<Handle> Find(int descriptor) {
+  const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
+  if (listed == 0) return std::nullopt;
+  const int saved = errno;
+  const Handle handle{descriptor, listed - 1, OptionOf<uint64_t>(descriptor, SO_COOKIE)};
+  errno = saved;
+  return handle.cookie != 0 && handle.slot().cookie == handle.cookie ? std::optional(handle) : std::nullopt;
+}
+
+// A child of vfork shares our memory but not our descriptors, so an entry is only ever replaced, and never cleared.
+void NoteCopy(int from, int to) {
+  if (IsListed(from) && IsListed(to) && slot_of[from] != 0) slot_of[to] = slot_of[from].load();
+}
+
+void NoteIfOurs(int descriptor) {
+  const bool alike = OptionOf<int>(descriptor, SO_TYPE) == SOCK_SEQPACKET;
+  if (!alike || !IsListed(descriptor) || !HasSidecar() || !Attach()) return;
+  const auto cookie = OptionOf<uint64_t>(descriptor, SO_COOKIE);
+  for (uint32_t index = 0; index < TheCommons().sockets_used; ++index) {
+    if (TheCommons().sockets[index].cookie == cookie) slot_of[descriptor] = index + 1;
+  }
+}
+
+Answer Ask(const Handle& handle, const Question& question) {
+  const auto fail = [](Result error) { return Answer{{.error = static_cast<int>(-error)}}; };
+  if (question.argument.size() > kMaxArgument) return fail(-EINVAL);
+  const Owned connection(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (connection.get() < 0) return fail(-errno);
+
+  Request request{kChannelVersion, TheSidecar().token, question.call,  handle.index,
+                  handle.cookie,   question.first,     question.second};
+  iovec out[] = {{&request, sizeof request},
+                 {const_cast<std::byte*>(question.argument.data()), question.argument.size()}};
+  msghdr asked{.msg_iov = out, .msg_iovlen = 2};
+  Enclosure enclosure;
+  enclosure.Enclose(asked, question.enclosure);
+  if (Reach(connection.get()) < 0) return fail(-ENETDOWN);
+  if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
+
+  Answer answer;
+  iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};
+  msghdr heard{.msg_iov = in, .msg_iovlen = 2};
+  enclosure.Expect(heard);
+  const Result size = Hear(connection.get(), handle, question, heard);
+  if (size < static_cast<Result>(sizeof(Reply))) return fail(size < 0 ? size : -ENETDOWN);
+  answer.size = size - sizeof(Reply);
+  answer.enclosure = Owned(Enclosure::Of(heard));
+  return answer;
+}
+
+Result TakeSocket(Answer answer, int flags) {
+  if (answer.reply.error != 0) return answer.result();
+  if (!IsListed(answer.enclosure.get()) || !Attach()) return -EMFILE;
+  // The connection to the sidecar had the lowest free descriptor, which is the one that the program must get.
+  Owned lower(syscall(SYS_fcntl, answer.enclosure.get(), F_DUPFD_CLOEXEC, 0));
+  if (lower.get() >= 0 && lower.get() < answer.enclosure.get()) answer.enclosure = std::move(lower);
+  const int descriptor = answer.enclosure.Release();
+  if ((flags & SOCK_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
+  if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
+  slot_of[descriptor] = answer.reply.value + 1;
+  return descriptor;
+}
+
+void Complain(const char* sentence) {
+  Ask({}, {.call = Call::kComplain, .argument = std::as_bytes(std::span(sentence, strlen(sentence)))});
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "channel.h"
+#include "preload/libc.h"
+
+// Which of the program's descriptors are SCTP sockets, and how to ask the sidecar about them.
+namespace hitless::exec {
+
+struct Handle {
+  int descriptor = -1;
+  uint32_t index = 0;
+  uint64_t cookie = 0;
+
+  SocketSlot& slot() const;
+};
+
+bool HasSidecar();
+Commons& TheCommons();  // once there is a Handle
+
+std::optional<Handle> Find(int descriptor);
+void NoteCopy(int from, int to);
+// For a descriptor that was inherited, or came from another process.
+void NoteIfOurs(int descriptor);
+
+struct Question {
+  Call call = Call::kAttach;
+  int first = 0;
+  int second = 0;
+  std::span<const std::byte> argument;
+  std::span<std::byte> room;  // for the answer's bytes
+  int enclosure = -1;
+  bool interruptible = false;  // it waits for the peer, so signals, cancellation and SO_SNDTIMEO apply
+};
+
+struct Answer {
+  Reply reply;
+  size_t size = 0;
+  Owned enclosure;
+
+  Result result() const { return reply.error != 0 ? -reply.error : reply.value; }
+};
+
+Answer Ask(const Handle& handle, const Question& question);
+// For a call that makes a socket. `flags` are SOCK_NONBLOCK and SOCK_CLOEXEC. Returns its descriptor.
+Result TakeSocket(Answer answer, int flags);
+// Has the sidecar log a sentence, unless it has done so before.
+void Complain(const char* sentence);
+
+}  // namespace hitless::exec

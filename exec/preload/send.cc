@@ -1,0 +1,183 @@
+#include <sys/mman.h>
+
+#include <csignal>
+
+#include "preload/calls.h"
+#include "preload/pieces.h"
+
+namespace hitless::exec {
+namespace {
+
+constexpr int kEndings = SCTP_EOF | SCTP_ABORT;
+constexpr size_t kMaxDestinations = 8;
+
+// What the caller says about a message, beside its bytes (RFC 6458, 5.3).
+struct Directions {
+  std::optional<sctp_sndrcvinfo> info;
+  bool has_lifetime = false;
+  // As Call::kResolve takes them.
+  struct {
+    sctp_initmsg init{};
+    std::array<std::byte, kMaxDestinations * sizeof(SocketAddress)> addresses{};
+  } peer;
+  size_t addresses_size = 0;
+  std::optional<Endpoint> destination;
+
+  void Add(const SocketAddress& address) {
+    if (addresses_size + address.size() > peer.addresses.size()) return;
+    std::memcpy(&peer.addresses[addresses_size], &address, address.size());
+    addresses_size += address.size();
+  }
+};
+
+template <typename T>
+bool Read(const cmsghdr& header, T& value) {
+  if (header.cmsg_len != CMSG_LEN(sizeof value)) return false;
+  std::memcpy(&value, CMSG_DATA(&header), sizeof value);
+  return true;
+}
+
+bool ReadAncillary(const cmsghdr& header, Directions& directions) {
+  const uint16_t port = htons(directions.destination.value_or(Endpoint{}).port);
+  switch (header.cmsg_type) {
+    case SCTP_INIT:
+      return Read(header, directions.peer.init);
+    case SCTP_SNDRCV:
+      return Read(header, directions.info.emplace());
+    case SCTP_SNDINFO: {
+      sctp_sndinfo info{};
+      if (!Read(header, info)) return false;
+      directions.info = {.sinfo_stream = info.snd_sid,
+                         .sinfo_flags = info.snd_flags,
+                         .sinfo_ppid = info.snd_ppid,
+                         .sinfo_context = info.snd_context,
+                         .sinfo_assoc_id = info.snd_assoc_id};
+      return true;
+    }
+    case SCTP_PRINFO: {
+      sctp_prinfo info{};
+      const bool valid = Read(header, info) && (info.pr_policy & ~SCTP_PR_SCTP_MASK) == 0;
+      directions.has_lifetime = info.pr_policy != SCTP_PR_SCTP_NONE;
+      return valid;
+    }
+    case SCTP_DSTADDRV4:
+    case SCTP_DSTADDRV6: {
+      SocketAddress address{.v6 = {.sin6_port = port}};
+      address.any.sa_family = header.cmsg_type == SCTP_DSTADDRV4 ? AF_INET : AF_INET6;
+      if (!(header.cmsg_type == SCTP_DSTADDRV4 ? Read(header, address.v4.sin_addr)
+                                               : Read(header, address.v6.sin6_addr))) {
+        return false;
+      }
+      if (directions.destination) directions.Add(address);
+      return true;
+    }
+    default:
+      return false;
+  }
+}
+
+bool ReadDirections(msghdr message, Directions& directions) {
+  if (message.msg_name && message.msg_namelen != 0) {
+    SocketAddress address{.v6 = {}};
+    std::memcpy(&address, message.msg_name, std::min<size_t>(message.msg_namelen, sizeof address));
+    if (address.size() == 0 || message.msg_namelen < address.size()) return false;
+    directions.destination = Endpoint::Of(address);
+    directions.Add(address);
+  }
+  for (cmsghdr* header = CMSG_FIRSTHDR(&message); header; header = CMSG_NXTHDR(&message, header)) {
+    if (header->cmsg_level == IPPROTO_SCTP && !ReadAncillary(*header, directions)) return false;
+  }
+  constexpr int kKnown =
+      SCTP_UNORDERED | SCTP_ADDR_OVER | SCTP_SACK_IMMEDIATELY | SCTP_SENDALL | SCTP_PR_SCTP_MASK | kEndings;
+  return !directions.info || (directions.info->sinfo_flags & ~kKnown) == 0;
+}
+
+bool Belongs(const Handle& handle, sctp_assoc_t id) {
+  const AssociationSlot& slot = TheCommons().SlotOf(id);
+  return id != 0 && slot.id == id && slot.socket == handle.index;
+}
+
+// Which association the message is for. One to a new address opens it (RFC 6458, 3.1.3).
+Answer Aim(const Handle& handle, const Directions& directions, int send_flags) {
+  const SocketSlot& slot = handle.slot();
+  if (!directions.destination) {
+    const sctp_assoc_t id = slot.one_to_many ? directions.info.value_or(sctp_sndrcvinfo{}).sinfo_assoc_id : +slot.only;
+    return {{.error = Belongs(handle, id) ? 0 : EPIPE, .value = id}};
+  }
+  const sctp_assoc_t hint = TheCommons().HintFor(handle.index, *directions.destination);
+  if (Belongs(handle, hint) && TheCommons().SlotOf(hint).peer == *directions.destination) return {{.value = hint}};
+  const auto peer = std::as_bytes(std::span(&directions.peer, 1));
+  Answer answer = Ask(handle, {.call = Call::kResolve,
+                               .first = (send_flags & kEndings) == 0,
+                               .argument = peer.first(sizeof(sctp_initmsg) + directions.addresses_size)});
+  PlugIfAsked(handle, answer.reply);
+  return answer;
+}
+
+Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
+  Pieces pieces(buffers);
+  pieces.Add(&header, sizeof header);
+  pieces.AddCallers(0, kMaxInline);
+  msghdr record{.msg_iov = pieces.list(), .msg_iovlen = pieces.count()};
+  Owned file;
+  Enclosure enclosure;
+  if (header.size > kMaxInline) {
+    file = Owned(memfd_create("sctp-message", MFD_CLOEXEC));
+    Pieces rest(buffers);
+    rest.AddCallers(kMaxInline, header.size - kMaxInline);
+    const Result written = Checked(syscall(SYS_writev, file.get(), rest.list(), rest.count()));
+    if (written != static_cast<Result>(header.size - kMaxInline)) return written == -EFAULT ? -EFAULT : -ENOBUFS;
+    enclosure.Enclose(record, file.get());
+  }
+  const Result sent = Checked(HITLESS_NEXT(sendmsg)(handle.descriptor, &record, (flags & MSG_DONTWAIT) | MSG_NOSIGNAL));
+  return sent < 0 ? sent : (header.info.sinfo_flags & kEndings) != 0 ? 0 : Result{header.size};
+}
+
+Result Check(const Handle& handle, const sctp_sndrcvinfo& info, size_t size) {
+  const int flags = info.sinfo_flags;
+  const bool may_end = handle.slot().one_to_many;
+  if ((flags & kEndings) != 0 && (!may_end || ((flags & SCTP_EOF) != 0 && size != 0))) return -EINVAL;
+  if ((flags & kEndings) == 0 && size == 0) return -EINVAL;
+  return size > (handle.slot().unfragmented ? kFragmentationPoint : kMaxMessage) ? -EMSGSIZE : 0;
+}
+
+Result Submit(const Handle& handle, const msghdr& message, int flags) {
+  Directions directions;
+  if (!ReadDirections(message, directions)) return -EINVAL;
+  const std::span<const iovec> buffers(message.msg_iov, message.msg_iovlen);
+  const size_t size = Pieces::SizeOf(buffers);
+  Outbound header{.size = static_cast<uint32_t>(size), .info = directions.info.value_or(sctp_sndrcvinfo{})};
+  sctp_sndrcvinfo& info = header.info;
+  if (const Result wrong = Check(handle, info, size)) return wrong;
+  if (directions.has_lifetime) info.sinfo_flags |= SCTP_PR_SCTP_TTL;
+  if (!handle.slot().one_to_many) info.sinfo_flags &= ~SCTP_SENDALL;
+  if ((info.sinfo_flags & SCTP_SENDALL) != 0) return Write(handle, header, buffers, flags);
+
+  const Answer aim = Aim(handle, directions, info.sinfo_flags);
+  if (aim.reply.error != 0) return aim.result();
+  AssociationSlot& association = TheCommons().SlotOf(aim.reply.value);
+  if (!directions.info) info = association.defaults;
+  info.sinfo_assoc_id = aim.reply.value;
+  const bool ends = (info.sinfo_flags & kEndings) != 0;
+  if (!ends && info.sinfo_stream >= association.streams) return -EINVAL;
+  if (!ends && association.closing) return -ESHUTDOWN;
+
+  const Result written = Write(handle, header, buffers, flags);
+  if (written >= 0 && ends) association.closing = true;
+  if (written > 0 && aim.reply.is_new && !MustNotWait(handle.descriptor, flags)) {
+    Ask(handle, {.call = Call::kAwait, .first = aim.reply.value, .interruptible = true});  // A failure is notified.
+  }
+  return written;
+}
+
+}  // namespace
+
+Result Send(const Handle& handle, const msghdr& message, int flags) {
+  const Result result = Submit(handle, message, flags);
+  if (result != -EPIPE) return result;
+  if (const int error = handle.slot().error.exchange(0)) return -error;
+  if ((flags & MSG_NOSIGNAL) == 0) raise(SIGPIPE);
+  return -EPIPE;
+}
+
+}  // namespace hitless::exec

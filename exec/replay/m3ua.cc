@@ -1,0 +1,92 @@
+#include "replay/protocol.h"
+
+// RFC 4666. The keys are routing contexts.
+namespace hitless::exec {
+namespace {
+
+constexpr size_t kM3uaHeaderSize = 8;
+// A message's class and type (3.1.2), and the tags of parameters (3.2).
+constexpr uint32_t kError = 0x0000, kNotify = 0x0001, kDestinationAvailable = 0x0202;
+constexpr uint32_t kRoutingContext = 0x0006, kStatus = 0x000d;
+constexpr uint32_t kRegistrationResult = 0x0208, kRegistrationStatus = 0x0212;
+constexpr uint32_t kStateChange = 1, kAlternateAspActive = 0x00020002;  // of a status (3.8.2)
+
+enum Topic : uint8_t { kSession, kTraffic, kRegistration };
+
+struct Procedure {
+  uint32_t request;
+  uint32_t answer;
+  Move::Effect effect;
+  Topic topic;
+};
+
+constexpr Procedure kInactive = {0x0402, 0x0404, Move::Effect::kUnset, kTraffic};
+constexpr Procedure kProcedures[] = {
+    {0x0301, 0x0304, Move::Effect::kOpen, kSession},        // ASP Up
+    {0x0302, 0x0305, Move::Effect::kClose, kSession},       // ASP Down
+    {0x0401, 0x0403, Move::Effect::kSet, kTraffic},         // ASP Active
+    kInactive,                                              // ASP Inactive
+    {0x0901, 0x0902, Move::Effect::kSet, kRegistration},    // Registration
+    {0x0903, 0x0904, Move::Effect::kUnset, kRegistration},  // Deregistration
+};
+
+void EachParameter(ByteView parameters, auto&& visit) {
+  for (size_t at = 0, size = 0; at + 4 <= parameters.size(); at += (size + 3) & ~size_t{3}) {
+    size = NumberAt(parameters, at + 2, 2);
+    if (size < 4 || at + size > parameters.size()) return;
+    visit(NumberAt(parameters, at, 2), parameters.subspan(at + 4, size - 4));
+  }
+}
+
+struct Parameters {
+  std::vector<uint32_t> contexts;
+  uint32_t status = 0;
+  bool registration_failed = false;
+
+  explicit Parameters(ByteView all) {
+    EachParameter(all, [&](uint32_t tag, ByteView value) {
+      for (size_t at = 0; tag == kRoutingContext && at + 4 <= value.size(); at += 4) {
+        contexts.push_back(NumberAt(value, at, 4));
+      }
+      if (tag == kStatus) status = NumberAt(value, 0, 4);
+      if (tag == kRegistrationResult) AddResult(value);
+    });
+    registration_failed = registration_failed && contexts.empty();
+  }
+
+  void AddResult(ByteView result) {
+    uint32_t outcome = 0, context = 0;
+    EachParameter(result, [&](uint32_t tag, ByteView value) {
+      if (tag == kRegistrationStatus) outcome = NumberAt(value, 0, 4);
+      if (tag == kRoutingContext) context = NumberAt(value, 0, 4);
+    });
+    if (outcome == 0) contexts.push_back(context);
+    registration_failed = registration_failed || outcome != 0;
+  }
+};
+
+}  // namespace
+
+Move ClassifyM3ua(ByteView message) {
+  using enum Move::Kind;
+  constexpr uint32_t kTransferClass = 1;
+  if (message.size() < kM3uaHeaderSize || message[0] != 1 || message[2] == kTransferClass) return {};
+  const uint32_t code = NumberAt(message, 2, 2);
+  const Parameters parameters(message.subspan(kM3uaHeaderSize));
+  const auto move = [&](Move::Kind kind, const Procedure& procedure) {
+    return Move{kind, procedure.effect, procedure.request, procedure.topic, parameters.contexts};
+  };
+  if (code == kError) return {.kind = kRejection, .procedure = Move::kAnyProcedure};
+  // 4.3.4.3: an ASP that has been overridden is inactive, just as if it had asked.
+  if (code == kNotify && parameters.status == kAlternateAspActive) return move(kAcceptance, kInactive);
+  if ((code == kNotify && parameters.status >> 16 == kStateChange) || code == kDestinationAvailable) {
+    return {.kind = kAnnouncement, .procedure = code};
+  }
+  for (const Procedure& procedure : kProcedures) {
+    if (code == procedure.request) return move(kRequest, procedure);
+    if (code == procedure.answer) return move(parameters.registration_failed ? kRejection : kAcceptance, procedure);
+  }
+  return {};
+}
+
+}  // namespace hitless::exec

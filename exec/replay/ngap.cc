@@ -1,0 +1,47 @@
+#include "replay/protocol.h"
+
+// 3GPP TS 38.413, 8.7: NG Setup, and the configuration updates that amend it. The encoding is aligned PER. An update
+// replaces the information elements that it has, so their identifiers are its keys.
+namespace hitless::exec {
+namespace {
+
+constexpr uint32_t kAmfConfigurationUpdate = 0, kNgSetup = 21, kRanConfigurationUpdate = 35;
+
+// X.691, 11.9. Returns the length, and moves past it.
+size_t TakeLength(ByteView message, size_t& at) {
+  const size_t size = (NumberAt(message, at, 1) & 0x80) != 0 ? 2 : 1;
+  const size_t length = NumberAt(message, at, size) & 0x3fff;
+  at += size;
+  return length;
+}
+
+std::vector<uint32_t> ElementsOf(ByteView message) {
+  size_t at = 3;  // past the choice, the procedure code and the criticality
+  TakeLength(message, at);
+  const size_t count = NumberAt(message, at + 1, 2);
+  std::vector<uint32_t> identifiers;
+  for (at += 3; identifiers.size() < count && at + 4 <= message.size();) {
+    identifiers.push_back(NumberAt(message, at, 2));
+    at += 3;
+    const size_t length = TakeLength(message, at);
+    at += length;
+  }
+  return identifiers;
+}
+
+}  // namespace
+
+Move ClassifyNgap(ByteView message) {
+  constexpr Move::Kind kChoices[] = {Move::Kind::kRequest, Move::Kind::kAcceptance, Move::Kind::kRejection};
+  if (message.size() < 4 || message[0] >> 5 >= 3) return {};
+  const Move::Kind kind = kChoices[message[0] >> 5];
+  const uint32_t procedure = message[1];
+  if (procedure == kNgSetup) return {.kind = kind, .effect = Move::Effect::kOpen, .procedure = procedure};
+  if (procedure != kRanConfigurationUpdate && procedure != kAmfConfigurationUpdate) return {};
+  Move update{.kind = kind, .effect = Move::Effect::kSet, .procedure = procedure, .habitual = false};
+  if (kind != Move::Kind::kRequest) return update;
+  update.keys = ElementsOf(message);
+  return update.keys.empty() ? Move{} : update;  // One without elements changes nothing.
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+
+// What the sidecar must know of a signaling protocol in order to replay its opening exchange.
+namespace hitless::exec {
+
+enum class Protocol : uint8_t { kNone, kM3ua, kDiameter, kNgap };
+
+// What one message does in the opening exchange.
+struct Move {
+  enum class Kind : uint8_t {
+    kOther,
+    kRequest,
+    kAcceptance,
+    kRejection,
+    kAnnouncement,  // of a state, unasked and unanswered
+  };
+  // What the procedure does once it is accepted.
+  enum class Effect : uint8_t {
+    kOpen,   // begins a session, in place of any earlier one
+    kClose,  // ends it
+    kSet,    // for its keys, within its topic
+    kUnset,
+  };
+  static constexpr uint32_t kAnyProcedure = UINT32_MAX;
+
+  Kind kind = Kind::kOther;
+  Effect effect = Effect::kOpen;
+  uint32_t procedure = 0;  // the same for a request and its answer
+  uint8_t topic = 0;
+  std::vector<uint32_t> keys;  // sorted; none stands for all
+  bool habitual = true;        // a program that has just started makes this request by itself
+};
+
+// By the payload protocol identifier or, if that is zero, by the well-known ports or by Diameter's header.
+Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port);
+Move Classify(Protocol protocol, ByteView message);
+// Makes the answer to an earlier request fit a new one.
+void Readdress(Protocol protocol, ByteView request, Bytes& answer);
+
+// One for each protocol.
+Move ClassifyM3ua(ByteView message);
+Move ClassifyDiameter(ByteView message);
+Move ClassifyNgap(ByteView message);
+void ReaddressDiameter(ByteView request, Bytes& answer);
+
+// A number in network order; zero if it lies beyond the end.
+uint32_t NumberAt(ByteView bytes, size_t offset, size_t size);
+
+}  // namespace hitless::exec

@@ -1,0 +1,73 @@
+#include "replay/replay.h"
+
+#include <algorithm>
+
+namespace hitless::exec {
+
+Replay::Replay(const Transcript& transcript) : protocol_(transcript.protocol()), left_(transcript.steps()) {
+  Advance();
+}
+
+void Replay::Advance() {
+  while (!awaits_answer_ && !left_.empty() && left_.front().asker == Party::kPeer) {
+    const Step& step = left_.front();
+    due_.insert(due_.end(), step.from_peer.begin(), step.from_peer.end());
+    // If the predecessor died before it had answered, the peer still waits, and must get this program's answer.
+    awaits_answer_ = step.answered;
+    if (!awaits_answer_) left_.erase(left_.begin());
+    if (!awaits_answer_) quiet_ = false;
+  }
+}
+
+Replay::Verdict Replay::OnWritten(ByteView payload) {
+  if (done() && !quiet_) return Verdict::kPass;
+  const Move move = Classify(protocol_, payload);
+  if (move.kind == Move::Kind::kAnnouncement) return quiet_ ? Verdict::kSwallow : Verdict::kPass;
+  if (move.kind == Move::Kind::kOther || done()) return Verdict::kPass;
+  const Verdict verdict = move.kind == Move::Kind::kRequest ? OnRequest(move, payload) : OnAnswer(move);
+  Advance();
+  return verdict;
+}
+
+Replay::Verdict Replay::OnRequest(const Move& move, ByteView payload) {
+  const auto step = std::ranges::find_if(left_, [&](const Step& each) {
+    return each.asker == Party::kProgram && each.procedure == move.procedure &&
+           (move.keys.empty() || move.keys == each.keys);
+  });
+  if (step == left_.end()) return Verdict::kPass;
+  if (step->from_peer.empty()) {
+    asked_again_.emplace_back(payload.begin(), payload.end());
+  } else {
+    Readdress(protocol_, payload, step->from_peer.front().payload);
+    due_.insert(due_.end(), step->from_peer.begin(), step->from_peer.end());
+  }
+  left_.erase(step);
+  return Verdict::kSwallow;
+}
+
+Replay::Verdict Replay::OnAnswer(const Move& move) {
+  const Step& step = left_.front();
+  if (!awaits_answer_ || (move.procedure != step.procedure && move.procedure != Move::kAnyProcedure)) {
+    return Verdict::kPass;
+  }
+  // The keys may be the program's own choice, as with M3UA's registration. The peer goes on using the old ones.
+  const bool same_keys = move.keys.empty() || step.keys.empty() || std::ranges::includes(step.keys, move.keys);
+  if (move.kind == Move::Kind::kRejection || !same_keys) return Verdict::kFailed;
+  left_.erase(left_.begin());
+  awaits_answer_ = false;
+  return Verdict::kSwallow;
+}
+
+void Replay::OnArriving(Bytes& payload) {
+  if (!quiet_ && asked_again_.empty()) return;
+  const Move move = Classify(protocol_, payload);
+  if (move.kind == Move::Kind::kRequest) quiet_ = false;
+  if (move.kind != Move::Kind::kAcceptance && move.kind != Move::Kind::kRejection) return;
+  const auto request = std::ranges::find_if(
+      asked_again_, [&](const Bytes& each) { return Classify(protocol_, each).procedure == move.procedure; });
+  if (request == asked_again_.end()) return;
+  Readdress(protocol_, *request, payload);
+  asked_again_.erase(request);
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <utility>
+
+#include "replay/transcript.h"
+
+namespace hitless::exec {
+
+// Plays the peer's part of a transcript to a new program, and says which of its messages the peer must not see.
+class Replay {
+ public:
+  enum class Verdict {
+    kPass,
+    kSwallow,
+    kFailed,  // the program has rejected what its predecessor accepted
+  };
+
+  explicit Replay(const Transcript& transcript);
+
+  // What the program is to read now.
+  std::vector<Letter> TakeDue() { return std::exchange(due_, {}); }
+  Verdict OnWritten(ByteView payload);
+  // For each live message, before the program gets it.
+  void OnArriving(Bytes& payload);
+  // From now on the program's announcements are news to the peer.
+  void EndQuiet() { quiet_ = false; }
+
+  bool done() const { return left_.empty(); }
+
+ private:
+  void Advance();
+  Verdict OnRequest(const Move& move, ByteView payload);
+  Verdict OnAnswer(const Move& move);
+
+  Protocol protocol_;
+  std::vector<Step> left_;
+  bool awaits_answer_ = false;  // to the first of them
+  bool quiet_ = true;
+  std::vector<Letter> due_;
+  std::vector<Bytes> asked_again_;  // by the program, while the peer's answer to its predecessor was on the way
+};
+
+}  // namespace hitless::exec

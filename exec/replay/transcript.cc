@@ -1,0 +1,127 @@
+#include "replay/transcript.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace hitless::exec {
+namespace {
+
+using Keys = std::vector<uint32_t>;
+
+bool Covers(const Keys& wide, const Keys& narrow) {
+  return wide.empty() || (!narrow.empty() && std::ranges::includes(wide, narrow));
+}
+
+bool Overlap(const Keys& one, const Keys& other) {
+  return one.empty() || other.empty() || std::ranges::find_first_of(one, other) != one.end();
+}
+
+bool Undoes(Move::Effect effect) { return effect == Move::Effect::kClose || effect == Move::Effect::kUnset; }
+
+Step StepOf(Party asker, const Move& move) {
+  return {asker, false, move.effect, move.procedure, move.topic, move.keys};
+}
+
+}  // namespace
+
+Transcript Transcript::Restore(ByteView saved) {
+  Transcript transcript;
+  if (saved.empty()) return transcript;
+  Decoder decoder(saved);
+  decoder(transcript);
+  if (decoder.ok()) return transcript;
+  Transcript unreadable;
+  unreadable.overflowed_ = true;
+  return unreadable;
+}
+
+Bytes Transcript::Save() const {
+  Bytes saved;
+  if (overflowed_ || !steps_.empty()) Encoder{saved}(*this);
+  return saved;
+}
+
+bool Transcript::Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream) {
+  const Move move = Classify(protocol, payload);
+  if (move.kind == Move::Kind::kOther) return false;
+  protocol_ = protocol;
+  Letter letter{{payload.begin(), payload.end()}, payload_protocol, stream};
+  const Party other = from == Party::kPeer ? Party::kProgram : Party::kPeer;
+  const bool changed = move.kind == Move::Kind::kRequest      ? OnRequest(from, move, std::move(letter))
+                       : move.kind == Move::Kind::kAcceptance ? OnAcceptance(other, move, std::move(letter))
+                       : move.kind == Move::Kind::kRejection
+                           ? TakeUnanswered(other, move.procedure).has_value()
+                           : from == Party::kPeer && OnAnnouncement(std::move(letter));
+  if (changed && Save().size() > kMaxSize) {
+    steps_.clear();
+    overflowed_ = true;
+  }
+  return changed;
+}
+
+bool Transcript::OnRequest(Party asker, const Move& move, Letter letter) {
+  Step step = StepOf(asker, move);
+  if (asker == Party::kProgram && !move.habitual) return false;
+  // A successor would not ask for this again, so it counts from now on, whatever the answer.
+  if (asker == Party::kProgram && Undoes(move.effect)) {
+    Apply(std::move(step));
+    return true;
+  }
+  std::erase_if(steps_, [&](const Step& earlier) {  // It may be a repeat of one that had no answer.
+    return !earlier.answered && earlier.asker == asker && earlier.procedure == step.procedure &&
+           earlier.keys == step.keys && (asker == Party::kProgram || earlier.from_peer.front() == letter);
+  });
+  if (asker == Party::kPeer) step.from_peer.push_back(std::move(letter));
+  steps_.push_back(std::move(step));
+  return true;
+}
+
+bool Transcript::OnAcceptance(Party asker, const Move& move, Letter letter) {
+  std::optional<Step> step = TakeUnanswered(asker, move.procedure);
+  if (!step && !Undoes(move.effect)) return false;
+  if (!step) step = StepOf(asker, move);  // RFC 4666, 4.3.4: the other side may end a state unasked.
+  if (step->keys.empty()) step->keys = move.keys;
+  if (asker == Party::kProgram && !Undoes(move.effect)) step->from_peer.push_back(std::move(letter));
+  step->answered = true;
+  Apply(*std::move(step));
+  return true;
+}
+
+// A program that has asked for a state may wait to be told that it is in it.
+bool Transcript::OnAnnouncement(Letter letter) {
+  const auto step = std::find_if(steps_.rbegin(), steps_.rend(), [](const Step& each) { return each.answered; });
+  if (step == steps_.rend() || step->asker != Party::kProgram || step->from_peer.size() > 2) return false;
+  step->from_peer.push_back(std::move(letter));
+  return true;
+}
+
+std::optional<Step> Transcript::TakeUnanswered(Party asker, uint32_t procedure) {
+  const auto found = std::ranges::find_if(steps_, [&](const Step& step) {
+    return !step.answered && step.asker == asker && (step.procedure == procedure || procedure == Move::kAnyProcedure);
+  });
+  if (found == steps_.end()) return std::nullopt;
+  Step step = std::move(*found);
+  steps_.erase(found);
+  return step;
+}
+
+void Transcript::Apply(Step step) {
+  const bool whole_session = step.effect == Move::Effect::kOpen || step.effect == Move::Effect::kClose;
+  const auto is_touched = [&](const Step& earlier) {
+    if (!earlier.answered || earlier.asker != step.asker) return false;
+    if (whole_session) return true;
+    const bool amends = earlier.effect != Move::Effect::kOpen && earlier.topic == step.topic;
+    return amends && Overlap(step.keys, earlier.keys);
+  };
+  // If only a part of an earlier step is undone, both are replayed. Without the peer's words that cannot be done.
+  const bool replayable = !step.from_peer.empty();
+  std::erase_if(steps_, [&](const Step& earlier) {
+    return is_touched(earlier) && (whole_session || !replayable || Covers(step.keys, earlier.keys));
+  });
+  if (whole_session) overflowed_ = false;
+  if (Undoes(step.effect) && std::ranges::none_of(steps_, is_touched)) return;
+  steps_.insert(std::ranges::find(steps_, false, &Step::answered), std::move(step));
+}
+
+}  // namespace hitless::exec

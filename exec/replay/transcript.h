@@ -1,0 +1,64 @@
+#pragma once
+
+#include "replay/protocol.h"
+
+namespace hitless::exec {
+
+enum class Party : uint8_t { kPeer, kProgram };
+
+struct Letter {
+  Bytes payload;
+  uint32_t payload_protocol = 0;
+  uint16_t stream = 0;
+
+  friend bool operator==(const Letter&, const Letter&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.payload, self.payload_protocol, self.stream); }
+};
+
+// A request and its answer. Only the peer's half is kept, since the program will say its own again.
+struct Step {
+  Party asker = Party::kPeer;
+  bool answered = false;
+  Move::Effect effect = Move::Effect::kOpen;
+  uint32_t procedure = 0;
+  uint8_t topic = 0;
+  std::vector<uint32_t> keys;
+  std::vector<Letter> from_peer;  // its request; or its answer, and the announcement that followed
+
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.asker, self.answered, self.effect, self.procedure, self.topic, self.keys, self.from_peer);
+  }
+};
+
+// The shortest list of steps that brings a new program to the state in which the peer believes this one to be.
+// It is the association's checkpoint.
+class Transcript {
+ public:
+  static constexpr size_t kMaxSize = 8 << 10;
+
+  static Transcript Restore(ByteView saved);
+  Bytes Save() const;
+
+  // Takes each message that the program has read or written, in that order. Returns whether it has changed.
+  bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream);
+
+  Protocol protocol() const { return protocol_; }
+  const std::vector<Step>& steps() const { return steps_; }
+  // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
+  bool overflowed() const { return overflowed_; }
+
+  static void Fields(auto& self, auto&& visit) { visit(self.protocol_, self.overflowed_, self.steps_); }
+
+ private:
+  bool OnRequest(Party asker, const Move& move, Letter letter);
+  bool OnAcceptance(Party asker, const Move& move, Letter letter);
+  bool OnAnnouncement(Letter letter);
+  std::optional<Step> TakeUnanswered(Party asker, uint32_t procedure);
+  void Apply(Step step);
+
+  Protocol protocol_ = Protocol::kNone;
+  bool overflowed_ = false;
+  std::vector<Step> steps_;
+};
+
+}  // namespace hitless::exec

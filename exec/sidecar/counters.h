@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace hitless::exec {
+
+// docs/exec.md says what each of the promise's cases means.
+struct Counters {
+  uint64_t messages_read = 0;
+  uint64_t messages_written = 0;
+  uint64_t sends_failed = 0;
+  uint64_t associations_inherited = 0;
+  uint64_t associations_unclaimed = 0;
+  uint64_t replays_done = 0;
+  uint64_t replays_failed = 0;
+  uint64_t answers_withheld = 0;
+  uint64_t sudden_successions = 0;
+  uint64_t reads_maybe_lost = 0;
+  uint64_t reads_maybe_repeated = 0;
+  uint64_t writes_lost = 0;
+  uint64_t unread_handed_over = 0;
+  uint64_t unread_discarded = 0;
+
+  static void Each(auto& self, auto&& visit) {
+    visit("messages_read", "Messages from peers that the program has read", self.messages_read);
+    visit("messages_written", "Messages that the program has written for peers", self.messages_written);
+    visit("sends_failed", "Writes that their association did not outlive", self.sends_failed);
+    visit("associations_inherited", "Associations taken over from a predecessor", self.associations_inherited);
+    visit("associations_unclaimed", "Associations aborted since the program had no socket for them",
+          self.associations_unclaimed);
+    visit("replays_done", "Opening exchanges replayed", self.replays_done);
+    visit("replays_failed", "Associations aborted since their replay failed", self.replays_failed);
+    visit("answers_withheld", "Writes of a replay that were kept from the peer", self.answers_withheld);
+    visit("sudden_successions", "Predecessors that vanished, leaving their writes uncounted", self.sudden_successions);
+    visit("reads_maybe_lost", "Last reads of a predecessor that died", self.reads_maybe_lost);
+    visit("reads_maybe_repeated", "Reads that a vanished predecessor may have made too", self.reads_maybe_repeated);
+    visit("writes_lost", "Writes that were not known to be accepted when this program lost its place",
+          self.writes_lost);
+    visit("unread_handed_over", "Unread messages left to a successor", self.unread_handed_over);
+    visit("unread_discarded", "Messages for a socket that was closed, or never opened", self.unread_discarded);
+  }
+};
+
+std::string Summary(const Counters& counters);  // of those that are not zero
+// In Prometheus's text format, replacing the file in one step.
+bool Publish(const Counters& counters, const std::string& application, bool owner, const std::string& file);
+
+}  // namespace hitless::exec

@@ -1,0 +1,187 @@
+// `hitless exec`: runs a program whose SCTP sockets are served by a pair of gateways. docs/exec.md is the guide.
+#include <sys/mman.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+
+#include "sidecar/door.h"
+#include "sidecar/program.h"
+#include "sidecar/stack.h"
+
+namespace hitless::exec {
+namespace {
+
+constexpr Duration kPublishEvery = 1s;
+
+void Declare(CLI::App& app, Settings& settings) {
+  client::Options& gateway = settings.gateway;
+  const auto option = [&](const char* name, const char* shape, auto& value, const char* help) {
+    return app.add_option(name, value, help)->type_name(shape);
+  };
+  option("-a,--application", "NAME", gateway.application, "Its name in the gateway's configuration")
+      ->envname("HITLESS_APPLICATION")
+      ->required();
+  option("-g,--gateway", "ENDPOINT,...", gateway.endpoints, "Each machine: HOST[:PORT], or its application.sock")
+      ->envname("HITLESS_GATEWAYS")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required();
+  option("--key-file", "FILE", gateway.key_file, "The application's key")->envname("HITLESS_KEY_FILE");
+  option("--certificate-file", "PEM", gateway.certificate_file, "Or a certificate in its name");
+  option("--private-key-file", "PEM", gateway.private_key_file, "The certificate's key");
+  option("--ca-file", "PEM", gateway.authority_file, "What vouches for the gateways");
+  const std::map<std::string, std::optional<Protocol>> protocols = {{"auto", std::nullopt},
+                                                                    {"m3ua", Protocol::kM3ua},
+                                                                    {"diameter", Protocol::kDiameter},
+                                                                    {"ngap", Protocol::kNgap},
+                                                                    {"none", Protocol::kNone}};
+  app.add_option_function<std::string>(
+         "--replay", [&settings, protocols](const std::string& name) { settings.replay = protocols.at(name); },
+         "Whose opening exchange a successor is given; auto goes by payload protocol and port")
+      ->check(CLI::IsMember(protocols));
+  const auto duration = [&](const char* name, Duration& value, const char* help) {
+    app.add_option_function<double>(
+           name, [&value](double seconds) { value = FromSeconds(seconds); }, help)
+        ->type_name("S")
+        ->default_str(fmt::format("{}", value / 1s))
+        ->check(CLI::Range(0.1, 86400.0));
+  };
+  duration("--claim-within", settings.claim_within, "Abort an association that the program has not taken up by then");
+  duration("--stop-within", settings.stop_within, "Kill a program that has not ended this long after its SIGTERM");
+  app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");
+  app.add_flag("--close-on-exit", settings.close_on_exit, "When the program ends, close its associations");
+  option("--counters", "FILE", settings.counters_file, "Keep the counters there, in Prometheus's text format");
+  option("program", "PROGRAM ...", settings.program, "After --, the program and its arguments")->required();
+}
+
+// Both in an installation and in a build tree, it lies at a fixed place from this program.
+std::optional<std::string> FindLibrary() {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::read_symlink("/proc/self/exe", error).parent_path();
+  for (const char* const relative : {"../lib", HITLESS_PRELOAD_FOLDER}) {
+    const std::filesystem::path library = (folder / relative / "libhitless-preload.so").lexically_normal();
+    if (std::filesystem::exists(library, error)) return library;
+  }
+  return std::nullopt;
+}
+
+int Fail(std::string_view why) {
+  Log("{}", why);
+  return kOwnFailure;
+}
+
+// The one thread's loop. It ends when the program has, and the gateway has all that the program did.
+class Supervisor {
+ public:
+  Supervisor(const Settings& settings, Poller& poller, Program& program, Door& door, Stack& stack)
+      : settings_(settings), poller_(poller), program_(program), door_(door), stack_(stack) {}
+
+  void Run(const std::string& library) {
+    for (Instant due = Now(); stack_.phase() != Stack::Phase::kLeft || program_.is_running(); due = stack_.Turn()) {
+      Steer(library);
+      if (Now() >= publish_at_) PublishCounters();
+      for (const epoll_event& event : poller_.Wait(due)) Dispatch(event);
+    }
+    PublishCounters();
+  }
+
+ private:
+  void Steer(const std::string& library) {
+    const bool wanted = !settings_.cold_standby || stack_.is_owner();
+    if (wanted && !stopping_ && !program_.has_started()) {
+      program_.Start(settings_.program, library, door_.address(), door_.token());
+    }
+    if (!wanted && !stopping_ && program_.is_running()) Stop();
+    if (program_.has_ended()) stack_.OnProgramEnded();
+    if (stack_.phase() == Stack::Phase::kLeft && std::exchange(owes_signal_, false)) {
+      program_.Signal(SIGTERM);
+      kill_at_ = std::min(kill_at_, Now() + settings_.stop_within);
+    }
+    if (Now() >= kill_at_) program_.Signal(SIGKILL);
+  }
+
+  // The program is told last, so that the peers see nothing of how it takes its leave.
+  void Stop() {
+    stopping_ = owes_signal_ = true;
+    stack_.HandOver();
+  }
+
+  void Dispatch(const epoll_event& event) {
+    const uint32_t number = Poller::NumberOf(event);
+    switch (Poller::SourceOf(event)) {
+      case Poller::Source::kGateway:
+        return stack_.OnGateway();
+      case Poller::Source::kPipe:
+        return stack_.OnPipe(number, event.events);
+      case Poller::Source::kDoor:
+        return door_.OnKnock();
+      case Poller::Source::kCaller:
+        return door_.OnRequest(static_cast<int>(number));
+      case Poller::Source::kSignals:
+        if (program_.OnSignals()) Stop();
+        if (program_.has_ended()) stack_.OnProgramEnded();
+    }
+  }
+
+  void PublishCounters() {
+    publish_at_ = Now() + kPublishEvery;
+    if (settings_.counters_file.empty()) return;
+    Publish(stack_.counters(), settings_.gateway.application, stack_.is_owner(), settings_.counters_file);
+  }
+
+  const Settings& settings_;
+  Poller& poller_;
+  Program& program_;
+  Door& door_;
+  Stack& stack_;
+  bool stopping_ = false;
+  bool owes_signal_ = false;
+  Instant kill_at_ = kNever;
+  Instant publish_at_ = kLongAgo;
+};
+
+int Run(Settings settings) {
+  settings.gateway.per_association = true;
+  const std::optional<std::string> library = FindLibrary();
+  if (!library) return Fail("libhitless-preload.so is missing.");
+  Program program;
+  Poller poller;
+  poller.Watch(program.descriptor(), Poller::Source::kSignals);
+
+  const Descriptor commons_file(memfd_create("hitless-exec", MFD_CLOEXEC));
+  void* commons = MAP_FAILED;
+  if (ftruncate(commons_file.get(), sizeof(Commons)) == 0) {
+    commons = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, commons_file.get(), 0);
+  }
+  std::optional<Stack> stack;
+  Door door(poller, [&](Visit visit) { stack->OnVisit(std::move(visit)); });
+  if (commons == MAP_FAILED || !door.is_open()) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
+  if (!settings.counters_file.empty() && !Publish({}, settings.gateway.application, false, settings.counters_file)) {
+    return Fail(fmt::format("Cannot write {}.", settings.counters_file));
+  }
+  std::string error;
+  std::unique_ptr<client::Client> client = client::Client::Open(settings.gateway, error);
+  if (!client) return Fail(error);
+  stack.emplace(settings, poller, std::move(client), *static_cast<Commons*>(commons), commons_file.get());
+
+  Supervisor(settings, poller, program, door, *stack).Run(*library);
+  program.Signal(SIGKILL);  // what a crash has left of it
+  if (const std::string summary = Summary(stack->counters()); !summary.empty()) Log("In all: {}.", summary);
+  return program.status();
+}
+
+}  // namespace
+}  // namespace hitless::exec
+
+int main(int count, char** arguments) {
+  CLI::App app("Run a program, unchanged, with its SCTP sockets served by a pair of gateways.", "hitless exec");
+  app.footer("SIGTERM hands the associations over to the next program. The exit status is the program's, or 125.");
+  hitless::exec::Settings settings;
+  hitless::exec::Declare(app, settings);
+  try {
+    app.parse(count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : hitless::exec::kOwnFailure;
+  }
+  return hitless::exec::Run(std::move(settings));
+}

@@ -1,0 +1,156 @@
+#include "sidecar/pipe.h"
+
+#include <poll.h>
+#include <sys/mman.h>
+
+namespace hitless::exec {
+namespace {
+
+constexpr size_t kReadsAtOnce = 32;
+
+void Discard(int programs_end) {
+  for (char first = 0; recv(programs_end, &first, 1, MSG_DONTWAIT) > 0;) {
+  }
+}
+
+struct Room {
+  Outbound header;
+  std::array<uint8_t, kMaxInline> bytes;
+  std::array<iovec, 2> pieces;
+  Enclosure enclosure;
+};
+
+std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
+  const Descriptor file(Enclosure::Of(record.msg_hdr));
+  const size_t size = room.header.size, inline_size = std::min(size, kMaxInline);
+  if (record.msg_len < sizeof(Outbound) + inline_size || room.header.version != kChannelVersion || size > kMaxMessage) {
+    return std::nullopt;
+  }
+  Write write{room.header.info, {room.bytes.begin(), room.bytes.begin() + inline_size}};
+  write.payload.resize(size);
+  const auto rest = static_cast<ssize_t>(size - inline_size);
+  if (rest != 0 && pread(file.get(), &write.payload[inline_size], rest, 0) != rest) return std::nullopt;
+  return write;
+}
+
+}  // namespace
+
+std::optional<Pipe> Pipe::Open(SocketSlot& slot, bool writable, Descriptor& programs_end) {
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return std::nullopt;
+  Pipe pipe(slot, Descriptor(ends[0]));
+  programs_end = Descriptor(ends[1]);
+  const int half = kSocketBuffer / 2;  // The kernel doubles it.
+  for (const int end : ends) setsockopt(end, SOL_SOCKET, SO_SNDBUF, &half, sizeof half);
+  uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  if (getsockopt(ends[1], SOL_SOCKET, SO_COOKIE, &cookie, &size) != 0) return std::nullopt;
+  if (!writable && !Plug(ends[1], sendmsg)) return std::nullopt;
+
+  std::construct_at(&slot);
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_init(&slot.reading, &attributes);
+  slot.cookie = cookie;
+  return pipe;
+}
+
+bool Pipe::Feed() {
+  for (; written_ < records_.size(); ++written_) {
+    Record& record = records_[written_];
+    if (record.role == Record::Role::kEnd) {
+      shutdown(ours_.get(), SHUT_WR);
+    } else if (record.role != Record::Role::kSilent && !Transmit(record)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool Pipe::Transmit(Record& record) {
+  if (record.role == Record::Role::kFailure && record.header.kind != Inbound::Kind::kWake) {
+    record.header.kind = Inbound::Kind::kWake;
+    if (record.error != 0) slot_->error = record.error;
+    slot_->idle = true;
+    if (record.error == 0 && slot_->sleepers == 0) return true;  // There is nothing for poll to report.
+  }
+  record.header.serial = last_serial_ + 1;
+  record.header.size = record.payload.size();
+  const size_t inline_size = std::min(record.payload.size(), kMaxInline);
+  iovec pieces[] = {{&record.header, sizeof record.header}, {record.payload.data(), inline_size}};
+  msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
+  Descriptor file;
+  Enclosure enclosure;
+  if (const auto rest = static_cast<ssize_t>(record.payload.size() - inline_size); rest != 0) {
+    file = Descriptor(memfd_create("sctp-message", MFD_CLOEXEC));
+    if (write(file.get(), &record.payload[inline_size], rest) != rest) return false;
+    enclosure.Enclose(message, file.get());
+  }
+  if (sendmsg(ours_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) return false;
+  ++last_serial_;
+  return true;
+}
+
+std::optional<Record> Pipe::TakeRead() {
+  if (written_ == 0) return std::nullopt;
+  const Record& oldest = records_.front();
+  const bool to_be_read = oldest.role == Record::Role::kLive || oldest.role == Record::Role::kReplayed;
+  if (to_be_read && oldest.header.serial > slot_->last_read) return std::nullopt;
+  std::optional<Record> record = std::move(records_.front());
+  records_.pop_front();
+  --written_;
+  return record;
+}
+
+std::deque<Record> Pipe::Recall(int programs_end) {
+  Discard(programs_end);
+  return TakeAll();
+}
+
+std::deque<Record> Pipe::TakeAll() {
+  written_ = 0;
+  return std::exchange(records_, {});
+}
+
+void Pipe::Silence(const std::function<bool(const Record&)>& which) {
+  for (size_t i = written_; i < records_.size(); ++i) {
+    if (which(records_[i])) records_[i].role = Record::Role::kSilent;
+  }
+}
+
+Pipe::Reading Pipe::Read(const std::function<void(Write)>& take) {
+  static std::array<Room, kReadsAtOnce> rooms;
+  std::array<mmsghdr, kReadsAtOnce> records;
+  for (size_t i = 0; i < kReadsAtOnce; ++i) {
+    Room& room = rooms[i];
+    room.pieces = {{{&room.header, sizeof room.header}, {room.bytes.data(), room.bytes.size()}}};
+    records[i] = {{.msg_iov = room.pieces.data(), .msg_iovlen = room.pieces.size()}};
+    room.enclosure.Expect(records[i].msg_hdr);
+  }
+  const int count = recvmmsg(ours_.get(), records.data(), kReadsAtOnce, MSG_DONTWAIT | MSG_CMSG_CLOEXEC, nullptr);
+  // A program that closes with unread records is reported first, and what it wrote follows.
+  if (count < 0) return errno == ECONNRESET ? Reading::kMore : Reading::kDrained;
+  for (int i = 0; i < count; ++i) {
+    if (records[i].msg_len == 0) return Reading::kDrained;
+    std::optional<Write> write = Unwrap(rooms[i], records[i]);
+    if (!write) return Reading::kGarbled;
+    if (!write->payload.empty() || write->info.sinfo_flags != 0) take(*std::move(write));
+  }
+  return count == kReadsAtOnce ? Reading::kMore : Reading::kDrained;
+}
+
+bool Pipe::IsHungUp() const {
+  pollfd watch{ours_.get(), POLLRDHUP};
+  return poll(&watch, 1, 0) > 0;
+}
+
+void Pipe::Announce() {
+  const Inbound arrival{.kind = Inbound::Kind::kArrival};
+  send(ours_.get(), &arrival, sizeof arrival, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+void Pipe::Retract(int programs_end) { Discard(programs_end); }
+
+}  // namespace hitless::exec

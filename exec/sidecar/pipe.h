@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+
+#include "sidecar/association.h"
+
+namespace hitless::exec {
+
+// Something for the program to read, or that must only keep its place among those.
+struct Record {
+  enum class Role {
+    kLive,
+    kReplayed,
+    kSilent,   // an event that the program has not subscribed to
+    kEnd,      // of file
+    kFailure,  // `error` is the socket's, and nothing more can arrive
+  };
+  Role role = Role::kLive;
+  Inbound header;
+  Bytes payload;
+  AssociationRef association;
+  uint64_t sequence = 0;  // of the gateway's event, which is consumed with this record; or zero
+  bool maybe_seen = false;
+  int error = 0;
+
+  bool is_message() const { return role == Role::kLive && header.kind == Inbound::Kind::kMessage; }
+};
+
+// Our end of the Unix socket that stands for one SCTP socket. It keeps each record until the program has read it.
+class Pipe {
+ public:
+  static constexpr uint32_t kEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
+  enum class Reading { kDrained, kMore, kGarbled };
+
+  // The program's end is plugged, unless `writable`. Returns nothing, with errno set, on failure.
+  static std::optional<Pipe> Open(SocketSlot& slot, bool writable, Descriptor& programs_end);
+
+  void Push(Record record) { records_.push_back(std::move(record)); }
+  // Returns whether all is written. Otherwise call it again once the descriptor is writable.
+  bool Feed();
+  // The oldest record, if the program is done with it.
+  std::optional<Record> TakeRead();
+  // Takes all records back. Nobody may be reading.
+  std::deque<Record> Recall(int programs_end);
+  std::deque<Record> TakeAll();
+  // Keeps from the program those that it has not been given yet.
+  void Silence(const std::function<bool(const Record&)>& which);
+
+  // Hands over some of what the program has written.
+  Reading Read(const std::function<void(Write)>& take);
+  bool IsHungUp() const;
+  // For a listening socket, which has no other records.
+  void Announce();
+  void Retract(int programs_end);
+
+  int descriptor() const { return ours_.get(); }
+  const std::deque<Record>& records() const { return records_; }
+  bool has_unread() const { return written_ != 0; }
+
+ private:
+  Pipe(SocketSlot& slot, Descriptor ours) : slot_(&slot), ours_(std::move(ours)) {}
+  bool Transmit(Record& record);
+
+  SocketSlot* slot_;
+  Descriptor ours_;
+  std::deque<Record> records_;
+  size_t written_ = 0;  // of those
+  uint64_t last_serial_ = 0;
+};
+
+}  // namespace hitless::exec

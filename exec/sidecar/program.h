@@ -1,0 +1,41 @@
+#pragma once
+
+#include <csignal>
+#include <vector>
+
+#include "sidecar/system.h"
+
+namespace hitless::exec {
+
+inline constexpr int kOwnFailure = 125;  // an exit status, as in env(1)
+
+// The program's processes. If its first forks the rest and leaves, as a daemon does, it lives on in those.
+class Program {
+ public:
+  // Must come before any thread is started. From now on signals arrive on descriptor().
+  Program();
+
+  void Start(const std::vector<std::string>& command, const std::string& library, const std::string& address,
+             const std::string& token);
+  int descriptor() const { return signals_.get(); }
+  // Deals with children that have ended, and passes on what is not a request to stop. Returns whether one came.
+  bool OnSignals();
+  void Signal(int number) const;
+
+  bool has_ended() const { return ended_; }
+  bool has_started() const { return started_; }
+  bool is_running() const { return started_ && !ended_; }
+  int status() const { return status_; }  // as a shell would give it
+
+ private:
+  void Reap();
+
+  sigset_t inherited_mask_;
+  Descriptor signals_;
+  pid_t first_ = 0;  // zero once it has ended
+  bool started_ = false;
+  bool ended_ = false;
+  int status_ = 0;
+};
+
+}  // namespace hitless::exec

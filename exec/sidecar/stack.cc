@@ -1,0 +1,317 @@
+#include "sidecar/stack.h"
+
+namespace hitless::exec {
+namespace {
+
+constexpr Duration kTick = 50ms;
+// The program does not say when it has read, so we look this often while it has something to read.
+constexpr Duration kLookForReads = 2ms;
+// A socket that goes without a call of close may be the first sign that the program is dying.
+constexpr Duration kDropGrace = 250ms;
+constexpr Duration kLastReadsSpan = 100ms;
+// Of one association's writes that the gateway has no room for. Then its socket is left to fill.
+constexpr size_t kMostBackedUp = 256 * kKiB;
+
+bool IsBackedUp(const Socket& socket) {
+  return std::ranges::any_of(socket.associations,
+                             [](const auto& entry) { return entry.second->dues.charge >= kMostBackedUp; });
+}
+
+}  // namespace
+
+void LastReads::Add(Instant now) {
+  if (slices_.empty() || now >= slices_.back().first + kLastReadsSpan / 10) slices_.emplace_back(now, 0);
+  ++slices_.back().second;
+  ++count_;
+}
+
+uint32_t LastReads::Count(Instant now) {
+  for (; !slices_.empty() && slices_.front().first + kLastReadsSpan * 11 / 10 <= now; slices_.pop_front()) {
+    count_ -= slices_.front().second;
+  }
+  return count_;
+}
+
+Stack::Stack(const Settings& settings, Poller& poller, std::unique_ptr<client::Client> client, Commons& commons,
+             int commons_file)
+    : settings_(settings), poller_(poller), commons_(commons), commons_file_(commons_file) {
+  poller_.Watch(client->descriptor(), Poller::Source::kGateway);
+  uplink_.emplace(std::move(client), counters_);
+}
+
+void Stack::OnGateway() {
+  now_ = Now();
+  if (!uplink_ || !uplink_->client().Receive(events_, 0s)) return;
+  for (client::Event& event : events_) {
+    if (uplink_) OnEvent(std::move(event));
+  }
+  FeedPipes();
+}
+
+void Stack::OnPipe(uint32_t index, uint32_t events) {
+  Socket* const socket = sockets_[index].get();
+  if (!socket) return;
+  if ((events & EPOLLOUT) != 0) feedable_.insert(socket);
+  if ((events & EPOLLIN) != 0) readable_.insert(socket);
+  // The event may be that of an earlier socket in this slot.
+  if ((events & (EPOLLRDHUP | EPOLLHUP)) != 0 && socket->pipe.IsHungUp()) {
+    socket->dropped_at = std::min(socket->dropped_at, Now());
+  }
+}
+
+Instant Stack::Turn() {
+  now_ = Now();
+  // Writes before reads: whatever the program had read when it wrote is then in the same commit.
+  absl::erase_if(backed_up_, [&](Socket* socket) { return !IsBackedUp(*socket) && (readable_.insert(socket), true); });
+  for (Socket* const socket : std::vector(readable_.begin(), readable_.end())) {
+    if (socket->plugged || backed_up_.contains(socket) || !ReadWrites(*socket)) readable_.erase(socket);
+  }
+  for (Socket* const socket : std::vector(unread_.begin(), unread_.end())) SettleReads(*socket);
+  if (now_ >= next_tick_) Tick();
+  const Instant phase_due = StepPhase();
+  FeedPipes();
+
+  Instant due = std::min(next_tick_, phase_due);
+  if (phase_ < Phase::kSettling) will_.last_reads = last_reads_.Count(now_);
+  if (is_owner()) due = std::min(due, uplink_->Flush(now_, will_));
+  if (!unread_.empty() || !backed_up_.empty()) due = std::min(due, now_ + kLookForReads);
+  const bool has_room_again =
+      std::ranges::any_of(backed_up_, [](const Socket* socket) { return !IsBackedUp(*socket); });
+  return readable_.empty() && !has_room_again ? due : now_;
+}
+
+// Moves an association's events on to its socket, if their time has come.
+void Stack::Pump(Association& association, bool at_once) {
+  const AssociationRef keep = association.shared_from_this();
+  const auto may_go = [&] {
+    if (association.state == Association::State::kDetached) return true;
+    const bool due = phase_ == Phase::kServing && !association.is_replaying();
+    return association.state == Association::State::kOpen && (due || at_once);
+  };
+  while (!association.waiting.empty() && may_go()) {
+    client::Event event = std::move(association.waiting.front());
+    association.waiting.pop_front();
+    Deliver(association, event);
+  }
+}
+
+void Stack::Deliver(Association& association, client::Event& event) {
+  Socket* const socket = association.socket;
+  auto* const message = std::get_if<client::Message>(&event.what);
+  if (const auto* const failed = event.As<client::SendFailed>()) {
+    const client::Message& sent = failed->message;
+    const sctp_sndrcvinfo info{.sinfo_stream = sent.stream,
+                               .sinfo_flags = static_cast<uint16_t>(sent.unordered ? SCTP_UNORDERED : 0),
+                               .sinfo_ppid = htonl(sent.payload_protocol),
+                               .sinfo_context = static_cast<uint32_t>(failed->context)};
+    FailWrite(association, {info, sent.payload}, failed->outcome != client::SendOutcome::kNeverSent, event.sequence);
+  } else if (!socket) {
+    counters_.unread_discarded += message ? 1 : 0;
+    Skip(association, event.sequence);
+  } else if (const auto* const down = event.As<client::Down>()) {
+    End(association, *down, event.sequence);
+  } else if (const auto* const path = event.As<client::PathChanged>()) {
+    const IpAddress address = IpAddress::Parse(path->peer_address).value();
+    association.unreachable.erase(address);
+    if (!path->up) association.unreachable.insert(address);
+    Record record =
+        AddressChange(*socket, association, address, path->up ? SCTP_ADDR_AVAILABLE : SCTP_ADDR_UNREACHABLE);
+    record.sequence = event.sequence;
+    Give(*socket, std::move(record));
+  } else if (message && !socket->discards && !association.failed_replay) {
+    if (association.replay) association.replay->OnArriving(message->payload);
+    Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
+    Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);
+    record.header.info.sinfo_tsn = static_cast<uint32_t>(message->name.tsn);
+    record.sequence = event.sequence;
+    record.maybe_seen = event.maybe_seen;
+    association.last_used = now_;
+    Give(*socket, std::move(record));
+  } else {
+    counters_.unread_discarded += message ? 1 : 0;
+    Give(*socket,
+         {.role = Record::Role::kSilent, .association = association.shared_from_this(), .sequence = event.sequence});
+  }
+}
+
+void Stack::Give(Socket& socket, Record record) {
+  if (socket.discards && record.role != Record::Role::kEnd) record.role = Record::Role::kSilent;
+  if (record.association) ++record.association->records;
+  socket.pipe.Push(std::move(record));
+  if (!socket.awaits_room) feedable_.insert(&socket);
+}
+
+void Stack::FeedPipes() {
+  for (Socket* const socket : feedable_) {
+    if (phase_ == Phase::kDraining || phase_ == Phase::kSettling) return;
+    const bool full = !socket->pipe.Feed();
+    if (socket->pipe.has_unread()) unread_.insert(socket);
+    if (full == std::exchange(socket->awaits_room, full)) continue;
+    poller_.Watch(socket->pipe.descriptor(), Poller::Source::kPipe, socket->index,
+                  Pipe::kEvents | (full ? +EPOLLOUT : 0));
+  }
+  feedable_.clear();
+}
+
+void Stack::SettleReads(Socket& socket) {
+  while (std::optional<Record> record = socket.pipe.TakeRead()) OnRead(*record);
+  if (!socket.pipe.has_unread()) unread_.erase(&socket);
+}
+
+void Stack::OnRead(Record& record) {
+  if (!record.association) return;
+  Association& association = *record.association;
+  if (record.is_message()) {
+    ++counters_.messages_read;
+    counters_.reads_maybe_repeated += record.maybe_seen && predecessor_vanished_ ? 1 : 0;
+    last_reads_.Add(last_activity_ = now_);
+    Observe(association, Party::kPeer, record.payload, record.header.info);
+  }
+  Consume(association, record.sequence);
+  if (--association.records != 0) return;
+  for (const uint64_t sequence : std::exchange(association.overtaking, {})) Consume(association, sequence);
+}
+
+// For an event that has no record. Events are consumed in their order, so it waits for those that have.
+void Stack::Skip(Association& association, uint64_t sequence) {
+  if (association.records == 0) return Consume(association, sequence);
+  association.overtaking.push_back(sequence);
+}
+
+void Stack::Consume(Association& association, uint64_t sequence) {
+  if (association.forgotten || sequence == 0) return;
+  association.dues.consumed.push_back(sequence);
+  uplink_->Note(association);
+  if (association.down && sequence == association.last_sequence) associations_.erase(association.up.association);
+}
+
+// Returns whether there may be more.
+bool Stack::ReadWrites(Socket& socket) {
+  const Pipe::Reading reading = socket.pipe.Read([&](Write write) {
+    SettleReads(socket);
+    last_activity_ = now_;
+    if ((write.info.sinfo_flags & SCTP_SENDALL) != 0) {
+      for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
+    } else if (const auto found = socket.associations.find(write.info.sinfo_assoc_id);
+               found != socket.associations.end()) {
+      OnWrite(socket, *AssociationRef(found->second), std::move(write));
+    } else if (!write.payload.empty()) {
+      ++(is_owner() ? counters_.sends_failed : counters_.writes_lost);
+    }
+  });
+  if (reading == Pipe::Reading::kGarbled) {
+    complaints_.Add("The program wrote to a socket by a way that we do not see, such as stdio. That is an abort.");
+    for (const auto& [id, association] : socket.associations) {
+      association->dues.ending = Dues::Ending::kAbort;
+      if (is_owner()) uplink_->Note(*association);
+    }
+  }
+  return reading != Pipe::Reading::kDrained;
+}
+
+// A program that goes on writing cannot hold us here: this is more than its socket holds.
+void Stack::Drain(Socket& socket) {
+  constexpr int kMostRounds = 32;
+  for (int round = 0; round < kMostRounds && ReadWrites(socket); ++round) {
+  }
+  SettleReads(socket);
+}
+
+void Stack::OnWrite(Socket& socket, Association& association, Write write) {
+  const int flags = write.info.sinfo_flags;
+  Dues& dues = association.dues;
+  if (phase_ >= Phase::kSettling) {
+    counters_.writes_lost += write.payload.empty() ? 0 : 1;
+    return;
+  }
+  if (write.info.sinfo_timetolive != 0 || (flags & SCTP_PR_SCTP_MASK) != 0) {
+    complaints_.Add("A message's lifetime is not honoured: every message is reliable.");
+  }
+  if ((flags & (SCTP_ADDR_OVER | SCTP_SACK_IMMEDIATELY)) != 0) {
+    complaints_.Add("SCTP_ADDR_OVER and SCTP_SACK_IMMEDIATELY are not honoured: the gateway decides.");
+  }
+  if ((flags & (SCTP_ABORT | SCTP_EOF)) != 0) {
+    if (!write.payload.empty()) complaints_.Add("The reason given with SCTP_ABORT is not sent to the peer.");
+    association.shut_down_here = true;
+    dues.ending = (flags & SCTP_ABORT) != 0 ? Dues::Ending::kAbort : std::max(dues.ending, Dues::Ending::kShutdown);
+  } else if (association.down || write.info.sinfo_stream >= association.up.outbound_streams) {
+    return FailWrite(association, write, /*sent=*/false);
+  } else if (!Replayed(association, write)) {
+    ++counters_.messages_written;
+    association.last_used = now_;
+    Observe(association, Party::kProgram, write.payload, write.info);
+    dues.charge += dues.writes.emplace_back(std::move(write)).charge();
+    if (dues.charge >= kMostBackedUp) backed_up_.insert(&socket);
+  }
+  if (is_owner()) uplink_->Note(association);
+}
+
+void Stack::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
+  ++counters_.sends_failed;
+  if (!association.socket) return Skip(association, sequence);
+  Socket& socket = *association.socket;
+  Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
+  Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);
+  record.sequence = sequence;
+  Give(socket, std::move(record));
+}
+
+void Stack::Observe(Association& association, Party from, ByteView payload, const sctp_sndrcvinfo& info) {
+  const uint32_t identifier = ntohl(info.sinfo_ppid);
+  Protocol protocol = settings_.replay.value_or(identifier == 0 ? association.transcript.protocol() : Protocol::kNone);
+  if (!settings_.replay && protocol == Protocol::kNone) {
+    protocol = Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
+  }
+  if (!association.transcript.Observe(protocol, from, payload, identifier, info.sinfo_stream)) return;
+  association.dues.transcript_changed = true;
+  if (association.transcript.overflowed()) {
+    complaints_.Add("An opening exchange is too long to keep, so a successor will abort that association.");
+  }
+}
+
+void Stack::Tick() {
+  next_tick_ = now_ + kTick;
+  Wake([&](const Waiter& waiter) { return waiter.deadline <= now_; }, 0);
+  for (const std::unique_ptr<Socket>& socket : sockets_) {
+    if (!socket) continue;
+    if (socket->awaits_room) feedable_.insert(socket.get());  // It may have been memory that was short.
+    if (socket->dropped_at <= now_ - kDropGrace && phase_ != Phase::kSettling) Close(*socket);
+  }
+  if (!is_owner()) return;
+  uplink_->Retry();
+  UpdatePorts();
+  const bool ends_quiet = now_ >= quiet_ends_;
+  if (ends_quiet) quiet_ends_ = kNever;
+  std::vector<AssociationRef> due;
+  for (const auto& [id, association] : associations_) {
+    if (ends_quiet && association->replay && association->replay->done()) association->replay->EndQuiet();
+    const Socket* const socket = association->socket;
+    if (association->deadline <= now_ || (socket && socket->options.autoclose != 0s)) due.push_back(association);
+  }
+  for (const AssociationRef& association : due) CheckDeadline(*association);
+}
+
+void Stack::CheckDeadline(Association& association) {
+  if (phase_ >= Phase::kDraining) return;
+  if (association.deadline > now_) {  // RFC 6458, 8.1.8
+    if (association.shut_down_here || now_ < association.last_used + association.socket->options.autoclose) return;
+    association.shut_down_here = commons_.SlotOf(association.id).closing = true;
+    association.dues.ending = Dues::Ending::kShutdown;
+    return uplink_->Note(association);
+  }
+  association.deadline = kNever;
+  if (association.state == Association::State::kUnclaimed) {
+    ++counters_.associations_unclaimed;
+    Log("The program has no socket for the association from port {} to {} port {}. Aborting it.",
+        association.up.local_port, association.peers.front().ToString(), association.up.peer_port);
+    Abandon(association, Dues::Ending::kAbort);
+  } else if (association.state == Association::State::kRestarting) {
+    End(association, {.reason = client::CloseReason::kPeerAborted}, 0);
+  } else if (association.is_replaying()) {
+    FailReplay(association, "has not played its part in time");
+  } else if (association.replay) {
+    association.replay->EndQuiet();
+  }
+}
+
+}  // namespace hitless::exec

@@ -1,0 +1,182 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <list>
+#include <random>
+
+#include "sidecar/caller.h"
+#include "sidecar/options.h"
+#include "sidecar/poller.h"
+#include "sidecar/settings.h"
+#include "sidecar/uplink.h"
+
+namespace hitless::exec {
+
+// Counts what was read in the last moments, on which a program that dies may not have acted.
+class LastReads {
+ public:
+  void Add(Instant now);
+  uint32_t Count(Instant now);
+
+ private:
+  std::deque<std::pair<Instant, uint32_t>> slices_;
+  uint32_t count_ = 0;
+};
+
+// The program's SCTP: its sockets, and the gateway's associations behind them.
+class Stack {
+ public:
+  enum class Phase {
+    kWaiting,    // another instance owns the mailbox, or no gateway has answered yet
+    kReplaying,  // data waits until the program has taken up what it inherits
+    kServing,
+    kDraining,  // the program gets nothing more, and may finish what it has
+    kSettling,  // its last reads and writes are on their way to the gateway
+    kLeft,
+  };
+
+  Stack(const Settings& settings, Poller& poller, std::unique_ptr<client::Client> client, Commons& commons,
+        int commons_file);
+
+  // Between two turns, at any time.
+  void OnVisit(Visit visit);
+  void OnPipe(uint32_t index, uint32_t events);
+  void OnGateway();
+  // Returns when the next is due.
+  Instant Turn();
+
+  // Either leads to kLeft, with the associations up for a successor.
+  void HandOver();
+  void OnProgramEnded();
+
+  Phase phase() const { return phase_; }
+  bool is_owner() const { return phase_ != Phase::kWaiting && phase_ != Phase::kLeft; }
+  const Counters& counters() const { return counters_; }
+
+ private:
+  // A call that is answered when something has happened, or at the deadline.
+  struct Waiter {
+    enum class For { kListening, kConnection, kEnd };
+    For what;
+    Caller caller;
+    Instant deadline = kNever;
+    Socket* socket = nullptr;
+    std::vector<AssociationRef> associations;
+  };
+
+  // stack.cc: the turn, and messages in both directions.
+  void Pump(Association& association, bool at_once = false);
+  void Give(Socket& socket, Record record);
+  void Deliver(Association& association, client::Event& event);
+  void FeedPipes();
+  void SettleReads(Socket& socket);
+  void OnRead(Record& record);
+  void Skip(Association& association, uint64_t sequence);
+  void Consume(Association& association, uint64_t sequence);
+  bool ReadWrites(Socket& socket);
+  void Drain(Socket& socket);
+  void OnWrite(Socket& socket, Association& association, Write write);
+  void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
+  void Observe(Association& association, Party from, ByteView payload, const sctp_sndrcvinfo& info);
+  void Tick();
+  void CheckDeadline(Association& association);
+
+  // stack_associations.cc: they come, find their sockets, and go.
+  void OnEvent(client::Event event);
+  void OnUp(const client::Up& up, uint64_t sequence, bool inherited);
+  void OnDown(Association& association);
+  void OnAnswered(const client::Answered& answered);
+  Association& FindOrInvent(client::Association id);
+  bool OfferToListener(Association& association);
+  bool ClaimFor(Association& connecting);
+  void Order(Association& connecting);
+  void Attach(Association& association, Socket& socket);
+  void Replace(Association& old, Association& successor, sctp_sac_state announcement);
+  void Open(Association& association, sctp_sac_state announcement);
+  void Unplug(Socket& socket);
+  void End(Association& association, const client::Down& down, uint64_t sequence);
+  void FailConnect(Association& connecting, int error);
+  void Detach(Association& association);
+  void Abandon(Association& association, Dues::Ending ending);
+
+  // stack_succession.cc: from one program to the next.
+  void OnResumed(const client::Resumed& resumed);
+  void OnDeposed(bool by_twin = true);
+  void Disown();
+  void BreakDisowned();  // tells the program that they are lost
+  void NoteClaimed();
+  void BeginReplay(Association& association);
+  void StepReplay(Association& association);
+  bool Replayed(Association& association, const Write& write);
+  void FailReplay(Association& association, std::string_view why);
+  Instant StepPhase();
+  void BeginServing();
+  void BeginSettling(bool program_lives, bool cut_short);
+  void Leave();
+  void UpdatePorts();
+  void ReleasePort(uint16_t port);
+
+  // stack_calls.cc: the program's calls.
+  Socket* NewSocket(Caller& caller, int family, Socket::Style style, const Options& options, Descriptor& programs_end);
+  Socket* NewChild(Caller& caller, const Socket& parent, Socket::Style style, Descriptor& programs_end);
+  void OnSocket(Visit& visit);
+  int Bind(Socket& socket, const std::vector<Endpoint>& addresses, int change);
+  int BindIfNeeded(Socket& socket);
+  uint16_t DrawPort();
+  bool IsPortTaken(const Socket& socket, uint16_t port, const IpAddress& ip) const;
+  void OnListen(Socket& socket, Visit& visit);
+  void OrderListening(Socket& socket);
+  void OnListening(Socket& socket, int error);
+  void StopListening(Socket& socket);
+  void OnAccept(Socket& socket, Visit& visit);
+  Reply Connect(Socket& socket, const std::vector<Endpoint>& peer, const sctp_initmsg& init);
+  Reply Resolve(Socket& socket, const Visit& visit);
+  void OnAwait(Socket& socket, Visit& visit);
+  void OnPeelOff(Socket& socket, Visit& visit);
+  void OnName(const Socket& socket, Visit& visit) const;
+  int Shutdown(Socket& socket, int how);
+  void OnOption(Socket& socket, Visit& visit);
+  void OnClosed(Socket& socket, Visit& visit);
+  std::vector<AssociationRef> Close(Socket& socket);
+  void Wake(const std::function<bool(const Waiter&)>& which, int error);
+
+  const Settings& settings_;
+  Poller& poller_;
+  Commons& commons_;
+  int commons_file_;
+  Counters counters_;
+  Complaints complaints_;
+  std::optional<Uplink> uplink_;  // until kLeft
+  std::mt19937_64 random_{std::random_device()()};
+  Instant now_ = Now();
+  const Instant started_ = now_;
+  Instant next_tick_ = now_;
+
+  Phase phase_ = Phase::kWaiting;
+  Instant phase_deadline_ = kNever;
+  Instant last_activity_ = now_;  // the program's last read or write
+  Instant quiet_ends_ = kNever;
+  Will will_;
+  bool predecessor_vanished_ = false;
+  Instant stale_ports_end_ = kNever;
+  LastReads last_reads_;
+
+  std::vector<std::unique_ptr<Socket>> sockets_;  // by slot
+  std::vector<uint32_t> free_slots_;
+  std::multimap<uint16_t, Socket*> by_port_;  // those that were bound, and not accepted or peeled off
+  absl::flat_hash_set<Socket*> readable_, feedable_, unread_, backed_up_;
+
+  absl::flat_hash_map<client::Association, AssociationRef> associations_;
+  std::map<client::Association, AssociationRef> unclaimed_;
+  absl::flat_hash_set<Association*> awaited_;         // while kReplaying
+  std::map<uint64_t, AssociationRef> connecting_;     // by the context of the order
+  absl::flat_hash_map<uint64_t, Socket*> listening_;  // likewise, until it is answered
+  sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
+  std::vector<AssociationRef> disowned_;
+  std::list<Waiter> waiters_;
+  std::vector<client::Event> events_;
+};
+
+}  // namespace hitless::exec

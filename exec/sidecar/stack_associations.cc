@@ -1,0 +1,323 @@
+#include "base/overloaded.h"
+#include "sidecar/stack.h"
+
+namespace hitless::exec {
+namespace {
+
+using State = Association::State;
+
+// The Up of a restart follows the Down at once, unless another application gets it.
+constexpr Duration kRestartWithin = 1s;
+
+int ErrorFor(client::Answer answer) {
+  constexpr int kErrors[] = {0, EACCES, EADDRINUSE, ENOBUFS, ECONNREFUSED, ETIMEDOUT, ECONNABORTED};
+  return kErrors[static_cast<size_t>(answer)];
+}
+
+int ErrorFor(client::CloseReason reason) {
+  if (reason == client::CloseReason::kPeerUnreachable) return ETIMEDOUT;
+  const bool ours =
+      reason == client::CloseReason::kApplicationAborted || reason == client::CloseReason::kProtocolViolation;
+  return ours ? ECONNABORTED : ECONNRESET;
+}
+
+std::vector<IpAddress> Parse(const std::vector<std::string>& texts) {
+  std::vector<IpAddress> addresses;
+  for (const std::string& text : texts) addresses.push_back(IpAddress::Parse(text).value());
+  return addresses;
+}
+
+}  // namespace
+
+void Stack::OnEvent(client::Event event) {
+  const auto queue = [&](client::Association id) {
+    const AssociationRef association = FindOrInvent(id).shared_from_this();
+    const bool down = event.As<client::Down>() != nullptr;
+    association->last_sequence = std::max(association->last_sequence, event.sequence);
+    association->waiting.push_back(std::move(event));
+    if (down) OnDown(*association);
+    Pump(*association);
+  };
+  std::visit(
+      Overloaded{[&](const client::Message& message) { queue(message.association); },
+                 [&](const client::SendFailed& failed) { queue(failed.message.association); },
+                 [&](const client::PathChanged& path) { queue(path.association); },
+                 [&](const client::Down& down) { queue(down.association); },
+                 [&](const client::Up& up) { OnUp(up, event.sequence, /*inherited=*/false); },
+                 [&](const client::Answered& answered) { OnAnswered(answered); },
+                 [&](const client::Writable&) { uplink_->Retry(); },
+                 [&](const client::Resumed& resumed) { OnResumed(resumed); },
+                 [&](const client::Deposed&) { OnDeposed(); },
+                 [&](const client::Lost&) { Log("The gateway has lost its state, and with it all associations."); },
+                 [&](const client::Refused& refused) { Log("{} refuses us: {}.", refused.endpoint, refused.reason); },
+                 [&](const client::Spooled&) { Log("A spool of an ended lineage waits: see `hitless spool`."); },
+                 [](const auto&) {}},
+      event.what);
+}
+
+// A send may come back after its association has ended.
+Association& Stack::FindOrInvent(client::Association id) {
+  AssociationRef& association = associations_[id];
+  if (!association) {
+    association = std::make_shared<Association>();
+    association->state = State::kDetached;
+    association->up.association = id;
+    association->down = true;
+  }
+  return *association;
+}
+
+void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
+  const AssociationRef association = associations_[up.association] = std::make_shared<Association>();
+  association->up = up;
+  association->up.checkpoint = {};
+  association->peers = Parse(up.peer_addresses);
+  association->locals = Parse(up.local_addresses);
+  association->inherited = inherited;
+  association->transcript = Transcript::Restore(up.checkpoint);
+  association->last_sequence = sequence;
+  Consume(*association, sequence);
+  if (inherited) awaited_.insert(association.get());
+
+  if (const auto restarted = associations_.find(up.restart_of); restarted != associations_.end() && !inherited) {
+    const AssociationRef old = restarted->second;
+    Pump(*old, /*at_once=*/true);
+    if (old->state == State::kRestarting) return Replace(*old, *association, SCTP_RESTART);
+  }
+  if (const auto ordered = connecting_.extract(up.context)) {
+    return Replace(*ordered.mapped(), *association, SCTP_COMM_UP);
+  }
+  association->deadline = now_ + settings_.claim_within;
+  unclaimed_.emplace(up.association, association);
+  if (!inherited) OfferToListener(*association);
+}
+
+// What the program has not read it still gets, but there is nothing left to replay for or to write to.
+void Stack::OnDown(Association& association) {
+  association.down = true;
+  association.replay.reset();
+  awaited_.erase(&association);
+  association.dues.charge = 0;
+  association.dues.ending = Dues::Ending::kNone;
+  for (Write& write : std::exchange(association.dues.writes, {})) {
+    const client::Message message{association.up.association, std::move(write.payload), write.info.sinfo_stream,
+                                  ntohl(write.info.sinfo_ppid), (write.info.sinfo_flags & SCTP_UNORDERED) != 0};
+    association.waiting.insert(association.waiting.end() - 1, {client::SendFailed{message, write.info.sinfo_context,
+                                                                                  client::SendOutcome::kNeverSent}});
+  }
+  Wake(
+      [](const Waiter& waiter) {
+        return waiter.what == Waiter::For::kEnd && std::ranges::all_of(waiter.associations, &Association::down);
+      },
+      0);
+}
+
+void Stack::OnAnswered(const client::Answered& answered) {
+  uplink_->NoteAnswer();
+  const int error = ErrorFor(answered.answer);
+  if (error == EACCES) complaints_.Add("The gateway's configuration has no [[permit]] for what the program asks.");
+  if (const auto listener = listening_.extract(answered.context)) OnListening(*listener.mapped(), error);
+  const auto ordered = connecting_.find(answered.context);
+  if (ordered == connecting_.end()) return;
+  // Our predecessor's own attempt may have succeeded meanwhile.
+  const AssociationRef connecting = ordered->second;
+  if (error != EADDRINUSE || !ClaimFor(*connecting))
+    FailConnect(*connecting, error == EADDRINUSE ? EADDRNOTAVAIL : error);
+}
+
+// One that a predecessor had connected waits for a connect, unless a one-to-many socket stands for the whole port.
+bool Stack::OfferToListener(Association& association) {
+  const auto [first, last] = by_port_.equal_range(association.up.local_port);
+  for (auto entry = first; entry != last; ++entry) {
+    Socket& socket = *entry->second;
+    const bool many = socket.style == Socket::Style::kOneToMany;
+    if (socket.state != Socket::State::kListening || socket.dropped_at != kNever ||
+        !socket.CanReach(association.peers.front()) || (association.up.context != 0 && !many)) {
+      continue;
+    }
+    const AssociationRef keep = unclaimed_.extract(association.up.association).mapped();
+    association.deadline = kNever;
+    NoteClaimed();
+    if (many) {
+      Attach(association, socket);
+      Open(association, SCTP_COMM_UP);
+    } else {
+      association.state = State::kArriving;
+      socket.arrivals.push_back(keep);
+      socket.pipe.Announce();
+    }
+    return true;
+  }
+  return false;
+}
+
+// The program connects to a peer to which there is an association already.
+bool Stack::ClaimFor(Association& connecting) {
+  const Socket* const socket = connecting.socket;
+  if (!socket) return false;
+  const auto fits = [&](const auto& entry) {
+    const Association& candidate = *entry.second;
+    const auto is_its = [&](const IpAddress& ip) { return candidate.HasPeer({ip.octets, connecting.up.peer_port}); };
+    const bool same_port = socket->port_is_chosen ? candidate.up.local_port == socket->port : candidate.up.context != 0;
+    return !candidate.down && same_port && std::ranges::any_of(connecting.peers, is_its);
+  };
+  const auto found = std::ranges::find_if(unclaimed_, fits);
+  if (found == unclaimed_.end()) return false;
+  const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
+  NoteClaimed();
+  Replace(connecting, *unclaimed_.extract(found).mapped(), SCTP_COMM_UP);
+  return true;
+}
+
+void Stack::Order(Association& connecting) {
+  if (!is_owner() || phase_ >= Phase::kDraining || ClaimFor(connecting)) return;
+  client::Peer peer{.port = connecting.up.peer_port};
+  for (const IpAddress& ip : connecting.peers) peer.addresses.push_back(ip.ToString());
+  const client::Result result =
+      uplink_->client().Connect(peer, connecting.up.context, connecting.up.local_port, connecting.tuning);
+  // Otherwise the event is on its way that makes us order it again.
+  if (result.status == client::Status::kQueueFull) FailConnect(connecting, ENOBUFS);
+}
+
+void Stack::Attach(Association& association, Socket& socket) {
+  if (association.id == 0) {
+    do {
+      last_id_ = last_id_ == INT32_MAX ? SCTP_ALL_ASSOC + 1 : last_id_ + 1;
+    } while (commons_.SlotOf(last_id_).id != 0);
+    AssociationSlot& slot = *std::construct_at(&commons_.SlotOf(association.id = last_id_));
+    slot.defaults = socket.options.defaults;
+    association.context = socket.options.context;
+    association.tuning = socket.options.tuning;
+  }
+  AssociationSlot& slot = commons_.SlotOf(association.id);
+  slot.socket = socket.index;
+  slot.streams = association.up.outbound_streams;
+  slot.id = association.id;
+  association.socket = &socket;
+  if (socket.style != Socket::Style::kOneToMany && association.state != State::kConnecting) {
+    socket.last_peer = {association.peers.front().octets, association.up.peer_port};
+  }
+  socket.associations[association.id] = association.shared_from_this();
+  socket.Publish();
+}
+
+// To the program, they are one association.
+void Stack::Replace(Association& old, Association& successor, sctp_sac_state announcement) {
+  const AssociationRef keep = old.shared_from_this();
+  Socket* const socket = std::exchange(old.socket, nullptr);
+  const Dues earlier = old.state == State::kConnecting ? std::exchange(old.dues, {}) : Dues{};
+  old.state = State::kDetached;
+  old.deadline = kNever;
+  Wake(
+      [&](const Waiter& waiter) {
+        return waiter.what == Waiter::For::kConnection && waiter.associations.front() == keep;
+      },
+      0);
+  if (socket) {
+    successor.id = std::exchange(old.id, 0);
+    successor.context = old.context;
+    successor.tuning = old.tuning;
+    successor.shut_down_here = old.shut_down_here;
+    if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
+    Attach(successor, *socket);
+    Open(successor, announcement);
+  }
+  for (const Write& write : earlier.writes) {
+    if (successor.socket) {
+      OnWrite(*socket, successor, write);
+    } else if (write.info.sinfo_stream < successor.up.outbound_streams) {
+      successor.dues.charge += successor.dues.writes.emplace_back(write).charge();
+    }
+  }
+  successor.dues.ending = std::max(successor.dues.ending, earlier.ending);
+  if (!socket) Abandon(successor, earlier.ending);
+  uplink_->Note(successor);
+  Pump(old);
+}
+
+void Stack::Open(Association& association, sctp_sac_state announcement) {
+  Socket& socket = *association.socket;
+  association.state = State::kOpen;
+  association.deadline = kNever;
+  association.last_used = now_;
+  if (socket.style != Socket::Style::kOneToMany) socket.state = Socket::State::kConnected;
+  Give(socket, AssociationChange(socket, association, announcement));
+  Unplug(socket);
+  BeginReplay(association);
+  Pump(association);
+}
+
+void Stack::Unplug(Socket& socket) {
+  if (std::exchange(socket.plugged, false)) readable_.insert(&socket);
+}
+
+void Stack::End(Association& association, const client::Down& down, uint64_t sequence) {
+  Socket& socket = *association.socket;
+  const AssociationRef keep = association.shared_from_this();
+  if (down.reason == client::CloseReason::kPeerRestarted) {
+    association.state = State::kRestarting;
+    association.deadline = now_ + kRestartWithin;
+    // Its Down is consumed only once it has been replaced, or given up.
+    association.waiting.push_front({.what = down, .sequence = sequence});
+    return;
+  }
+  const bool graceful = down.reason == client::CloseReason::kShutdown;
+  if (graceful && !association.shut_down_here) Give(socket, ShutdownEvent(socket, association));
+  Record last = graceful ? AssociationChange(socket, association, SCTP_SHUTDOWN_COMP)
+                         : AssociationLost(socket, association, down);
+  last.sequence = sequence;
+  Give(socket, std::move(last));
+  if (socket.style != Socket::Style::kOneToMany) {
+    socket.state = Socket::State::kEnded;
+    // As on Linux, only the peer's shutdown is an end of file.
+    const Record::Role role = graceful && !association.shut_down_here ? Record::Role::kEnd : Record::Role::kFailure;
+    Give(socket, {.role = role, .error = graceful ? 0 : ErrorFor(down.reason)});
+  }
+  Detach(association);
+  Pump(association);
+}
+
+void Stack::FailConnect(Association& connecting, int error) {
+  const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
+  if (Socket* const socket = connecting.socket) {
+    socket->last_failure = {connecting.id, error};
+    Give(*socket, AssociationChange(*socket, connecting, SCTP_CANT_STR_ASSOC));
+    for (const Write& write : std::exchange(connecting.dues, {}).writes) FailWrite(connecting, write, /*sent=*/false);
+    Detach(connecting);
+    if (socket->style != Socket::Style::kOneToMany) {
+      socket->state = Socket::State::kFresh;
+      Give(*socket, {.role = Record::Role::kFailure, .error = error});
+      FeedPipes();  // The error must be there before the socket turns writable.
+      Unplug(*socket);
+    }
+  }
+  Wake(
+      [&](const Waiter& waiter) {
+        return waiter.what == Waiter::For::kConnection && waiter.associations.front() == keep;
+      },
+      error);
+}
+
+void Stack::Detach(Association& association) {
+  if (association.state != State::kConnecting) association.state = State::kDetached;
+  association.deadline = kNever;
+  association.replay.reset();
+  awaited_.erase(&association);
+  if (Socket* const socket = std::exchange(association.socket, nullptr)) {
+    commons_.SlotOf(association.id).id = 0;
+    socket->associations.erase(association.id);
+    socket->Publish();
+  }
+}
+
+// Ends an association of which the program will hear no more.
+void Stack::Abandon(Association& association, Dues::Ending ending) {
+  const AssociationRef keep = association.shared_from_this();
+  unclaimed_.erase(association.up.association);
+  Detach(association);
+  if (!association.down) association.dues.ending = std::max(association.dues.ending, ending);
+  if (is_owner()) uplink_->Note(association);
+  Pump(association);
+}
+
+}  // namespace hitless::exec

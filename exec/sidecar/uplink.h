@@ -1,0 +1,75 @@
+#pragma once
+
+#include <set>
+
+#include "hitless/client.h"
+#include "sidecar/association.h"
+#include "sidecar/counters.h"
+
+namespace hitless::exec {
+
+// What one sidecar leaves to the next, in the application's checkpoint.
+struct Will {
+  bool settled = true;          // its last commit had every read that the program made
+  uint32_t last_reads = 0;      // on which the program may not have acted
+  std::vector<uint16_t> ports;  // that it has asked the gateway to listen on
+
+  friend bool operator==(const Will&, const Will&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.settled, self.last_reads, self.ports); }
+};
+
+// Commits the associations' dues.
+//
+// A write is never accepted before the reads that came before it. So whatever a successor reads again has had no effect
+// that a peer could see.
+class Uplink {
+ public:
+  Uplink(std::unique_ptr<client::Client> client, Counters& counters)
+      : client_(std::move(client)), counters_(counters) {}
+
+  client::Client& client() { return *client_; }
+
+  void Note(Association& association);  // its dues have grown
+  void NoteAnswer() { has_answers_ = true; }
+  // Commits at once if there are writes, and reads a little later. Returns when it is next due.
+  Instant Flush(Instant now, const Will& will);
+  void Retry();  // those whose send queue was full
+
+  bool is_settled(const Will& will);  // everything has been accepted
+  // Forgets all that is not accepted, and counts it.
+  void WriteOff();
+
+ private:
+  struct Batch {
+    struct Share {
+      Association* association;
+      size_t writes = 0;
+      size_t reads = 0;
+      bool transcript = false;
+    };
+    std::vector<Share> shares;
+    std::vector<client::Progress> progress;
+    std::vector<client::Outgoing> sends;
+    std::deque<Bytes> checkpoints;
+    size_t reads = 0;
+    size_t bytes = 0;
+  };
+
+  bool Add(Batch& batch, Association& association, bool with_writes) const;
+  bool Commit(std::span<const AssociationRef> associations, bool with_writes, const Will& will);
+  bool Submit(const Batch& batch, const Will& will);
+  void End(Association& association);
+  void Prune();
+
+  std::unique_ptr<client::Client> client_;
+  Counters& counters_;
+  std::vector<AssociationRef> listed_;
+  std::set<AssociationRef> full_;
+  bool urgent_ = false;
+  bool has_answers_ = false;
+  Instant waiting_since_ = kNever;
+  std::optional<Will> committed_will_;
+  std::deque<std::pair<client::Ticket, size_t>> unaccepted_;  // with the number of writes
+};
+
+}  // namespace hitless::exec

@@ -1,0 +1,252 @@
+#include "replay/replay.h"
+
+#include <gtest/gtest.h>
+
+namespace hitless::exec {
+namespace {
+
+using enum Party;
+using Verdict = Replay::Verdict;
+using Messages = std::vector<Bytes>;
+
+void Put(Bytes& to, uint32_t number, int size) {
+  while (size-- > 0) to.push_back(number >> 8 * size & 0xff);
+}
+
+Bytes M3ua(uint16_t code, std::vector<uint32_t> contexts = {}, uint32_t status = 0) {
+  Bytes message = {1, 0};
+  Put(message, code, 2);
+  Put(message, 0, 4);
+  if (status != 0) {
+    Put(message, 0x000d0008, 4);
+    Put(message, status, 4);
+  }
+  if (!contexts.empty()) Put(message, 0x00060004 + 4 * contexts.size(), 4);
+  for (const uint32_t context : contexts) Put(message, context, 4);
+  return message;
+}
+
+Bytes Registered(uint32_t context) {
+  Bytes message = M3ua(0x0902);
+  for (const uint32_t word : {0x02080014u, 0x02120008u, 0u, 0x00060008u, context}) Put(message, word, 4);
+  return message;
+}
+
+Bytes Diameter(uint32_t command, uint32_t identifier, uint32_t result = 0) {
+  Bytes message = {1, 0, 0, 0, static_cast<uint8_t>(result == 0 ? 0x80 : 0)};
+  Put(message, command, 3);
+  for (const uint32_t word : {0u, identifier, identifier + 1}) Put(message, word, 4);
+  if (result == 0) return message;
+  for (const uint32_t word : {264u, 0x40000009u, 0x61000000u, 268u, 0x4000000cu, result}) Put(message, word, 4);
+  return message;
+}
+
+// Each element's value is `size` bytes.
+Bytes Ngap(uint8_t choice, uint8_t procedure, std::vector<uint16_t> elements = {}, size_t size = 1) {
+  Bytes message = {static_cast<uint8_t>(choice << 5), procedure, 0, 0x80, 0, 0};
+  Put(message, elements.size(), 2);
+  for (const uint16_t element : elements) {
+    Put(message, element << 8, 3);
+    Put(message, size < 128 ? size : 0x8000 | size, size < 128 ? 1 : 2);
+    message.resize(message.size() + size);
+  }
+  return message;
+}
+
+const Bytes kUp = M3ua(0x0301), kUpAck = M3ua(0x0304), kData = M3ua(0x0101);
+const Bytes kAsInactive = M3ua(0x0001, {1}, 0x00010002), kAsActive = M3ua(0x0001, {1}, 0x00010003);
+Bytes Active(std::vector<uint32_t> contexts) { return M3ua(0x0401, contexts); }
+Bytes ActiveAck(std::vector<uint32_t> contexts) { return M3ua(0x0403, contexts); }
+Bytes Inactive(std::vector<uint32_t> contexts) { return M3ua(0x0402, contexts); }
+Bytes InactiveAck(std::vector<uint32_t> contexts) { return M3ua(0x0404, contexts); }
+
+class Succession : public ::testing::Test {
+ protected:
+  void Says(Party party, const Bytes& message) {
+    transcript.Observe(protocol, party, message, 0, 0);
+    transcript = Transcript::Restore(transcript.Save());
+  }
+  void Asks(Party party, const Bytes& request, const Bytes& answer) {
+    Says(party, request);
+    Says(party == kPeer ? kProgram : kPeer, answer);
+  }
+  static Messages Due(Replay& replay) {
+    Messages due;
+    for (const Letter& letter : replay.TakeDue()) due.push_back(letter.payload);
+    return due;
+  }
+  // What a successor that accepts everything is asked.
+  Messages Replayed() {
+    Replay replay(transcript);
+    Messages asked;
+    for (Messages due = Due(replay); !due.empty(); due = Due(replay)) {
+      Bytes answer = asked.emplace_back(due.at(0));
+      if (protocol == Protocol::kNgap) answer[0] = 0x20;
+      if (protocol == Protocol::kM3ua) answer[3] += answer[2] == 3 ? 3 : 2;
+      EXPECT_EQ(replay.OnWritten(answer), Verdict::kSwallow);
+    }
+    EXPECT_TRUE(replay.done());
+    return asked;
+  }
+
+  Protocol protocol = Protocol::kM3ua;
+  Transcript transcript;
+};
+
+TEST_F(Succession, AspIsBroughtUpStepByStepAndThePeerHearsNothingOfIt) {
+  Asks(kPeer, kUp, kUpAck);
+  Asks(kPeer, Active({1}), ActiveAck({1}));
+  Says(kPeer, kData);
+
+  Replay replay(transcript);
+  EXPECT_EQ(Due(replay), Messages{kUp});
+  EXPECT_EQ(replay.OnWritten(kUpAck), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kAsInactive), Verdict::kSwallow);
+  EXPECT_EQ(Due(replay), Messages{Active({1})});
+  EXPECT_FALSE(replay.done());
+  EXPECT_EQ(replay.OnWritten(ActiveAck({1})), Verdict::kSwallow);
+  EXPECT_TRUE(replay.done());
+  EXPECT_EQ(replay.OnWritten(kAsActive), Verdict::kSwallow);
+  EXPECT_EQ(replay.OnWritten(kData), Verdict::kPass);
+
+  Bytes live = Inactive({1});
+  replay.OnArriving(live);
+  EXPECT_EQ(replay.OnWritten(InactiveAck({1})), Verdict::kPass);
+  EXPECT_EQ(replay.OnWritten(kAsInactive), Verdict::kPass);
+}
+
+TEST_F(Succession, OnlyTheLatestStateOfAnAspIsReplayed) {
+  Asks(kPeer, kUp, kUpAck);
+  for (int flaps = 0; flaps < 1000; ++flaps) {
+    Asks(kPeer, Active({1}), ActiveAck({1}));
+    Asks(kPeer, Inactive({1}), InactiveAck({1}));
+  }
+  EXPECT_EQ(Replayed(), Messages{kUp});
+
+  Asks(kPeer, Active({2, 1}), ActiveAck({1, 2}));
+  Asks(kPeer, Active({3}), ActiveAck({3}));
+  Asks(kPeer, Inactive({1}), InactiveAck({1}));
+  Asks(kPeer, Active({4}), M3ua(0x0000));
+  EXPECT_EQ(Replayed(), (Messages{kUp, Active({2, 1}), Active({3}), Inactive({1})}));
+
+  Says(kProgram, M3ua(0x0001, {3}, 0x00020002));  // Another ASP has overridden it.
+  EXPECT_EQ(Replayed(), (Messages{kUp, Active({2, 1}), Inactive({1})}));
+  Asks(kPeer, Inactive({}), InactiveAck({}));
+  EXPECT_EQ(Replayed(), Messages{kUp});
+  Asks(kPeer, M3ua(0x0302), M3ua(0x0305));
+  EXPECT_EQ(transcript.Save(), Bytes{});
+}
+
+TEST_F(Succession, RequestThatThePredecessorLeftUnansweredIsAnsweredToThePeer) {
+  Asks(kPeer, kUp, kUpAck);
+  Says(kPeer, Active({1}));
+  Replay replay(transcript);
+  Due(replay);
+  EXPECT_EQ(replay.OnWritten(kUpAck), Verdict::kSwallow);
+  EXPECT_EQ(Due(replay), Messages{Active({1})});
+  EXPECT_EQ(replay.OnWritten(ActiveAck({1})), Verdict::kPass);
+  EXPECT_EQ(replay.OnWritten(kAsActive), Verdict::kPass);
+}
+
+TEST_F(Succession, ReplayFailsIfTheProgramRejectsOrRegistersAnotherContext) {
+  Asks(kPeer, kUp, kUpAck);
+  Asks(kPeer, M3ua(0x0901), Registered(7));
+  EXPECT_EQ(Replay(transcript).OnWritten(M3ua(0x0000)), Verdict::kFailed);
+  for (const uint32_t context : {7, 8}) {
+    Replay replay(transcript);
+    replay.OnWritten(kUpAck);
+    EXPECT_EQ(replay.OnWritten(Registered(context)), context == 7 ? Verdict::kSwallow : Verdict::kFailed);
+  }
+}
+
+TEST_F(Succession, ProgramThatIsAnAspGetsThePeersOldAnswersAndAnnouncements) {
+  Asks(kProgram, kUp, kUpAck);
+  Says(kPeer, kAsInactive);
+  Asks(kProgram, Active({1}), ActiveAck({1}));
+  Says(kPeer, kAsActive);
+  Asks(kProgram, Active({2}), ActiveAck({2}));
+  Asks(kProgram, Inactive({2}), InactiveAck({2}));
+
+  Replay replay(transcript);
+  EXPECT_EQ(Due(replay), Messages{});
+  EXPECT_EQ(replay.OnWritten(kUp), Verdict::kSwallow);
+  EXPECT_EQ(Due(replay), (Messages{kUpAck, kAsInactive}));
+  EXPECT_EQ(replay.OnWritten(Active({2})), Verdict::kPass);
+  EXPECT_EQ(replay.OnWritten(Active({1})), Verdict::kSwallow);
+  EXPECT_EQ(Due(replay), (Messages{ActiveAck({1}), kAsActive}));
+  EXPECT_TRUE(replay.done());
+}
+
+TEST_F(Succession, CapabilitiesAnswerBearsTheSuccessorsIdentifiers) {
+  protocol = Protocol::kDiameter;
+  Says(kProgram, Diameter(257, 10));
+  Replay early(transcript);
+  EXPECT_EQ(early.OnWritten(Diameter(257, 20)), Verdict::kSwallow);
+  Bytes on_its_way = Diameter(257, 10, 2001);
+  early.OnArriving(on_its_way);
+  EXPECT_EQ(on_its_way, Diameter(257, 20, 2001));
+
+  Says(kPeer, on_its_way);
+  Replay late(transcript);
+  EXPECT_EQ(late.OnWritten(Diameter(280, 29)), Verdict::kPass);
+  EXPECT_EQ(late.OnWritten(Diameter(257, 30)), Verdict::kSwallow);
+  EXPECT_EQ(Due(late), Messages{Diameter(257, 30, 2001)});
+}
+
+TEST_F(Succession, DiameterSessionThatWasRejectedOrDisconnectedIsNotReplayed) {
+  protocol = Protocol::kDiameter;
+  Asks(kPeer, Diameter(257, 1), Diameter(257, 1, 3010));
+  EXPECT_TRUE(transcript.steps().empty());
+  Asks(kPeer, Diameter(257, 2), Diameter(257, 2, 2001));
+  EXPECT_EQ(Replay(transcript).OnWritten(Diameter(257, 2, 5010)), Verdict::kFailed);
+  Asks(kPeer, Diameter(282, 3), Diameter(282, 3, 2001));
+  EXPECT_TRUE(transcript.steps().empty());
+}
+
+TEST_F(Succession, NgSetupIsFollowedByTheUpdatesThatStillCount) {
+  protocol = Protocol::kNgap;
+  const Bytes setup = Ngap(0, 21, {27, 102, 21}), renamed = Ngap(0, 35, {82}), moved = Ngap(0, 35, {102, 21}, 300);
+  Asks(kPeer, setup, Ngap(1, 21));
+  Asks(kPeer, Ngap(0, 35, {102}), Ngap(1, 35));
+  Asks(kPeer, renamed, Ngap(1, 35));
+  Asks(kPeer, moved, Ngap(1, 35));
+  Asks(kPeer, Ngap(0, 35, {82}, 9), Ngap(2, 35));
+  Asks(kProgram, Ngap(0, 0, {1}), Ngap(1, 0));
+  EXPECT_EQ(Replayed(), (Messages{setup, renamed, moved}));
+
+  Asks(kPeer, Ngap(0, 35, {102}, Transcript::kMaxSize), Ngap(1, 35));
+  EXPECT_TRUE(transcript.overflowed());
+  Asks(kPeer, setup, Ngap(1, 21));
+  EXPECT_FALSE(transcript.overflowed());
+  EXPECT_EQ(Replayed(), Messages{setup});
+}
+
+TEST_F(Succession, MessagesThatAreCutShortOrDamagedKeepItWithinItsLimit) {
+  const std::pair<Protocol, Bytes> samples[] = {{Protocol::kM3ua, Registered(1)},
+                                                {Protocol::kM3ua, Active({1, 2})},
+                                                {Protocol::kDiameter, Diameter(257, 1, 2001)},
+                                                {Protocol::kNgap, Ngap(0, 35, {1, 2}, 130)}};
+  for (const auto& [its_protocol, sample] : samples) {
+    protocol = its_protocol;
+    for (size_t at = 0; at < sample.size(); ++at) {
+      Says(kPeer, Bytes(sample.begin(), sample.begin() + at));
+      Bytes damaged = sample;
+      damaged[at] = 0xff;
+      Says(kPeer, damaged);
+      ASSERT_LE(transcript.Save().size(), Transcript::kMaxSize);
+    }
+  }
+}
+
+TEST(Recognition, GoesByPayloadProtocolThenByPortThenByContent) {
+  Bytes request = Diameter(257, 1);
+  EXPECT_EQ(Recognize(request, 0, 1, 2), Protocol::kNone);
+  request[3] = request.size();
+  EXPECT_EQ(Recognize(request, 0, 1, 2), Protocol::kDiameter);
+  EXPECT_EQ(Recognize({}, 60, 2905, 1), Protocol::kNgap);
+  EXPECT_EQ(Recognize({}, 0, 1, 3868), Protocol::kDiameter);
+  EXPECT_EQ(Recognize({}, 47, 1, 3868), Protocol::kNone);
+}
+
+}  // namespace
+}  // namespace hitless::exec

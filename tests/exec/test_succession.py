@@ -1,0 +1,218 @@
+"""What a program's successor gets, and what is counted. The program is sockets.py, which the test operates by hand."""
+
+import itertools
+import select
+import signal
+import sys
+
+import pytest
+import sockets
+from places import *
+
+_ports = itertools.count(40000, 2)
+NGAP = 60
+NG_SETUP, NG_SETUP_RESPONSE, NG_SETUP_FAILURE = b"\x00\x15\x00 request", b"\x20\x15\x00 response", b"\x40\x15\x00 no"
+END = "MSG_EOR"
+
+
+@pytest.fixture
+def program(run):
+    def start(*options):
+        control = next(_ports)
+        process = run(sys.executable, "-B", HERE / "sockets.py", control, options=options)
+        process.read_through(b"ready")
+        process.machine = sockets.reach("127.0.0.1", control)
+        return process
+
+    return start
+
+
+def listen(process, port, *arguments, **keywords):
+    door = process.machine.socket(*arguments, **keywords)
+    door.listen("0.0.0.0", port)
+    return door
+
+
+def visit(linux, port, local_port=0):
+    peer = linux.socket(events=["association", "shutdown"])
+    peer.call("bind", (GUEST, local_port))
+    peer.call("connect", (GATEWAY, port))
+    peer.receive()
+    return peer
+
+
+def crash(process):
+    """The program alone, so `hitless exec` sees it die."""
+    process.signal_program(signal.SIGKILL)
+    assert process.wait(PATIENCE_S) == 128 + signal.SIGKILL
+
+
+def texts(ours, count):
+    return [ours.receive()[0] for _ in range(count)]
+
+
+def test_all_that_was_unread_reaches_the_successor_and_nothing_that_was_read(linux, program):
+    first, port = program(), next(_ports)
+    door = listen(first, port)
+    peers = [visit(linux, port) for _ in range(3)]
+    read, stalled = door.accept(), door.accept()  # The third is never accepted.
+    for peer in peers:
+        for text in (b"one", b"two", b"three"):
+            peer.send(text)
+    assert texts(read, 2) == ["one", "two"]
+    assert stalled.receive(2) == ("on",)
+    read.send(b"last write")
+    crash(first)
+    assert peers[0].receive() == ("last write", END)
+    late = visit(linux, port)
+    late.send(b"while nobody was there")
+
+    second = program()
+    door = listen(second, port)
+    accepted = [door.accept() for _ in range(4)]
+    assert texts(accepted[0], 1) == ["three"]
+    assert texts(accepted[1], 3) == texts(accepted[2], 3) == ["one", "two", "three"]
+    assert texts(accepted[3], 1) == ["while nobody was there"]
+    assert [peer.readiness(select.POLLIN) for peer in peers] == [[]] * 3
+
+    second.terminate()
+    before, after = first.counters(), second.counters()
+    assert (before["messages_read"], before["writes_lost"], after["messages_read"]) == (2, 0, 8)
+    assert before["unread_handed_over"] <= 7 and after["reads_maybe_lost"] <= 2
+    assert (after["associations_inherited"], after["sudden_successions"], after["reads_maybe_repeated"]) == (3, 0, 0)
+
+
+def test_a_socket_that_is_not_read_holds_up_no_other(linux, program):
+    process, port = program(), next(_ports)
+    door = listen(process, port)
+    flooding, other = visit(linux, port), visit(linux, port)
+    stalled, served = door.accept(), door.accept()
+    sent = flooding.fill(50_000)
+    assert sent > 30
+    for _ in range(3):
+        other.send(b"ping")
+        assert served.receive() == ("ping", END)
+    assert {stalled.receive()[0] for _ in range(sent)} == {sockets.brief(bytes(50_000))}
+
+
+def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_broken(linux, program):
+    first, port = program(), next(_ports)
+    door = listen(first, port)
+    peer, ours = visit(linux, port), door.accept()
+    second = program()
+    twins_door = listen(second, port)
+    peer.send(b"offered to both")
+    ours.wait()
+    first.send_signal(signal.SIGSTOP)
+    twins = twins_door.accept()
+    assert twins.receive() == ("offered to both", END)
+
+    ours.send(b"from the deposed")
+    first.send_signal(signal.SIGCONT)
+    assert ours.receive() == ("offered to both", END)
+    with pytest.raises(ConnectionResetError):
+        ours.receive()
+    twins.send(b"from the twin")
+    assert peer.receive() == ("from the twin", END)
+    first.terminate()
+    assert first.counters()["writes_lost"] == 1
+    second.terminate()
+    assert (second.counters()["sudden_successions"], second.counters()["reads_maybe_repeated"]) == (1, 1)
+
+
+def set_up_ng(asker, answerer, answer=NG_SETUP_RESPONSE):
+    asker.send(NG_SETUP, protocol=NGAP)
+    assert answerer.call("recv", 100) == NG_SETUP
+    answerer.send(answer, protocol=NGAP)
+    assert asker.call("recv", 100) == answer
+
+
+def test_ng_setup_is_replayed_before_any_data_and_a_rejection_aborts(linux, program):
+    first, port = program(), next(_ports)
+    door = listen(first, port)
+    peers = [visit(linux, port), visit(linux, port)]
+    for peer in peers:
+        set_up_ng(peer, door.accept())
+    first.terminate()
+    first.wait()
+    peers[0].send(b"data")
+
+    second = program()
+    door = listen(second, port)
+    kept, rejected = door.accept(), door.accept()
+    assert kept.call("recv", 100) == rejected.call("recv", 100) == NG_SETUP
+    assert kept.readiness(select.POLLIN, 0.05) == []
+    kept.send(NG_SETUP_RESPONSE, protocol=NGAP)
+    rejected.send(NG_SETUP_FAILURE, protocol=NGAP)
+    assert kept.receive() == ("data", END)
+    kept.send(b"answer")
+    assert peers[0].receive() == ("answer", END)
+    assert peers[1].receive()[0] == "lost"
+    second.terminate()
+    assert [second.counters()[name] for name in ("replays_done", "replays_failed", "answers_withheld")] == [1, 1, 2]
+
+
+@pytest.mark.parametrize("style", ["one", "many"])
+def test_a_successor_that_connects_is_given_the_association_and_the_old_answer(linux, program, style):
+    port = next(_ports)
+    door = linux.socket()
+    door.listen(GUEST, port)
+    first = program()
+    ours = first.machine.socket()
+    ours.call("connect", (GUEST, port))
+    peer = door.accept()
+    set_up_ng(ours, peer)
+    crash(first)
+
+    ours = program().machine.socket(style)
+    ours.send(NG_SETUP, to=(GUEST, port), protocol=NGAP)
+    assert ours.call("recv", 100) == NG_SETUP_RESPONSE
+    ours.send(b"data", to=(GUEST, port))
+    assert peer.receive() == ("data", END)
+    assert door.readiness(select.POLLIN) == []
+
+
+def test_what_a_successor_does_not_take_up_is_aborted_and_no_longer_listened_for(linux, program):
+    first, port = program(), next(_ports)
+    listen(first, port)
+    peer = visit(linux, port)
+    crash(first)
+    second = program("--claim-within", 0.2)
+    assert peer.receive()[0] == "lost"
+    eventually(lambda: linux.socket().call("connect_ex", (GATEWAY, port)) != 0)
+    second.terminate()
+    assert second.counters()["associations_unclaimed"] >= 1
+
+
+def test_close_on_exit_shuts_down(linux, program):
+    process, port = program("--close-on-exit"), next(_ports)
+    door = listen(process, port)
+    peer, _ = visit(linux, port), door.accept()
+    crash(process)
+    assert peer.receive()[0] == "shutdown"
+
+
+def test_a_peers_restart_keeps_the_socket(linux, program):
+    process, port = program(), next(_ports)
+    door = listen(process, port, events=["association"])
+    peer, ours = visit(linux, port, port), door.accept()
+    peer.send(b"before")
+    assert texts(ours, 2) == ["up", "before"]
+    with cable_unplugged():
+        peer.linger(0)
+        peer.close()
+    peer = visit(linux, port, port)
+    peer.send(b"after")
+    assert texts(ours, 2) == ["restart", "after"]
+    ours.send(b"answer")
+    assert peer.receive() == ("answer", END)
+
+
+def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
+    assert run("sh", "-c", "exit 3").wait(PATIENCE_S) == 3
+    assert run("/nonexistent").wait(PATIENCE_S) == 127
+    daemon = run("sh", "-c", "(sleep 0.2; echo alive; exec sleep 100) &")
+    daemon.read_through(b"alive")
+    assert daemon.poll() is None
+    daemon.terminate()
+    assert daemon.wait(PATIENCE_S) == 128 + signal.SIGTERM

@@ -103,6 +103,7 @@ class Drill:
             "peers": self._peer_descriptions,
             "application": {
                 "placement": self.setting.workload.application.placement,
+                "is_peer": self.setting.through_exec,
                 "records": self.subject.application_records,
             },
             "scheduled": self._scheduled,

@@ -74,6 +74,7 @@ def _setting(options, chosen, inside, tools, machine_cores):
         machine_cores=machine_cores,
         reclaim=options.reclaim,
         via_standby=options.via_standby,
+        through_exec=options.through_exec,
         rogue=options.rogue and rogues.Plan(options.rogue, options.rogue_mbit_s),
         cards=options.cards,
         witnesses=options.lean,

@@ -60,6 +60,7 @@ def _add_subject(group):
     add("--cores", type=_checked(int, schema.integer(0, 1024)), metavar="N", help="reserves so many for each machine")
     add("--cards", action="store_true", help="has each machine pay for its own packets only; needs --cores")
     add("--lean", type=_checked(int, schema.integer(1, 10**6)), metavar="N", help="all peers but N are cheap ones")
+    add("--exec", dest="through_exec", action="store_true", help="the application is a socket program, under exec")
     add("--via-standby", action="store_true", help="has the peers dial machine B, which forwards their packets")
     add("--reclaim", action="store_true", help="has a machine that returns take its side back from a spare")
     add("--set", type=_override, action="append", default=[], metavar="KEY=VALUE", help="a key of its configuration")

@@ -29,6 +29,7 @@ class Setting:
     machine_cores: dict = field(default_factory=dict)  # For each machine that has cores of its own, which.
     reclaim: bool = False
     via_standby: bool = False
+    through_exec: bool = False
     rogue: object = None  # A rogues.Plan, if a host is to misbehave.
     cards: bool = False
     witnesses: int | None = None  # If only so many peers have a real stack, and the others are lean.

@@ -1,5 +1,6 @@
 """Hitless itself as the subject: one gateway with its application. pair.py adds the mate and the arbiter."""
 
+from ..errors import CannotRun
 from ..players import peers
 from ..players.player import Player
 from ..site import linux, routing
@@ -64,6 +65,8 @@ class SingleGateway(Subject):
 
     def install_application(self):
         setting, hosts = self.setting, self.application_hosts()
+        if setting.through_exec:
+            return self._install_socket_program()
         self.application_records = [APPLICATION_RECORDS]
         command = application_command(setting) + (["--twin"] if len(hosts) > 1 else [])
         if setting.workload.expect.restarts != "none":
@@ -74,13 +77,30 @@ class SingleGateway(Subject):
             self.applications[host.name] = Player(name, command + gateways, setting.log(name.replace(" on ", "-")))
             host.programs.append(self.applications[host.name])
 
+    def _install_socket_program(self):
+        setting, host, workload = self.setting, self.topology.application, self.setting.workload
+        if not host or workload.peers.initiator != "peer" or any(each.target == "application" for each in workload.fault):
+            raise CannotRun("--exec needs a remote application that is spared, and peers that dial")
+        self.application_records = ["application.record"]
+        # The reference peer sets the kernel's SCTP settings whatever it is told, so it is given a folder for them.
+        prelude = 'mount -t tmpfs settings /proc/sys/net && mkdir /proc/sys/net/sctp && exec "$@"'
+        command = ["unshare", "--mount", "sh", "-c", prelude, "sh", setting.hitless(), "exec"]
+        command += ["-a", configuration.APPLICATION, "--key-file", configuration.key_file(setting, "application")]
+        command += ["--gateway", ",".join(self.endpoints(host)), "--", setting.tool("hitless-socket-peer")]
+        command += peers.stack_options(setting, "linux", [setting.network.service["a"]], setting.network.udp_port)
+        command += ["--associations", peers.write_gateway_table(setting, setting.path("application.table"), "listen")]
+        command += ["--schedule", peers.outbound_schedule(setting), "--record", setting.path("application.record")]
+        program = self.applications[host.name] = peers.ReferencePeer("application", command, setting.log("application"))
+        program.order("open", "open")
+        host.programs.append(program)
+
     async def bring_up(self):
         self.topology.start_routing()
         await self.start_gateways()
         await self.topology.require_routes()
         for host in self.application_hosts():
             host.start(self.applications[host.name])
-        await require(lambda: self.owner().status["owner"], self.topology.programs, "The application did not attach")
+        await require(lambda: self.owner().ready if self.setting.through_exec else self.owner().status["owner"], self.topology.programs, "The application did not attach")
 
     async def start_gateways(self):
         self.topology.machines["a"].start(self.servers["a"])

@@ -108,6 +108,7 @@ struct Run {
   std::vector<uint32_t> peer_of;  // For each association, an index into `peers`.
   bool application_is_local;
   std::vector<std::filesystem::path> application_records;
+  bool application_is_peer = false;  // so its records are a reference peer's
   std::vector<std::filesystem::path> captures;
   ByDirection<uint64_t> scheduled;
 

@@ -103,7 +103,7 @@ void ReadPeers(const Run& run, Ledger& ledger) {
 }
 
 void ReadApplication(const Run& run, Ledger& ledger) {
-  if (run.subject == "baseline") {
+  if (run.subject == "baseline" || run.application_is_peer) {
     std::vector<uint32_t> all(run.associations());
     std::iota(all.begin(), all.end(), 0);
     return ReadReferencePeer(run.application_records, Ledger::kEitherMachine, all, ledger);

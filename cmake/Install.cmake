@@ -2,9 +2,10 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-install(TARGETS hitless hitless-echo)
+install(TARGETS hitless hitless-echo hitless-exec)
+install(TARGETS hitless_preload DESTINATION ${CMAKE_INSTALL_LIBDIR}/hitless)
 install(FILES packaging/hitless.8 DESTINATION ${CMAKE_INSTALL_MANDIR}/man8)
-install(FILES packaging/hitless-echo.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES packaging/hitless-echo.1 packaging/hitless-exec.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES packaging/completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME hitless)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/hitless)
 

@@ -52,6 +52,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [judge](judge.md): Judging 100 million messages in seconds.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
+- [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [client-library](client-library.md): The client library's threads.
 - [m3ua](m3ua.md): A real signalling program through a failover.

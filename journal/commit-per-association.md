@@ -5,7 +5,7 @@ small ordered map until a later commit releases them. The library, and not the g
 
 ## The problem
 
-A commit covered all that the application had received. A program under `hitless exec` reads each socket when it likes. The first trial of
+A commit covered all that the application had received. A program under [`hitless exec`](exec.md) reads each socket when it likes. The first trial of
 that therefore committed messages as soon as it had queued them for the program, and lost 44 when the program had frozen 100 ms before a power cut.
 The other choice was to commit only once everything had been read. We ran that too, as a stand-in while this was being written: one unread socket
 then made a successor read all other sockets' messages again, and 65,536 deliveries later it would have stopped them all.

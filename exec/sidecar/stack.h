@@ -89,6 +89,7 @@ class Stack {
   void OnDown(Association& association);
   void OnAnswered(const client::Answered& answered);
   Association& FindOrInvent(client::Association id);
+  bool IsFull() const { return associations_.size() - unclaimed_.size() + connecting_.size() >= Commons::kSlots - 1; }
   bool OfferToListener(Association& association);
   bool ClaimFor(Association& connecting);
   void Order(Association& connecting);

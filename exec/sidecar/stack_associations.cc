@@ -127,6 +127,7 @@ void Stack::OnAnswered(const client::Answered& answered) {
 
 // One that a predecessor had connected waits for a connect, unless a one-to-many socket stands for the whole port.
 bool Stack::OfferToListener(Association& association) {
+  if (IsFull()) return false;
   const auto [first, last] = by_port_.equal_range(association.up.local_port);
   for (auto entry = first; entry != last; ++entry) {
     Socket& socket = *entry->second;

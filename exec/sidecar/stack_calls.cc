@@ -238,7 +238,7 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
     return {.error = socket.state == Socket::State::kConnecting ? EALREADY : EISCONN};
   }
   if (const int error = CheckPeer(socket, peer)) return {.error = error};
-  if (socket.associations.size() + associations_.size() >= Commons::kSlots / 2) return {.error = ENOBUFS};
+  if (IsFull()) return {.error = ENOBUFS};
   if (phase_ == Phase::kLeft) return {.error = ENETDOWN};
   const bool any_port = socket.port == 0 && !many;
   if (const int error = BindIfNeeded(socket)) return {.error = error};

@@ -76,7 +76,9 @@ async def measure(setting, where):
     path.write_text((HERE / "osmo-stp.cfg").read_text().format(peer=asps_address, **ports))
     stp, asps = ["osmo-stp", "-c", path], [sys.executable, "-B", __file__, "generate", stp_address]
 
-    near = UnderExec(setting, pair, topology.application, configuration.APPLICATION, stp if where == "exec" else asps, False)
+    near = UnderExec(
+        setting, pair, topology.application, configuration.APPLICATION, stp if where == "exec" else asps, False
+    )
     topology.application.start(near)
     if where == "guest":
         cable = [far.port("peers").interface, setting.network.with_prefix(far_address)]
@@ -97,9 +99,11 @@ async def measure(setting, where):
     print(log.read_text())
 
 
-def run(inside, tools, where):
+def measure_inside(inside, tools, where):
     peers = {"count": 1, "stack": "linux" if where == "guest" else "usrsctp", "transport": "ip"}
-    setting = Setting(schema.read(Workload, {"peers": peers}), inside, sandbox.SCRATCH / "records", tools, gateways=tools)
+    setting = Setting(
+        schema.read(Workload, {"peers": peers}), inside, sandbox.SCRATCH / "records", tools, gateways=tools
+    )
     asyncio.run(measure(setting, where))
     return 0
 
@@ -110,4 +114,4 @@ elif __name__ == "__main__":
     from hitless_drill.waiting import until
     from relays import *
 
-    sys.exit(sandbox.run_inside(lambda inside: run(inside, Path(sys.argv[1]).resolve(), sys.argv[2])))
+    sys.exit(sandbox.run_inside(lambda inside: measure_inside(inside, Path(sys.argv[1]).resolve(), sys.argv[2])))

@@ -79,7 +79,11 @@ class SingleGateway(Subject):
 
     def _install_socket_program(self):
         setting, host, workload = self.setting, self.topology.application, self.setting.workload
-        if not host or workload.peers.initiator != "peer" or any(each.target == "application" for each in workload.fault):
+        if (
+            not host
+            or workload.peers.initiator != "peer"
+            or any(each.target == "application" for each in workload.fault)
+        ):
             raise CannotRun("--exec needs a remote application that is spared, and peers that dial")
         self.application_records = ["application.record"]
         # The reference peer sets the kernel's SCTP settings whatever it is told, so it is given a folder for them.
@@ -100,7 +104,11 @@ class SingleGateway(Subject):
         await self.topology.require_routes()
         for host in self.application_hosts():
             host.start(self.applications[host.name])
-        await require(lambda: self.owner().ready if self.setting.through_exec else self.owner().status["owner"], self.topology.programs, "The application did not attach")
+        await require(
+            lambda: self.owner().ready if self.setting.through_exec else self.owner().status["owner"],
+            self.topology.programs,
+            "The application did not attach",
+        )
 
     async def start_gateways(self):
         self.topology.machines["a"].start(self.servers["a"])

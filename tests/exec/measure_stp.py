@@ -17,7 +17,7 @@ from pathlib import Path
 import sockets
 
 HERE = Path(__file__).resolve().parent
-PORT, SIZE, SECONDS, WINDOWS = 2905, 250, 3, (1, 16, 64, 256)
+PORT, SIZE, SECONDS, WINDOWS = 2905, 250, 3, (1, 64, 256, 1024, 4096)
 
 
 def open_asp(stp, point_code):

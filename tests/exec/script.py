@@ -79,7 +79,20 @@ def connected(**keywords):
 def await_all(ours):
     """Returns once all that the peer has sent lies in our socket."""
     ours.wait()
-    time.sleep(0.15)
+    marked, marker = barrier
+    marker.send(b"behind the rest")
+    marked.receive()
+    marked.raw.getsockname()
+
+
+def await_end(either):
+    """Until its association has ended, what a socket that is shutting down gives depends on the moment."""
+    for _ in range(100 * PATIENCE_S):
+        try:
+            either.get(STATUS, "=176x")
+        except OSError:
+            return
+        time.sleep(0.01)
 
 
 @scene
@@ -168,7 +181,6 @@ def accepting():
     see(door.receive)
     door.raw.setblocking(False)
     see(door.raw.accept)
-    time.sleep(0.1)
     first, second = visitor(port), visitor(port)
     first.send(b"before accept", stream=5, protocol=46)
     see(door.wait)
@@ -313,9 +325,11 @@ def we_shut_down():
         ours.receive()
         ours.send(b"last words")
         see(ours.raw.shutdown, how)
-        for _ in range(3):
-            see(theirs.receive)
-        time.sleep(0.1)
+        see(theirs.receive)
+        see(theirs.receive)
+        await_end(theirs)
+        see(theirs.receive)
+        await_end(ours)
         see(ours.receive)
         see(ours.receive)
         see(ours.send, b"too late")
@@ -329,7 +343,6 @@ def the_peer_aborts():
         await_all(ours)
         theirs.linger(0)
         theirs.close()
-        time.sleep(0.15)
         for _ in range(5 if events else 3):
             see(ours.receive)
         see(lambda: relative(ours.raw.getpeername()))
@@ -399,7 +412,6 @@ def peeling_off():
     ours.receive()
     for theirs, text in ((first, b"first 1"), (second, b"second 1"), (first, b"first 2")):
         theirs.send(text)
-        time.sleep(0.05)
     await_all(ours)
     peeled = ours.peel_off(0)
     first.send(b"first 3")
@@ -513,7 +525,7 @@ def a_full_socket_holds_up_no_other():
     see(slow.wait, select.POLLOUT)
 
 
-results = {}
+barrier, results = connected(), {}
 for play in scenes:
     try:
         play()

@@ -140,10 +140,10 @@ class Socket:
         ancillary = [(SCTP, form, info)] + ([(SCTP, INIT, struct.pack("=4H", streams, 0, 0, 0))] if streams else [])
         return self.raw.sendmsg([data], ancillary, socket.MSG_NOSIGNAL, *([to] if to else []))
 
-    def fill(self, size):
+    def fill(self, size, at_least=0):
         """Sends until the peer's window and every buffer is full, and returns how many messages that took."""
         sent = 0
-        while self.readiness(select.POLLOUT, 0.25):
+        while self.readiness(select.POLLOUT, PATIENCE_S if sent < at_least else 0.25):
             with contextlib.suppress(BlockingIOError):
                 self.raw.send(bytes(size), socket.MSG_DONTWAIT)
                 sent += 1

@@ -87,7 +87,7 @@ def test_a_socket_that_is_not_read_holds_up_no_other(linux, program):
     door = listen(process, port)
     flooding, other = visit(linux, port), visit(linux, port)
     stalled, served = door.accept(), door.accept()
-    sent = flooding.fill(50_000)
+    sent = flooding.fill(50_000, at_least=31)
     assert sent > 30
     for _ in range(3):
         other.send(b"ping")

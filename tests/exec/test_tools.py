@@ -60,7 +60,7 @@ def test_sctp_test_as_a_client(linux, run, style):
     sent = sizes(client.communicate(timeout=PATIENCE_S)[0], b"sendmsg")
     assert client.returncode == 0 and len(sent) >= 10
     heard = b""
-    while b"SHUTDOWN_COMP" not in heard:
+    while not re.search(b"SHUTDOWN_COMP|No association is present", heard):  # It may read the end of file first.
         heard += (more := linux.read(server))
         assert more, heard
     assert sizes(heard, b"recvmsg") == sent

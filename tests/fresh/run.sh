@@ -6,7 +6,7 @@ here=$(dirname "$(realpath "$0")")
 project=$here/../..
 folder=$(realpath -m "$1")
 shift
-[ $# -gt 0 ] || set -- build library documents
+[ $# -gt 0 ] || set -- build library documents stp
 
 # Runs a command in a tree. It is pivot_root, because after chroot the kernel refuses the tests their user namespaces.
 inside() {
@@ -49,15 +49,24 @@ library() {
 }
 
 # The machines have no way out, so apt's cache is filled with all that the documents install.
-documents() {
+new_machine() {
   new_tree machine iproute2 jq openssh-server openssl systemd-sysv
   cp "$folder"/packages/*.deb "$tree/root"
   inside "$tree" sh -euc '
-    apt-get -qq install --download-only ./*.deb etcd-client etcd-server libusrsctp-examples
+    apt-get -qq install --download-only ./*.deb etcd-client etcd-server libusrsctp-examples osmo-stp
     apt-get -qq install --download-only --no-install-recommends prometheus
     ssh-keygen -q -t ed25519 -N "" -f ~/.ssh/id_ed25519 && cp .ssh/id_ed25519.pub .ssh/authorized_keys
     echo "* $(cat /etc/ssh/ssh_host_ed25519_key.pub)" >.ssh/known_hosts'
+}
+
+documents() {
+  new_machine
   /usr/bin/python3 -B "$here/follow_documents.py" "$tree"
+}
+
+stp() {
+  new_machine
+  /usr/bin/python3 -B "$here/follow_stp_guide.py" "$tree"
 }
 
 "$project/tools/setup.sh" "$here/packages.txt"

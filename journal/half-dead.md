@@ -46,7 +46,9 @@ handicaps: 100 ms without a peer, and 40 ms without an application.
 One wrong guess lasted three attempts. We tried to *infer* from the primary's fitness whether it lacked the peers, but a standby that suspects it stops its lease, which stops its
 probes, which made it look well. A field that says so was shorter and right.
 
-One case has no answer. If the link and the management network fail together before the application has connected to both nodes, neither can know which of them it will reach. No association is lost, but messages wait until the cut is mended.
+For a while a primary did not wait for the peers if its standby held no association. That cured a stall in one seed, and lost an association in another, so it is gone.
+
+Two cases have no answer. If the pair's only association is opening or closing when the cut begins, there is nobody to probe, and the wrong node can win. The other is about the application. If the link and the management network fail together before the application has connected to both nodes, neither can know which of them it will reach. No association is lost, but messages wait until the cut is mended.
 
 ## Probes
 

@@ -17,7 +17,7 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
 void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
-  if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store)) && has_peers_) context_.hearing.OnFirstPeer();
+  if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store)) && has_peers_) context_.hearing.ProbeNow();
   FollowRecord();
   tests_peers() ? TestPeers(store) : context_.hearing.Suspend();
   TestApplications();

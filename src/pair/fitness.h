@@ -11,8 +11,7 @@ namespace hitless::pair {
 enum class Reach : uint8_t {
   kUntested,
   kAnswered,
-  kNobodyToAsk,
-  kNobodyAnswers,  // this machine or its mate, so the fault is the peers'
+  kNobodyAnswers,  // this machine or its mate, so the fault is the peers'; or there is no peer to ask
   kCutOff,         // the peers answer the mate, and not this machine
 };
 

@@ -30,7 +30,7 @@ constexpr uint64_t kMostTrafficSaved = 2 * kPacketsPerProbe;
 size_t Hearing::Poll(const Fitness& mate, Duration allowance) {
   const bool mate_was_answered = mate.reach == Reach::kAnswered && mate.answers != mate_answers_;
   const bool overdue = unanswered_for() >= kBetweenRounds + 2 * round_trip_ + allowance;
-  const bool peers_are_back = (reach_ == Reach::kNobodyAnswers || reach_ == Reach::kNobodyToAsk) && mate_was_answered;
+  const bool peers_are_back = reach_ == Reach::kNobodyAnswers && mate_was_answered;
   if ((phase_ == Phase::kRoutine && overdue) || (phase_ == Phase::kRest && peers_are_back)) BeginInquiry();
 
   const bool due = watch_.AwakeSince(probed_at_) >= Pause(mate) || (peers_are_back && !unanswered_since_);
@@ -81,13 +81,8 @@ void Hearing::OnAnswer(Instant asked_at) {
 }
 
 void Hearing::OnNobodyToAsk() {
-  reach_ = Reach::kNobodyToAsk;
+  reach_ = Reach::kNobodyAnswers;
   Suspend();
-}
-
-void Hearing::OnFirstPeer() {
-  if (reach_ == Reach::kNobodyToAsk) reach_ = Reach::kNobodyAnswers;
-  ProbeNow();
 }
 
 void Hearing::Suspend() {

@@ -26,7 +26,6 @@ class Hearing {
 
   void OnAnswer(Instant asked_at);
   void OnNobodyToAsk();
-  void OnFirstPeer();
   // A checked packet has come straight from a peer.
   void OnPacket();
   // With shadowing both nodes get every packet, and the standby answers none. One that only it gets is a warning.

@@ -50,10 +50,9 @@ Duration Witnesses::UntilSilence() const {
 void Witnesses::Call(const Testimony& testimony) {
   called_at_ = context_.watch.now();
   question_ = context_.arbiter.AskNow();
-  // An answer that cannot come in time is not worth a wait, nor is a mate that holds no association.
+  // An answer that cannot come in time is not worth a wait.
   const Fitness& mate = context_.mate.stance().fitness;
-  awaits_peers_ = mate.reach != Reach::kNobodyToAsk &&
-                  testimony.peers_answer_in < kHandicapWithoutPeers * context_.config.suspect_after / 2;
+  awaits_peers_ = testimony.peers_answer_in < kHandicapWithoutPeers * context_.config.suspect_after / 2;
   awaits_application_ = testimony.reads_applications && (testimony.applications | mate.applications) != 0;
 }
 

@@ -35,6 +35,14 @@ class PacketQueue {
     while (!empty() && front().arrived_at < time) Pop();
   }
 
+  void DropIf(auto&& is_unwanted) {
+    std::erase_if(entries_, [&](const Entry& entry) {
+      const bool unwanted = is_unwanted(sctp::Datagram{entry.route, entry.packet});
+      if (unwanted) bytes_ -= Cost(entry);
+      return unwanted;
+    });
+  }
+
   // As many from the front as the engine looks ahead over.
   absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> Upcoming() const {
     absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;

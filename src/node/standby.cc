@@ -228,6 +228,8 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
+  // Each of these would draw a SACK ahead of the packets that matter. If the peer lacks that SACK, the sweep sends it.
+  tail_.DropIf([&](const sctp::Datagram& datagram) { return sctp::IsStale(replica_.associations, datagram); });
   return {std::move(tail_), session_};
 }
 

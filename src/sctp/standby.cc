@@ -2,6 +2,7 @@
 
 #include "sctp/packets/bundler.h"
 #include "wire/data.h"
+#include "wire/sack.h"
 
 namespace hitless::sctp {
 
@@ -22,6 +23,21 @@ bool HasNewData(const Store& store, const Datagram& datagram) {
   const auto chunk = packet ? packet->chunks.Find(wire::ChunkType::kData) : std::nullopt;
   const auto data = chunk ? wire::Data::Parse(*chunk) : std::nullopt;
   return data && !tcb->inbound.received.Contains(Unwrap(data->tsn, tcb->inbound.received.cumulative()));
+}
+
+bool IsStale(const Store& store, const Datagram& datagram) {
+  const Tcb* const tcb = AddresseeOf(store, datagram);
+  const auto packet = tcb && tcb->is_up() ? wire::Packet::Parse(datagram.packet) : std::nullopt;
+  if (!packet) return false;
+  const ReceivedTsns& received = tcb->inbound.received;
+  const Tsn acknowledged = tcb->outbound.position().acknowledged;
+  for (const wire::Chunk& chunk : packet->chunks) {
+    const auto data = chunk.type() == wire::ChunkType::kData ? wire::Data::Parse(chunk) : std::nullopt;
+    const auto sack = chunk.type() == wire::ChunkType::kSack ? wire::Sack::Parse(chunk) : std::nullopt;
+    if (data && received.Contains(Unwrap(data->tsn, received.cumulative()))) continue;
+    if (!sack || Unwrap(sack->cumulative, acknowledged) > acknowledged) return false;
+  }
+  return true;
 }
 
 std::optional<Datagram> AnswerHeartbeat(const Store& store, const Datagram& datagram, Bytes& buffer) {

@@ -13,6 +13,8 @@ bool IsLoneHeartbeat(const Datagram& datagram);
 
 // Whether the packet's first DATA chunk is one that the store lacks.
 bool HasNewData(const Store& store, const Datagram& datagram);
+// Whether it has nothing but DATA and acknowledgements that the store has had.
+bool IsStale(const Store& store, const Datagram& datagram);
 
 // All that a standby says for itself. If the packet is a valid, lone HEARTBEAT of an association in `store`, builds
 // the answer in `buffer`.

@@ -126,6 +126,23 @@ TEST(Primary, DirectiveIsSafeOnlyOnceTheStandbyHasIt) {
   EXPECT_EQ(pair.node(Side::kB).store().directives().blocks.size(), 1u);
 }
 
+TEST(Standby, ReplaysOnlyThePacketsThatTheLogHasNotBrought) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  const auto send = [&](uint32_t tsn) {
+    pair.FromPeer(Side::kB, tag, fuzz::DataChunk(tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+  };
+  for (uint32_t tsn = 1; tsn <= 10; ++tsn) send(tsn);
+  pair.RunFor(10ms);
+  pair.Kill(Side::kA);
+  send(11);
+  pair.RunFor(200ms);
+  EXPECT_EQ(pair.node(Side::kB).counters().packets_replayed, 1);
+  EXPECT_EQ(pair.node(Side::kB).counters().sctp.messages_received, 1);
+}
+
 TEST(Standby, ForwardsNothingOfAnotherEpoch) {
   fuzz::SmallPair pair;
   pair.Form();

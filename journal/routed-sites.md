@@ -49,9 +49,12 @@ We had expected the backup route to matter most at a crash. It hardly does: the 
 | the baseline, at 0.3, inbound only | 1,024 | 1,029 | 1,024 |
 | the pair, at full load | 1,078 | 1,116 | 1,061 |
 
-Both pay one retransmission timeout of the peers'. In two of those three runs at full load, the planned switchover cost one too; at 0.3 it cost about 20 ms. Three later runs, seeds 8301 to 8303, had worst stalls of 1,034 to 1,042 ms and switchovers of 70 to 129 ms. We never found where those packets had been lost.
+Both pay one retransmission timeout of the peers'. In two of those three runs at full load, the planned switchover cost one too; at 0.3 it cost about 20 ms. Three later runs, seeds 8301 to 8303, had worst stalls of 1,034 to 1,042 ms and switchovers of 70 to 129 ms. The cause is below.
 
 ## What went wrong
+
+A planned switchover sometimes cost a whole timeout. A gateway withdrew its routes once its fence's deadline was half a second old, but a change of role sets that deadline far back, on both machines. If both
+looked at that moment, the router had no route at all. The gateway now counts from when it last saw the fence open. At a fifth of the load, 3 of 72 switchovers lost packets before, and none of 296 after.
 
 A baseline whose uplink was cut again half a second after it had healed fell silent for good. We take it that BGP had come up and BFD, which starts at one packet a second, had not, so BFD had no fall to report. The
 default hold time is four minutes. `hitless bird` now asks for 3 s.

@@ -40,6 +40,15 @@ IpAddress ToAddress(Bytes bytes) {
   return address;
 }
 
+// On a routed site, a machine that has just booted may refuse its router's BFD before its own bird is listening.
+bool RefusesBfd(uint8_t protocol, Bytes unreachable) {
+  constexpr size_t kIcmpHeader = 8;
+  const bool ipv4 = protocol == IPPROTO_ICMP;
+  const size_t udp = kIcmpHeader + (ipv4 ? kIpv4Header : kIpv6Header);
+  return unreachable.size() >= udp + kUdpHeader && unreachable[kIcmpHeader + (ipv4 ? 9 : 6)] == IPPROTO_UDP &&
+         Read16(unreachable, udp + 2) == kBfdPort && Read16(unreachable, udp + 4) == kUdpHeader + kBfdSize;
+}
+
 Sighting::Data DigestData(Bytes chunk) {
   const Bytes lasting = chunk.subspan(8);
   Sighting::Data data{.tsn = Read32(chunk, 4),
@@ -115,7 +124,7 @@ void Digester::DigestTransport(uint8_t protocol, Bytes payload, uint16_t segment
   if (payload.empty()) return;
   if ((protocol == IPPROTO_ICMP && payload[0] == ICMP_DEST_UNREACH) ||
       (protocol == IPPROTO_ICMPV6 && payload[0] == ICMP6_DST_UNREACH)) {
-    Add(Sighting::Kind::kUnreachable);
+    if (!RefusesBfd(protocol, payload)) Add(Sighting::Kind::kUnreachable);
   }
 }
 

@@ -12,7 +12,7 @@
 namespace hitless::host::kernel {
 namespace {
 
-// A standby's lease lapses in every takeover, and a router with no route at all tells the peers so.
+// Both fences close for a moment at every change of primary, and a router with no route at all tells the peers so.
 constexpr Duration kWithdrawAfterLapse = 5 * kBriefLapse;
 constexpr Duration kSessionPoll = 50ms;
 constexpr Duration kKeepaliveInterval = Duration(bgp::kHoldTime) / 6;
@@ -27,7 +27,7 @@ bool IsBackupFor(const Config& config, const Fence& fence, Side side) {
 
 Announcer::Routes Announcer::Wanted(Instant now) const {
   Routes routes;
-  if (!fence_.IsOpen(now - kWithdrawAfterLapse)) return routes;
+  if (now > fence_open_at_ + kWithdrawAfterLapse) return routes;
   for (const Side side : kSides) {
     const bool claimed = fence_.IsClaimed(side);
     if (!claimed && !IsBackupFor(config_, fence_, side)) continue;
@@ -38,6 +38,7 @@ Announcer::Routes Announcer::Wanted(Instant now) const {
 }
 
 Instant Announcer::Step(Instant now) {
+  if (fence_.IsOpen(now)) fence_open_at_ = now;
   const absl::Status status = Converse(now);
   if (status.ok()) return now + kSessionPoll;
 

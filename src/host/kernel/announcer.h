@@ -40,6 +40,7 @@ class Announcer {
   EventLog& log_;
   FileDescriptor session_;
   Routes announced_;
+  Instant fence_open_at_ = kLongAgo;  // Its deadline does not say: a change of role sets that far back.
   Instant heard_at_ = kLongAgo;
   Instant keepalive_at_ = kLongAgo;
   std::optional<Instant> failing_since_;

@@ -16,10 +16,10 @@ Duration LongestGapInHeartbeats(const Config& config) {
   return std::min(config.suspect_after, 4 * config.heartbeat_interval);
 }
 
-Duration Bearable(const Config& config, const FollowerProgress& standby) {
+Duration Bearable(const Config& config, Duration round_trip, bool dialling) {
   const Duration share = config.patience / kShareOfPatience;
-  // One that is dialling, as on its way back to a long link, needs several round trips that we have not measured.
-  return standby.network ? share + kRoundTripsToMendLosses * standby.round_trip : config.patience - 2 * share;
+  // A handshake, as on the way back to a long link, takes several round trips.
+  return std::max(share + kRoundTripsToMendLosses * round_trip, dialling ? config.patience - 2 * share : 0s);
 }
 
 }  // namespace
@@ -29,7 +29,8 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
   const Duration still = StandsStillFor(follower);
   const Duration since_move = context_.watch.AwakeSince(began_at_);
   const std::optional<Network> in_use = follower && follower->network ? follower->network : context_.mate.LogNetwork();
-  const Duration bearable = gating && follower ? Bearable(config, *follower) : kStandstillWhileCatchingUp;
+  const Duration bearable =
+      gating && follower ? Bearable(config, follower->round_trip, dialling_) : kStandstillWhileCatchingUp;
   if (state_ == State::kMoving) {
     const bool flows = follower && follower->delay < since_move;
     if (!flows && since_move < config.patience) return;
@@ -51,6 +52,7 @@ Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower)
   const bool runs = context_.mate.silence() <= LongestGapInHeartbeats(context_.config);
   const bool connected = follower && follower->network;
   const Duration still = follower ? standstill_.Note(awake, follower->delay) : 0s;
+  dialling_ = !connected || (dialling_ && still > 0s);
   if (!follows || !runs) excused_at_ = awake;
   if (connected) excused_at_ = std::max(excused_at_, awake - still);
   return awake - excused_at_;

@@ -33,7 +33,8 @@ class Detour {
   State state_ = State::kDirect;
   Network stuck_on_ = Network::kLink;
   Standstill standstill_;
-  Instant excused_at_;  // no standstill before this counts against the present network
+  bool dialling_ = false;  // until the log flows over the new connection
+  Instant excused_at_;     // no standstill before this counts against the present network
   Instant began_at_ = kLongAgo;
   Duration length_{};
 };

@@ -89,7 +89,7 @@ class Sender {
   std::optional<uint64_t> to_double_;  // a segment that has just been repeated
 
   Instant sent_at_ = kLongAgo;
-  int probes_ = 0;
+  int probes_ = 1;         // The first datagram may come before the other end has its socket, so it is repeated early.
   Duration reordering_{};  // how late a datagram may be, beyond a round trip; zero until one has been
   Instant reordered_at_ = kLongAgo;
   Tally tally_;

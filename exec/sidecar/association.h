@@ -59,8 +59,9 @@ struct Association : std::enable_shared_from_this<Association> {
   bool down = false;  // the gateway has said so, though the program may not know yet
 
   Socket* socket = nullptr;
-  sctp_assoc_t id = 0;   // the program's name for it
-  uint32_t context = 0;  // SCTP_CONTEXT
+  std::optional<std::pair<uint32_t, uint64_t>> last_socket;  // its slot and cookie
+  sctp_assoc_t id = 0;                                       // the program's name for it
+  uint32_t context = 0;                                      // SCTP_CONTEXT
   client::Tuning tuning;
   bool shut_down_here = false;
   Instant last_used;

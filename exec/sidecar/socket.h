@@ -67,7 +67,8 @@ struct Socket {
 
   bool plugged = false;  // the pipe is not being read
   bool awaits_room = false;
-  bool discards = false;  // shut down for reading
+  bool has_no_more = false;  // the end of file is on its way
+  bool discards = false;     // shut down for reading
   // Set once its last descriptor is gone. Unless the program has said why, it may be dying.
   Instant dropped_at = kNever;
 };

@@ -196,7 +196,9 @@ bool Stack::ReadWrites(Socket& socket) {
                found != socket.associations.end()) {
       OnWrite(socket, *AssociationRef(found->second), std::move(write));
     } else if (!write.payload.empty()) {
-      ++(is_owner() ? counters_.sends_failed : counters_.writes_lost);
+      const AssociationRef ended = aftermath_.FindByProgramsId(write.info.sinfo_assoc_id);
+      if (ended && !ended->forgotten) return FailWrite(*ended, write, /*sent=*/false);
+      ++counters_.writes_lost;
     }
   });
   if (reading == Pipe::Reading::kGarbled) {
@@ -246,10 +248,17 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
   if (is_owner()) uplink_->Note(association);
 }
 
+Socket* Stack::LastSocketOf(const Association& association) const {
+  if (!association.last_socket) return nullptr;
+  const auto [index, cookie] = *association.last_socket;
+  Socket* const socket = sockets_[index].get();
+  return socket && socket->slot.cookie == cookie && !socket->has_no_more ? socket : nullptr;
+}
+
 void Stack::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
   ++counters_.sends_failed;
-  if (!association.socket) return Skip(association, sequence);
-  Socket& socket = *association.socket;
+  if (!LastSocketOf(association)) return Skip(association, sequence);
+  Socket& socket = *LastSocketOf(association);
   Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
   Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);
   record.sequence = sequence;

@@ -6,6 +6,7 @@
 #include <list>
 #include <random>
 
+#include "sidecar/aftermath.h"
 #include "sidecar/caller.h"
 #include "sidecar/options.h"
 #include "sidecar/poller.h"
@@ -78,6 +79,7 @@ class Stack {
   bool ReadWrites(Socket& socket);
   void Drain(Socket& socket);
   void OnWrite(Socket& socket, Association& association, Write write);
+  Socket* LastSocketOf(const Association& association) const;  // null unless it can still be told something
   void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
   void Observe(Association& association, Party from, ByteView payload, const sctp_sndrcvinfo& info);
   void Tick();
@@ -176,6 +178,7 @@ class Stack {
   absl::flat_hash_map<uint64_t, Socket*> listening_;  // likewise, until it is answered
   sctp_assoc_t last_id_ = SCTP_ALL_ASSOC;
   std::vector<AssociationRef> disowned_;
+  Aftermath aftermath_;
   std::list<Waiter> waiters_;
   std::vector<client::Event> events_;
 };

@@ -58,7 +58,8 @@ void Stack::OnEvent(client::Event event) {
 // A send may come back after its association has ended.
 Association& Stack::FindOrInvent(client::Association id) {
   AssociationRef& association = associations_[id];
-  if (!association) {
+  if (!association) association = aftermath_.FindByGatewaysId(id);
+  if (!association || association->forgotten) {
     association = std::make_shared<Association>();
     association->state = State::kDetached;
     association->up.association = id;
@@ -195,6 +196,7 @@ void Stack::Attach(Association& association, Socket& socket) {
   slot.streams = association.up.outbound_streams;
   slot.id = association.id;
   association.socket = &socket;
+  association.last_socket = {socket.index, socket.slot.cookie};
   if (socket.style != Socket::Style::kOneToMany && association.state != State::kConnecting) {
     socket.last_peer = {association.peers.front().octets, association.up.peer_port};
   }
@@ -215,7 +217,8 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
       },
       0);
   if (socket) {
-    successor.id = std::exchange(old.id, 0);
+    if (announcement == SCTP_RESTART) aftermath_.Add(now_, keep);
+    successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
     successor.shut_down_here = old.shut_down_here;
@@ -272,8 +275,10 @@ void Stack::End(Association& association, const client::Down& down, uint64_t seq
     socket.state = Socket::State::kEnded;
     // As on Linux, only the peer's shutdown is an end of file.
     const Record::Role role = graceful && !association.shut_down_here ? Record::Role::kEnd : Record::Role::kFailure;
+    socket.has_no_more = role == Record::Role::kEnd;
     Give(socket, {.role = role, .error = graceful ? 0 : ErrorFor(down.reason)});
   }
+  aftermath_.Add(now_, keep);
   Detach(association);
   Pump(association);
 }
@@ -284,6 +289,7 @@ void Stack::FailConnect(Association& connecting, int error) {
     socket->last_failure = {connecting.id, error};
     Give(*socket, AssociationChange(*socket, connecting, SCTP_CANT_STR_ASSOC));
     for (const Write& write : std::exchange(connecting.dues, {}).writes) FailWrite(connecting, write, /*sent=*/false);
+    aftermath_.Add(now_, keep);
     Detach(connecting);
     if (socket->style != Socket::Style::kOneToMany) {
       socket->state = Socket::State::kFresh;

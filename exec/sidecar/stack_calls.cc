@@ -388,6 +388,7 @@ void Stack::OnClosed(Socket& socket, Visit& visit) {
 std::vector<AssociationRef> Stack::Close(Socket& socket) {
   Drain(socket);
   if (socket.state == Socket::State::kListening) StopListening(socket);
+  socket.has_no_more = true;
   std::deque<Record> unread = socket.pipe.TakeAll();
   const auto messages = std::ranges::count_if(unread, &Record::is_message);
   const linger lingering = socket.options.lingering;

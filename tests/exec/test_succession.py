@@ -216,3 +216,18 @@ def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
     assert daemon.poll() is None
     daemon.terminate()
     assert daemon.wait(PATIENCE_S) == 128 + signal.SIGTERM
+
+
+def test_writes_that_meet_the_end_of_their_association_all_come_back(linux, program):
+    process, port = program(), next(_ports)
+    ours = listen(process, port, "many", events=["association", "send_failed"])
+    peer = visit(linux, port)
+    assert ours.receive()[0] == "up"
+    process.send_signal(signal.SIGSTOP)
+    peer.linger(0)
+    peer.close()
+    for number in range(150):
+        ours.send(b"%d" % number, on=0)
+    process.send_signal(signal.SIGCONT)
+    notices = [ours.receive() for _ in range(151)]
+    assert sorted(int(each[-1]) for each in notices if each[0] == "send_failed") == list(range(150))

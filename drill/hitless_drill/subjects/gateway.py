@@ -87,7 +87,10 @@ class SingleGateway(Subject):
             raise CannotRun("--exec needs a remote application that is spared, and peers that dial")
         self.application_records = ["application.record"]
         # The reference peer sets the kernel's SCTP settings whatever it is told, so it is given a folder for them.
-        prelude = 'mount -t tmpfs settings /proc/sys/net && mkdir /proc/sys/net/sctp && exec "$@"'
+        # Its copies of the disks' mounts must go, or they would outlast a power cut.
+        disks = " ".join(str(each.disk.path) for each in self.topology.hosts if each.disk)
+        prelude = f"umount --lazy --quiet {disks}; "
+        prelude += 'mount -t tmpfs settings /proc/sys/net && mkdir /proc/sys/net/sctp && exec "$@"'
         command = ["unshare", "--mount", "sh", "-c", prelude, "sh", setting.hitless(), "exec"]
         command += ["-a", configuration.APPLICATION, "--key-file", configuration.key_file(setting, "application")]
         command += ["--gateway", ",".join(self.endpoints(host)), "--", setting.tool("hitless-socket-peer")]

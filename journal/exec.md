@@ -37,7 +37,38 @@ a program that dies in the middle of a message leaves all of it to its successor
   waited with it. It is now killed after a second.
 - The reference peer defines its own `recvmsg` as a raw system call, so under the library it read our records as messages. We thought of standing in front of `syscall` too, but allocators and
   locks call that before a library can be initialised. The drill links the peer's objects again instead.
+- A drill with aborted associations found 8,090 writes that had failed without a notification. They came back from the gateway after their association's `Down`, by when the sidecar had
+  forgotten whose they were. It now remembers ended associations for a while.
 
 ## What it costs
 
-The figures follow.
+**The rated load,** `hitless-drill workloads/rated.toml` with and without `--exec`, one run after the other. The program has all 2,000 associations on one one-to-many socket. The runs
+had 16 cores of a host whose other 16 were busy with builds, and none of them met the workload's 3 ms. Nothing was lost. Times are in milliseconds, inbound / outbound.
+
+| seed | library, p50 | `hitless exec`, p50 | library, p99 | `hitless exec`, p99 | difference of the p99 |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 1.42 / 1.63 | 1.57 / 1.75 | 4.10 / 4.31 | 3.99 / 4.23 | -0.1 / -0.1 |
+| 12 | 1.37 / 1.57 | 1.72 / 1.94 | 3.90 / 3.99 | 4.87 / 5.42 | +1.0 / +1.4 |
+| 13 | 1.90 / 2.07 | 2.05 / 2.32 | 9.67 / 9.47 | 7.13 / 7.77 | -2.5 / -1.7 |
+| 14 | 1.43 / 1.63 | 1.89 / 2.18 | 5.69 / 5.60 | 7.85 / 8.04 | +2.2 / +2.4 |
+
+So the median grows by 0.1 to 0.6 ms. The target was a p99 within 1 ms of the library's. Two runs met it and two did not, and the host's noise was larger than the difference. On a machine
+of 8 cores, which the drill saturates, the p99 was 18 to 57 ms against 11 to 13: the sidecar and the program are two more threads that must wait for a core.
+
+**osmo-stp's highest rate,** from `tests/exec/measure_stp.py` on 8 cores: messages of 248 bytes relayed each second between two ASPs, with their order checked.
+
+| messages in flight each way | 64 | 256 | 1,024 | 4,096 |
+| --- | --- | --- | --- | --- |
+| under `hitless exec`, on a protected pair | 28,200 to 29,200 | 59,800 to 67,800 | 83,900 to 95,300 | 92,700 to 103,200 |
+| in the guest, on Linux's SCTP | 9,600 to 12,400 | 9,800 to 12,700 | 9,100 | 9,100 |
+
+The guest is user-mode Linux on one core, where every system call is dear. So this shows that the pair does not hold osmo-stp back at a carrier's rates, and says nothing about a real kernel's speed.
+
+**Succession,** in 20 runs of `tests/exec/relays.py`, at 200 messages a second through each relay. No message came twice, and no M3UA message or Diameter request was lost. One other run lost one
+M3UA message with a killed program, which is within the promise.
+
+| fault | slowest message | Diameter answers lost in all 20, on a third machine | as twins |
+| --- | --- | --- | --- |
+| power cut | 70 ms | 0 | 10 |
+| restart | 1.17 s, when freeDiameterd had to be killed | 6 | 10 |
+| `SIGKILL` | no slower | 10 | 11 |

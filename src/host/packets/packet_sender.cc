@@ -4,7 +4,6 @@
 
 #include <bit>
 #include <cstring>
-#include <numeric>
 
 #include "host/system/clock.h"
 
@@ -20,9 +19,6 @@ constexpr size_t kMaxBacklog = 256 * 1024;
 constexpr Duration kLongestWait = 4ms;
 constexpr Duration kBusyWithin = 10ms;
 constexpr size_t kMostWaiting = 12;
-
-// Neighbouring addresses never share one.
-unsigned LaneOf(const IpAddress& peer) { return std::accumulate(peer.octets.begin(), peer.octets.end(), 0u) % kLanes; }
 
 }  // namespace
 

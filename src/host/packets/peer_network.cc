@@ -86,7 +86,11 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
     const uint16_t port = datagram.route.transport == sctp::Transport::kUdp ? datagram.route.remote_udp_port : 0;
-    sender_.Queue({{socket->descriptor(), mark, {datagram.route.remote, port}, datagram.dscp, datagram.hop_limit},
+    sender_.Queue({{socket->sender_for(LaneOf(datagram.route.remote)),
+                    mark,
+                    {datagram.route.remote, port},
+                    datagram.dscp,
+                    datagram.hop_limit},
                    datagram.packet},
                   datagram.may_wait);
   } else {

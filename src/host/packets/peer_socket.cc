@@ -30,6 +30,18 @@ bool GrowBuffer(int socket, int forced_option, int option, int size) {
   return getsockopt(socket, SOL_SOCKET, option, &granted, &granted_size) == 0 && granted >= size;
 }
 
+// Transparent: a survivor sends from an adopted address in the very turn in which it asks for it.
+// Fragments: a chunk keeps its size once it has a TSN, whatever becomes of the path's MTU (RFC 9260, 7.3).
+bool PrepareToSend(int socket, Family family) {
+  if (family == Family::kIpv4) {
+    SetOption(socket, IPPROTO_IP, IP_TRANSPARENT, 1);
+    SetOption(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  } else {
+    SetOption(socket, IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
+  }
+  return GrowBuffer(socket, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
+}
+
 using Verdicts = std::array<uint32_t, PeerSocket::kQueues.size()>;  // by the queue that a packet belongs in
 
 // Attaches a classic BPF program, which needs no privilege, that looks at the type of the packet's first chunk.
@@ -93,17 +105,9 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
   if (!status.ok()) return status;
 
-  // Transparent: a survivor sends from an adopted address in the very turn in which it asks for it.
-  // Fragments: a chunk keeps its size once it has a TSN, whatever becomes of the path's MTU (RFC 9260, 7.3).
-  const int sender = socket.descriptor();
-  if (local.family() == Family::kIpv4) {
-    SetOption(sender, IPPROTO_IP, IP_TRANSPARENT, 1);
-    SetOption(sender, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
-  } else {
-    SetOption(sender, IPPROTO_IPV6, IPV6_TRANSPARENT, 1);
-  }
-  bool roomy = GrowBuffer(sender, SO_SNDBUFFORCE, SO_SNDBUF, kSendBuffer);
+  bool roomy = true;
   for (const Queue queue : kQueues) {
+    roomy &= PrepareToSend(socket.descriptor(queue), local.family());
     const int size = queue == Queue::kEstablished ? kReceiveBuffer : kHandshakeBuffer;
     roomy &= GrowBuffer(socket.descriptor(queue), SO_RCVBUFFORCE, SO_RCVBUF, size);
   }

@@ -55,6 +55,8 @@ class PeerSocket {
     return local == local_ && transport == transport_;
   }
   int descriptor(Queue queue = Queue::kEstablished) const { return sockets_[static_cast<size_t>(queue)].get(); }
+  // A raw socket is locked while it sends, so threads that serve neighbouring lanes must not share one.
+  int sender_for(unsigned lane) const { return sockets_[lane % sockets_.size()].get(); }
 
  private:
   PeerSocket(const IpAddress& local, sctp::Transport transport) : local_(local), transport_(transport) {}

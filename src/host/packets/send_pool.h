@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <numeric>
 #include <thread>
 
 #include "base/time.h"
@@ -14,6 +15,11 @@ namespace hitless::host {
 
 inline constexpr unsigned kLanes = 64;
 using LaneSet = uint64_t;
+
+// Neighbouring addresses never share one.
+inline unsigned LaneOf(const IpAddress& peer) {
+  return std::accumulate(peer.octets.begin(), peer.octets.end(), 0u) % kLanes;
+}
 
 // Threads that send packets for the loop.
 //

@@ -79,7 +79,7 @@ def node_on(setting, host, side):
     networks = [each for each in setting.network.networks if side in each.service]
     node = {
         "service": list(map(setting.network.with_prefix, setting.network.addresses_of(side))),
-        "interface": [host.port(each.ports).interface for each in networks],
+        "interface": _one_or_all([host.port(each.ports).interface for each in networks]),
         "management": setting.management(side),
     }
     if setting.network.routed:
@@ -103,3 +103,8 @@ def _toml(value):
     if isinstance(value, (list, tuple)):
         return "[" + ", ".join(map(_toml, value)) + "]"
     return json.dumps(value, default=str)
+
+
+def _one_or_all(values):
+    """A build from before the second network, as `--bin` may name, takes no list."""
+    return values[0] if len(values) == 1 else values

@@ -256,7 +256,7 @@ LogIndex Primary::Committed() const {
 bool Primary::Release() {
   // Output that the fence would drop is better kept: the lease may yet be renewed.
   const Instant now = context_.watch.now();
-  const bool leased = context_.membership.fence() >= now + context_.config.pair.suspect_after / 8;
+  const bool leased = context_.membership.fence() >= now + context_.config.pair.lease_reserve();
   context_.counters.lease_lapses += std::exchange(leased_, leased) && !leased;
   if (!leased) return false;
 

@@ -3,13 +3,6 @@
 #include "base/assert.h"
 
 namespace hitless::pair {
-namespace {
-
-// Nobody can inherit a lone primary's associations, so it leases to itself. The limit only keeps a dead one's host
-// from answering ARP.
-constexpr Duration kLoneLease = 2s;
-
-}  // namespace
 
 Membership::Membership(const Context& context)
     : context_(context),

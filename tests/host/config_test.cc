@@ -122,6 +122,40 @@ TEST_F(ConfigTest, ValueOutOfRangeIsNamedWithTheRange) {
   EXPECT_EQ(ProblemWith("[ports]\nlink = 70000"), "h.toml:10: `link` must be a whole number from 1 to 65535");
 }
 
+TEST_F(ConfigTest, LeaseMustLeaveTimeToSendBetweenHeartbeats) {
+  const std::string brisk = "[failover]\nheartbeat_interval_ms = 0.5\nsuspect_after_ms = ";
+  EXPECT_TRUE(ProblemWith(brisk + "2").starts_with("h.toml:11: `suspect_after_ms` must be at least 3 with"));
+  EXPECT_TRUE(LoadPairWith(brisk + "3").ok());
+}
+
+TEST_F(ConfigTest, LeaseMustOutlastOneLostHeartbeat) {
+  EXPECT_TRUE(ProblemWith("[failover]\nsuspect_after_ms = 11")
+                  .starts_with("h.toml:10: `suspect_after_ms` must be at least 12 with"));
+  EXPECT_TRUE(LoadPairWith("[failover]\nsuspect_after_ms = 12").ok());
+}
+
+TEST_F(ConfigTest, LonePrimarysLeaseMustHoldTheReserveAndSpanTwoHeartbeats) {
+  const pair::Config slowest =
+      LoadPairWith("[failover]\nheartbeat_interval_ms = 1000\nsuspect_after_ms = 16000").value().node.pair;
+  EXPECT_LE(slowest.lease_reserve(), pair::kLoneLease);
+  EXPECT_TRUE(ProblemWith("[failover]\nsuspect_after_ms = 16001").ends_with("to 16000"));
+  EXPECT_TRUE(ProblemWith("[failover]\nheartbeat_interval_ms = 1001\nsuspect_after_ms = 16000").ends_with("to 1000"));
+}
+
+TEST_F(ConfigTest, ArbitersTimeoutCannotOutlastItsClients) {
+  EXPECT_TRUE(Load("arbiter.timeout_ms = 2000\n" + std::string(kPair)).ok());
+  EXPECT_TRUE(Load("arbiter.timeout_ms = 2001\n" + std::string(kPair))
+                  .status()
+                  .ToString()
+                  .ends_with("`timeout_ms` must be a number of milliseconds from 10 to 2000"));
+}
+
+TEST_F(ConfigTest, FreshStartMustWaitForTwoReadsOfTheRecord) {
+  EXPECT_TRUE(ProblemWith("[failover]\nafresh_after_ms = 2249")
+                  .starts_with("h.toml:10: `afresh_after_ms` must be at least 2250:"));
+  EXPECT_TRUE(LoadPairWith("[failover]\nafresh_after_ms = 2250").ok());
+}
+
 TEST_F(ConfigTest, MissingKeyIsShownByExample) {
   EXPECT_EQ(ProblemWith("[[listener]]\napplication = 'echo'"),
             "h.toml:9: [[listener]] needs a line such as `port = 2905`");

@@ -8,9 +8,11 @@
 #include <fstream>
 #include <set>
 
+#include "host/arbiter/arbiter.h"
 #include "host/config/peers.h"
 #include "host/config/section.h"
 #include "host/config/settings.h"
+#include "host/kernel/lapse.h"
 
 namespace hitless::host {
 namespace {
@@ -164,20 +166,24 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
   ReadReadable(section, "password_file", arbiter.password_file);
   section.Read("poll_ms", pair.arbiter_poll, 10ms, 1min);
-  section.Read("timeout_ms", pair.arbiter_timeout, 10ms, 1min);
+  section.Read("timeout_ms", pair.arbiter_timeout, 10ms, arbiter::kGiveUpAfter);
 }
 
 void ReadFailover(Section& section, pair::Config& pair) {
-  section.Read("heartbeat_interval_ms", pair.heartbeat_interval, 500us, 10s);
-  section.Read("suspect_after_ms", pair.suspect_after, 2ms, 1min);
+  section.Read("heartbeat_interval_ms", pair.heartbeat_interval, 500us, pair::Config::kLongestHeartbeatInterval);
+  section.Read("suspect_after_ms", pair.suspect_after, kernel::kLeaseMargin, pair::Config::kLongestSuspectAfter);
   section.Read("patience_ms", pair.patience, 0ms, 1min);
   section.Read("slow_standby_ms", pair.slow_standby, 2ms, 1min);
   section.Read("afresh_after_ms", pair.afresh_after, 100ms, 24h * 365);
-  if (pair.suspect_after < 3 * pair.heartbeat_interval) {
-    section.Reject("suspect_after_ms", "must span at least three heartbeats, or one lost datagram ends the lease");
+  if (const Duration least = pair.least_suspect_after(kernel::kLeaseMargin); pair.suspect_after < least) {
+    section.Reject(
+        "suspect_after_ms",
+        fmt::format("must be at least {} with this heartbeat_interval_ms, or the lease runs out between heartbeats",
+                    Milliseconds(least)));
   }
-  if (pair.afresh_after < 2 * pair.arbiter_poll + pair.arbiter_timeout) {
-    section.Reject("afresh_after_ms", "must exceed two of the arbiter's polls and its timeout");
+  if (const Duration least = pair.least_afresh_after(); pair.afresh_after < least) {
+    section.Reject("afresh_after_ms",
+                   fmt::format("must be at least {}: two of the arbiter's polls and its timeout", Milliseconds(least)));
   }
 }
 

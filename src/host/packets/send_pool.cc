@@ -46,9 +46,8 @@ void SendPool::Submit(unsigned lane, PacketList& packets) {
 // A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what is being sent. That is no
 // ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long afterwards.
 bool SendPool::IsLeaseInDoubt() const {
-  constexpr Duration kMargin = 2ms;
   const Instant now = Now(), fence = fence_;
-  return now + kMargin >= fence && now - kernel::kBriefLapse < fence;
+  return now + kernel::kLeaseMargin >= fence && now - kernel::kBriefLapse < fence;
 }
 
 // The kernel's fence would drop them, but a host need not have one.

@@ -1,5 +1,7 @@
+#include <fmt/core.h>
 #include <netinet/in.h>
 
+#include "host/system/socket.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -32,6 +34,27 @@ TEST_P(RulesTest, HostOfADeadProcessSendsNoIcmpErrors) {
   EXPECT_EQ(ComplaintsFrom(50), 2) << "its other addresses are not ours to silence";
   EXPECT_EQ(ComplaintsFrom(kA), 0);
   EXPECT_EQ(PeersIdeaOf(kA), kMacOfA) << "the packets must have reached it";
+}
+
+// A peer that checks its neighbours writes from its link-local address, to which the host always has a route.
+TEST_P(RulesTest, HostSendsNoIcmpErrorsForAnAddressThatItHasGivenUp) {
+  if (ipv4()) GTEST_SKIP() << "IPv4 drops such a packet in silence";
+  StartServingAndDie(ConfigOf(Side::kA), 1h);
+  a_.Run(fmt::format("ip address delete {} dev eth0; ip address add fe80::a/64 dev eth0 nodad", Network(kA)));
+  peer_.Run("ip address flush dev eth0; ip address add fe80::64/64 dev eth0 nodad; ip -6 route add default dev eth0");
+  const auto draws_error = [&](int host) {
+    peer_.Run(fmt::format("ip neighbour replace {} lladdr {} dev eth0", Address(host), kMacOfA));
+    const FileDescriptor icmp = peer_.Socket(AF_INET6, SOCK_RAW, IPPROTO_ICMPV6);
+    const SocketAddress to(*IpAddress::Parse(Address(host)), 9);
+    sendto(peer_.Socket(AF_INET6, SOCK_DGRAM, 0).get(), "x", 1, 0, to.raw(), to.size());
+    std::this_thread::sleep_for(100ms);
+    for (uint8_t type; recv(icmp.get(), &type, 1, 0) > 0;) {
+      if (type < 128) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(draws_error(50)) << "other addresses are not ours to silence";
+  EXPECT_FALSE(draws_error(kA));
 }
 
 // A raw socket without the mark stands in for the sctp module, whose ABORTs have none either.

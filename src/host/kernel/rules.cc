@@ -1,6 +1,6 @@
 #include "host/kernel/rules.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <nftables/libnftables.h>
 
 #include <memory>
@@ -18,6 +18,8 @@ constexpr char kUnreachable4[] = "ip saddr {} icmp type destination-unreachable 
 // IPv6 calls an unknown protocol a parameter problem (RFC 4443, 3.4).
 constexpr char kUnreachable6[] =
     "ip6 saddr {} icmpv6 type {{ destination-unreachable, parameter-problem }} counter drop\n";
+// For an address that it no longer has, the host answers "no route" from another. Those bits quote the destination.
+constexpr char kNoRoute6[] = "icmpv6 type destination-unreachable @th,256,128 0x{:02x} counter drop\n";
 // Or any user of the machine could draw the addresses here while the gateway is down. Setting a mark takes a privilege.
 constexpr char kUnmarkedBgp[] = "ip daddr {} tcp dport {} tcp flags syn meta mark 0 counter drop\n";
 // Adding the table first lets the deletion succeed whether or not it was there.
@@ -39,6 +41,7 @@ std::string Ruleset(const Config& config) {
       const bool ipv4 = network.address.family() == Family::kIpv4;
       rules += fmt::format(kUnmarkedSctp, ipv4 ? "ip" : "ip6", address, ~uint32_t{kFenceGeneration}, BaseMark(config));
       rules += ipv4 ? fmt::format(kUnreachable4, address) : fmt::format(kUnreachable6, address);
+      if (!ipv4) rules += fmt::format(kNoRoute6, fmt::join(network.address.octets, ""));
     }
   }
   if (config.bgp_port != 0) rules += fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, config.bgp_port);

@@ -29,6 +29,10 @@ harmless to one that has merely backed off. After Set-Primary it is not, so a pe
 **Measured,** one run each, 2,000 associations on two cores: 2,595 inbound messages undelivered before, 1,902 of them SACKed;
 18 after, none SACKed. The runs are chaotic, so only the difference in kind means much.
 
+**On probation** we first waited 90 s, because the [probation](probation.md) learns from what the peer makes of our gap blocks. But the outage
+before a resumption is just when both paths time out. In one run of a lone primary that was killed for 0.4 s, 137 acknowledged messages still waited behind such a hole when
+the run ended, 17 s later. The first withdrawal now comes after the usual time, and the probation forgets what it had seen. Only later ones wait 90 s.
+
 **What is left.** The one association of those 18 that we traced had forgotten its *last* chunks. We cannot see a hole
 that nothing follows. The peer's next message reveals it; in the drill there was none.
 

@@ -100,6 +100,31 @@ TEST_F(OnProbation, PeerThatDiscardsOurSacksCondemnsTheJournal) {
   EXPECT_TRUE(condemned());
 }
 
+TEST_F(OnProbation, PeerThatForgetsAHoleIsMadeToResendAndIsNotBlamedForIt) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(5, "x"));
+  Resend(5);
+  peer.Take();
+  peer.AnswerHeartbeat();
+  gateway.Advance(2100ms);
+  EXPECT_EQ(peer.Take(kSack), (Lines{"SACK 0 5-5", "SACK 0"}));  // The first repeats the resumption.
+  peer.Send(peer.Data(5, "x"));
+  EXPECT_FALSE(condemned());
+}
+
+TEST_F(OnProbation, SlowPeerThatDiscardsOurSacksCondemnsTheJournalAllTheSame) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(5, "x"));
+  for (int timeouts = 0; timeouts < 3; ++timeouts) {
+    EXPECT_FALSE(condemned());
+    peer.Take();
+    peer.AnswerHeartbeat();
+    gateway.Advance(8s);
+    peer.Send(peer.Data(5, "x"));
+  }
+  EXPECT_TRUE(condemned());
+}
+
 TEST_F(OnProbation, PeerThatHasSkippedFurtherThanAGapBlockReachesCondemnsTheJournal) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(100'000, "x"));

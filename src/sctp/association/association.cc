@@ -55,6 +55,7 @@ void Association::FlushReceiver(Bundler& bundler) {
   if (asks) receiver_.RequestSack();
   receiver_.Flush(bundler, sender_.has_unsent());
   if (asks) heartbeats_.Accompany(bundler, receiver_.reply_path());
+  if (probation_ && receiver_.hides_gaps()) *probation_ = {};  // The peer may now rightly resend anything.
 }
 
 Outcome Association::Flush() {

@@ -18,28 +18,37 @@ class HoleWatch {
   // Longer than its second timeout. After Set-Primary the hole is on the old path and all the rest on the new one. To
   // put the rest back in flight fills the new path's window, and a retransmission that was about to come cannot leave.
   static constexpr Duration kPatienceIfSteered = 5s;
-  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks.
+  // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks, so it is disturbed only
+  // once. That once is needed: the outage before a resumption is just when both paths time out.
   static constexpr Duration kPatienceOnProbation = 90s;
 
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
 
-  void OnRetransmission() { *this = {}; }
+  void OnRetransmission() {
+    deadline_ = kNever;
+    hides_gaps_ = false;
+  }
 
   // Returns whether a SACK must go now.
   bool Check(const Tcb& tcb, Instant now) {
     if (tcb.inbound.received.ranges().empty()) return false;
     if (deadline_ != kNever && now < deadline_) return false;
     hides_gaps_ = deadline_ != kNever;
-    deadline_ = now + (tcb.probation.inbound  ? kPatienceOnProbation
-                       : tcb.steering.offered ? kPatienceIfSteered
-                                              : kPatience);
+    has_hidden_gaps_ |= hides_gaps_;
+    deadline_ = now + Patience(tcb);
     return hides_gaps_;
   }
 
  private:
+  Duration Patience(const Tcb& tcb) const {
+    if (tcb.probation.inbound && has_hidden_gaps_ && !hides_gaps_) return kPatienceOnProbation;
+    return tcb.steering.offered ? kPatienceIfSteered : kPatience;
+  }
+
   Instant deadline_ = kNever;
   bool hides_gaps_ = false;
+  bool has_hidden_gaps_ = false;
 };
 
 }  // namespace hitless::sctp

@@ -28,6 +28,7 @@ class Receiver {
   // `data_follows` in the same packet, probably.
   void Flush(Bundler& bundler, bool data_follows);
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
+  bool hides_gaps() const { return hole_watch_.hides_gaps(); }
   Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.deadline()); }
 
  private:

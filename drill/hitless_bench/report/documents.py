@@ -7,6 +7,8 @@ from ..sections import SECTIONS, SPEED
 from . import markdown, plots, tables, targets
 
 _BLOCK = re.compile(r"(<!-- bench:(\w+) -->\n).*?(<!-- /bench -->)", re.DOTALL)
+# Results of these commits are marked, until a run replaces them. docs/performance.md says what has changed since.
+_EARLIER_DESIGNS = ("a32efc6e45",)
 _PLOTTED = ("capacity", "shards", "held")
 
 
@@ -34,8 +36,11 @@ def _block(section, results):
 
 
 def _provenance(results):
-    origins = sorted({str(each.origin) for each in results})
-    return f"Measured on {' and '.join(origins)}." if results else "Not measured yet."
+    if not results:
+        return "Not measured yet."
+    origins = " and ".join(sorted({str(each.origin) for each in results}))
+    is_earlier = any(commit in origins for commit in _EARLIER_DESIGNS)
+    return f"Measured on {origins}." + (" **That is an earlier design.**" if is_earlier else "")
 
 
 def _paragraphs(*texts):

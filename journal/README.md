@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each decision: the problem, what was tried, the numbers, and what we guessed wrong. The most important
+There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong. The most important
 come first. Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
@@ -19,9 +19,6 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
 - [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
 - [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
-- [link-transport](link-transport.md): A TLS stream or our own datagrams for the link: both built and measured.
-- [spent-copies](spent-copies.md): How a stale copy learns from the record not to repeat what was committed after it.
-- [salvage](salvage.md): Two copies of a lost lineage, and the one rule that keeps their messages in order.
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
 - [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.

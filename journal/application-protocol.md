@@ -1,5 +1,12 @@
 # Exactly once between the gateway and its application
 
+**Decision.** Each application has one numbered queue at the gateway, and one owner at a time. The library stays connected to both machines,
+and refuses a send itself when its queue is full. Both directions are numbered, so after a takeover either end repeats itself and the other
+skips what it has had.
+
+What this entry says of salvage was replaced by [the spool](spool.md), and an application can now [commit each association by
+itself](commit-per-association.md).
+
 The protocol itself is in [docs/application-protocol.md](../docs/application-protocol.md). These are the choices behind
 it. Except where a test or a figure is named, the alternatives were reasoned about and not built.
 

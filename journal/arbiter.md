@@ -1,5 +1,11 @@
 # Reaching the arbiter
 
+**Decision.** A node keeps warm connections to every member of etcd, and sends a swap to the next member without waiting for the first to
+fail. It uses etcd's JSON gateway, and not gRPC. Every arbiter has an identity that changes when it is wiped or restored, so that a node
+never trusts an old record.
+
+How many members are asked, and when, was changed by [losing-a-site](losing-a-site.md) and [etcd-on-two-cores](etcd-on-two-cores.md).
+
 **Problem.** One swap lies on the path of every takeover, and the failure that caused the takeover may have taken an
 etcd member with it. A dead machine does not refuse a connection; it says nothing.
 

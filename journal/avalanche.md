@@ -1,5 +1,8 @@
 # 128,000 handshakes at once
 
+**Decision.** An avalanche of handshakes may be slow, but it must not draw an ABORT from us. So we remember the tags that we have lately
+offered, and abort no packet that bears one. With that, 128,000 associations survive a failover, though they still miss the 3 s.
+
 **The problem.** With 128,000 associations, 9 to 15% failed or restarted, some before any traffic. We suspected port
 clashes in the drill, and the standby's relay. It was neither.
 

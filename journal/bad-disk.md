@@ -1,5 +1,9 @@
 # A lone primary with a bad disk waits
 
+**Decision.** A primary with no standby and a bad disk stops confirming messages until one of the two is back. A stall costs only time,
+whereas going on from memory would let the next crash lose what peers have seen acknowledged. An operator who prefers the associations can
+set `journal.optional`.
+
 **The problem.** With the mate gone, output waits for the journal. If the disk is then full, failing or very slow, one
 of two promises has to give: that associations stay up, or that what is confirmed is saved.
 

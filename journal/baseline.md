@@ -1,5 +1,8 @@
 # The baseline for speed work
 
+**Decision.** Speed work is measured against the first commit that did the whole job. Each benchmark runs that commit and the present one in
+turns, on one machine. An unreplicated usrsctp endpoint is the second yardstick.
+
 commit: 4afab1591fdf38ec07358f0cfb4ee4810830e70e
 
 The first commit on which the main job worked from start to finish: `card-failure` passed on it, the first time that the

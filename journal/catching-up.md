@@ -1,5 +1,8 @@
 # How a successor finds its place and catches up
 
+**Decision.** We do not replicate which of our chunks a peer has received, nor the congestion window. A successor sends each association's
+earliest unacknowledged chunk alone, and learns the rest from the SACK. It visits the busiest associations first.
+
 **The problem.** A successor knows which TSNs may have been sent, but not which arrived, and has no congestion window. The
 busiest rated association gathers 600 messages in 150 ms. A wrong guess can make a peer abort, and a peer delays the SACK of
 a lone packet for 200 ms.

@@ -1,5 +1,9 @@
 # The client library's threads
 
+**Decision.** The library has one thread of its own, which follows a takeover while the application is busy. A caller writes its own
+request, unless it comes within 50 µs of another, when that thread writes them together. Encryption and system calls happen outside the lock
+that guards the library's state.
+
 **The problem.** The library needs a thread of its own: it must follow a takeover, and show that the instance is alive,
 while the application is busy. But each hand-over between threads is a wake-up on the message's way, and at high rates
 a system call for each send is too many.

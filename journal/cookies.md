@@ -1,5 +1,9 @@
 # Cookies that work on either machine, once
 
+**Decision.** A cookie is stamped with the epoch and the time since that primary began, so the two machines never compare clocks. The last
+4,096 closed associations are remembered, and any cookie no newer than one that has been forgotten is refused. A cookie is thus good on
+either machine, and opens at most one association.
+
 **The problem.** A cookie made by one machine must be honoured by the other, whose clock is unrelated. And it must open
 at most one association: the standby replays old packets, and a COOKIE ECHO with DATA behind it, replayed after its
 association had closed, would deliver that DATA twice. RFC 9260 allows that within the cookie's lifetime; we cannot.

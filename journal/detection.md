@@ -1,5 +1,10 @@
 # Late, slow or gone
 
+**Decision.** A mate counts as gone after 20 ms of silence. Two backup threads repeat the heartbeat while the main loop is late, and are
+believed for 250 ms. On a network that has been seen to stall, the 20 ms grow by themselves up to the same limit.
+
+A node now also [calls witnesses](half-dead.md) before it acts, and [a dead process is not waited for](death-watch.md).
+
 **The problem.** The first detector had one number: 32 ms without a heartbeat from the mate's loop. That was most of a
 takeover, so it was too long. It was also too short, in three ways:
 

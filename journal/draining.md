@@ -1,5 +1,11 @@
 # Draining 4 GB, and a catch-up that did not end
 
+**Decision.** Messages for an application do not wait in the output gate. The gateway commits how far it has offered the mailbox, and then
+sends straight from the mailbox as fast as the application reads. The journal is not compacted while the state shrinks, and a catch-up may
+fall further behind when the state is large.
+
+A mate that already holds the payloads now [reuses them](rejoining.md).
+
 **The problem.** In `full-windows` the application starts to read again with 4 GB waiting, while a wiped mate catches up
 over 1 Gbit/s. No message may wait more than 20 s, and the worst waited 17 to 20.2. And once, after the standby had been
 dropped, it had not caught up 52 s later though the link had room.

@@ -1,5 +1,8 @@
 # The drill
 
+**Decision.** The drill runs real processes in Linux namespaces, and its faults are real ones. A cut drops packets, and a power loss throws
+away what the disk had not synced. Everything belongs to the drill's own namespaces, so a drill that is killed leaves nothing to clean up.
+
 The drill is only worth running if its faults are real, and if it is quick enough to be run hundreds of times. All
 figures are from a shared 32-core virtual machine, on which other work was going on.
 

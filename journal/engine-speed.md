@@ -1,5 +1,8 @@
 # What the engine costs
 
+**Decision.** The SCTP engine's cost is mostly cache misses, so it fetches an association's whole state as soon as it has found it. Each
+large hash table is 32 small ones, so that growing never holds up a turn. A message then costs the engine about 1 µs at 2,000 associations.
+
 `build/test-bin/engine_speed N` runs two engines against each other, with no log, mailbox or socket: 250-byte messages
 spread evenly over N associations, so nearly every message has a packet of its own. The machine was shared and busy.
 

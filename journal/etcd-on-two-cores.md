@@ -1,5 +1,8 @@
 # Losing a site when etcd has two cores
 
+**Decision.** We halved the requests that a fleet makes of etcd when a site fails. A patient pair sends its swap to one member, and the
+answer to a swap counts as a read. That bought room to spare and little speed, because etcd's processor time was not the limit.
+
 **Problem.** After [the four mends](losing-a-site.md), losing the site of etcd's leader passed on members with eight cores, but
 only once in three runs on members with two. We blamed etcd's load, and set out to cut it. That was only part of the truth.
 

@@ -1,5 +1,8 @@
 # A loop that must never look dead
 
+**Decision.** The loop runs at a raised ordinary priority, and takes real-time priority for 10 s whenever it has been delayed. Its turns are
+bounded by the clock, and not by counts. Under load it lets input gather for half a millisecond between turns, which saves CPU.
+
 Until it had [sentinels](detection.md), 32 ms of the loop's silence was a takeover. All traffic still waits for it, so its
 longest stall matters more than its speed. Drills are as described in [packet-io](packet-io.md); "crowded" is the same kind
 of machine with a load average of 30 to 100.

@@ -1,5 +1,9 @@
 # The kernel's fence
 
+**Decision.** An eBPF filter on each interface drops a machine's packets, and its claims to an address, once its lease has run out. The
+deadline is absolute and lies in shared memory, so a renewal needs no system call and a frozen process cannot reopen the fence. After a
+brief lapse, packets are kept back instead of being lost.
+
 **Problem.** A process can freeze between checking its lease and sending. What it then sends is harmless to the
 peer's state (it is history that the successor holds), but its *host* is not harmless: one ARP reply, or one ordinary
 ARP request from the old address, moves every peer's traffic back to a machine that no longer serves.

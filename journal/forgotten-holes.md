@@ -1,5 +1,9 @@
 # A peer that forgets to fill a hole
 
+**Decision.** When a peer has not filled a hole for 2 s, we leave the gap blocks out of a SACK, which makes it send again. We keep the
+chunks all the same, so nothing that was acknowledged is lost. If the association fails first, whole messages behind the hole are delivered
+before the notice.
+
 **The problem.** In hopeless overload (the whole rated drill on two cores, with round trips of seconds) some runs ended
 with inbound messages that never arrived although their association lived, and others stuck behind them for good.
 

@@ -1,5 +1,10 @@
 # Gigabytes held: long turns, and where the memory went
 
+**Decision.** A turn may release only a bounded number of bytes, from the reassembly queues and from the output gate. The allocator is set
+up so that it never purges memory on the loop's thread. Together these ended the false takeovers that gigabytes of held messages had caused.
+
+A mate that rejoins now [reuses what it holds](rejoining.md), so the times to redundancy here apply only to a wiped one.
+
 **The problem.** The first `make held` ran six drills at once on one machine. Nothing was lost, but five of the eight
 runs with 2 GB or more had false takeovers, and two takeovers took 137 and 210 ms. With out-of-order or half-reassembled
 data, memory peaked at up to 1.9 times the bytes held. It was tempting to blame the crowding. One drill alone on eight

@@ -1,5 +1,10 @@
 # Judging 100 million messages
 
+**Decision.** The judge keeps no row for each message. Each payload carries its own id and due time, so the judge need only compare sets of
+ids, which it keeps as ranges. One capture of all the switch's ports gives the order of packets without trusting any clock.
+
+[Paths](paths.md) changed how the judge finds the epoch of a packet that leaves through the standby.
+
 ## The problem
 A soak is 25 minutes at 60,000 messages/s, and each message leaves four traces: sent, DATA, SACK, received. They are
 in some sixty files, written by processes that may be killed. The judge has to lay them side by side, in seconds.

@@ -1,5 +1,8 @@
 # When to drop a standby that is late
 
+**Decision.** A standby is dropped reluctantly, because the next failure would then be an outage. A silent link is given 170 ms, and a log
+that stands still while heartbeats pass is given 250. Longer waits would cost impatient peers their paths.
+
 The link has since [left TCP](link-transport.md), and a log that moves gets [back-pressure](back-pressure.md). The limits for one that stands still are as below.
 
 **The problem.** On separate machines a live standby was [dropped as too slow](detection.md#again-at-87ee4f6) 170 ms before a

@@ -1,5 +1,11 @@
 # Losing a site, and etcd's leader with it
 
+**Decision.** We advise etcd timers that make an election take about 0.2 s. A node repeats a read that an election has failed, accepts an
+answer that comes late, and no longer sends every swap to every member. With that, 300 pairs take over within a second when etcd's leader is
+lost with them.
+
+[etcd-on-two-cores](etcd-on-two-cores.md) corrects how these runs were timed.
+
 **Problem.** 300 pairs, each split over two sites, and etcd over three. When the lost site also held etcd's leader,
 [takeovers took 2.5 s](soak-and-fleet.md#over-three-sites) and 38 of 1,500 associations restarted. The limit is 1 s.
 We took it for etcd's election timeout alone. There were four causes.

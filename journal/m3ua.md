@@ -1,5 +1,8 @@
 # A real signalling program
 
+**Decision.** We test a real signaling protocol through a failover, against Debian's unmodified osmo-stp. Our M3UA example keeps its whole
+state in its checkpoint, so a twin that repeated or skipped anything would show. The test runs alone, because its guest needs a core.
+
 `examples/m3ua` is an M3UA ASP whose whole state is its commit checkpoint. `tests/m3ua` runs one on each machine against
 Debian's osmo-stp, unmodified, on the kernel's SCTP with stock timers. A second ASP in the guest sends 200 messages a
 second through the transfer point. The primary loses power together with the ASP at work, returns, and is switched back

@@ -1,5 +1,11 @@
 # From 140,000 messages a second towards 300,000
 
+**Decision.** The first packet to a peer costs far more than those that follow it, so a routine SACK waits up to 4 ms for company. At high
+rates, packets for one peer go through the kernel as one. The loop fetches each association's state ahead of use, and the application gets
+more credit.
+
+[Overload](overload.md) overturns what this entry says about putting packets first.
+
 **The problem.** The pair held 140,000/s with a p99 under 10 ms, against a target of 300,000. It spent 28 µs of CPU on a
 message at the rated load, against 22. And `surge`, at 300,000/s, sometimes stalled for many seconds.
 

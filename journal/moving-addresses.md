@@ -1,5 +1,10 @@
 # Moving and sharing addresses
 
+**Decision.** A survivor adopts an address over netlink, and announces it, from a thread of its own. To give one back it stops claiming it
+at once, but goes on receiving for half a second. For shadowing, peers learn one multicast MAC that reaches both machines.
+
+Sites without a shared segment came later, in [routed-sites](routed-sites.md).
+
 All figures are from `tests/kernel/measurements.cc`: namespaces on one Linux bridge, on a busy machine.
 
 ## Adoption

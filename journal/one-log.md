@@ -1,5 +1,8 @@
 # One log and one state-machine thread, not one for each shard
 
+**Decision.** There is one log and one thread that changes the state. That makes an application's commit atomic across associations at no
+cost, and lets one seed replay a whole run. Only packet I/O is spread over more cores, so that thread is the ceiling.
+
 **The problem.** Our first design gave each shard its own thread, log and link stream. It also promised that an
 application's commit records what was consumed, the sends that it caused and a checkpoint *atomically*. A signaling
 application routes: it consumes from one association and sends on another. With a log for each shard such a commit spans

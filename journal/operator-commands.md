@@ -1,5 +1,8 @@
 # The operator's commands
 
+**Decision.** No command may hold up the loop, since all traffic waits for it. Commands fetch associations in small pieces, and do their
+formatting and capturing elsewhere. A rolling upgrade runs the operator's own command, and supplies only the order, the checks and the stop.
+
 **The rule:** nothing that an operator does may hold up the loop, since all traffic waits for it.
 
 - **Listing and counting associations** asks the loop for 128 at a time, and formats them on another thread. With 2,000

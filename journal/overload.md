@@ -1,5 +1,10 @@
 # Who waits when there is too much
 
+**Decision.** When there is too much to do, the peers' packets go first and the application's stream waits. That spreads the wait over all
+associations, and costs no peer its congestion window. Output also lingers for up to 25 ms then, so that messages share packets.
+
+Overload from one peer is now met by [fair shares](fair-shares.md), and a link that is too slow by [back-pressure](back-pressure.md).
+
 **The problem.** `surge` sometimes stalled for 8 to 17 s on a slow host, though the pair fell short of the load by only 5 to 10%.
 We had put that down to the peers' retransmissions, which "kept the loop behind". That was wrong: they were 4% of the traffic.
 

@@ -1,5 +1,9 @@
 # Packaging, and fitting the tests on two cores
 
+**Decision.** Each folder is compiled as one unit, so that the build and the tests fit a quarter of an hour on two cores. The service runs
+as its own user, with only the capabilities that it needs. The deployment guide and the alert rules are run by tests, so that they stay
+true.
+
 ## The build's time
 
 **Problem.** `make test` must pass on a two-core machine in a quarter of an hour, build included. The small drills run in

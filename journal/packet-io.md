@@ -1,5 +1,8 @@
 # Sending and receiving the peers' packets
 
+**Decision.** Packets are sent and received with batched system calls, because io_uring was no faster. A few helper threads send, each
+taking one peer's packets at a time. In overload the gateway stops making packets before it stops reading them.
+
 This is our first work on speed. [more-load](more-load.md) and [overload](overload.md) came later, and changed some of what is here.
 
 Unless it says otherwise, a figure is one 5 s drill on an otherwise idle virtual machine with 32 AMD EPYC cores: 2,000

@@ -1,5 +1,9 @@
 # Replicate payloads before the SACK, or SACK once the application has the message
 
+**Decision.** The standby gets each message's payload before the peer gets its SACK. We also built the other way, which holds the SACK until
+the application has committed, and it saves about 40% of the link. We removed it, because an application that stops for a few seconds then
+makes peers abort.
+
 **The question.** A SACK tells the peer that it may forget a message, so by then a second copy must exist. That copy can
 be the standby's, which costs link bandwidth and the standby's memory. Or we can sync control state only, and hold the
 SACK back until the application has the message: until then, the second copy is the peer's own.

@@ -1,5 +1,11 @@
 # A journal that is a moment old
 
+**Decision.** A primary that restarts resumes from its journal, though that may have lost its last second. Each association is then on
+probation until its peer has shown that it stands where the journal says. If any peer shows otherwise, the lineage ends and the application
+is told.
+
+What is left then goes to [the spool](spool.md), which replaced the salvage that this entry mentions.
+
 **The problem.** The arbiter's record marks how far a lone primary's journal reaches, but only once a second, because the
 arbiter is not on the data path. A journal put back to a younger copy, or cut short, looks like one whose machine lost power a
 moment earlier. We resumed it. If the application had restarted too, nobody objected: SACKed messages were lost without a notice.

@@ -1,5 +1,9 @@
 # The reference peer
 
+**Decision.** The test peer wraps unmodified SCTP stacks and is frozen, so that the gateway is always judged by the same code. Its threads
+take turns in usrsctp, which otherwise corrupts its heap. The baseline runs without that lock, so that comparisons do not flatter the
+gateway.
+
 The peer is frozen, so whatever was wrong with it on that day stays wrong. Before freezing it we ran it against itself
 far harder than any workload does, and then under the drill. That found three faults that the ordinary tests had passed over.
 

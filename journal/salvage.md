@@ -1,5 +1,8 @@
 # Two copies of a lost lineage
 
+**Decision.** What was left of an ended lineage was delivered among the application's ordinary events. Messages that might lie behind a hole
+were taken from only one copy, the one with the last word. That kept their order, but had to guess what had been consumed.
+
 This design was replaced by [the spool](spool.md). It is last in the tree at `4f1461a`.
 
 **The problem.** After several failures both machines can come back with a copy of a lineage that has ended, in either

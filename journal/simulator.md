@@ -1,5 +1,10 @@
 # The simulator and the model
 
+**Decision.** A simulator runs the real nodes and client library on virtual time, so that one seed replays a whole run. Its peers speak an
+SCTP of their own, which shares no code with the gateway's. A SPIN model checks every interleaving of the pair's rules, within small bounds.
+
+The salvage rules and the checker's excuses for them, which fill much of this entry, went with [the spool](spool.md).
+
 **The problem.** A drill tries one sequence of faults in half a minute. The pair's rules have to hold for sequences of four or five
 faults, some of them microseconds apart. [docs/testing.md](../docs/testing.md) describes the two tools; this is how they
 came to be as they are, and what they found.

@@ -1,5 +1,11 @@
 # A snapshot is facts, mixed into the live log
 
+**Decision.** A snapshot is a stream of facts that restate the store, mixed into the live log. Control state goes first, and held payloads
+follow from newest to oldest, paced by the delay that they cause. So the primary never pauses, and one mechanism serves a mate, the journal
+and its compaction.
+
+A node that still holds a copy now [catches up by difference](rejoining.md).
+
 **The problem.** Three things need a copy of a running store of up to 4 GB: a mate that rejoins, the journal when the
 mate is dropped, and the journal's compaction. The thread that makes the copy also makes the heartbeats, so it can never
 stop for more than a few milliseconds. And output must wait for the journal from its first moment, long before it holds

@@ -1,5 +1,8 @@
 # Random workloads, the soak, separate machines and the fleet
 
+**Decision.** Beyond the acceptance workloads we run random workloads, a soak, a rolling upgrade, separate machines and a fleet of 300
+pairs. When one fails we mend the gateway, and not the run. This entry records what each found, with the runs that failed.
+
 What the drill found beyond the acceptance workloads. Runs that failed are here too.
 
 ## Random workloads

@@ -1,5 +1,9 @@
 # A copy that its primary has left behind
 
+**Decision.** The arbiter's record bounded how far a lone primary's application might have committed. A stale copy used that bound to hold
+back messages that it might otherwise have repeated. That stopped most repeats, at the price of giving up some messages that nobody had
+read.
+
 This design was replaced by [the spool](spool.md). It is last in the tree at `4f1461a`.
 
 **The problem.** A standby is paused or cut off, and dropped. The lone primary's application goes on committing. Then the primary is

@@ -1,5 +1,8 @@
 # Switchover: swap first, hand over afterwards
 
+**Decision.** The primary swaps the two roles in the record while it goes on serving. Only when it sees that record does it send its last
+facts and hand over. So a slow or lost arbiter stalls nothing, and the stall is about one round trip of the link.
+
 **The problem.** A planned switchover must stall nothing for more than 50 ms, and must not make the arbiter a single
 point of failure.
 

@@ -1,5 +1,11 @@
 # Twins after the state is lost
 
+**Decision.** When every copy of the state is lost, the library tells a waiting caller so, and never calls its commit safe. After a fresh
+start the gateway aborts the first association that it dials to each peer, because that may be a restart in disguise. A close that only the
+peer saw fail may be reported as graceful, since no packet tells the two apart.
+
+[The spool](spool.md) has since changed what an application gets after such a loss.
+
 *Twins* are two instances of one application, one on each machine. With twins, and every copy of the state gone, the judge
 failed runs that we could not explain. We read the instances' records beside the arbiter's history, and then drew workloads
 to provoke more of it: two machine faults close together, most with twins, and churn, stopped readers and arbiter faults

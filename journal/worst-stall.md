@@ -1,5 +1,9 @@
 # The worst stall, and how we lengthened it ourselves
 
+**Decision.** The worst stall is set by the peer's timers, and any slow answer of ours lengthens them until long afterwards. So we answer
+handshakes promptly, and keep an INIT that overtakes a close instead of discarding it. Only adoption and shadowing get below the peer's own
+failover time.
+
 **What sets it.** With plain multihoming the gateway takes over in about 40 ms, and outbound messages wait little more.
 Inbound ones wait for the peer. A `tuned` peer goes on sending new DATA to the dead address until its third timeout
 there: 100 + 200 + 400 ms. Between timeouts that path's window is one packet, so a busy association's backlog waits the

@@ -110,8 +110,8 @@ On a machine of 8 cores, which the drill's own programs crowd, two such pairs of
 A pair 20 ms apart, at the rated load with 0.1% loss, was never unprotected in two runs of ten minutes. The medians were 29 and 28 ms, the p99 68 and 67, and the worst 328 and 665.
 With 2% loss at that distance, a switchover, a cut and two crashes lost nothing. The worst stalls were 1.2 and 1.8 s, and 3.7 s in one run before repeats went twice.
 
-On a machine of 32 cores with a load average of 30 to 46 from other work, three runs of the acceptance workloads failed on their longest wait. None lost a message or the standby to the link. In `lossy-link` (seed 9522) the wait was 2.6 s, five seconds after the takeover,
-when no link was in use. In `two-sites` (9523) it was 2.3 s, and the gateway's helper threads stood still for 200 ms seven times. In `wide-area` (9521) it was 2.1 s against a limit of 2, and we have not traced it.
+On a machine of 32 cores with a load average of 30 to 46 from other work, four runs of twelve of the acceptance workloads failed on their longest wait. None lost a message or the standby to the link. In `lossy-link` (seed 9522) the wait was 2.6 s, five seconds after the takeover,
+when no link was in use. In `two-sites` (9523) it was 2.3 s, and the gateway's helper threads stood still for 200 ms seven times. In `wide-area` (9521 and 9523) it was 2.1 s against a limit of 2, both times just after the paused primary had returned. We have not traced that. On a machine of their own, the four workloads then passed three more seeds each.
 
 ## What went wrong
 

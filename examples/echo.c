@@ -28,6 +28,10 @@ static void Handle(hitless_client* client, const hitless_event* event) {
     fflush(stdout);
   } else if (event->type == HITLESS_REFUSED) {
     fprintf(stderr, "%s: %s\n", event->endpoint, event->refusal);
+  } else if (event->type == HITLESS_REACHABILITY) {
+    const int reachable = event->flags & HITLESS_REACHABLE;
+    fprintf(stderr, "%s%s\n",
+            reachable ? "the gateway can be reached again" : "no gateway can be reached: ", event->refusal);
   }
 }
 

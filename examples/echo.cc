@@ -131,6 +131,9 @@ int main(int argc, char** argv) {
         std::cout << "serving, with " << streams.size() << " associations up" << std::endl;
       } else if (const auto* refused = event.As<Refused>()) {
         std::cerr << refused->endpoint << ": " << refused->reason << '\n';
+      } else if (const auto* news = event.As<Reachability>()) {
+        std::cerr << (news->reachable ? "the gateway can be reached again" : "no gateway can be reached: ")
+                  << news->reason << '\n';
       }
     }
     backlog.SendWhatFits(*client);

@@ -94,6 +94,10 @@ def serve(client: hitless.Client) -> None:
                     print(f"serving, with {len(streams)} associations up and {echoed} messages echoed", flush=True)
                 case hitless.Refused():
                     print(f"{event.endpoint}: {event.reason}", file=sys.stderr)
+                case hitless.Reachability(reachable=True):
+                    print("the gateway can be reached again", file=sys.stderr)
+                case hitless.Reachability():
+                    print(f"no gateway can be reached: {event.reason}", file=sys.stderr)
         echoed += len(echoes)
         # If a twin has taken over, it does this batch instead, and we start again from Resumed.
         with contextlib.suppress(hitless.NotOwner):

@@ -12,7 +12,7 @@ static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLES
               kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
               kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered> &&
-              kIs<HITLESS_PATH_CHANGED, PathChanged>);
+              kIs<HITLESS_PATH_CHANGED, PathChanged> && kIs<HITLESS_REACHABILITY, Reachability>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
@@ -106,6 +106,8 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
                             List(flat, resumed.associations);
                             Carry(flat, resumed.checkpoint);
                             Flag(flat, resumed.fresh, HITLESS_FRESH);
+                            flat.generation = resumed.generation;
+                            flat.workers = resumed.workers;
                           },
                           [&](const Spooled& spooled) { Carry(flat, spooled); },
                           [&](const Accepted& accepted) { flat.ticket = accepted.ticket; },
@@ -113,6 +115,10 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
                           [&](const Refused& refused) {
                             flat.endpoint = refused.endpoint.c_str();
                             flat.refusal = refused.reason.c_str();
+                          },
+                          [&](const Reachability& reachability) {
+                            flat.refusal = reachability.reason.c_str();
+                            Flag(flat, reachability.reachable, HITLESS_REACHABLE);
                           },
                           [&](const Answered& answered) {
                             flat.answer = static_cast<hitless_answer>(answered.answer);

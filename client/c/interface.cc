@@ -50,6 +50,7 @@ Options ToOptions(const hitless_options& given) {
                   .authority_file = text(given.authority_file),
                   .auto_commit = (given.flags & HITLESS_MANUAL_COMMIT) == 0,
                   .per_association = (given.flags & HITLESS_PER_ASSOCIATION) != 0,
+                  .worker = (given.flags & HITLESS_WORKER) != 0,
                   .report_acceptance = (given.flags & HITLESS_REPORT_ACCEPTANCE) != 0};
   for (size_t i = 0; i < given.endpoint_count; ++i) options.endpoints.push_back(text(given.endpoints[i]));
   if (given.receive_buffer != 0) options.receive_buffer = given.receive_buffer;

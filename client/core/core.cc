@@ -22,7 +22,11 @@ Result RefusalOf(const Outgoing& message, Status status) {
 }  // namespace
 
 Core::Core(Options options, Transport& transport, Random& random)
-    : options_(std::move(options)), random_(random), inbox_(options_.report_acceptance, options_.per_association) {
+    : options_(std::move(options)),
+      random_(random),
+      worker_(options_.worker ? DrawInstance(random) : mailbox::WorkerId{}),
+      inbox_(options_.report_acceptance, options_.per_association || options_.worker) {
+  if (options_.worker) options_.per_association = true;
   if (options_.per_association) options_.auto_commit = false;
   for (size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
     links_.emplace_back(options_, endpoint, transport);
@@ -79,12 +83,13 @@ Instant Core::Flush(Instant now) {
     current_->Commit(last_ticket_, inbox_.taken(), {}, std::nullopt, tally->SetAllAside());
   }
   if (current_) current_->Flush(now, links_);
-  const bool reads_spools = inbox_.owner() && inbox_.losses_waiting() == 0;
+  const bool reads_spools = inbox_.owner() && inbox_.losses_waiting() == 0 && current_->share().seat == 0;
   spools_.Flush(now, links_, reads_spools ? current_.get() : nullptr);
   Instant deadline = kNever;
-  for (Link& link : links_) {
-    deadline = std::min(deadline, link.Flush(now, current_ ? current_->instance() : mailbox::InstanceId{}));
-  }
+  const mailbox::InstanceId name = current_ && !options_.worker ? current_->instance() : worker_;
+  for (Link& link : links_) deadline = std::min(deadline, link.Flush(now, name));
+  if (std::optional<Reachability> news = outage_.Watch(now, links_, options_))
+    inbox_.NoteReachability(std::move(*news));
   return deadline;
 }
 
@@ -125,8 +130,9 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   Bid(lineage, current_->owner() || current_->incumbent());
 }
 
+// A worker that hung up would lose its seat. It need not: Deposed is the last frame that answers its bid.
 void Core::StepDown(Instant now) {
-  current_->Leave(now);
+  if (!options_.worker) current_->Leave(now);
   Bid(current_->lineage(), /*incumbent=*/false);
   if (inbox_.losses_waiting() == 0 && inbox_.owner()) last_ticket_before_deposition_ = last_ticket_;
   inbox_.Depose();
@@ -135,7 +141,7 @@ void Core::StepDown(Instant now) {
 // Each bid is under a new name: an earlier one may yet succeed, and must not be taken for an ownership to resume.
 void Core::Bid(Lineage lineage, bool incumbent) {
   spools_.OnOwnershipEnded();
-  current_ = std::make_unique<Session>(lineage, DrawInstance(random_), incumbent, options_, inbox_);
+  current_ = std::make_unique<Session>(lineage, DrawInstance(random_), worker_, incumbent, options_, inbox_);
 }
 
 void Core::Receive(std::vector<Event>& events, size_t limit) {
@@ -151,6 +157,7 @@ Result Core::Send(const Outgoing& message) {
   if (!inbox_.owner()) return {Status::kNotOwner};
   if (!HasValidSize(message)) return {Status::kInvalid};
   if (inbox_.losses_waiting() > 0) return {Status::kNoAssociation};
+  if (IsAnothers(message.association)) return {Status::kNotOwner};
   if (const Status status = current_->Admit(message); status != Status::kOk) return RefusalOf(message, status);
   if (const Status status = current_->HasRoom(/*for_sends=*/true); status != Status::kOk) return {status};
   const Result result = Issue();
@@ -187,6 +194,10 @@ Result Core::Record(std::span<const Progress> progress, std::span<const Outgoing
     if (!HasValidSize(message) || bytes > kMaxBytesInCommit) return {Status::kInvalid};
   }
   if (inbox_.losses_waiting() > 0) return WriteOff(progress, sends, checkpoint);
+  const auto names_anothers = [&](const auto& each) { return IsAnothers(each.association); };
+  if (std::ranges::any_of(progress, names_anothers) || std::ranges::any_of(sends, names_anothers)) {
+    return {Status::kNotOwner};
+  }
   for (const Outgoing& message : sends) {
     const Status status = current_->Admit(message);
     if (status != Status::kOk && status != Status::kNoAssociation) return RefusalOf(message, status);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.h"
+#include "core/outage.h"
 #include "core/spool_reader.h"
 
 namespace hitless::client {
@@ -51,11 +52,14 @@ class Core {
                 std::optional<ByteView> checkpoint);
   Result WriteOff(std::span<const Progress> progress, std::span<const Outgoing> sends,
                   std::optional<ByteView> checkpoint);
+  bool IsAnothers(Association association) const { return !current_->share().Has(AssociationId{association}); }
   Result Issue() { return {Status::kOk, ++last_ticket_}; }
 
   Options options_;
   Random& random_;
+  mailbox::WorkerId worker_;
   Inbox inbox_;
+  Outage outage_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;
   std::deque<Lineage> ended_;         // the latest that this instance has left for good

@@ -35,6 +35,7 @@ class Cursor {
     gaps_through_ = number;
     received_ = taken_ = committed_ = first_aside == DeliveryNumber{} ? number : DeliveryNumber{first_aside.value - 1};
   }
+  void AllowGaps() { gaps_through_ = {UINT64_MAX - 1}; }  // for a worker
   bool IsNext(DeliveryNumber number) const {
     return number > received_ && number <= std::max(received_, gaps_through_).next();
   }

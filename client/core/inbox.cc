@@ -31,6 +31,11 @@ void Inbox::NoteRefused(Refused refused) {
   refused_.push_back(std::move(refused));
 }
 
+void Inbox::NoteReachability(Reachability reachability) {
+  if (reachability_.size() == kMaxRefusals) reachability_.pop_front();
+  reachability_.push_back(std::move(reachability));
+}
+
 void Inbox::NoteAccepted(Ticket ticket) {
   settled_ = std::max(settled_, ticket);
   if (tally_) tally_->Settle(ticket, had_);
@@ -58,6 +63,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   report_acceptance();
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
   for (; !writable_.empty() && has_room(); writable_.pop_front()) events.push_back({Writable{writable_.front()}});
+  for (; !reachability_.empty() && has_room(); reachability_.pop_front()) events.push_back({reachability_.front()});
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
   const Place taken_before = taken_;
   for (size_t bytes = 0; !entries_.empty() && has_room(); entries_.pop_front()) {
@@ -74,9 +80,9 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
 
 void Inbox::NoteTaken(const Entry& entry) {
   taken_ = entry.place;
-  if (entry.event.As<Resumed>()) {
+  if (const auto* resumed = entry.event.As<Resumed>()) {
     owner_ = true;
-    if (tally_) tally_->Reset({entry.event.sequence});
+    if (tally_) tally_->Reset({resumed->workers == 0 ? entry.event.sequence : Tally::kAllAside});
   } else if (tally_ && entry.event.sequence != 0) {
     tally_->OnTaken(entry.event, entry.last_tsn);
   } else if (const auto* message = entry.event.As<Message>()) {
@@ -106,7 +112,7 @@ void Inbox::Depose() {
 }
 
 bool Inbox::readable() const {
-  return !entries_.empty() || !writable_.empty() || !refused_.empty() || spooled_ ||
+  return !entries_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() || spooled_ ||
          (report_acceptance_ && settled() > settled_reported_);
 }
 

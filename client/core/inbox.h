@@ -27,6 +27,7 @@ class Inbox {
   // These have no place, need no commit and jump the queue.
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
+  void NoteReachability(Reachability reachability);
   void SetSpooled(std::optional<Spooled> spooled) { spooled_ = std::move(spooled); }
   void NoteAccepted(Ticket ticket);
   // No gateway has these requests, but the notices that follow Lost account for them.
@@ -70,6 +71,7 @@ class Inbox {
   std::deque<Entry> entries_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
+  std::deque<Reachability> reachability_;
   std::optional<Spooled> spooled_;
   std::deque<Uncommitted> uncommitted_;  // taken
   std::optional<Tally> tally_;           // in place of those

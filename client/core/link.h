@@ -31,6 +31,9 @@ class Link {
   // Whether this differs from the last reason for which the endpoint refused us.
   bool IsNewRefusal(const std::string& reason) { return std::exchange(refusal_, reason) != reason; }
 
+  const std::string& refusal() const { return refusal_; }
+  bool has_answered() const { return role_.term != 0; }  // on this connection
+
   // Tells the node, once in a term, that the lineage which it serves has ended.
   void ReportLineageEnded();
 

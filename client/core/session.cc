@@ -13,8 +13,15 @@ constexpr Duration kWaitForLatestEpoch = 2s;
 
 }  // namespace
 
-Session::Session(Lineage lineage, mailbox::InstanceId instance, bool incumbent, const Options& options, Inbox& inbox)
-    : lineage_(lineage), instance_(instance), incumbent_(incumbent), options_(options), inbox_(inbox), ledger_(inbox) {}
+Session::Session(Lineage lineage, mailbox::InstanceId instance, mailbox::WorkerId worker, bool incumbent,
+                 const Options& options, Inbox& inbox)
+    : lineage_(lineage),
+      instance_(instance),
+      worker_(worker),
+      incumbent_(incumbent),
+      options_(options),
+      inbox_(inbox),
+      ledger_(inbox) {}
 
 void Session::Flush(Instant now, std::span<Link> links) {
   cursor_.Follow(inbox_);
@@ -72,7 +79,8 @@ void Session::Attach(Link& link) {
                                             .received = cursor_.received(),
                                             .accepted = accepted_,
                                             .credit = static_cast<uint32_t>(attachment_.credit),
-                                            .incumbent = incumbent_});
+                                            .incumbent = incumbent_,
+                                            .worker = worker_});
 }
 
 // Hanging up is the one sure way to end an attachment, or a candidacy, whose answers may be on their way.
@@ -122,6 +130,8 @@ void Session::OnAttached(const frame::Attached& attached) {
 
 void Session::Introduce(const frame::Attached& attached) {
   cursor_.StartAfter(attached.committed, attached.first_aside);
+  share_ = attached.share;
+  if (share_.is_workers()) cursor_.AllowGaps();
   attachment_.committed = cursor_.committed();
   last_request_ = attached.last_request;
   first_request_ = last_request_.next();
@@ -133,7 +143,8 @@ void Session::Introduce(const frame::Attached& attached) {
     if (!inherited.up_to_come) associations.emplace_back(ToUp(inherited.info)).checkpoint = inherited.checkpoint;
   }
   const bool fresh = attached.last_request == RequestNumber{} && attached.committed == DeliveryNumber{};
-  inbox_.Push({.what = Resumed{checkpoint_, std::move(associations), fresh}, .sequence = attached.committed.value});
+  inbox_.Push({.what = Resumed{checkpoint_, std::move(associations), fresh, attached.generation, share_.seats},
+               .sequence = attached.committed.value});
 }
 
 LostOwnership Session::ReportLoss() {
@@ -143,6 +154,8 @@ LostOwnership Session::ReportLoss() {
   const Backlog::Terms open = backlog_.Settle(last_request_);
   inbox_.NoteWrittenOff(open.ticket);
   inbox_.Commit(open.commits);
+  // The numbers of a worker's requests do not tell them from another's.
+  if (share_.is_workers()) return {lineage_, instance_, RequestNumber{UINT64_MAX}, RequestNumber{}, checkpoint_};
   return {lineage_, instance_, first_request_, accepted_, checkpoint_};
 }
 

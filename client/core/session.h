@@ -22,7 +22,8 @@ class Session {
   enum class Verdict { kFine, kDeposed, kNonsense };
 
   // An `incumbent` owned the mailbox of an earlier lineage to its end.
-  Session(Lineage lineage, mailbox::InstanceId instance, bool incumbent, const Options& options, Inbox& inbox);
+  Session(Lineage lineage, mailbox::InstanceId instance, mailbox::WorkerId worker, bool incumbent,
+          const Options& options, Inbox& inbox);
 
   // Attaches to the node with the latest epoch of this lineage, and writes what is due.
   void Flush(Instant now, std::span<Link> links);
@@ -47,6 +48,7 @@ class Session {
   bool owner() const { return owner_; }  // Resumed is in the inbox, or has been taken
   // The lineage that this one replaced, if no other instance can have owned a mailbox since that ended.
   const std::optional<Lineage>& directly_follows() const { return directly_follows_; }
+  mailbox::Share share() const { return share_; }
   bool IsUp(AssociationId id) const { return ledger_.IsUp(id); }
 
  private:
@@ -88,6 +90,8 @@ class Session {
 
   Lineage lineage_;
   mailbox::InstanceId instance_;
+  mailbox::WorkerId worker_;  // zero if it bids for the whole mailbox
+  mailbox::Share share_;
   bool incumbent_;
   const Options& options_;
   Inbox& inbox_;

@@ -20,6 +20,9 @@ class Tally {
     mailbox::Selection selection;
   };
 
+  // A worker leaves the cursor to the gateway. With this for one, it names all that it consumes.
+  static constexpr uint64_t kAllAside = UINT64_MAX;
+
   // For a new ownership, whose cursor stands there.
   void Reset(mailbox::DeliveryNumber committed);
   void OnTaken(const Event& event, uint64_t last_tsn);

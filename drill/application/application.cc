@@ -54,8 +54,11 @@ void Application::ReceiveEvents() {
       EndTenure();
     } else if (const auto* refused = event.As<client::Refused>()) {
       std::cerr << refused->endpoint << " refuses us: " << refused->reason << '\n';
+    } else if (const auto* reachability = event.As<client::Reachability>()) {
+      if (!reachability->reachable) std::cerr << "no gateway can be reached: " << reachability->reason << '\n';
     } else if (tenure_) {
       guests_.Serve(event) ? tenure_->OnUnrecordedEvent() : tenure_->OnEvent(event, now_ns);
+      tenure_->AfterEvent(event, now_ns);
     }
   }
 }
@@ -96,10 +99,11 @@ void Application::PrintStatus() const {
   const bool playing = !tenure_ || !tenure_->settled() || !outbox_.at_end();
   std::cout << fmt::format(
                    R"({{"time_ns":{},"owner":{:d},"associations":{},"up":{},"playing":{:d},"queued":{},"sent":{},)"
-                   R"("received":{},"not_offered":{},"dropped":{},"send_failed":{},"lost":{},"corrupt":{}}})",
+                   R"("received":{},"not_offered":{},"dropped":{},"send_failed":{},"lost":{},"corrupt":{},)"
+                   R"("generation":{}}})",
                    NowNs(), IsOwner(), directory_.size(), directory_.CountOpen(), playing, outbox_.queued(),
                    counts.sent, counts.received, counts.not_offered, counts.dropped, counts.send_failed, counts.lost,
-                   counts.corrupt)
+                   counts.corrupt, tenure_ ? tenure_->generation() : 0)
             << std::endl;
 }
 

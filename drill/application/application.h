@@ -16,7 +16,7 @@ class Application {
   void Run();
 
  private:
-  bool WantsEvents() const { return !IsOwner() || orders_.reading; }
+  bool WantsEvents() const { return !IsOwner() || (orders_.reading && !tenure_->must_commit()); }
   bool IsOwner() const { return tenure_ && !tenure_->between_lineages(); }
   void ReceiveEvents();
   void EndTenure();

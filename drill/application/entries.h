@@ -6,7 +6,7 @@
 namespace hitless::drill {
 
 // First in a tenure's file. `id` names the tenure. It continues from the checkpoint of the tenure `due_ns` (0 if of
-// none) at that one's commit `size`.
+// none) at that one's commit `size`. A worker has its generation in `protocol`.
 inline constexpr peer::Kind kResumed{64};
 // `id` counts the tenure's commits from 1. This one covers everything recorded since the last.
 inline constexpr peer::Kind kCommitAsked{65};
@@ -16,6 +16,8 @@ inline constexpr peer::Kind kCommitConfirmed{66};
 inline constexpr peer::Kind kSpooled{67};
 // The gateway has lost its state, with any associations that the application had not heard of yet.
 inline constexpr peer::Kind kStateLost{68};
+// A worker has been given an association whose checkpoint is of the commit that `due_ns` and `size` name.
+inline constexpr peer::Kind kInherited{69};
 
 // A message's payload protocol identifier is 1 + (association + 7 * id) modulo this.
 inline constexpr uint32_t kProtocolModulus = 65521;

@@ -20,6 +20,7 @@ int main(int argc, char** argv) {
   app.add_option("--record", records, "The folder for the records")->required();
   app.add_option("--rogue", rogue, "The address of a peer that is served, and left out of the record");
   app.add_flag("--twin", options.report_acceptance, "Time each commit exactly: for a twin, that is the delivery");
+  app.add_flag("--worker", options.worker, "Share the associations with the other workers");
   app.add_flag("--keep-names", keeps_names, "Note the name of each message, to drop a repeat from a spool");
   CLI11_PARSE(app, argc, argv);
   try {

@@ -38,6 +38,11 @@ class Outbox {
   std::deque<Position> Drop(uint32_t association);
 
   const peer::Entry& operator[](Position position) const { return schedule_[position]; }
+  // The first message of that association that may not have been taken yet.
+  Position NextOf(uint32_t association) const {
+    return queues_[association].messages.empty() ? cursor_ : queues_[association].messages.front();
+  }
+  Position cursor() const { return cursor_; }
   // Whether the message was in its queue while that was blocked.
   bool WasBlocked(Position position) const { return position < queues_[schedule_[position].association].blocked_until; }
   bool has_ready() const { return !ready_.empty(); }

@@ -26,13 +26,15 @@ Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
       directory_(surroundings.directory),
       outbox_(surroundings.outbox),
       orders_(surroundings.orders),
+      generation_(resumed.generation),
       checkpoint_{.tenure = DrawName()},
       record_(surroundings.records / (std::to_string(checkpoint_.tenure) + ".record")),
       held_until_ns_(NowNs()) {
   if (orders_.keeps_names) names_.emplace(surroundings.records, checkpoint_.tenure);
   directory_.CloseAll();
-  Inherit(resumed.checkpoint, held_until_ns_);
+  if (resumed.workers == 0) Inherit(resumed.checkpoint, held_until_ns_);
   for (const client::Up& up : resumed.associations) directory_.Open(up);
+  if (resumed.workers != 0) InheritShare(resumed, held_until_ns_);
   record_.Flush();
 }
 
@@ -48,6 +50,7 @@ Tenure::Checkpoint Tenure::NoteCheckpoint(std::span<const uint8_t> bytes, Kind k
                        .id = checkpoint_.tenure,
                        .association = peer::kEveryAssociation,
                        .size = static_cast<uint32_t>(checkpoint.commit),
+                       .protocol = static_cast<uint32_t>(generation_),
                        .kind = kind});
   return checkpoint;
 }
@@ -69,12 +72,36 @@ void Tenure::Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns) {
   while (inherited.tenure == 0 && QueueWhatIsDue(now_ns)) continue;
 }
 
+void Tenure::InheritShare(const client::Resumed& resumed, int64_t now_ns) {
+  NoteCheckpoint(resumed.checkpoint, kResumed, now_ns);
+  std::map<uint64_t, uint64_t> commits;  // The latest of each tenure.
+  for (const Share::Checkpoint& each : share_.emplace(directory_, resumed).checkpoints()) {
+    commits[each.tenure] = std::max(commits[each.tenure], each.commit);
+    checkpoint_.counts.sent += each.sent;
+    checkpoint_.counts.received += each.received;
+    checkpoint_.counts.send_failed += each.send_failed;
+  }
+  for (const auto& [tenure, commit] : commits) {
+    record_.Add(now_ns, {.due_ns = static_cast<int64_t>(tenure),
+                         .association = peer::kEveryAssociation,
+                         .size = static_cast<uint32_t>(commit),
+                         .kind = kInherited});
+  }
+  bookmark_.assign(1, share_->FindFirstPosition());
+  outbox_.Restore(bookmark_);
+}
+
 // Once state is lost, another instance may play or have played the same part of the schedule, in a history that we know
 // nothing of. Its messages are not ours, so ours get ids of their own, by the second in which we learnt of the loss.
 void Tenure::Renumber(int64_t now_ns) {
+  if (const uint64_t first_id = FirstIdAfter(now_ns)) checkpoint_.first_id = first_id;
+}
+
+// Workers need the same for an association that opens again: another worker may not have heard yet that it had closed.
+uint64_t Tenure::FirstIdAfter(int64_t time_ns) const {
   constexpr uint64_t kStride = 256 * kProtocolModulus;  // which leaves each protocol identifier as it was
-  if (!orders_.origin_ns || now_ns < *orders_.origin_ns) return;
-  checkpoint_.first_id = kStride * (1 + (now_ns - *orders_.origin_ns) / std::nano::den % 255);
+  if (!orders_.origin_ns || time_ns < *orders_.origin_ns) return 0;
+  return kStride * (1 + (time_ns - *orders_.origin_ns) / std::nano::den % 255);
 }
 
 void Tenure::OnEvent(const client::Event& event, int64_t now_ns) {

@@ -4,6 +4,7 @@
 #include "application/names.h"
 #include "application/outbox.h"
 #include "application/record_file.h"
+#include "application/share.h"
 #include "hitless/client.h"
 
 namespace hitless::drill {
@@ -28,8 +29,9 @@ struct Counts {
   uint64_t corrupt = 0;
 };
 
-// The application's work for as long as it owns the mailbox. Every send is part of a commit whose checkpoint holds the
-// place in the schedule, so whoever comes next sends each message once, whenever this process dies.
+// The application's work for as long as it owns the mailbox, or one share of it. Every send is part of a commit whose
+// checkpoint holds the place in the schedule, so whoever comes next sends each message once, whenever this process
+// dies.
 class Tenure {
  public:
   struct Surroundings {
@@ -48,6 +50,9 @@ class Tenure {
   bool GoesOnWith(const client::Resumed& resumed);
   void OnEvent(const client::Event& event, int64_t now_ns);
   void OnUnrecordedEvent() { uncommitted_ = true; }
+  void AfterEvent(const client::Event& event, int64_t now_ns) {
+    if (share_) share_->OnEvent(event, now_ns);
+  }
   // Sends what is due and commits what was received. Returns when to call again, or nothing if it has been deposed.
   std::optional<int64_t> Work();
   // A call to the library has returned. If it was slow, the messages that it delayed are not late by our own doing.
@@ -56,6 +61,8 @@ class Tenure {
 
   const Counts& counts() const { return checkpoint_.counts; }
   bool settled() const { return !uncommitted_ && unconfirmed_.empty() && !spool_; }
+  bool must_commit() const { return share_ && share_->is_full(); }
+  uint64_t generation() const { return generation_; }
   bool between_lineages() const { return between_lineages_; }
 
  private:
@@ -78,7 +85,9 @@ class Tenure {
 
   Checkpoint NoteCheckpoint(std::span<const uint8_t> bytes, peer::Kind kind, int64_t now_ns);
   void Inherit(std::span<const uint8_t> checkpoint, int64_t now_ns);
+  void InheritShare(const client::Resumed& resumed, int64_t now_ns);
   void Renumber(int64_t now_ns);
+  uint64_t FirstIdAfter(int64_t time_ns) const;
   void OnMessage(const client::Message& message, uint8_t flags, int64_t now_ns);
   void OnSendFailed(const client::SendFailed& failed, int64_t now_ns);
   void OnDown(const client::Down& down, int64_t now_ns);
@@ -94,6 +103,7 @@ class Tenure {
   bool HasRoom() const;
   bool QueueWhatIsDue(int64_t now_ns);
   client::Status Commit();
+  client::Result CommitShare();
   size_t PrepareSends(int64_t now_ns);
   void PrepareCheckpoint();
   int64_t NextWork(int64_t now_ns) const;
@@ -102,6 +112,8 @@ class Tenure {
   Directory& directory_;
   Outbox& outbox_;
   const Orders& orders_;
+  uint64_t generation_;
+  std::optional<Share> share_;  // Only a worker has one.
   Checkpoint checkpoint_;
   RecordFile record_;
   std::optional<Names> names_;

@@ -76,16 +76,22 @@ bool Tenure::HasRoom() const {
 
 // Returns whether there may be more.
 bool Tenure::QueueWhatIsDue(int64_t now_ns) {
-  for (size_t count = 0; count < kMostQueuedAtOnce; ++count) {
+  for (size_t count = 0; count < kMostQueuedAtOnce && !must_commit();) {
     const peer::Entry* message = outbox_.Next();
     if (message == nullptr && !outbox_.at_end()) held_until_ns_ = now_ns;
     if (message == nullptr || !orders_.origin_ns || *orders_.origin_ns + message->due_ns > now_ns) return false;
+    if (share_ && !share_->Plays(*message, outbox_.cursor(), *orders_.origin_ns)) {
+      outbox_.SkipNext();
+      continue;
+    }
+    ++count;
     if (directory_.OpenAt(message->association) != 0 && (orders_.awake || (message->flags & peer::kDormant) == 0)) {
       outbox_.QueueNext();
       continue;
     }
     ++checkpoint_.counts.not_offered;
     Note(*message, Kind::kNotOffered, now_ns);
+    if (share_) share_->Touch(directory_.OpenAt(message->association));
     outbox_.SkipNext();
     uncommitted_ = true;
   }
@@ -106,7 +112,7 @@ Status Tenure::Commit() {
   record_.Flush();
 
   const int64_t began_ns = NowNs();
-  const client::Result result = client_.Commit(sends_, checkpoint_bytes_);
+  const client::Result result = share_ ? CommitShare() : client_.Commit(sends_, checkpoint_bytes_);
   AfterLibraryCall(began_ns);
   if (result) {
     unconfirmed_.push_back({result.ticket, checkpoint_.commit, bytes + checkpoint_bytes_.size()});
@@ -127,6 +133,19 @@ Status Tenure::Commit() {
   return result.status;
 }
 
+client::Result Tenure::CommitShare() {
+  for (const client::Outgoing& send : sends_) share_->Touch(send.association);
+  for (const Outbox::Position position : batch_) ++(*share_)[outbox_[position].association].sent;
+  const client::Result result = client_.CommitProgress(share_->Prepare(checkpoint_.tenure, checkpoint_.commit, outbox_),
+                                                       sends_, checkpoint_bytes_);
+  if (result) {
+    share_->OnCommitted();
+  } else {
+    for (const Outbox::Position position : batch_) --(*share_)[outbox_[position].association].sent;
+  }
+  return result;
+}
+
 size_t Tenure::PrepareSends(int64_t now_ns) {
   size_t bytes = 0;
   for (const Outbox::Position position : batch_) bytes += outbox_[position].size;
@@ -135,7 +154,7 @@ size_t Tenure::PrepareSends(int64_t now_ns) {
   sends_.clear();
   for (const Outbox::Position position : batch_) {
     peer::Entry message = WithAbsoluteTime(outbox_[position]);
-    message.id += checkpoint_.first_id;
+    message.id += share_ ? FirstIdAfter((*share_)[message.association].opened_ns) : checkpoint_.first_id;
     peer::WritePayload(message, payload);
     sends_.push_back({.association = directory_.OpenAt(message.association),
                       .payload = {payload, message.size},

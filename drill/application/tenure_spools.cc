@@ -13,6 +13,8 @@ bool Tenure::GoesOnWith(const client::Resumed& resumed) {
 }
 
 void Tenure::OnLost(int64_t now_ns) {
+  if (share_)
+    throw std::runtime_error("the gateway has lost its state, and the drill cannot follow workers through that");
   record_.Add(now_ns, {.association = peer::kEveryAssociation, .kind = kStateLost});
   Renumber(now_ns);
   between_lineages_ = true;

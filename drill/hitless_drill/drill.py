@@ -104,6 +104,7 @@ class Drill:
             "application": {
                 "placement": self.setting.workload.application.placement,
                 "is_peer": self.setting.through_exec,
+                "workers": max(len(self.topology.workers), 1),
                 "records": self.subject.application_records,
             },
             "scheduled": self._scheduled,
@@ -125,7 +126,7 @@ class Drill:
         }
 
     def tally(self):
-        return tally.take(self._peers, self.subject.owner())
+        return tally.take(self._peers, self.subject.at_work())
 
     async def _write_schedules(self):
         setting, workload = self.setting, self.setting.workload

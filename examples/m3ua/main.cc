@@ -25,6 +25,9 @@ void Handle(const Event& event, uint32_t routing_context, m3ua::Asp& asp) {
     std::cout << "resumed with " << asp.active_links() << " active, after message " << asp.served() << std::endl;
   } else if (const auto* refused = event.As<Refused>()) {
     std::cerr << refused->endpoint << ": " << refused->reason << '\n';
+  } else if (const auto* news = event.As<Reachability>()) {
+    std::cerr << (news->reachable ? "the gateway can be reached again" : "no gateway can be reached: ") << news->reason
+              << '\n';
   }
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kPrefetchAhead = 4;
 constexpr size_t kRollCallStep = 1024;
+constexpr size_t kSetAsideStep = frame::kMaxUncommitted / 8;
+constexpr size_t kLooksPerTurn = 32768;  // a worker passes over the deliveries of the others
 constexpr size_t kOutputPerTurn = kMiB;
 constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it is in the cache
 // Confirmations only free memory, so they wait this long for something else to wake the application.
@@ -16,13 +18,15 @@ constexpr Duration kConfirmationDelay = 2ms;
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-                       const frame::Attach& attach, bool first_owner, size_t send_memory, Line line, Counters& counters)
+                       const frame::Attach& attach, Share share, bool first_owner, size_t send_memory, Line line,
+                       Counters& counters)
     : service_(service),
       application_(application),
       mailbox_(*service.store.Find(application)),
       line_(line),
       counters_(counters),
-      requests_(service, config, mailbox_, application, counters),
+      share_(share),
+      requests_(service, config, mailbox_, application, share, counters),
       term_(attach.term),
       resuming_(attach.resuming),
       first_owner_(first_owner),
@@ -46,10 +50,11 @@ Instant Attachment::Report(Instant now, Bytes& out) {
   if (!welcomed_ && (resuming_ || !roll_call_after_)) Welcome(out);
   if (!welcomed_) return now;
 
-  if (accepted_ < mailbox_.position().last_request) {
-    accepted_ = mailbox_.position().last_request;
+  if (const RequestNumber last = mailbox_.position().LastRequestOf(share_); accepted_ < last) {
+    accepted_ = last;
     AppendRecord(out, frame::Accepted{accepted_});
   }
+  if (share_.is_workers()) PassOthersBacklog();
   const bool offered = OfferMore();
   if (offered || !out.empty() || now >= last_output_ + kConfirmationDelay) {
     for (const frame::Confirmed& confirmed : confirmed_) AppendRecord(out, confirmed);
@@ -68,6 +73,7 @@ bool Attachment::StepRollCall(Bytes& out) {
     const Down* closing = resuming_ ? nullptr : mailbox_.NextClosingAfter(*roll_call_after_);
     if (closing && (!live || closing->info.id < *live)) {
       roll_call_after_ = closing->info.id;
+      if (!share_.Has(closing->info.id)) continue;
       AppendRecord(out, frame::Inherited{.term = term_,
                                          .info = closing->info,
                                          .up_to_come = mailbox_.IsOpening(closing->info.id),
@@ -85,7 +91,7 @@ bool Attachment::StepRollCall(Bytes& out) {
 
 void Attachment::Mention(AssociationId id, Bytes& out) {
   const sctp::Store::Sending sending = service_.associations.SendingOf(id).value();
-  if (sending.application != application_) return;
+  if (sending.application != application_ || !share_.Has(id)) return;
   if (resuming_) {
     if (sending.last_confirmed != RequestNumber{}) OnConfirmed(id, sending.last_confirmed);
     return;
@@ -101,16 +107,27 @@ void Attachment::Mention(AssociationId id, Bytes& out) {
 void Attachment::Welcome(Bytes& out) {
   const Position& position = mailbox_.position();
   welcomed_ = true;
-  accepted_ = position.last_request;
-  AppendRecord(out, frame::Attached{
-                        .term = term_,
-                        .last_request = position.last_request,
-                        .committed = position.committed,
-                        .maybe_seen = position.maybe_seen,
-                        .send_memory = send_memory_,
-                        .checkpoint = resuming_ ? Bytes() : position.checkpoint,
-                        .first_owner = first_owner_,
-                        .first_aside = mailbox_.aside().empty() ? DeliveryNumber{} : mailbox_.aside().begin()->first});
+  accepted_ = position.LastRequestOf(share_);
+  AppendRecord(
+      out, frame::Attached{.term = term_,
+                           .last_request = accepted_,
+                           .committed = position.committed,
+                           .maybe_seen = position.maybe_seen,
+                           .send_memory = send_memory_,
+                           .checkpoint = resuming_ ? Bytes() : position.checkpoint,
+                           .first_owner = first_owner_,
+                           .first_aside = mailbox_.aside().empty() ? DeliveryNumber{} : mailbox_.aside().begin()->first,
+                           .share = share_,
+                           .generation = position.generation});
+}
+
+// This worker wants more, and all that may be offered has been. A slow worker must not hold the cursor back.
+void Attachment::PassOthersBacklog() {
+  const Position& position = mailbox_.position();
+  const DeliveryNumber limit = position.committed + frame::kMaxUncommitted;
+  if (credit_ > 0 && delivered_ == limit && limit < position.last) {
+    requests_.SetAsideThrough(position.committed + kSetAsideStep);
+  }
 }
 
 // Nothing is offered to an owner that has stopped reading, or its successor would be told that it may have seen it all.
@@ -136,22 +153,27 @@ bool Attachment::Deliver() {
     deliverable_ = offers_.front().through;
   }
   SkipConsumed();
-  for (size_t sent = 0; CanDeliver() && sent < kOutputPerTurn; sent += output_.size()) {
-    for (output_.clear(); CanDeliver() && output_.size() < kOutputAtOnce; ++counters_.deliveries, SkipConsumed()) {
-      const size_t start = output_.size();
-      delivered_ = delivered_.next();
-      const bool aside = delivered_ <= mailbox_.position().committed;
-      if (!aside && delivered_ + kPrefetchAhead <= deliverable_)
-        mailbox_.at(delivered_ + kPrefetchAhead).PrefetchBytes();
-      (aside ? mailbox_.aside().at(delivered_) : mailbox_.at(delivered_))
-          .Visit([&]<typename Content>(const Content& content) {
-            AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
-          });
-      credit_ -= static_cast<int64_t>(output_.size() - start);
-    }
-    line_.outbox.SendNow(line_.id, output_);
+  size_t looks = 0;
+  const auto goes_on = [&] { return CanDeliver() && looks < kLooksPerTurn; };
+  for (size_t sent = 0; goes_on() && sent < kOutputPerTurn; sent += output_.size()) {
+    for (output_.clear(); goes_on() && output_.size() < kOutputAtOnce; ++looks, SkipConsumed()) DeliverNext();
+    if (!output_.empty()) line_.outbox.SendNow(line_.id, output_);
   }
   return CanDeliver();
+}
+
+void Attachment::DeliverNext() {
+  delivered_ = delivered_.next();
+  const bool aside = delivered_ <= mailbox_.position().committed;
+  if (!aside && delivered_ + kPrefetchAhead <= deliverable_) mailbox_.at(delivered_ + kPrefetchAhead).PrefetchBytes();
+  const Delivery& delivery = aside ? mailbox_.aside().at(delivered_) : mailbox_.at(delivered_);
+  if (share_.is_workers() && !share_.Has(delivery.association())) return;
+  const size_t start = output_.size();
+  delivery.Visit([&]<typename Content>(const Content& content) {
+    AppendRecord(output_, frame::Delivered<Content>{delivered_, content});
+  });
+  credit_ -= static_cast<int64_t>(output_.size() - start);
+  ++counters_.deliveries;
 }
 
 }  // namespace hitless::mailbox

@@ -12,7 +12,7 @@ struct Line {
   ConnectionId id;
 };
 
-// A mailbox's owner, while this node serves it on one connection. Nothing here needs to survive a takeover.
+// A mailbox's owner or worker, while this node serves it on one connection. Nothing here needs to survive a takeover.
 //
 // Deliveries do not wait in the gate, where each would use up credit for as long as a commit takes. They are *offered*
 // by a fact, well ahead, and stay in the mailbox until that fact is committed.
@@ -20,8 +20,10 @@ class Attachment {
  public:
   // The instance must own the mailbox by now. `send_memory` is its application's share.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, bool first_owner, size_t send_memory, Line line, Counters& counters);
+             const frame::Attach& attach, Share share, bool first_owner, size_t send_memory, Line line,
+             Counters& counters);
 
+  Share share() const { return share_; }
   Requests& requests() { return requests_; }
   void OnCredit(uint32_t bytes);
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }
@@ -41,7 +43,9 @@ class Attachment {
   void Mention(AssociationId id, Bytes& out);
   void Welcome(Bytes& out);
   Instant Report(Instant now, Bytes& out);
+  void PassOthersBacklog();
   bool OfferMore();
+  void DeliverNext();
   void SkipConsumed();
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 
@@ -50,6 +54,7 @@ class Attachment {
   const Mailbox& mailbox_;
   Line line_;
   Counters& counters_;
+  Share share_;
   Requests requests_;
   uint32_t term_;
   bool resuming_;

@@ -14,7 +14,7 @@ struct Connection {
   uint64_t application_bits = 0;  // once it is greeted: see Server::HeardSince
   RecordStream frames{frame::kMaxHelloSize};
 
-  InstanceId instance;
+  InstanceId instance;  // or the worker
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;  // the time before that
   RequestDelay delay;

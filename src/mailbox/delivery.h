@@ -103,6 +103,16 @@ class Delivery {
   }
   void Visit(auto&& visitor) const { received() ? visitor(*received()) : std::visit(visitor, notice()); }
 
+  // Zero if it concerns none.
+  AssociationId association() const {
+    AssociationId id;
+    Visit([&](const auto& content) {
+      if constexpr (requires { content.info; }) id = content.info.id;
+      if constexpr (requires { content.association; }) id = content.association;
+    });
+    return id;
+  }
+
   friend bool operator==(const Delivery& a, const Delivery& b) {
     return a.received() || b.received() ? a.content_ == b.content_ : a.notice() == b.notice();
   }

@@ -1,29 +1,43 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/codec.h"
 #include "mailbox/delivery.h"
 #include "mailbox/selection.h"
+#include "mailbox/share.h"
 
 // Every way in which a mailbox changes, other than by what SCTP's own facts put into it.
 namespace hitless::mailbox {
 
 // Where an application stands: all of a mailbox but its deliveries.
 struct Position {
-  InstanceId owner;
-  RequestNumber last_request;
+  InstanceId owner;            // zero while there are workers
+  RequestNumber last_request;  // with workers, the highest of any
   DeliveryNumber committed;
   DeliveryNumber maybe_seen;  // an earlier owner was offered everything up to here
   DeliveryNumber offered;
   DeliveryNumber last;
   Bytes checkpoint;
-  uint64_t aside = 0;  // how many deliveries up to `committed` have been set aside, and are still there
+  uint64_t aside = 0;       // how many deliveries up to `committed` have been set aside, and are still there
+  uint64_t generation = 0;  // grows whenever the workers change
+  std::vector<Seat> seats;
+
+  // A sole owner's, if that worker has no seat.
+  Share ShareOf(WorkerId worker) const {
+    const auto seat = std::ranges::find(seats, worker, &Seat::worker);
+    if (seat == seats.end()) return {};
+    return {static_cast<uint32_t>(seat - seats.begin()), static_cast<uint32_t>(seats.size())};
+  }
+  RequestNumber LastRequestOf(Share share) const {
+    return share.is_workers() ? seats[share.seat].last_request : last_request;
+  }
 
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,
-          self.aside);
+          self.aside, self.generation, self.seats);
   }
 };
 
@@ -32,6 +46,22 @@ struct Claimed {
   std::string application;
   InstanceId owner;
   static void Fields(auto& self, auto&& visit) { visit(self.application, self.owner); }
+};
+
+// Begins a generation, in which these workers have empty seats. It ends every earlier ownership.
+struct Regrouped {
+  static constexpr uint8_t kType = 92;
+  std::string application;
+  std::vector<WorkerId> workers;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.workers); }
+};
+
+struct Seated {
+  static constexpr uint8_t kType = 93;
+  std::string application;
+  uint32_t seat = 0;
+  InstanceId instance;
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.seat, self.instance); }
 };
 
 struct Offered {
@@ -46,7 +76,8 @@ struct Requested {
   static constexpr uint8_t kType = 66;
   std::string application;
   RequestNumber through;
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through); }
+  uint32_t seat = 0;  // if there are workers
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, self.seat); }
 };
 
 struct Committed {
@@ -105,7 +136,7 @@ struct Restated {
 
 using Fact = std::variant<Claimed, Offered, Requested, Committed, Returned, PositionRestated, Restated<Up>,
                           Restated<Received>, Restated<SendFailed>, Restated<Down>, OrderAnswered, CheckpointRestated,
-                          Restated<Answered>, Restated<PathChanged>>;
+                          Restated<Answered>, Restated<PathChanged>, Regrouped, Seated>;
 
 // On the primary it logs the fact and applies it before it returns. For a snapshot it only encodes.
 class Recorder {

@@ -22,7 +22,22 @@ void Mailbox::Append(Delivery delivery) {
 
 void Mailbox::Claim(InstanceId owner) {
   position_.owner = owner;
+  position_.seats.clear();
   position_.maybe_seen = position_.offered;
+}
+
+void Mailbox::Regroup(std::span<const WorkerId> workers) {
+  Claim({});
+  ++position_.generation;
+  for (const WorkerId worker : workers) position_.seats.push_back({.worker = worker});
+}
+
+// Its requests are numbered on from the highest so far, so the sends of an association ascend whoever makes them.
+bool Mailbox::TakeSeat(uint32_t seat, InstanceId instance) {
+  if (seat >= position_.seats.size() || instance == InstanceId{}) return false;
+  if (std::exchange(position_.seats[seat].instance, instance) != InstanceId{}) position_.maybe_seen = position_.offered;
+  position_.seats[seat].last_request = position_.last_request;
+  return true;
 }
 
 bool Mailbox::Offer(DeliveryNumber through) {
@@ -31,9 +46,12 @@ bool Mailbox::Offer(DeliveryNumber through) {
   return true;
 }
 
-bool Mailbox::CountRequests(RequestNumber through) {
-  if (through < position_.last_request) return false;
-  position_.last_request = through;
+bool Mailbox::CountRequests(RequestNumber through, uint32_t seat) {
+  if (seat >= std::max<size_t>(position_.seats.size(), 1)) return false;
+  RequestNumber& last = position_.seats.empty() ? position_.last_request : position_.seats[seat].last_request;
+  if (through < last) return false;
+  last = through;
+  position_.last_request = std::max(position_.last_request, through);
   return true;
 }
 
@@ -143,6 +161,12 @@ void Mailbox::GiveAway(const Delivery& delivery) {
 const Delivery& Mailbox::at(DeliveryNumber number) const {
   HITLESS_ASSERT(before_first() < number && number <= position_.last);
   return deliveries_[number - before_first() - 1];
+}
+
+const Delivery* Mailbox::Find(DeliveryNumber number) const {
+  if (before_first() < number) return number <= position_.last ? &at(number) : nullptr;
+  const auto found = aside_.find(number);
+  return found == aside_.end() ? nullptr : &found->second;
 }
 
 const Down* Mailbox::NextClosingAfter(AssociationId id) const {

@@ -29,8 +29,10 @@ class Mailbox {
 
   void Append(Delivery delivery);
   void Claim(InstanceId owner);
+  void Regroup(std::span<const WorkerId> workers);
+  [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
   [[nodiscard]] bool Offer(DeliveryNumber through);
-  [[nodiscard]] bool CountRequests(RequestNumber through);
+  [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
   [[nodiscard]] bool Commit(const Committed& commit);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
@@ -45,6 +47,7 @@ class Mailbox {
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
   const std::deque<Delivery>& deliveries() const { return deliveries_; }
   const Delivery& at(DeliveryNumber number) const;
+  const Delivery* Find(DeliveryNumber number) const;  // aside too
   const absl::btree_map<DeliveryNumber, Delivery>& aside() const { return aside_; }
   const absl::btree_map<AssociationId, Bytes>& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "mailbox/delivery.h"
 #include "mailbox/selection.h"
+#include "mailbox/share.h"
 #include "mailbox/spool_contents.h"
 #include "sctp/state/standing_orders.h"
 
@@ -39,8 +40,8 @@ struct Hello {
 
 struct Ping {
   static constexpr uint8_t kType = 2;
-  InstanceId instance;
-  Instant sent_at;  // by the library's clock
+  InstanceId instance;  // or the worker
+  Instant sent_at;      // by the library's clock
   static void Fields(auto& self, auto&& visit) { visit(self.instance, Appended(self.sent_at)); }
 };
 
@@ -53,8 +54,10 @@ struct Attach {
   RequestNumber accepted;
   uint32_t credit = 0;
   bool incumbent = false;  // a candidate that owned the mailbox of an earlier lineage to its end
+  WorkerId worker;         // zero unless it asks for a share, and not for the whole mailbox
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent);
+    visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
+          Appended(self.worker));
   }
 };
 
@@ -94,6 +97,7 @@ struct Commit {
   std::optional<Bytes> checkpoint;
   std::vector<Outgoing> sends;
   std::optional<Selection> selection;  // Without one it consumes what is aside too, up to `through`.
+  // A worker does not know what lies between its deliveries. It lists all that it consumes as released, and no more.
   static void Fields(auto& self, auto&& visit) {
     visit(self.first, self.through, self.checkpoint, self.sends, self.selection);
   }
@@ -208,9 +212,12 @@ struct Attached {
   Bytes checkpoint;            // only for a new owner
   bool first_owner = false;    // no other instance has had this mailbox
   DeliveryNumber first_aside;  // the oldest that is set aside; zero if none
+  Share share;
+  uint64_t generation = 0;
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
-          self.first_owner, self.first_aside);
+          self.first_owner, self.first_aside, Appended(self.share.seat), Appended(self.share.seats),
+          Appended(self.generation));
   }
 };
 

@@ -23,16 +23,19 @@ bool Takes(const Sending& sending, std::string_view application, const sctp::Mes
   return sending && sending->open && sending->application == application && message.stream < sending->streams;
 }
 
+Refusal NotInShare() { return {Fault::kMalformed, "a worker's request reaches beyond its share"}; }
+
 }  // namespace
 
 Requests::Requests(const Service& service, const sctp::Config& config, const Mailbox& mailbox, std::string application,
-                   Counters& counters)
+                   Share share, Counters& counters)
     : service_(service),
       config_(config),
       mailbox_(mailbox),
       application_(std::move(application)),
+      share_(share),
       counters_(counters),
-      last_(mailbox.position().last_request) {}
+      last_(mailbox.position().LastRequestOf(share)) {}
 
 Requests::Outcome Requests::Execute(const frame::Send& send) {
   if (IsSpent(send.number)) return {};
@@ -45,8 +48,7 @@ Requests::Outcome Requests::Execute(const frame::Send& send) {
 Requests::Outcome Requests::Execute(const frame::Commit& commit) {
   if (IsSpent(commit.first + commit.sends.size())) return {};
   if (Outcome refusal = CheckNext(commit.first)) return refusal;
-  if (Outcome refusal = CheckConsumed(commit.through)) return refusal;
-  if (Outcome refusal = CheckSelection(commit)) return refusal;
+  if (Outcome refusal = share_.is_workers() ? CheckShare(commit) : CheckSelection(commit)) return refusal;
   if (commit.sends.size() > frame::kMaxSendsInCommit) return Refusal{Fault::kMalformed, "a commit has too many sends"};
   if (commit.checkpoint && commit.checkpoint->size() > kMaxCheckpointSize) {
     return Refusal{Fault::kMalformed, "a checkpoint is too large"};
@@ -63,12 +65,21 @@ Requests::Outcome Requests::Execute(const frame::Commit& commit) {
     }
     Queue(commit.sends[index]);
   }
-  Consume(commit.through, commit.checkpoint, commit.selection ? *commit.selection : AllAsideThrough(commit.through));
+  if (share_.is_workers()) {
+    const std::vector<DeliveryNumber>& consumed = commit.selection->released;
+    const DeliveryNumber through = consumed.empty() ? DeliveryNumber{} : consumed.back();
+    Selection selection = SelectOnly(consumed, through);
+    selection.checkpoints = commit.selection->checkpoints;
+    Consume(through, commit.checkpoint, std::move(selection));
+  } else {
+    Consume(commit.through, commit.checkpoint, commit.selection ? *commit.selection : AllAsideThrough(commit.through));
+  }
   last_ = last_.next();
   return {};
 }
 
 Requests::Outcome Requests::Execute(const frame::Consumed& consumed) {
+  if (share_.is_workers()) return NotInShare();
   if (Outcome refusal = CheckConsumed(consumed.through)) return refusal;
   Selection aside = AllAsideThrough(consumed.through);
   if (consumed.through <= mailbox_.position().committed && aside.empty()) return {};
@@ -79,6 +90,7 @@ Requests::Outcome Requests::Execute(const frame::Consumed& consumed) {
 Requests::Outcome Requests::Execute(const frame::Close& close) {
   if (IsSpent(close.number)) return {};
   if (Outcome refusal = CheckNext(close.number)) return refusal;
+  if (!share_.Has(close.association)) return NotInShare();
   last_ = close.number;
   const Sending sending = service_.associations.SendingOf(close.association);
   if (!sending || sending->application != application_) return {};
@@ -103,7 +115,12 @@ Requests::Outcome Requests::Execute(const frame::Order& request) {
 }
 
 void Requests::Settle() {
-  if (last_ > mailbox_.position().last_request) service_.recorder.Record(Requested{application_, last_});
+  if (last_ > mailbox_.position().LastRequestOf(share_))
+    service_.recorder.Record(Requested{application_, last_, share_.seat});
+}
+
+void Requests::SetAsideThrough(DeliveryNumber through) {
+  service_.recorder.Record(Committed{application_, through, std::nullopt, SelectOnly({}, through)});
 }
 
 bool Requests::IsSpent(RequestNumber number) {
@@ -122,6 +139,7 @@ Requests::Outcome Requests::CheckConsumed(DeliveryNumber through) const {
 }
 
 Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
+  if (!share_.Has(outgoing.association)) return NotInShare();
   const size_t size = outgoing.message.payload.size();
   if (size == 0 || size > sctp::kMaxMessageSize) {
     return Refusal{Fault::kMalformed, fmt::format("a message of {} bytes cannot be sent", size)};
@@ -156,6 +174,7 @@ void Requests::Queue(const frame::Outgoing& outgoing) {
 }
 
 Requests::Outcome Requests::CheckSelection(const frame::Commit& commit) const {
+  if (Outcome refusal = CheckConsumed(commit.through)) return refusal;
   if (!commit.selection) return {};
   const Selection& selection = *commit.selection;
   const auto is_aside = [&](DeliveryNumber number) { return mailbox_.aside().contains(number); };
@@ -164,6 +183,38 @@ Requests::Outcome Requests::CheckSelection(const frame::Commit& commit) const {
     return {};
   }
   return Refusal{Fault::kMalformed, "a commit's selection is too large, or names deliveries that are not there"};
+}
+
+Requests::Outcome Requests::CheckShare(const frame::Commit& commit) const {
+  if (!commit.selection) return NotInShare();
+  const auto& [set_aside, consumed, checkpoints] = *commit.selection;
+  const auto is_ours = [&](DeliveryNumber number) {
+    const Delivery* const delivery = mailbox_.Find(number);
+    return delivery && number <= mailbox_.position().offered && share_.Has(delivery->association());
+  };
+  const auto fits = [&](const AssociationCheckpoint& each) {
+    return share_.Has(each.association) && each.bytes.size() <= kMaxAssociationCheckpointSize;
+  };
+  const bool ascends = std::ranges::adjacent_find(consumed, std::greater_equal()) == consumed.end();
+  const bool is_small = consumed.size() <= frame::kMaxUncommitted && checkpoints.size() <= frame::kMaxSendsInCommit;
+  if (ascends && is_small && std::ranges::all_of(consumed, is_ours) && std::ranges::all_of(checkpoints, fits))
+    return {};
+  return NotInShare();
+}
+
+// What consumes just these, as the cursor moves to `through`.
+Selection Requests::SelectOnly(std::span<const DeliveryNumber> consumed, DeliveryNumber through) const {
+  const DeliveryNumber committed = mailbox_.position().committed;
+  auto next = std::ranges::upper_bound(consumed, committed);
+  Selection selection{.released = {consumed.begin(), next}};
+  for (DeliveryNumber number = committed.next(); number <= through; number = number.next()) {
+    if (next != consumed.end() && *next == number) {
+      ++next;
+    } else {
+      selection.set_aside.push_back(number);
+    }
+  }
+  return selection;
 }
 
 // An earlier owner may have left some.

@@ -7,13 +7,14 @@
 
 namespace hitless::mailbox {
 
-// Carries out the requests of a mailbox's owner, each once and in order. A request that is refused changes nothing.
+// Carries out the requests of a mailbox's owner, or of one of its workers, each once and in order. A request that is
+// refused changes nothing.
 class Requests {
  public:
   using Outcome = std::optional<frame::Refusal>;
 
   Requests(const Service& service, const sctp::Config& config, const Mailbox& mailbox, std::string application,
-           Counters& counters);
+           Share share, Counters& counters);
 
   Outcome Execute(const frame::Send& send);
   Outcome Execute(const frame::Commit& commit);
@@ -22,6 +23,8 @@ class Requests {
   Outcome Execute(const frame::Order& request);
   // Records how far the requests have got. It must come in the turn that executed them.
   void Settle();
+  // Moves the cursor and consumes nothing.
+  void SetAsideThrough(DeliveryNumber through);
 
  private:
   bool IsSpent(RequestNumber number);
@@ -31,6 +34,8 @@ class Requests {
   void Expect(std::span<const frame::Outgoing> sends) const;
   void Queue(const frame::Outgoing& outgoing);
   Outcome CheckSelection(const frame::Commit& commit) const;
+  Outcome CheckShare(const frame::Commit& commit) const;
+  Selection SelectOnly(std::span<const DeliveryNumber> consumed, DeliveryNumber through) const;
   Selection AllAsideThrough(DeliveryNumber through) const;
   void Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection);
 
@@ -38,6 +43,7 @@ class Requests {
   const sctp::Config& config_;
   const Mailbox& mailbox_;
   std::string application_;
+  Share share_;
   Counters& counters_;
   RequestNumber last_;
   std::vector<AssociationId> reopened_;

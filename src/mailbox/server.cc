@@ -141,7 +141,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
 std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Attach& attach) {
   if (attach.instance == InstanceId{}) return Refusal{Fault::kMalformed, "zero names no instance"};
   Detach(connection);
-  connection.instance = attach.instance;
+  connection.instance = attach.worker != WorkerId{} ? attach.worker : attach.instance;
   if (!service_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
 
   const Position& position = service_->store.PositionOf(connection.application);
@@ -150,6 +150,8 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
     saw_later_state_ = true;
     log_.Write(Severity::kAlarm, "stale_state",
                fmt::format("Application '{}' has seen later state than this node holds.", connection.application));
+  } else if (attach.worker != WorkerId{}) {
+    OnWorkerAttach(connection, attach);
   } else if (position.owner == attach.instance) {
     Admit(connection, attach);
   } else if (attach.resuming) {
@@ -183,26 +185,30 @@ void Server::OnLineageEnded(const Connection& connection, const frame::LineageEn
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
-  OwnerSigns signs{.owner = service_->store.PositionOf(candidate.application).owner};
+  const Position& position = service_->store.PositionOf(candidate.application);
+  const bool is_worker = candidate.candidacy->worker != WorkerId{};
+  if (!is_worker && !position.seats.empty()) return kNever;
   // An incumbent goes first, because it knows what it has had of the earlier lineage's spool.
-  const bool goes_first = candidate.candidacy->incumbent && signs.owner == InstanceId{};
+  const bool goes_first = position.owner == InstanceId{} && (candidate.candidacy->incumbent || position.generation > 0);
   // It may have become the owner by a bid on a connection that it had already given up.
-  if (signs.owner == candidate.instance || goes_first) {
-    Admit(candidate, *candidate.candidacy);
-    return now;
+  if (position.owner != candidate.instance && !goes_first) {
+    const OwnerSigns signs = SignsOf(candidate.application, position.owner);
+    if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
+    if (!succession_.IsWitnessed(signs, candidate.heard_before)) return kNever;
   }
-  for (const auto& [id, other] : connections_) {
-    if (other->application != candidate.application || other->instance != signs.owner) continue;
-    if (signs.owner == InstanceId{}) break;
+  is_worker ? AdmitWorker(candidate, *candidate.candidacy) : Admit(candidate, *candidate.candidacy);
+  return candidate.attachment ? now : kNever;
+}
+
+OwnerSigns Server::SignsOf(const std::string& application, InstanceId owner) const {
+  OwnerSigns signs{.owner = owner};
+  for (const auto& [id, connection] : connections_) {
+    if (owner == InstanceId{} || connection->instance != owner || connection->application != application) continue;
     signs.connected = true;
-    signs.attached = signs.attached || other->attachment;
-    signs.last_heard = std::max(signs.last_heard, other->last_heard);
+    signs.attached = signs.attached || connection->attachment;
+    signs.last_heard = std::max(signs.last_heard, connection->last_heard);
   }
-  if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
-  // The silence may be our own, if we were paused or not reading. It counts once the candidate has been heard twice.
-  if (candidate.heard_before <= signs.last_heard + succession_.ping_interval() && signs.connected) return kNever;
-  Admit(candidate, *candidate.candidacy);
-  return now;
+  return signs;
 }
 
 void Server::Admit(Connection& connection, frame::Attach attach) {
@@ -215,20 +221,31 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
     connections_.erase(ConnectionId(previous->id));
   }
   const InstanceId former_owner = service_->store.PositionOf(application).owner;
+  const bool first_owner = former_owner == InstanceId{} && service_->store.PositionOf(application).generation == 0;
   if (former_owner != attach.instance) {
-    ++counters_.owner_changes;
-    const DeliveryNumber inherited = last_inherited_[application];
-    if (service_->first_since_journal && inherited > service_->store.PositionOf(application).offered) {
-      service_->recorder.Record(Offered{application, inherited});
-    }
+    BeforeOwnerChanges(application);
     service_->recorder.Record(Claimed{application, attach.instance});
     log_.Write(Severity::kInfo, "application_owner_changed",
                fmt::format("Instance {:016x} now owns the mailbox of '{}'.", attach.instance.value, application));
   }
+  Begin(connection, attach, Share{}, first_owner);
+}
+
+// A journal may have forgotten what was offered to the last owner.
+void Server::BeforeOwnerChanges(const std::string& application) {
+  ++counters_.owner_changes;
+  const DeliveryNumber inherited = last_inherited_[application];
+  if (service_->first_since_journal && inherited > service_->store.PositionOf(application).offered) {
+    service_->recorder.Record(Offered{application, inherited});
+  }
+}
+
+void Server::Begin(Connection& connection, const frame::Attach& attach, Share share, bool first_owner) {
   ++counters_.attachments;
-  const size_t share = config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1);
+  const size_t send_memory =
+      config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1) / std::max(share.seats, 1u);
   connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, application, attach, former_owner == InstanceId{}, share,
+  connection.attachment.emplace(*service_, config_, connection.application, attach, share, first_owner, send_memory,
                                 Line{outbox_, connection.id}, counters_);
 }
 
@@ -243,7 +260,7 @@ void Server::Serve(Instant now, Service service) {
   last_inherited_.clear();
   for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
   service.store.Watch([this](const std::string& application, AssociationId id, RequestNumber through) {
-    if (Connection* owner = FindAttached(application)) owner->attachment->OnConfirmed(id, through);
+    if (Connection* owner = FindAttached(application, id)) owner->attachment->OnConfirmed(id, through);
   });
   ChangeTerm(now);
 }
@@ -288,6 +305,12 @@ Instant Server::Flush(Instant now) {
     AnnounceToAll();
   }
   Instant deadline = next_announcement_;
+  if (service_) {
+    for (const auto& [name, mailbox] : service_->store.mailboxes()) {
+      if (!mailbox.position().seats.empty())
+        deadline = std::min(deadline, DismissSilentWorkers(now, name, mailbox.position()));
+    }
+  }
   for (const auto& [id, connection] : connections_) {
     if (connection->candidacy) deadline = std::min(deadline, ConsiderCandidate(now, *connection));
     if (connection->attachment) deadline = std::min(deadline, connection->attachment->Flush(now));
@@ -301,9 +324,12 @@ bool Server::Deliver() {
   return more;
 }
 
-Connection* Server::FindAttached(std::string_view application) const {
+Connection* Server::FindAttached(std::string_view application, AssociationId association) const {
   for (const auto& [id, connection] : connections_) {
-    if (connection->attachment && connection->application == application) return connection.get();
+    if (connection->attachment && connection->application == application &&
+        connection->attachment->share().Has(association)) {
+      return connection.get();
+    }
   }
   return nullptr;
 }

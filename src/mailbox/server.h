@@ -60,11 +60,18 @@ class Server {
   void OnLineageEnded(const Connection& connection, const frame::LineageEnded& ended);
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
+  void BeforeOwnerChanges(const std::string& application);
+  void Begin(Connection& connection, const frame::Attach& attach, Share share, bool first_owner);
+  OwnerSigns SignsOf(const std::string& application, InstanceId owner) const;
+  void OnWorkerAttach(Connection& connection, const frame::Attach& attach);
+  void AdmitWorker(Connection& connection, frame::Attach attach);
+  void Regroup(const std::string& application, std::vector<WorkerId> workers);
+  Instant DismissSilentWorkers(Instant now, const std::string& application, const Position& position);
   void Depose(Connection& connection);
   void Announce(const Connection& connection);
   void AnnounceToAll();
   void ChangeTerm(Instant now);
-  Connection* FindAttached(std::string_view application) const;
+  Connection* FindAttached(std::string_view application, AssociationId association = {}) const;
 
   const sctp::Config& config_;
   Outbox& outbox_;

@@ -9,7 +9,8 @@ bool IsSane(const Position& position) {
   constexpr DeliveryNumber kUnreachable{uint64_t{1} << 62};
   return position.committed <= position.offered && position.maybe_seen <= position.offered &&
          position.offered <= position.last && position.last < kUnreachable &&
-         position.aside <= position.committed.value && position.checkpoint.size() <= kMaxCheckpointSize;
+         position.aside <= position.committed.value && position.checkpoint.size() <= kMaxCheckpointSize &&
+         position.seats.size() <= kMaxWorkers;
 }
 
 }  // namespace
@@ -24,10 +25,20 @@ bool Store::Change(const Claimed& fact) {
   return true;
 }
 
+bool Store::Change(const Regrouped& fact) {
+  if (fact.workers.size() > kMaxWorkers) return false;
+  Open(fact.application).Regroup(fact.workers);
+  return true;
+}
+
+bool Store::Change(const Seated& fact) {
+  return Find(fact.application) && Open(fact.application).TakeSeat(fact.seat, fact.instance);
+}
+
 bool Store::Change(const Offered& fact) { return Find(fact.application) && Open(fact.application).Offer(fact.through); }
 
 bool Store::Change(const Requested& fact) {
-  return Find(fact.application) && Open(fact.application).CountRequests(fact.through);
+  return Find(fact.application) && Open(fact.application).CountRequests(fact.through, fact.seat);
 }
 
 bool Store::Change(const Committed& fact) { return Find(fact.application) && Open(fact.application).Commit(fact); }

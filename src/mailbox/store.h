@@ -46,6 +46,8 @@ class Store : public sctp::User {
  private:
   Mailbox& Open(const std::string& application);
   bool Change(const Claimed& fact);
+  bool Change(const Regrouped& fact);
+  bool Change(const Seated& fact);
   bool Change(const Offered& fact);
   bool Change(const Requested& fact);
   bool Change(const Committed& fact);

@@ -28,6 +28,10 @@ class Succession {
 
   // When the owner counts as gone, unless it is heard again.
   Instant GoneAt(const OwnerSigns& signs) const;
+  // The silence may be our own, if we were paused or not reading. It counts once somebody else has been heard twice.
+  bool IsWitnessed(const OwnerSigns& signs, Instant other_heard_before) const {
+    return !signs.connected || other_heard_before > signs.last_heard + ping_interval_;
+  }
 
  private:
   Duration ping_interval_;

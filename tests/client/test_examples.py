@@ -13,14 +13,18 @@ ECHOES = {
     "c": [BIN / "hitless-echo-c"],
     "python": [sys.executable, "-B", Path(__file__).parents[2] / "examples/echo.py"],
 }
+COUNTERS = {
+    "c worker": [BIN / "hitless-count-c"],
+    "python worker": [sys.executable, "-B", Path(__file__).parents[2] / "examples/count.py"],
+}
 
 
 @pytest.fixture
 def start(folder, near):
     started = []
 
-    def start_echo(language):
-        started.append(subprocess.Popen([*ECHOES[language], "app", folder / "app.key", near.address]))
+    def start_echo(language, key="app.key", **options):
+        started.append(subprocess.Popen([*(ECHOES | COUNTERS)[language], "app", folder / key, near.address], **options))
         return started[-1]
 
     yield start_echo
@@ -55,6 +59,22 @@ def test_an_echo_that_commits_repeats_nothing_however_it_is_killed(peer, start, 
     start(language)
     expect(peer, range(9000, 10_000))
     assert not peer.client.receive(0.2)
+
+
+def test_a_rolling_restart_of_workers_in_c_and_python_shows_the_peer_nothing(peer, start):
+    running = [start(language) for language in COUNTERS]
+    for turn, language in enumerate([*COUNTERS] * 3):
+        send(peer, range(1000))
+        expect(peer, range(max(1000 * turn - 499, 1), 1000 * turn + 501))
+        running.pop(0).kill()
+        running.append(start(language))
+    expect(peer, range(5501, 6001))
+    assert not peer.client.receive(0.2)
+
+
+def test_each_example_says_that_its_key_is_wrong(start):
+    for example in [start(language, "wrong.key", stderr=subprocess.PIPE, text=True) for language in ECHOES | COUNTERS]:
+        assert "credential" in next(line for line in example.stderr if "no gateway can be reached" in line)
 
 
 @pytest.fixture

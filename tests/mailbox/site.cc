@@ -42,6 +42,7 @@ std::string Line(const client::Event& event) {
       [](const client::Answered& answered) {
         return fmt::format("answered {} {}", answered.context, static_cast<int>(answered.answer));
       },
+      [](const client::Reachability& news) { return news.reachable ? "reachable" : "unreachable: " + news.reason; },
       [](const client::Refused& refused) { return "refused: " + refused.reason; }};
   return std::visit(describe, event.what) + (event.maybe_seen ? " (seen?)" : "");
 }

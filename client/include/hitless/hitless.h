@@ -42,6 +42,7 @@ typedef enum {
   HITLESS_REFUSED = 10,
   HITLESS_ANSWERED = 11,
   HITLESS_PATH_CHANGED = 12,
+  HITLESS_REACHABILITY = 13,
 } hitless_event_type;
 
 typedef enum {
@@ -70,6 +71,7 @@ enum {
   HITLESS_MANUAL_COMMIT = 1,
   HITLESS_REPORT_ACCEPTANCE = 2,
   HITLESS_PER_ASSOCIATION = 4,
+  HITLESS_WORKER = 8,
 };
 
 /* hitless_event.flags */
@@ -83,6 +85,7 @@ enum {
   HITLESS_EXACT = 64,                 /* SPOOLED */
   HITLESS_DAMAGED = 128,              /* SPOOLED */
   HITLESS_PATH_UP = 256,              /* PATH_CHANGED */
+  HITLESS_REACHABLE = 512,            /* REACHABILITY */
 };
 
 /* Zero and NULL stand for the defaults. */
@@ -159,7 +162,7 @@ typedef struct {
   size_t checkpoint_size;
   uint64_t ticket;                    /* ACCEPTED */
   const char* endpoint;               /* REFUSED */
-  const char* refusal;                /* REFUSED */
+  const char* refusal;                /* REFUSED, REACHABILITY */
   hitless_close_reason reason;        /* DOWN */
   hitless_name name;                  /* MESSAGE; only the lineage for SPOOLED */
   uint64_t spooled_messages;          /* SPOOLED */
@@ -173,6 +176,8 @@ typedef struct {
   uint16_t abort_cause; /* DOWN */
   uint64_t sequence;
   const hitless_progress* progress; /* RESUMED: the checkpoint of each of `associations` */
+  uint64_t generation;              /* RESUMED */
+  uint32_t workers;                 /* RESUMED */
 } hitless_event;
 
 /* Returns NULL, and writes the reason to `error`, if the options are wrong. */

@@ -37,6 +37,9 @@ struct Options {
   bool auto_commit = true;
   // Each association is committed at its own pace, with Progress, and holds up no other. There is no automatic commit.
   bool per_association = false;
+  // It shares the associations with the other workers of this name, where it would otherwise own all or wait. Whenever
+  // one comes or goes, each gets Deposed, and then Resumed with its new share. This implies per_association.
+  bool worker = false;
   bool report_acceptance = false;  // whether there are Accepted events
   // Bytes of events that may wait in the library. Word of more room travels behind the sends, so with much less than
   // this a backlog of those starves the deliveries.
@@ -86,7 +89,8 @@ enum class Status {
   kQueueFull,      // try again after a Writable event
   kNoAssociation,  // it has ended, or is shutting down
   kInvalid,        // no such stream, an empty message, or one of the limits above
-  kNotOwner,       // this instance has not received Resumed, or has received Deposed or Lost since
+  kNotOwner,  // this instance has not received Resumed, or has had Deposed or Lost since; or it names another worker's
+              // association
   kTimedOut,
   kStateLost,  // no gateway has the request; the notices that follow Lost account for it
   kNoSpool,    // none has been announced, or one of its machines has gone; Spooled comes again for what is left
@@ -184,10 +188,13 @@ struct Resumed {
   std::vector<uint8_t> checkpoint;
   std::vector<Up> associations;  // those that were up as of that commit
   bool fresh = false;            // the gateway knows of no commit: it has just started, or started afresh
+  uint64_t generation = 0;       // grows whenever the workers change; an association has one owner in each
+  uint32_t workers = 0;          // how many share the associations; zero for a sole owner
 };
 
-// Another instance owns the mailbox. Forget all uncommitted work and wait for Resumed. Each request that had not been
-// accepted took effect either wholly or not at all; the next owner's checkpoint shows which.
+// Another instance owns the mailbox, or the workers have changed. Forget all uncommitted work and wait for Resumed.
+// Each request that had not been accepted took effect either wholly or not at all; the next owner's checkpoint shows
+// which.
 struct Deposed {};
 
 // More has failed than the pair can hide, and every association has ended. SendFailed and Down follow for all that this
@@ -226,6 +233,13 @@ struct Refused {
   std::string reason;
 };
 
+// No primary has been within reach for four times Options::patience; or, after that, one is again. The library keeps
+// trying, and requests wait in it.
+struct Reachability {
+  bool reachable = false;
+  std::string reason;  // if not: what is wrong with each endpoint, such as that it refuses our key
+};
+
 enum class Answer {
   kDone,
   kNotPermitted,  // by the gateway's configuration
@@ -244,7 +258,7 @@ struct Answered {
 
 struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
-               PathChanged>
+               PathChanged, Reachability>
       what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
   uint64_t sequence = 0;    // grows from one event of an association to the next; zero in the notices that follow Lost

@@ -125,6 +125,7 @@ class Client:
         authority_file=None,
         auto_commit: bool = True,
         per_association: bool = False,
+        worker: bool = False,
         report_acceptance: bool = False,
         receive_buffer: int = 0,
         patience: float = 0,
@@ -141,7 +142,8 @@ class Client:
             round(patience * 1000),
             (0 if auto_commit else native.MANUAL_COMMIT)
             | (native.REPORT_ACCEPTANCE if report_acceptance else 0)
-            | (native.PER_ASSOCIATION if per_association else 0),
+            | (native.PER_ASSOCIATION if per_association else 0)
+            | (native.WORKER if worker else 0),
         )
         error = ctypes.create_string_buffer(1024)
         self._open_handle = native.open_client(options, error, len(error))

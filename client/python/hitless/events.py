@@ -107,6 +107,8 @@ class Resumed(Event):
     checkpoint: bytes
     associations: list[Up]
     fresh: bool
+    generation: int = 0
+    workers: int = 0
 
 
 @dataclass
@@ -143,6 +145,12 @@ class Writable(Event):
 @dataclass
 class Refused(Event):
     endpoint: str
+    reason: str
+
+
+@dataclass
+class Reachability(Event):
+    reachable: bool
     reason: str
 
 
@@ -203,7 +211,9 @@ _CONVERTERS = {
         flat.association, flat.peer_address.decode(), _has(flat, native.PATH_UP)
     ),
     native.SEND_FAILED: lambda flat: SendFailed(_message(flat), _has(flat, native.NEVER_SENT)),
-    native.RESUMED: lambda flat: Resumed(_checkpoint(flat), _associations(flat), _has(flat, native.FRESH)),
+    native.RESUMED: lambda flat: Resumed(
+        _checkpoint(flat), _associations(flat), _has(flat, native.FRESH), flat.generation, flat.workers
+    ),
     native.DEPOSED: lambda flat: Deposed(),
     native.LOST: lambda flat: Lost(),
     native.SPOOLED: lambda flat: Spooled(
@@ -218,6 +228,7 @@ _CONVERTERS = {
     native.ACCEPTED: lambda flat: Accepted(flat.ticket),
     native.WRITABLE: lambda flat: Writable(flat.association),
     native.ANSWERED: lambda flat: Answered(flat.contexts[0], Answer(flat.answer)),
+    native.REACHABILITY: lambda flat: Reachability(_has(flat, native.REACHABLE), flat.refusal.decode(errors="replace")),
     native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
 }
 

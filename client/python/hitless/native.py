@@ -4,11 +4,11 @@ import ctypes
 from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
-MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION = 1, 2, 4
+MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION, WORKER = 1, 2, 4, 8
 MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = 1, 2, 4, 8, 16, 32
-EXACT, DAMAGED, PATH_UP = 64, 128, 256
+EXACT, DAMAGED, PATH_UP, REACHABLE = 64, 128, 256, 512
 MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED, ANSWERED = range(12)
-PATH_CHANGED = 12
+PATH_CHANGED, REACHABILITY = 12, 13
 OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT, STATE_LOST = range(7)
 NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED = range(7, 10)
 
@@ -106,6 +106,8 @@ class Event(ctypes.Structure):
         ("abort_cause", c_uint16),
         ("sequence", c_uint64),
         ("progress", POINTER(Progress)),
+        ("generation", c_uint64),
+        ("workers", c_uint32),
     ]
 
 

@@ -27,11 +27,15 @@ class Tally(NamedTuple):
         return not self.playing and not self.queued and self.inbound_sent == self.inbound_received and unaccounted == 0
 
 
-def take(peers, application):
-    far = collections.Counter()
-    for peer in peers:
-        far.update(peer.status)
-    near = application.status
+def _add_up(players):
+    counts = collections.Counter()
+    for player in players:
+        counts.update(player.status)
+    return counts
+
+
+def take(peers, applications):
+    far, near = _add_up(peers), _add_up(applications)
     return Tally(
         up=far["up"],
         up_at_application=near["up"],

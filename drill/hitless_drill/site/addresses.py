@@ -6,6 +6,7 @@ from typing import NamedTuple
 MACHINES = ("a", "b")
 SPARES = tuple(f"s{number}" for number in range(1, 10))
 EVERY_MACHINE = (*MACHINES, *SPARES)
+APPLICATION_HOSTS = ("application", *(f"worker{number}" for number in range(2, 17)))
 SCTP_PORT = 2905
 FIRST_PEER_PORT = 10000
 
@@ -19,7 +20,8 @@ def management_subnet(pair):
 
 
 def management(pair, host):
-    return str(management_subnet(pair)[{"a": 1, "b": 2, "application": 4}[host]])
+    places = {"a": 1, "b": 2} | dict(zip(APPLICATION_HOSTS, (*range(4, 11), *range(22, 31))))
+    return str(management_subnet(pair)[places[host]])
 
 
 def own_management(pair, machine):

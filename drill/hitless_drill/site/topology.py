@@ -33,7 +33,9 @@ class Topology:
         self.arbiter = arbiter
         self.arbiter_port = arbiter and self._port_on(arbiter)
         remote = setting.subject != "baseline" and setting.workload.application.placement == "remote"
-        self.application = Host("application", [self._management_port("application")]) if remote else None
+        names = addresses.APPLICATION_HOSTS[: setting.workload.application.workers if remote else 0]
+        self.workers = [Host(name, [self._management_port(name)]) for name in names]
+        self.application = self.workers[0] if remote else None
         self._cable()
         with ThreadPoolExecutor() as pool:
             list(pool.map(self._furnish, self.hosts))
@@ -42,7 +44,7 @@ class Topology:
 
     @property
     def hosts(self):
-        others = (self.arbiter, self.application, self.visitor)
+        others = (self.arbiter, *self.workers, self.visitor)
         return [*self.machines.values(), *filter(None, others), *(each.host for each in self.routers), *self.peers]
 
     @property

@@ -53,7 +53,7 @@ class SingleGateway(Subject):
         return Program(f"gateway on {host.name}", command, self.setting.log(host.name)), path
 
     def application_hosts(self):
-        return [self.topology.application] if self.topology.application else list(self.topology.machines.values())
+        return self.topology.workers or list(self.topology.machines.values())
 
     def endpoints(self, host):
         """Where an application on the host finds the machines."""
@@ -68,23 +68,25 @@ class SingleGateway(Subject):
         if setting.through_exec:
             return self._install_socket_program()
         self.application_records = [APPLICATION_RECORDS]
-        command = application_command(setting) + (["--twin"] if len(hosts) > 1 else [])
+        command = application_command(setting)
+        if len(hosts) > 1:
+            command.append("--worker" if self.has_workers else "--twin")
         if setting.workload.expect.restarts != "none":
             command.append("--keep-names")
         for host in hosts:
             gateways = [word for endpoint in self.endpoints(host) for word in ("--gateway", endpoint)]
-            name = "application" if host is self.topology.application else f"application on {host.name}"
+            name = host.name if host in self.topology.workers else f"application on {host.name}"
             self.applications[host.name] = Player(name, command + gateways, setting.log(name.replace(" on ", "-")))
             host.programs.append(self.applications[host.name])
 
     def _install_socket_program(self):
         setting, host, workload = self.setting, self.topology.application, self.setting.workload
         if (
-            not host
+            len(self.topology.workers) != 1
             or workload.peers.initiator != "peer"
             or any(each.target == "application" for each in workload.fault)
         ):
-            raise CannotRun("--exec needs a remote application that is spared, and peers that dial")
+            raise CannotRun("--exec needs one remote application that is spared, and peers that dial")
         self.application_records = ["application.record"]
         # The reference peer sets the kernel's SCTP settings whatever it is told, so it is given a folder for them.
         # Its copies of the disks' mounts must go, or they would outlast a power cut.
@@ -112,6 +114,9 @@ class SingleGateway(Subject):
             self.topology.programs,
             "The application did not attach",
         )
+        if self.has_workers:
+            wanted = len(self.applications)
+            await require(lambda: len(self.at_work()) == wanted, self.topology.programs, "A worker got no share")
 
     async def start_gateways(self):
         self.topology.machines["a"].start(self.servers["a"])

@@ -19,6 +19,7 @@ class Subject:
         self.history = []  # Of the arbiter's record.
         self.failures = []
         self._random = random.Random(setting.workload.seed)
+        self._workers_in_turn = random.Random(setting.workload.seed).sample(topology.workers, len(topology.workers))
 
     async def bring_up(self):
         raise NotImplementedError
@@ -42,6 +43,18 @@ class Subject:
         return max(
             self.applications.values(), key=lambda each: (each.running, each.status["owner"], each.status_asked_ns)
         )
+
+    @property
+    def has_workers(self):
+        return len(self.topology.workers) > 1
+
+    def at_work(self):
+        """The instances that have the associations between them. One that is frozen or cut off has not heard otherwise."""
+        running = [each for each in self.applications.values() if each.running and each.status["owner"]]
+        if not (self.has_workers and running):
+            return [self.owner()]
+        latest = max(each.status["generation"] for each in running)
+        return [each for each in running if each.status["generation"] == latest]
 
     def aim(self, fault):
         """Returns the blow, or None if this subject has nothing that the fault could hit."""
@@ -99,6 +112,11 @@ class Subject:
         if target == "peer":
             host = self._random.choice(self.topology.peers)
             return host, host.programs
+        if target == "application" and self.has_workers:
+            self._workers_in_turn.sort(key=lambda host: self.applications[host.name] not in self.at_work())
+            host = self._workers_in_turn.pop(0)
+            self._workers_in_turn.append(host)
+            return host, [self.applications[host.name]]
         if target == "application":
             name = next(name for name, each in self.applications.items() if each is self.owner())
             return self.topology.machines.get(name, self.topology.application), [self.owner()]

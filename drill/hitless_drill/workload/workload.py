@@ -10,6 +10,7 @@ from .schema import BadKey, boolean, integer, key, number, one_of, positive, rea
 
 PROFILES = ("stock", "carrier", "tuned", "quick", "asconf", "bare")
 MACHINE_ROLES = ("primary", "standby")
+MAX_WORKERS = 16
 ALL_TARGETS = (*MACHINE_ROLES, "arbiter", "application", "peer")
 
 # The targets that each fault may have. The first is its default.
@@ -77,6 +78,7 @@ class Traffic:
 @dataclass(frozen=True)
 class Application:
     placement: str = key("remote", one_of("remote", "local"))
+    workers: int = key(1, integer(1, MAX_WORKERS))
 
 
 @dataclass(frozen=True)
@@ -189,6 +191,8 @@ def _check_combinations(workload):
         culprit = "count" if peers.associations == Peers.associations else "associations"
         problem = f"each of the {peers.count} peers needs from 1 to {MAX_ASSOCIATIONS_PER_PEER} of the associations"
         raise BadKey(["peers", culprit], problem)
+    if workload.application.workers > 1 and workload.application.placement != "remote":
+        raise BadKey(["application", "workers"], "workers are remote instances")
     if not sum(weight for _, weight in traffic.sizes) > 0:
         raise BadKey(["traffic", "sizes"], "needs a size with a weight above 0")
     if any(at_s >= workload.duration_s for at_s, _, _ in traffic.bursts):

@@ -157,6 +157,7 @@ Run ReadRun(const fs::path& folder) {
           .application_is_local = manifest.at("application").at("placement") == "local",
           .application_records = ReadPaths(manifest.at("application").at("records"), folder),
           .application_is_peer = manifest.at("application").value("is_peer", false),
+          .has_workers = manifest.at("application").value("workers", 1) > 1,
           .captures = ReadPaths(manifest.at("captures"), folder),
           .scheduled = {manifest.at("scheduled").at("inbound"), manifest.at("scheduled").at("outbound")},
           .expect = ReadExpectations(manifest.at("expect")),

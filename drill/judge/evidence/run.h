@@ -109,6 +109,7 @@ struct Run {
   bool application_is_local;
   std::vector<std::filesystem::path> application_records;
   bool application_is_peer = false;  // so its records are a reference peer's
+  bool has_workers = false;          // several, which share the associations
   std::vector<std::filesystem::path> captures;
   ByDirection<uint64_t> scheduled;
 

@@ -9,6 +9,7 @@
 #include "application/entries.h"
 #include "judge/evidence/binary_file.h"
 #include "judge/messages/tenures.h"
+#include "judge/messages/workers.h"
 
 namespace hitless::judge {
 namespace {
@@ -108,6 +109,7 @@ void ReadApplication(const Run& run, Ledger& ledger) {
     std::iota(all.begin(), all.end(), 0);
     return ReadReferencePeer(run.application_records, Ledger::kEitherMachine, all, ledger);
   }
+  if (run.has_workers) return ReadWorkers(run, ledger);
   for (const Tenure& tenure : FindTenures(run)) {
     if (tenure.starts_afresh) ledger.EnterFreshStart();
     TenureReader(run, tenure, ledger).Read();

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kClockError = 2ms;
 
 bool Blocks(const Run& run, const Fault& fault, Direction direction) {
-  if (fault.target == "application") return !run.application_is_local;
+  if (fault.target == "application") return !run.application_is_local && !run.has_workers;
   if (direction == kInbound) return fault.action == "stop-reading" || fault.action == "withhold";
   return fault.action == "peers-stop-reading";
 }

@@ -119,7 +119,14 @@ void AuditTotals(const Run& run, Direction direction, const Ledger& sender, cons
   const auto kills_peer = [](const Fault& fault) { return fault.IsLethal() && fault.target == "peer"; };
   const bool sender_killed =
       direction == kInbound ? std::any_of(run.faults.begin(), run.faults.end(), kills_peer) : KilledBaseline(run);
-  if (!sender_killed) findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
+  // No worker has an association while it is closed, so none can record what falls due then.
+  bool unattended = false;
+  for (uint32_t association = 0; run.has_workers && direction == kOutbound && association < run.associations();
+       ++association) {
+    unattended = unattended || sender.account(association).endings > 0;
+  }
+  if (!sender_killed && !unattended)
+    findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
 }
 
 }  // namespace

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "mailbox/names.h"
+
+namespace hitless::mailbox {
+
+inline constexpr size_t kMaxWorkers = 256;
+
+// Names a worker for as long as its library is open, through any number of bids. Zero is nobody.
+using WorkerId = InstanceId;
+
+// A worker's place among those that share a mailbox: see journal/workers.md.
+struct Seat {
+  WorkerId worker;
+  InstanceId instance;  // the bid that has taken it in this generation; zero until one does
+  RequestNumber last_request;
+
+  friend bool operator==(const Seat&, const Seat&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.worker, self.instance, self.last_request); }
+};
+
+// The associations that go with one seat, for one generation. The first seat also has what concerns no association.
+struct Share {
+  uint32_t seat = 0;
+  uint32_t seats = 0;  // zero for a sole owner, who has everything
+
+  bool is_workers() const { return seats != 0; }
+  bool Has(AssociationId id) const { return !is_workers() || id.value % seats == seat; }
+};
+
+}  // namespace hitless::mailbox

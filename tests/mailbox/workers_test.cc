@@ -1,0 +1,216 @@
+#include <map>
+
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using client::Event;
+using client::Status;
+using ::testing::StartsWith;
+
+// Answers each message with its text and its number in the association, which it keeps in the checkpoint alone.
+struct Counter {
+  Status Work(size_t limit = SIZE_MAX) {
+    std::vector<Event> events;
+    application->core.Receive(events, limit);
+    std::deque<std::string> texts;
+    const auto keep = [&](std::string text) { return AsBytes(texts.emplace_back(std::move(text))); };
+    std::vector<client::Outgoing> sends;
+    std::map<client::Association, client::Progress> touched;
+    for (const Event& event : events) {
+      if (const auto* resumed = event.As<client::Resumed>()) {
+        generation = resumed->generation;
+        counts.clear();
+        for (const client::Up& up : resumed->associations)
+          counts[up.association] = std::stoi("0" + Text(up.checkpoint));
+      }
+      if (event.sequence == 0 || event.association() == 0) continue;
+      int& count = counts[event.association()];
+      if (const auto* message = event.As<client::Message>()) {
+        sends.push_back({message->association, keep(Text(message->payload) + "=" + std::to_string(++count))});
+      }
+      touched[event.association()] = {event.association(), event.sequence, keep(std::to_string(count))};
+    }
+    std::vector<client::Progress> progress;
+    for (const auto& [association, each] : touched) progress.push_back(each);
+    return progress.empty() ? Status::kOk : application->core.CommitProgress(progress, sends, std::nullopt).status;
+  }
+
+  Application* application;
+  std::map<client::Association, int> counts;
+  uint64_t generation = 0;
+};
+
+class Workers : public Site {
+ protected:
+  Counter& Hire() { return workers.emplace_back(Counter{&Start({.worker = true})}); }
+  void Fire(Counter& worker) {
+    Kill(*worker.application);
+    workers.remove_if([&](const Counter& other) { return &other == &worker; });
+  }
+  void Work(Duration duration = 20ms) {
+    for (const Instant end = now + duration; now < end; Run(1ms)) {
+      for (Counter& worker : workers) {
+        if (!worker.application->silent) worker.Work();
+      }
+    }
+  }
+  void Staff(size_t worker_count, size_t association_count) {
+    while (workers.size() < worker_count) Hire();
+    while (ids.size() < association_count) ids.push_back(a().replica->Open());
+    Work(300ms);
+  }
+  AssociationId FirstOf(const Counter& worker) { return {worker.counts.begin()->first}; }
+
+  std::list<Counter> workers;
+  std::vector<AssociationId> ids;
+};
+
+TEST_F(Workers, ShareTheAssociationsAndTakeOverThoseOfOneThatDies) {
+  Staff(3, 12);
+  for (const Counter& worker : workers) EXPECT_EQ(worker.counts.size(), 4);
+  for (const AssociationId id : ids) a().replica->Arrive(id, "one");
+  Work();
+  for (const AssociationId id : ids) a().replica->Arrive(id, "two");
+  Run();
+  Fire(workers.front());
+  Run();
+  Work();
+  for (const Counter& worker : workers) EXPECT_EQ(worker.counts.size(), 6);
+  for (const AssociationId id : ids) EXPECT_THAT(a().replica->Confirm(id), ElementsAre("one=1", "two=2"));
+  const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
+  EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
+}
+
+TEST_F(Workers, CommitThatNamesAnothersAssociationIsRefusedWhole) {
+  Staff(2, 2);
+  const AssociationId ours = FirstOf(workers.front()), theirs = FirstOf(workers.back());
+  Application& worker = *workers.front().application;
+  EXPECT_EQ(worker.Commit({{ours, "ours"}, {theirs, "theirs"}}, ""), Status::kNotOwner);
+  EXPECT_EQ(worker.Send(theirs, "theirs"), Status::kNotOwner);
+  const client::Progress progress{theirs.value, 0, AsBytes("9")};
+  EXPECT_EQ(worker.core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kNotOwner);
+  Work();
+  for (const AssociationId id : ids) EXPECT_THAT(a().replica->Confirm(id), IsEmpty());
+}
+
+TEST_F(Workers, GatewayRefusesSuchACommitFromAnyLibrary) {
+  Staff(1, 2);
+  const ConnectionId id = a().Accept();
+  const auto say = [&](const auto& frame) {
+    Bytes bytes;
+    AppendRecord(bytes, frame);
+    a().server.OnBytes(now, id, bytes);
+    Run();
+  };
+  say(frame::Hello{.application = "app"});
+  say(frame::Attach{.term = 2, .instance = {7}, .worker = {8}});
+  const Position& position = a().replica->mailboxes.PositionOf("app");
+  const Share share = position.ShareOf({8});
+  ASSERT_EQ(share.seats, 2);
+  if (!share.Has(ids[0])) std::swap(ids[0], ids[1]);
+  const sctp::Message message{Payload(AsBytes("x"))};
+  say(frame::Commit{.first = position.LastRequestOf(share).next(),
+                    .sends = {{ids[0], 0, message}, {ids[1], 0, message}},
+                    .selection = Selection{}});
+  EXPECT_TRUE(a().pipes[id].closed);
+  for (const AssociationId association : ids) EXPECT_THAT(a().replica->Confirm(association), IsEmpty());
+}
+
+TEST_F(Workers, CommitOfAnEarlierGenerationTakesNoEffect) {
+  Staff(2, 2);
+  Counter& sleeper = workers.front();
+  const AssociationId id = FirstOf(sleeper);
+  const uint64_t generation = sleeper.generation;
+  a().replica->Arrive(id, "once");
+  Run();
+  sleeper.application->silent = true;
+  Work(150ms);
+  EXPECT_EQ(workers.back().counts.size(), 2);
+  EXPECT_EQ(sleeper.Work(), Status::kOk);
+  sleeper.application->silent = false;
+  Work();
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("once=1"));
+  EXPECT_EQ(sleeper.generation, generation + 2);
+  EXPECT_EQ(sleeper.counts.size(), 1);
+}
+
+TEST_F(Workers, TakeoverChangesNoShare) {
+  Staff(3, 6);
+  const uint64_t generation = workers.front().generation;
+  a().gate_shut = true;
+  for (const AssociationId id : ids) a().replica->Arrive(id, "never safe");
+  Work();
+  TakeOver();
+  for (const AssociationId id : ids) b().replica->Arrive(id, "after");
+  Work(400ms);
+  for (const Counter& worker : workers) EXPECT_EQ(worker.generation, generation);
+  for (const AssociationId id : ids) EXPECT_THAT(b().replica->Confirm(id), ElementsAre("after=1"));
+}
+
+TEST_F(Workers, OneThatNeverReceivesHoldsUpNoOther) {
+  Staff(2, 2);
+  const AssociationId stalled = FirstOf(workers.front()), other = FirstOf(workers.back());
+  for (size_t i = 0; i < 2 * frame::kMaxUncommitted; ++i) a().replica->Arrive(stalled, "x");
+  a().replica->Arrive(other, "through");
+  Run(100ms);
+  EXPECT_THAT(workers.back().application->Receive(), ElementsAre("through"));
+}
+
+TEST_F(Workers, SoleOwnerAndWorkersWaitForEachOther) {
+  Application& owner = StartOwner();
+  Staff(2, 2);
+  for (const Counter& worker : workers) EXPECT_EQ(worker.generation, 0);
+  Kill(owner);
+  Work();
+  for (const Counter& worker : workers) EXPECT_EQ(worker.counts.size(), 1);
+  Application& next = Start();
+  Work(300ms);
+  EXPECT_THAT(next.Receive(), IsEmpty());
+  while (!workers.empty()) Fire(workers.front());
+  Run();
+  EXPECT_THAT(next.Receive(), ElementsAre(StartsWith("resumed")));
+}
+
+class WorkersInTurmoil : public Workers, public ::testing::WithParamInterface<int> {};
+
+// Workers come, go, sleep and wake, with commits on their way. The follower lags, and takes over at some moment.
+TEST_P(WorkersInTurmoil, EachMessageIsAnsweredOnceWithTheRightCount) {
+  SeededRandom random(GetParam());
+  Staff(3, 7);
+  std::map<AssociationId, Lines> expected;
+  const int takeover_at = static_cast<int>(random.Next() % 1500);
+  Gateway* primary = &a();
+  for (int step = 0; step < 1500; ++step, Run(1ms)) {
+    if (step == takeover_at) {
+      TakeOver();
+      primary = &b();
+    }
+    if (random.Next() % 5 == 0) primary->gate_shut = !primary->gate_shut;
+    if (!primary->gate_shut) {
+      const AssociationId id = ids[random.Next() % ids.size()];
+      primary->replica->Arrive(id, std::to_string(step));
+      expected[id].push_back(std::to_string(step) + "=" + std::to_string(expected[id].size() + 1));
+    }
+    for (Counter& worker : workers) {
+      if (random.Next() % (worker.application->silent ? 100 : 300) == 0) worker.application->silent ^= true;
+      if (!worker.application->silent && random.Next() % 3 == 0) worker.Work(1 + random.Next() % 8);
+    }
+    if (!workers.empty() && random.Next() % 80 == 0) Fire(*std::next(workers.begin(), random.Next() % workers.size()));
+    if (workers.size() < 5 && random.Next() % 60 == 0) Hire();
+  }
+  primary->gate_shut = false;
+  for (Counter& worker : workers) worker.application->silent = false;
+  Hire();
+  Work(1s);
+  for (const AssociationId id : ids) EXPECT_EQ(primary->replica->Confirm(id), expected[id]);
+  Replica follower;
+  follower.Replay(primary->replicated());
+  EXPECT_TRUE(follower.mailboxes == primary->replica->mailboxes);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WorkersInTurmoil, ::testing::Range(1, 41));
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -34,7 +34,7 @@ def serve(client: hitless.Client) -> None:
         for event in client.receive():
             match event:
                 case hitless.Resumed():  # What was not committed is void, so all state comes from the checkpoints.
-                    counts.clear()
+                    counts, through = collections.Counter(), {}
                     for up in event.associations:
                         [counts[up.association]] = COUNT.unpack(up.checkpoint or COUNT.pack(0))
                     print(f"one of {event.workers} workers, with {len(counts)} associations", flush=True)

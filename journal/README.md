@@ -51,6 +51,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
 - [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
+- [workers](workers.md): Sharing the associations among several instances, a generation at a time.
 - [client-library](client-library.md): The client library's threads.
 - [m3ua](m3ua.md): A real signalling program through a failover.
 - [operator-commands](operator-commands.md): Commands that never hold up the loop.

@@ -50,6 +50,10 @@ void Stack::OnEvent(client::Event event) {
                  [&](const client::Deposed&) { OnDeposed(); },
                  [&](const client::Lost&) { Log("The gateway has lost its state, and with it all associations."); },
                  [&](const client::Refused& refused) { Log("{} refuses us: {}.", refused.endpoint, refused.reason); },
+                 [&](const client::Reachability& news) {
+                   news.reachable ? Log("The gateway can be reached again.")
+                                  : Log("No gateway can be reached: {}.", news.reason);
+                 },
                  [&](const client::Spooled&) { Log("A spool of an ended lineage waits: see `hitless spool`."); },
                  [](const auto&) {}},
       event.what);

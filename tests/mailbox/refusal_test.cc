@@ -91,7 +91,9 @@ TEST_F(Refusals, RequestsBeforeTheBadOneStillCount) {
 TEST_F(Refusals, LibraryReportsTheReasonOncePerEndpoint) {
   Application& application = Start({.application = "misspelt"});
   Run(5s);
-  EXPECT_EQ(application.Receive(), Lines(2, "refused: no listener, dial or permit names this application"));
+  const std::string why = "no listener, dial or permit names this application";
+  EXPECT_THAT(application.Receive(),
+              ElementsAre("refused: " + why, "refused: " + why, "unreachable: a: " + why + "; b: " + why));
 }
 
 }  // namespace

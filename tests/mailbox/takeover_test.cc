@@ -75,7 +75,8 @@ TEST_F(Takeover, PausedGatewayIsNoError) {
   machines[0].silent = false;
   a().replica->Arrive(id, "in");
   Run(10ms);
-  EXPECT_THAT(application.Receive(), ElementsAre("in"));
+  EXPECT_THAT(application.Receive(),
+              ElementsAre("unreachable: a: it does not answer; b: it is not the primary", "reachable", "in"));
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("out"));
 }
 

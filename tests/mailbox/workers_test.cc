@@ -7,6 +7,7 @@ namespace {
 
 using client::Event;
 using client::Status;
+using ::testing::Contains;
 using ::testing::StartsWith;
 
 // Answers each message with its text and its number in the association, which it keeps in the checkpoint alone.
@@ -171,6 +172,30 @@ TEST_F(Workers, SoleOwnerAndWorkersWaitForEachOther) {
   while (!workers.empty()) Fire(workers.front());
   Run();
   EXPECT_THAT(next.Receive(), ElementsAre(StartsWith("resumed")));
+}
+
+TEST_F(Workers, SpoolOfALostLineageListsTheSendsOfAWorkerThatHasDied) {
+  Staff(2, 2);
+  for (const AssociationId id : ids) a().replica->Arrive(id, "answered");
+  Work();
+  const AssociationId kept = FirstOf(workers.front());
+  Fire(workers.back());
+  machines[0].silent = true;
+  b().Spool(now, kFirst, {1}, a().replicated(), /*exact=*/true);
+  StartAfresh();
+  Run(400ms);
+  Application& survivor = *workers.front().application;
+  const Lines heard = survivor.Receive();
+  EXPECT_THAT(heard, Contains("lost"));
+  EXPECT_THAT(heard, Contains("unknown answered=1"));
+  Run();
+  EXPECT_THAT(survivor.Receive(), Contains(StartsWith("spooled")));
+  std::vector<Event> spooled;
+  for (int turn = 0; turn < 10; ++turn, Run()) std::ignore = survivor.core.ReadSpool(spooled, SIZE_MAX);
+  const auto is_others = [&](const Event& event) {
+    return event.As<client::SendFailed>() && event.association() != kept.value;
+  };
+  EXPECT_EQ(std::ranges::count_if(spooled, is_others), 1);
 }
 
 class WorkersInTurmoil : public Workers, public ::testing::WithParamInterface<int> {};

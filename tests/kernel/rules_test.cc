@@ -31,6 +31,8 @@ TEST_P(RulesTest, HostOfADeadProcessSendsNoIcmpErrors) {
   at_a_ = {};
   StartServingAndDie(ConfigOf(Side::kA), 1h);
   a_.Run("ip address add " + Network(50) + " dev eth0");
+  // The kernel makes an IPv6 address local a moment after it has been added.
+  a_.Run("until ip route get " + Address(50) + " | grep -q ^local; do sleep 0.01; done");
   EXPECT_EQ(ComplaintsFrom(50), 2) << "its other addresses are not ours to silence";
   EXPECT_EQ(ComplaintsFrom(kA), 0);
   EXPECT_EQ(PeersIdeaOf(kA), kMacOfA) << "the packets must have reached it";

@@ -47,6 +47,12 @@ So ranges start at 1 KB at each end and double towards the middle, and the waste
 Sharing payloads would leave the old copy whole. But their counts are not atomic, and an old copy is freed, or spooled, on another thread. So payloads are moved.
 The old and the new copy together always have everything, and the spool takes both.
 
+That was true of bytes, and we took it to be true of messages. But a spool holds only whole messages, and a range may end between two fragments of one that waits behind a hole. Half-way through a rejoin
+neither copy then had that message. One `rejoin` seed in 200,000 showed it (31069866 at 2de11f0). The old copy now keeps its own bytes of any message that reaches outside a range.
+
+The same reasoning found a second case, which no seed had. A dropped standby has a message's first fragments, and the last one goes to a journal that is still filling. The message is acknowledged, and
+is whole only in the primary's memory. So a snapshot now sends the other fragments with the one that completes a message (`Snapshot::CompleteMessages`).
+
 We first meant to drop whatever the old mailbox has behind a reused range, as it is past the branch. But a deposed primary may have assembled a message there
 that its successor still holds as chunks. Those chunks are restated later, so for a moment the node would have given up its only copy. The gap is closed up instead.
 

@@ -101,6 +101,7 @@ void Follower::AdvanceSnapshot() {
 
 const replication::Batch* Follower::Seal(Instant awake) {
   if (urgent_) AdvanceUrgent();
+  if (snapshot_) snapshot_->associations.CompleteMessages();
   if (snapshot_ && !urgent_) AdvanceSnapshot();
   const replication::LogIndex lacks = std::exchange(lacks_, std::nullopt).value_or(log_.latest().next());
   return feed_.Seal(lacks, std::exchange(restated_, 0), awake);

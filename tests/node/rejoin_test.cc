@@ -61,6 +61,21 @@ class Story {
   void Arrive(const sctp::Tcb& tcb, Payload payload) {
     log.Record(sctp::MessageReceived{tcb.id, NextTsn(tcb), {.payload = std::move(payload), .unordered = true}});
   }
+  // Of a message that is held, as one behind a hole is.
+  sctp::Tsn HoldFragment(const sctp::Tcb& tcb, bool beginning, bool ending) {
+    const sctp::Tsn tsn = NextTsn(tcb);
+    const sctp::HeldChunk chunk{.payload = Payload(Bytes(kMessageSize)), .beginning = beginning, .ending = ending};
+    log.Record(sctp::ChunkHeld{tcb.id, tsn, chunk});
+    return tsn;
+  }
+  void HoldInFragments(int messages) {
+    constexpr int kFragments = 11;
+    while (messages-- > 0) {
+      const sctp::Tcb& tcb = Any();
+      for (int fragment = 1; fragment <= kFragments; ++fragment)
+        HoldFragment(tcb, fragment == 1, fragment == kFragments);
+    }
+  }
   const sctp::Tcb& Any() {
     const sctp::TcbTable& table = replica->associations.table();
     const sctp::Tcb* tcb = table.After({});
@@ -148,6 +163,16 @@ void CollectPayloads(const Replica& replica, Checksums& all) {
   }
 }
 
+// The messages that a spool would get from the held chunks, by their first fragments.
+using HeldMessages = std::set<std::pair<AssociationId, sctp::Tsn>>;
+
+void CollectHeldMessages(const Replica& replica, HeldMessages& all) {
+  const sctp::TcbTable& table = replica.associations.table();
+  for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
+    for (const sctp::Extent extent : sctp::StrandedMessages(*tcb)) all.emplace(tcb->id, extent.first);
+  }
+}
+
 class Rejoin : public testing::TestWithParam<uint64_t> {
  protected:
   // The successor has all of the predecessor's history up to here.
@@ -163,7 +188,7 @@ class Rejoin : public testing::TestWithParam<uint64_t> {
     if (latest) kept.push_back(std::move(latest));
     latest = std::make_unique<Replica>();
     Inventory inventory(kept);
-    Follower follower(successor.log, {});
+    Follower follower(successor.log, {}, steps_per_turn);
     follower.BeginSnapshot(std::make_unique<Holdings>(*successor.replica, counters));
     size_t bytes = 0;
     for (; turns > 0 && !latest->whole; --turns) {
@@ -192,6 +217,7 @@ class Rejoin : public testing::TestWithParam<uint64_t> {
   std::vector<std::unique_ptr<Replica>> kept;
   std::unique_ptr<Replica> latest;
   Counters counters;
+  int steps_per_turn = Config().snapshot_steps_per_turn;
 };
 INSTANTIATE_TEST_SUITE_P(, Rejoin, testing::Range<uint64_t>(0, 4));
 
@@ -257,6 +283,30 @@ TEST_P(Rejoin, AttemptsThatAreAbandonedAddUpAndGiveUpNothing) {
   }
   EXPECT_GT(kept.size(), 1);
   EXPECT_TRUE(IsLevel());
+}
+
+TEST_P(Rejoin, MessageInFragmentsIsAlwaysWholeInSomeCopy) {
+  for (Story* story : {&predecessor, &successor}) story->HoldInFragments(100);
+  steps_per_turn = 1;
+  HeldMessages had;
+  CollectHeldMessages(*predecessor.replica, had);
+  CatchUp(kNoLimit, [&] {
+    HeldMessages has;
+    CollectHeldMessages(*kept.front(), has);
+    CollectHeldMessages(*latest, has);
+    EXPECT_EQ(has.size(), had.size());
+  });
+  EXPECT_TRUE(IsLevel());
+}
+
+TEST_P(Rejoin, LastFragmentBringsTheRestOfItsMessage) {
+  const sctp::Tcb& tcb = successor.Any();
+  const sctp::Tsn first = successor.HoldFragment(tcb, /*beginning=*/true, /*ending=*/false);
+  predecessor.replica.reset();
+  CatchUp(1, [&] { successor.HoldFragment(tcb, /*beginning=*/false, /*ending=*/true); });
+  HeldMessages has;
+  CollectHeldMessages(*latest, has);
+  EXPECT_EQ(has, (HeldMessages{{tcb.id, first}}));
 }
 
 }  // namespace

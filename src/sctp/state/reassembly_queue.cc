@@ -82,8 +82,13 @@ Message ReassemblyQueue::Take(Extent extent) {
   return message;
 }
 
-void ReassemblyQueue::Erase(Extent extent) {
-  Erase(chunks_.lower_bound(extent.first), chunks_.upper_bound(extent.last));
+void ReassemblyQueue::GiveAway(Extent range) {
+  const auto keep = [](HeldChunk& fragment) { fragment.payload = Payload(fragment.payload.view()); };
+  auto begin = chunks_.lower_bound(range.first);
+  auto end = chunks_.upper_bound(range.last);
+  for (; begin != end && !begin->second.beginning; ++begin) keep(begin->second);
+  for (; begin != end && !std::prev(end)->second.ending; --end) keep(std::prev(end)->second);
+  Erase(begin, end);
 }
 
 void ReassemblyQueue::Erase(Chunks::iterator begin, Chunks::iterator end) {

@@ -42,7 +42,9 @@ class ReassemblyQueue {
   std::optional<size_t> MessageSize(Extent extent) const;
   Message MessageAt(Extent extent) const;
   Message Take(Extent extent);
-  void Erase(Extent extent);
+  // Stops sharing the payloads in `range`. It erases them, but keeps copies of the fragments of a message that reaches
+  // outside it: a spool can hold only whole messages.
+  void GiveAway(Extent range);
 
   const Chunks& chunks() const { return chunks_; }
   bool empty() const { return chunks_.empty(); }

@@ -38,6 +38,8 @@ void Snapshot::Before(const Fact& live) {
   const auto id = SubjectOf(live);
   if (!id) return;
   EnsureImage(*id);
+  const auto* const held = std::get_if<ChunkHeld>(&live);
+  if (held && !held->chunk.is_whole()) new_fragments_.emplace_back(*id, held->tsn);
 
   const auto* const assembled = std::get_if<MessageAssembled>(&live);
   if (!assembled && !std::holds_alternative<Closed>(live)) return;
@@ -45,13 +47,29 @@ void Snapshot::Before(const Fact& live) {
   if (owed == owed_.end()) return;
   const Tcb& tcb = *store_.table().Find(*id);
   if (assembled) {
-    const Extent held = owed->second.held;
-    Extent needed{std::max(held.first, assembled->extent.first), std::min(held.last, assembled->extent.last)};
-    RestateChunks(tcb, needed, kUnlimited);
+    HurryHeld(tcb, owed->second, assembled->extent);
   } else {
     RestateSends(tcb, owed->second, kUnlimited);  // The failure notice returns them.
     owed_.erase(owed);
   }
+}
+
+void Snapshot::CompleteMessages() {
+  for (const auto& [id, tsn] : std::exchange(new_fragments_, {})) {
+    const auto owed = owed_.find(id);
+    if (owed == owed_.end()) continue;
+    const Tcb& tcb = *store_.table().Find(id);
+    const auto message = tcb.held.chunks().contains(tsn) ? tcb.held.ExtentAround(tsn) : std::nullopt;
+    if (!message || message->first == message->last || owed->second.completed.contains(message->first)) continue;
+    if (!tcb.held.MessageSize(*message)) continue;
+    owed->second.completed.insert(message->first);
+    HurryHeld(tcb, owed->second, *message);
+  }
+}
+
+void Snapshot::HurryHeld(const Tcb& tcb, const Owed& owed, Extent extent) {
+  Extent needed{std::max(owed.held.first, extent.first), std::min(owed.held.last, extent.last)};
+  RestateChunks(tcb, needed, kUnlimited);
 }
 
 void Snapshot::HurryImage(AssociationId id) {
@@ -61,7 +79,9 @@ void Snapshot::HurryImage(AssociationId id) {
 void Snapshot::HurryChunk(AssociationId id, Tsn tsn) {
   HurryImage(id);
   Extent chunk{tsn, tsn};
-  if (owed_.contains(id)) RestateChunks(*store_.table().Find(id), chunk, kUnlimited);
+  if (!owed_.contains(id)) return;
+  RestateChunks(*store_.table().Find(id), chunk, kUnlimited);
+  new_fragments_.emplace_back(id, tsn);
 }
 
 void Snapshot::HurryNewestSends(AssociationId id, size_t bytes) {

@@ -14,6 +14,9 @@ class Snapshot {
 
   // Called before `live` is logged and applied.
   void Before(const Fact& live);
+  // Called before the facts go out. A spool can hold only whole messages, so a follower that is given the last missing
+  // fragment of a message gets the others with it.
+  void CompleteMessages();
 
   // Each restates a little, and returns false when nothing is left.
   bool StepControl();
@@ -29,10 +32,12 @@ class Snapshot {
   struct Owed {
     Tsn sends_before;
     Extent held;
+    absl::btree_set<Tsn> completed;  // messages that have jumped the queue, by their first fragments
   };
 
   void EnsureImage(AssociationId id);
   void RestateImage(const Tcb& tcb);
+  void HurryHeld(const Tcb& tcb, const Owed& owed, Extent extent);
   // Each stops once it has restated `budget` bytes, and returns whether it got to the end.
   bool RestateSends(const Tcb& tcb, Owed& owed, size_t budget);
   bool RestateChunks(const Tcb& tcb, Extent& extent, size_t budget);
@@ -46,6 +51,7 @@ class Snapshot {
   AssociationId walked_;
   absl::btree_set<AssociationId> restated_early_;  // ahead of the walk
   absl::btree_map<AssociationId, Owed> owed_;
+  std::vector<std::pair<AssociationId, Tsn>> new_fragments_;
 };
 
 }  // namespace hitless::sctp

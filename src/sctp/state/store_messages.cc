@@ -143,7 +143,7 @@ bool Store::MoveChunks(Store& from, AssociationId id, Extent range) {
     if (!On(ChunkRestated{id, held->first, held->second})) return false;
   }
   const size_t before = earlier->held.bytes();
-  earlier->held.Erase(range);
+  earlier->held.GiveAway(range);
   from.held_bytes_ -= before - earlier->held.bytes();
   earlier->account->held_bytes -= before - earlier->held.bytes();
   return true;

@@ -49,6 +49,8 @@ class Session {
   // The lineage that this one replaced, if no other instance can have owned a mailbox since that ended.
   const std::optional<Lineage>& directly_follows() const { return directly_follows_; }
   mailbox::Share share() const { return share_; }
+  RequestNumber last_request() const { return last_request_; }
+  RequestNumber accepted() const { return accepted_; }
   bool IsUp(AssociationId id) const { return ledger_.IsUp(id); }
 
  private:

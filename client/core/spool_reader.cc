@@ -46,7 +46,10 @@ void SpoolReader::Flush(Instant now, std::span<Link> links, const Session* owner
   if (state_ == State::kIdle) Open(now, links, owner->lineage());
   const auto is_open = [](const SpoolSource& source) { return source.opened().has_value(); };
   if (state_ == State::kOpening && std::ranges::all_of(sources_, is_open)) Announce(*owner);
-  for (SpoolSource& source : sources_) source.Flush();
+  for (SpoolSource& source : sources_) {
+    if (owner->accepted() >= release_after_) source.LetReleaseOut();
+    source.Flush();
+  }
 }
 
 // The oldest lineage first, as far as lineages have an order.
@@ -113,6 +116,7 @@ void SpoolReader::Close() {
 
 void SpoolReader::OnOwnershipEnded() {
   Close();
+  release_after_ = {};
   unreleased_ = {};
   unreleased_sends_.clear();
   has_read_former_ = false;
@@ -193,13 +197,15 @@ Event SpoolReader::Take(SpoolSource& source) {
   return event;
 }
 
-Status SpoolReader::Release() {
+Status SpoolReader::Release(RequestNumber after) {
   // A caller that has timed out asks again, and the spool may have gone meanwhile.
   if (Readiness() == Status::kNoSpool && all_released_ && release_status_ == Status::kOk) return Status::kOk;
   if (const Status status = Readiness(); status != Status::kOk) return status;
   inbox_.had().AddAll(std::exchange(unreleased_, {}));
   if (released_sends_.size() > kMostSendsRemembered) released_sends_.clear();
   released_sends_.merge(unreleased_sends_);
+  // A caller that has timed out asks again, and must not then wait for what it has committed meanwhile.
+  if (!all_released_) release_after_ = after;
   for (SpoolSource& source : sources_) source.Release();
   all_released_ = true;
   release_status_ = std::ranges::all_of(sources_, &SpoolSource::release_recorded) ? Status::kOk : Status::kTimedOut;

@@ -23,7 +23,9 @@ class SpoolReader {
   void OnOwnershipEnded();
 
   Status Read(std::vector<Event>& events, size_t limit);
-  Status Release();
+  // The machines hear of it only once `after` is accepted. That commit may hold all that came of the released messages,
+  // and a deposed owner's never takes effect.
+  Status Release(RequestNumber after);
   Status release_status() const { return release_status_; }
 
  private:
@@ -55,6 +57,7 @@ class SpoolReader {
   bool may_have_been_read_ = false;  // by another instance
   bool all_released_ = false;        // that the application has read
   Status release_status_ = Status::kNoSpool;
+  RequestNumber release_after_;
 
   // What the application has read, and not released, while it has been the owner. Its successor gets that again.
   NameSet unreleased_;

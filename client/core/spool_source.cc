@@ -34,7 +34,7 @@ void SpoolSource::Flush() {
     AppendRecord(link_->output(), frame::ReadSpool{handle_, next_block_});
   }
   if (wants_release()) {
-    requested_ = released_;
+    requested_ = due_;
     AppendRecord(link_->output(), frame::ReleaseSpool{handle_, *requested_});
   }
 }

@@ -42,13 +42,14 @@ class SpoolSource {
 
   // All that has been popped.
   void Release() { released_ = place(); }
+  void LetReleaseOut() { due_ = released_; }
   bool release_recorded() const { return recorded_ == released_; }
   bool finished() const { return recorded_ && recorded_->block > opened_->blocks; }  // and so removed
 
  private:
   mailbox::SpoolPlace place() const;
   bool wants_blocks() const;
-  bool wants_release() const { return released_ != requested_ && requested_ == recorded_; }
+  bool wants_release() const { return due_ != requested_ && requested_ == recorded_; }
   void DropSpentBlocks();
 
   Link* link_;
@@ -65,8 +66,9 @@ class SpoolSource {
   size_t last_fetched_ = 0;  // blocks
   uint32_t item_ = 0;        // in the first of them
 
-  // The cursor, as the application has moved it, as the node has been asked to, and as it has answered.
+  // The cursor, as the application has moved it, as the node may be told, as it has been, and as it has answered.
   std::optional<mailbox::SpoolPlace> released_;
+  std::optional<mailbox::SpoolPlace> due_;
   std::optional<mailbox::SpoolPlace> requested_;
   std::optional<mailbox::SpoolPlace> recorded_;
 };

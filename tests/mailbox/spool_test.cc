@@ -191,6 +191,25 @@ TEST_F(Spools, CursorOutlastsBothTheGatewayAndTheReader) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "read", "unread", "unknown accepted"));
 }
 
+TEST_F(Spools, ReleaseWaitsForTheCommitBeforeIt) {
+  const Bytes journal = Strand({"one"});
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  application->Receive();
+  Read();
+  machines[1].silent = true;
+  application->Commit({}, "has one");
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run();
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kTimedOut);
+  EXPECT_THAT(a().folder.files, SizeIs(1));
+
+  machines[1].silent = false;
+  Run();
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
 TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnWithoutARepeat) {
   const Bytes journal = Strand({"read", "unread"});
   Lose();

@@ -61,8 +61,9 @@ class Client {
   // unknown. No Commit covers these, and the associations take no sends.
   virtual Status ReadSpool(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                            size_t limit = 1024) = 0;
-  // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until the machines have
-  // recorded that. After the spool's end it removes the spool, and the next one is announced.
+  // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are
+  // accepted and the machines have recorded that. After the spool's end it removes the spool, and the next one is
+  // announced.
   virtual Status ReleaseSpool(std::chrono::nanoseconds timeout = kForever) = 0;
 };
 

@@ -56,3 +56,14 @@ The model, once it had the rule for an exact journal and its bound of four revis
 revision, a node calls a journal exact although its lineage was revived and went on. The code already waited for that word.
 
 `rollback` showed that the next TSN in order proves nothing about a forgotten gap block. An association that fails within 8,192 TSNs of a resumption now says that messages may be missing.
+
+## What two million seeds found
+
+A deposed twin read its own machine's spool after its successor had read the other's. We first meant to make spool reads prove ownership. That cannot be done: an instance may be paused with messages in its library, and take them
+at any later time. What holds is the order of the owners. The first owner's reading is unflagged and every later one is `late`, whichever of them runs first, and the checker now asks for that.
+
+The seed did point to a real hole. An application that committed what it had made of some messages and then released them could lose both, if it had been deposed: the commit was never accepted, but the release was carried out. A release now waits
+for the requests before it.
+
+Five `rollback` seeds seemed to take a journal off the disk before its spool was there. In each, the node had ordered the removal some milliseconds before the lineage ended, when both machines had a whole copy, and the disk was slow. The checker now leaves out
+removals that are already in the disk's queue. The one seed that did give up a message is in [rejoining](rejoining.md#moving-and-not-sharing).

@@ -117,10 +117,11 @@ bool AssociationBook::IsExplained(Conversation conversation) const {
   if (ending == Ending::kByChoice || ending == Ending::kShutdown) return true;
   if (ending == Ending::kRefused && circumstances_.short_of_memory) return true;
   if (!circumstances_.single_faults && (ending == Ending::kTimedOut || circumstances_.lineage_broken())) return true;
-  // The gateway gave up on a dial that the peer had taken, and the application never heard of it.
+  // The gateway gave up on a dial that the peer had taken, and the application never heard of it. The peer learns that
+  // from the next INIT, or from an ABORT if it speaks first.
   const PeerAccount& peer = conversations_[conversation];
-  if (!circumstances_.single_faults && ending == Ending::kRestarted && peer.association == 0 && peer.met_failed_dial)
-    return true;
+  const bool learnt = ending == Ending::kRestarted || (ending == Ending::kAborted && peer.first_acknowledged == kNever);
+  if (!circumstances_.single_faults && learnt && peer.association == 0 && peer.met_failed_dial) return true;
   return AnyMatch(conversation, [](const ApplicationAccount& account) {
     return account.abort_asked || (account.down && IsFailure(account.down->reason));
   });

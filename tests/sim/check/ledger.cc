@@ -87,6 +87,7 @@ void Ledger::OnSeen(const client::Event& event) {
   book_.Bind(entry.conversation, message->association);
   entry.seen ? run_.Count("application: saw a message again") : CheckStall(entry);
   entry.seen = true;
+  entry.first_seen_by = kLongAgo;
   // Not "the first to see it": a paused instance may get round to an early offer after its successor has had a later
   // one.
   if (event.maybe_seen) return;

@@ -46,10 +46,15 @@ class Ledger : public Witness {
     uint64_t lineage = 0;
     bool exact = false;
     bool late = false;
+    Instant owner_since;
     client::Up association;
     std::map<std::pair<Conversation, uint16_t>, uint32_t> latest;  // letter, by stream
+
+    // An owner may be deposed unawares, and get round to its spool only after its successor has read one that was
+    // flagged as late. So it is held to all readings but the flagged ones of later owners.
+    Instant rank() const { return late ? owner_since : kLongAgo; }
   };
-  Reading OnSpooled(const client::Spooled& spooled);
+  Reading OnSpooled(const client::Spooled& spooled, Instant owner_since);
   void OnReadFromSpool(Reading& reading, const client::Event& event);
   void OnEndOfSpool(const Reading& reading);
   void OnReleased(uint32_t letter) { entries_[letter].released = true; }
@@ -85,7 +90,8 @@ class Ledger : public Witness {
     Consumption consumed_in;  // as a message, or as a failure notice
     std::optional<client::MessageName> name;
     bool read_from_spool = false;
-    bool released = false;  // from a spool
+    Instant first_seen_by = kNever;  // the earliest of the `Reading::rank`s, or kLongAgo if in the event stream
+    bool released = false;           // from a spool
     bool in_spooled_checkpoint = false;
     std::optional<client::SendOutcome> failure;
     Instant failed_at;
@@ -125,7 +131,8 @@ class Ledger : public Witness {
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
-  std::map<std::pair<Conversation, uint16_t>, uint32_t> latest_from_spools_;  // letter, by stream
+  // The letter, by stream and then by the rank of the reading.
+  std::map<std::pair<Conversation, uint16_t>, std::map<Instant, uint32_t>> latest_from_spools_;
   Duration worst_stall_{};
 };
 

@@ -27,7 +27,7 @@ void Ledger::OnGivenUp(uint32_t letter) {
   run_.Require(!owed, "a node has given up its copy of letter {}", letter);
 }
 
-Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled) {
+Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled, Instant owner_since) {
   run_.Require(circumstances_.lineage_broken(), "there is a spool, though no lineage has ended");
   run_.Count(spooled.exact ? "application: exact spool" : "application: inexact spool");
   if (spooled.late) run_.Count("application: late spool");
@@ -36,7 +36,10 @@ Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled) {
     entries_[letter].in_spooled_checkpoint = true;
   }
   // A journal that was put back passes for the last.
-  return {.lineage = spooled.lineage, .exact = spooled.exact && !circumstances_.disk_put_back, .late = spooled.late};
+  return {.lineage = spooled.lineage,
+          .exact = spooled.exact && !circumstances_.disk_put_back,
+          .late = spooled.late,
+          .owner_since = owner_since};
 }
 
 void Ledger::OnReadFromSpool(Reading& reading, const client::Event& event) {
@@ -60,6 +63,7 @@ void Ledger::OnReadFromSpool(Reading& reading, const client::Event& event) {
     CheckSpooledMessage(reading, entry, event);
   }
   entry.seen = entry.read_from_spool = true;
+  entry.first_seen_by = std::min(entry.first_seen_by, event.maybe_seen ? reading.rank() : kLongAgo);
 }
 
 void Ledger::CheckSpooledMessage(Reading& reading, Entry& entry, const client::Event& event) {
@@ -69,15 +73,19 @@ void Ledger::CheckSpooledMessage(Reading& reading, Entry& entry, const client::E
   run_.Require(
       entry.name->lineage == reading.lineage && book_.PortOf(entry.conversation) == reading.association.peer_port,
       "the spool says wrongly whose letter {} is", number);
-  run_.Require(event.maybe_seen || !entry.seen || circumstances_.disk_put_back,
+  run_.Require(event.maybe_seen || entry.first_seen_by > reading.owner_since || circumstances_.disk_put_back,
                "letter {} comes again from a spool, and is not flagged", number);
   if (entry.letter.unordered) return;
   const std::pair stream(entry.conversation, entry.letter.stream);
-  uint32_t& latest_of_all = latest_from_spools_[stream];
+  std::map<Instant, uint32_t>& by_rank = latest_from_spools_[stream];
+  uint32_t latest_of_all = 0;
+  for (const auto& [rank, letter] : by_rank) {
+    if (rank <= reading.owner_since) latest_of_all = std::max(latest_of_all, letter);
+  }
   const uint32_t latest = std::exchange(reading.latest[stream], number);
   run_.Require(number > latest && (reading.late || circumstances_.rolled_back || number > latest_of_all),
                "promise 1: letter {} comes from a spool after a later one", number);
-  latest_of_all = std::max(latest_of_all, number);
+  by_rank[reading.rank()] = std::max(by_rank[reading.rank()], number);
 }
 
 void Ledger::OnEndOfSpool(const Reading& reading) {

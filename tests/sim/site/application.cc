@@ -133,7 +133,7 @@ void Application::HandleNews(const client::Event& event) {
                spooled->lineage, spooled->messages, spooled->sends, TransactionIn(spooled->checkpoint),
                spooled->exact ? ", exact" : "", spooled->late ? ", late" : "");
     run_.Require(owner_, "an instance that is not the owner is told of a spool");
-    spool_ = ledger_.OnSpooled(*spooled);
+    spool_ = ledger_.OnSpooled(*spooled, owner_since_);
   }
   if (event.As<client::Lost>()) OnLost();
   if (event.As<client::Deposed>()) {

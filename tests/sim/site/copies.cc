@@ -28,8 +28,18 @@ void Copies::Look(Machine& machine) {
   if (!circumstances_.single_faults) Audit(machine);
 }
 
+// What is on the disk must stay there until the spool is. But a node cannot call back a removal that it ordered while
+// the lineage was alive.
 void Copies::OnSpooling(Machine& machine) {
-  if (!circumstances_.single_faults) ledger_.custody().OnSpooling(machine.place, Audit(machine));
+  if (circumstances_.single_faults) return;
+  Custody::Holdings holdings = Audit(machine);
+  Custody::Holdings staying;
+  SurveySpools(machine.disk, staying);
+  for (const auto& [segment, file] : machine.disk.files()) {
+    if (!machine.disk.IsBeingRemoved(segment)) SurveySegment(segment, file, staying);
+  }
+  for (auto& [letter, source] : holdings) source.on_disk = staying.contains(letter);
+  ledger_.custody().OnSpooling(machine.place, holdings);
 }
 
 void Copies::Strike(Machine& machine, const Action& fault) {
@@ -61,7 +71,7 @@ Custody::Holdings Copies::Audit(Machine& machine) {
 
 Custody::Holdings Copies::Survey(Machine& machine) {
   Custody::Holdings holdings;
-  SurveyJournal(machine.disk, holdings);
+  for (const auto& [segment, file] : machine.disk.files()) SurveySegment(segment, file, holdings);
   SurveySpools(machine.disk, holdings);
   for (auto& [letter, source] : holdings) source.on_disk = true;
   if (const Gateway* gateway = machine.gateway()) {
@@ -76,22 +86,19 @@ Custody::Holdings Copies::Survey(Machine& machine) {
 }
 
 // Each segment by itself, so that whatever node::Recovery passes over counts as given up.
-void Copies::SurveyJournal(const Disk& disk, Custody::Holdings& holdings) const {
-  for (const auto& [segment, file] : disk.files()) {
-    node::Replica replica;
-    replication::SegmentReader reader(segment);
-    reader.Feed(file.bytes);
-    while (const auto entry = reader.Next()) {
-      if (const auto* header = std::get_if<replication::SegmentHeader>(&*entry)) {
-        replica.lineage = header->name.lineage;
-        replica.epoch = header->name.epoch;
-      } else {
-        run_.Require(replica.Apply(std::get<replication::JournalBatch>(*entry).facts),
-                     "a segment does not stand alone");
-      }
+void Copies::SurveySegment(uint64_t segment, const Disk::File& file, Custody::Holdings& holdings) const {
+  node::Replica replica;
+  replication::SegmentReader reader(segment);
+  reader.Feed(file.bytes);
+  while (const auto entry = reader.Next()) {
+    if (const auto* header = std::get_if<replication::SegmentHeader>(&*entry)) {
+      replica.lineage = header->name.lineage;
+      replica.epoch = header->name.epoch;
+    } else {
+      run_.Require(replica.Apply(std::get<replication::JournalBatch>(*entry).facts), "a segment does not stand alone");
     }
-    Add(ViewOf(replica), holdings);
   }
+  Add(ViewOf(replica), holdings);
 }
 
 void Copies::SurveySpools(Disk& disk, Custody::Holdings& holdings) const {

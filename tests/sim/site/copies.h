@@ -24,7 +24,7 @@ class Copies {
  private:
   Custody::Holdings Audit(Machine& machine);
   Custody::Holdings Survey(Machine& machine);
-  void SurveyJournal(const Disk& disk, Custody::Holdings& holdings) const;
+  void SurveySegment(uint64_t segment, const Disk::File& file, Custody::Holdings& holdings) const;
   void SurveySpools(Disk& disk, Custody::Holdings& holdings) const;
   void Add(const spool::Copy& copy, Custody::Holdings& holdings) const;
   void Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source source, Custody::Holdings& holdings) const;

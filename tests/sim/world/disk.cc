@@ -7,7 +7,14 @@ void Disk::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
 }
 
 void Disk::Remove(uint64_t first_segment, uint64_t end_segment) {
+  run_.Trace("disk", "is to remove the journal's segments from {} to before {}", first_segment, end_segment);
   Queue({.segment = first_segment, .removal = true, .end_segment = end_segment});
+}
+
+bool Disk::IsBeingRemoved(uint64_t segment) const {
+  return std::ranges::any_of(queue_, [&](const Operation& operation) {
+    return operation.removal && operation.segment <= segment && segment < operation.end_segment;
+  });
 }
 
 void Disk::Queue(Operation operation) {

@@ -28,6 +28,7 @@ class Disk {
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   void Remove(uint64_t first_segment, uint64_t end_segment);
   const Files& files() const { return files_; }
+  bool IsBeingRemoved(uint64_t segment) const;
 
   // As the host does before it reads a journal, which a process that crashed may have left in the page cache.
   void SyncAll() {

@@ -67,3 +67,6 @@ for the requests before it.
 
 Five `rollback` seeds seemed to take a journal off the disk before its spool was there. In each, the node had ordered the removal some milliseconds before the lineage ended, when both machines had a whole copy, and the disk was slow. The checker now leaves out
 removals that are already in the disk's queue. The one seed that did give up a message is in [rejoining](rejoining.md#moving-and-not-sharing).
+
+The checker had excused every spool's claim to be exact once any old journal had been put back. Without that excuse 2 of 12,000 seeds failed. In both, a lone primary could not reach the arbiter, so the record's mark stood at the journal's start, and the old copy
+reached it. Only an application that has seen more can tell, and the library now does. The other way out is never to call a journal exact, which would take the claim from every honest disk too. The excuse now covers only that lineage, and only a copy that reaches the mark.

@@ -84,14 +84,15 @@ void SpoolReader::Announce(const Session& owner) {
   const bool is_first = owner.directly_follows() == lineage_ && !std::exchange(has_read_former_, true);
   may_have_been_read_ = !is_first;
   const bool damaged = std::ranges::any_of(sources_, &SpoolSource::damaged);
-  exact_ = summary.exact && !damaged;
+  const LostOwnership* const loss = FindLoss();
+  // A journal that was put back can pass for the last, but not with an instance that has seen more.
+  exact_ = summary.exact && !damaged && !(loss && loss->accepted > summary.last_request);
   Spooled spooled{.lineage = lineage_.number(),
                   .checkpoint = summary.checkpoint,
                   .exact = exact_,
                   .late = !is_first,
                   .damaged = damaged};
   // What this instance has had is left out, so the checkpoint must be the one that accounts for it.
-  const LostOwnership* const loss = FindLoss();
   if (loss && (summary.owner == loss->instance || summary.last_request <= loss->accepted)) {
     spooled.checkpoint = loss->checkpoint;
   }

@@ -130,6 +130,17 @@ TEST_F(Spools, SuccessorGetsTheCheckpointTheSendsAndARepeatUnderTheSameName) {
   EXPECT_THAT(names, ElementsAre(live.at(0).As<client::Message>()->name));
 }
 
+TEST_F(Spools, JournalThatLacksAnAcceptedCommitIsNotExact) {
+  const Bytes put_back = Strand({"one"});
+  Run();
+  application->Receive();
+  application->Commit({}, "later");
+  Run();
+  Lose();
+  ComeBack(put_back, /*exact=*/true);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'later'"));
+}
+
 // A stale standby has the oldest messages, and a journal that was still filling the newest.
 class TwoSpools : public Spools {
  protected:

@@ -74,13 +74,15 @@ void Faults::DamageDisk(Machine& machine) {
   if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
     damaged = AsOldCopy(backups_[Index(machine.place)], record->journal);
     fault = "journal old";
+    if (damaged && record->former && !AsOldCopy(*damaged, record->former->journal)) {
+      site_.circumstances.old_journal_passes.insert(record->former->lineage.number());
+    }
   } else if (dice_.Percent(65)) {
     damaged = WithBitFlipped(machine.disk.files(), dice_);
     fault = "journal corrupt";
   }
   if (!damaged) return;
   Announce(fault, &machine);
-  site_.circumstances.disk_put_back |= fault == "journal old";
   site_.copies.Strike(machine, [&] { machine.disk.Replace(std::move(*damaged)); });
 }
 
@@ -104,7 +106,7 @@ void Faults::RollBack() {
   if (!primary->gateway()) {
     site_.circumstances.forgotten_from = copied_at;
     site_.circumstances.forgotten_until = run_.now();
-    site_.circumstances.rolled_back = site_.circumstances.disk_put_back = true;
+    site_.circumstances.rolled_back = true;
     site_.copies.Strike(*primary, [&] { primary->disk.Replace(copy); });
   }
   site_.Start(*primary);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/time.h"
 
@@ -23,10 +24,10 @@ struct Circumstances {
   // From the end of a lineage to the last turn of its primary, which had not heard of that.
   std::map<Instant, Instant> afterlives;
 
-  // An old copy of a journal was put back, so a spool may wrongly be called exact.
-  bool disk_put_back = false;
-  // One so recent that the record cannot tell. This is the one excuse for a repeat, and only the class `rollback` has
-  // it.
+  // The ended lineages of which an old journal was put back that has all that the record ever heard of.
+  std::set<uint64_t> old_journal_passes;
+  // A live lineage's journal was put back, and is so recent that the record cannot tell. This is the one excuse for a
+  // repeat, and only the class `rollback` has it.
   bool rolled_back = false;
   // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the
   // second. It excuses only what no peer can bear witness to.
@@ -45,6 +46,8 @@ struct Circumstances {
     }
     return instant;
   }
+  // Nothing shows that such a journal is not the last, so its spool is wrongly called exact.
+  bool MayPassForExact(uint64_t lineage) const { return rolled_back || old_journal_passes.contains(lineage); }
   bool lineage_broken() const { return lineage_ended || rolled_back; }
 };
 

@@ -35,9 +35,8 @@ Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled, Instant owner_
   for (const uint32_t letter : ConsumedUnnoticed(TransactionIn(spooled.checkpoint))) {
     entries_[letter].in_spooled_checkpoint = true;
   }
-  // A journal that was put back passes for the last.
   return {.lineage = spooled.lineage,
-          .exact = spooled.exact && !circumstances_.disk_put_back,
+          .exact = spooled.exact && !circumstances_.MayPassForExact(spooled.lineage),
           .late = spooled.late,
           .owner_since = owner_since};
 }
@@ -73,8 +72,9 @@ void Ledger::CheckSpooledMessage(Reading& reading, Entry& entry, const client::E
   run_.Require(
       entry.name->lineage == reading.lineage && book_.PortOf(entry.conversation) == reading.association.peer_port,
       "the spool says wrongly whose letter {} is", number);
-  run_.Require(event.maybe_seen || entry.first_seen_by > reading.owner_since || circumstances_.disk_put_back,
-               "letter {} comes again from a spool, and is not flagged", number);
+  run_.Require(
+      event.maybe_seen || entry.first_seen_by > reading.owner_since || circumstances_.MayPassForExact(reading.lineage),
+      "letter {} comes again from a spool, and is not flagged", number);
   if (entry.letter.unordered) return;
   const std::pair stream(entry.conversation, entry.letter.stream);
   std::map<Instant, uint32_t>& by_rank = latest_from_spools_[stream];

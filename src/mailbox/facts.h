@@ -37,7 +37,7 @@ struct Position {
   friend bool operator==(const Position&, const Position&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.owner, self.last_request, self.committed, self.maybe_seen, self.offered, self.last, self.checkpoint,
-          self.aside, self.generation, self.seats);
+          self.aside, Appended(self.generation), Appended(self.seats));
   }
 };
 
@@ -77,7 +77,7 @@ struct Requested {
   std::string application;
   RequestNumber through;
   uint32_t seat = 0;  // if there are workers
-  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, self.seat); }
+  static void Fields(auto& self, auto&& visit) { visit(self.application, self.through, Appended(self.seat)); }
 };
 
 struct Committed {

@@ -321,7 +321,8 @@ void Faults::HamperDisk(Machine& machine) {
 
 void Faults::KillApplication(Machine& machine) {
   if (site_.plan.style == Style::kSurvivor) return;
-  const Place place = site_.plan.style == Style::kTwins ? machine.place : Place::kElsewhere;
+  const bool is_local = site_.plan.style == Style::kTwins || (site_.plan.style == Style::kWorkers && dice_.Percent(50));
+  const Place place = is_local ? machine.place : Place::kElsewhere;
   Application* application = site_.application(place);
   if (!application) return;
   Announce("application killed");

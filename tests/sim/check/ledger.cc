@@ -105,6 +105,10 @@ TransactionNumber Ledger::Propose(TransactionNumber parent, Instant owner_since,
   return number;
 }
 
+void Ledger::OnLastWord(Instant owner_since, const client::Event& event) {
+  if (last_words_.insert(event.sequence).second) OnReal(Propose(0, owner_since, {event}, {}));
+}
+
 // The instance keeps what it has done, and the library leaves those messages out of the spool.
 void Ledger::OnWrittenOff(TransactionNumber number) {
   run_.Require(circumstances_.lineage_broken(), "transaction {} is written off, though no lineage has ended", number);
@@ -132,8 +136,8 @@ void Ledger::OnReal(TransactionNumber number) {
   for (auto next = chain.rbegin(); next != chain.rend(); ++next) {
     Transaction& transaction = transactions_[*next];
     const bool forks = std::exchange(transactions_[transaction.parent].continued, true);
-    const bool begins_lineage = transaction.parent == 0 && circumstances_.lineage_ended;
-    run_.Require(!forks || begins_lineage || circumstances_.rolled_back, "transaction {} and another both follow {}",
+    const bool begins_line = transaction.parent == 0 && (circumstances_.lineage_ended || circumstances_.has_workers);
+    run_.Require(!forks || begins_line || circumstances_.rolled_back, "transaction {} and another both follow {}",
                  *next, transaction.parent);
     transaction.real = run_.now();
     ConsumeAll(*next);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "check/association_book.h"
 #include "check/custody.h"
@@ -37,6 +38,8 @@ class Ledger : public Witness {
   TransactionNumber Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
                             std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
+  // A worker's event of an association that has ended. It is real at once, and may be told again.
+  void OnLastWord(Instant owner_since, const client::Event& event);
   void OnWrittenOff(TransactionNumber number);
   // One of those that follow Lost, which no commit covers.
   void OnLibraryNotice(const client::Event& event);
@@ -129,6 +132,7 @@ class Ledger : public Witness {
   std::deque<Entry> entries_{1};  // by letter number, from 1
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
+  std::set<uint64_t> last_words_;  // by sequence
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

@@ -6,12 +6,14 @@
 namespace hitless::sim {
 namespace {
 
-client::Options MakeOptions(size_t machines, Place place, bool commits, Dice& dice) {
+client::Options MakeOptions(size_t machines, Place place, Style style, Dice& dice) {
+  const bool commits = style != Style::kSurvivor;
   std::vector<std::string> endpoints(machines, "gateway");
   if (place != Place::kElsewhere) endpoints[Index(place)] = "/application.sock";
   return {.application = std::string(kApplicationName),
           .endpoints = std::move(endpoints),
           .auto_commit = !commits,
+          .worker = style == Style::kWorkers,
           .report_acceptance = commits,
           .receive_buffer = dice.OneOf({16 * kKiB, 4 * kMiB})};
 }
@@ -24,16 +26,17 @@ Letter Correspondence::Draw(Dice& dice, uint16_t streams) const {
           .size = dice.Spread(Letter::kMinSize, largest)};
 }
 
-Application::Application(Ledger& ledger, const std::vector<Machine*>& machines, Place place, bool commits,
+Application::Application(Ledger& ledger, const std::vector<Machine*>& machines, Place place, Style style,
                          const Correspondence& correspondence)
     : Program(machines.front()->around.run),
       ledger_(ledger),
       place_(place),
-      commits_(commits),
+      commits_(style != Style::kSurvivor),
+      is_worker_(style == Style::kWorkers),
       correspondence_(correspondence),
       name_(std::array{"app@A", "app@B", "app@C", "app"}[Index(place)]),
       endpoints_(*this, place, machines),
-      core_(MakeOptions(std::min(machines.size(), kSides.size()), place, commits, run_.dice), endpoints_, *this) {
+      core_(MakeOptions(std::min(machines.size(), kSides.size()), place, style, run_.dice), endpoints_, *this) {
   run_.Trace(name_, "starts");
   endpoints_.Serve(core_);
   WakeSoon();
@@ -85,6 +88,7 @@ Instant Application::Turn() {
   if (reading_) core_.Receive(events, run_.dice.Spread(1, 256));
   for (client::Event& event : events) Handle(std::move(event));
   EndBatch();
+  ConsumeLastWords();
   if (reading_ && spool_) ReadSpool();
   const Instant deadline = core_.Flush(run_.now());
   return reading_ && core_.readable() ? run_.now() : deadline;
@@ -122,6 +126,10 @@ void Application::Handle(client::Event event) {
   if (!to_commit) return;
   if (!owner_) return ledger_.OnLibraryNotice(event);
   if (!commits_ && event.As<client::Message>()) had_.insert(*LetterIn(event));
+  if (is_worker_ && !streams_.contains(event.association())) {
+    last_words_wait_for_.reset();
+    return last_words_.push_back(std::move(event));
+  }
   consumed_.push_back(std::move(event));
 }
 
@@ -156,6 +164,8 @@ void Application::TakeOwnership(const client::Resumed& resumed) {
   ledger_.OnReal(head_);
   for (const client::Up& up : resumed.associations) {
     streams_[up.association] = up.outbound_streams;
+    ledger_.OnReal(TransactionIn(up.checkpoint));
+    if (!up.checkpoint.empty()) run_.Count("application: resumed an association from its checkpoint");
     ledger_.book().OnInherited(up);
   }
 }
@@ -213,6 +223,7 @@ void Application::DropOwnersState() {
   consumed_.clear();
   to_write_.clear();
   unaccepted_.clear();
+  last_words_.clear();
   spool_.reset();
   unreleased_.clear();
 }
@@ -240,7 +251,7 @@ void Application::EndBatch() {
 bool Application::TryCommit(std::span<const client::Outgoing> sends) {
   Bytes checkpoint;
   Encoder{checkpoint}(ledger_.next_transaction());
-  const client::Result result = core_.Commit(sends, checkpoint);
+  const client::Result result = is_worker_ ? CommitShare(sends, checkpoint) : core_.Commit(sends, checkpoint);
   if (!result) return false;
   run_.Trace(name_, "commits transaction {} after {}", ledger_.next_transaction(), head_);
   std::vector<uint32_t> messages;

@@ -4,6 +4,7 @@
 
 #include "check/ledger.h"
 #include "site/endpoints.h"
+#include "site/style.h"
 
 namespace hitless::sim {
 
@@ -20,7 +21,7 @@ struct Correspondence {
 // checkpoint; one that does not relies on surviving, so all that it does is real at once.
 class Application final : public Program, private Random {
  public:
-  Application(Ledger& ledger, const std::vector<Machine*>& machines, Place place, bool commits,
+  Application(Ledger& ledger, const std::vector<Machine*>& machines, Place place, Style style,
               const Correspondence& correspondence);
 
   // These do nothing unless it owns the mailbox. Write and CloseOne choose an association at random.
@@ -34,7 +35,9 @@ class Application final : public Program, private Random {
 
   Place place() const { return place_; }
   bool owner() const { return owner_; }
-  bool idle() const { return unaccepted_.empty() && to_write_.empty() && consumed_.empty() && !spool_; }
+  bool idle() const {
+    return unaccepted_.empty() && to_write_.empty() && consumed_.empty() && last_words_.empty() && !spool_;
+  }
 
  private:
   struct Unaccepted {
@@ -57,11 +60,14 @@ class Application final : public Program, private Random {
   std::optional<client::Association> AnyAssociation();
   void EndBatch();
   bool TryCommit(std::span<const client::Outgoing> sends);
+  client::Result CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint);
+  void ConsumeLastWords();
   TransactionNumber Propose(std::span<const client::Outgoing> sends);
 
   Ledger& ledger_;
   Place place_;
   bool commits_;
+  bool is_worker_;
   const Correspondence& correspondence_;
   std::string name_;
   Endpoints endpoints_;
@@ -75,6 +81,8 @@ class Application final : public Program, private Random {
   std::vector<client::Event> consumed_;              // since the last commit
   std::vector<client::Association> to_write_;
   std::deque<Unaccepted> unaccepted_;
+  std::vector<client::Event> last_words_;  // of a worker's associations that have ended
+  std::optional<client::Ticket> last_words_wait_for_;
 
   std::set<uint32_t> had_;  // letters that the library must leave out of a spool
   std::optional<Ledger::Reading> spool_;

@@ -192,6 +192,12 @@ Plan DrawSpares(Dice& dice) {
   return plan;
 }
 
+Plan DrawWorkers(Dice& dice) {
+  Plan plan = Plan::Draw(dice, dice.OneOf({Class::kSingle, Class::kSingle, Class::kNoisy}));
+  plan.style = Style::kWorkers;
+  return plan;
+}
+
 }  // namespace
 
 Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
@@ -200,6 +206,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kRejoin) return DrawRejoins(dice);
   if (kind == Class::kCuts) return DrawCuts(dice);
   if (kind == Class::kSpares) return DrawSpares(dice);
+  if (kind == Class::kWorkers) return DrawWorkers(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));
@@ -240,8 +247,8 @@ std::string Plan::ToString() const {
   const pair::Config& pair = config.pair;
   std::string text = fmt::format("{} faults, {}, {} peers, heartbeat {:.0f} ms",
                                  std::array{"single", "noisy single", "multiple"}[static_cast<size_t>(kind)],
-                                 std::array{"survivor", "committer", "twins"}[static_cast<size_t>(style)], peers.size(),
-                                 Milliseconds(pair.heartbeat_interval));
+                                 std::array{"survivor", "committer", "twins", "workers"}[static_cast<size_t>(style)],
+                                 peers.size(), Milliseconds(pair.heartbeat_interval));
   for (const auto& [on, name] : {std::pair(fenced, "fence"), std::pair(signaling == Signaling::kTwo, "two networks"),
                                  std::pair(signaling == Signaling::kOneEach, "one network each"),
                                  std::pair(pair.single, "one machine"), std::pair(pair.has_spares(), "a spare"),

@@ -16,12 +16,7 @@ enum class Class : uint8_t {
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
-};
-
-enum class Style : uint8_t {
-  kSurvivor,   // remote, and never restarted
-  kCommitter,  // remote, with commits and checkpoints
-  kTwins,      // one instance on each machine
+  kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
 };
 
 // All that a seed decides before its run begins.

@@ -23,6 +23,7 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
   }
   if (plan.config.pair.has_spares()) AddMachine(Place::kMachineC, Side::kA, defect);
 
+  circumstances.has_workers = plan.style == Style::kWorkers;
   for (const PeerProfile& profile : plan.peers) {
     const auto transmit = [this, &profile](const IpAddress& to, const Packet& packet) {
       segment.FromPeer(profile, to, packet);
@@ -99,13 +100,12 @@ void Site::Start(Machine& machine) {
   if (&machine == lost_) return;
   machine.PowerOn();
   machine.StartGateway();
-  if (plan.style == Style::kTwins) StartApplication(machine.place);
+  if (plan.style == Style::kTwins || plan.style == Style::kWorkers) StartApplication(machine.place);
 }
 
 void Site::StartApplication(Place place) {
   if (application(place) || (place != Place::kElsewhere && !machines[Index(place)]->powered())) return;
-  const bool commits = plan.style != Style::kSurvivor;
-  applications_.push_back(std::make_unique<Application>(ledger, machines, place, commits, plan.correspondence));
+  applications_.push_back(std::make_unique<Application>(ledger, machines, place, plan.style, plan.correspondence));
 }
 
 std::vector<Application*> Site::applications() const {
@@ -162,9 +162,9 @@ bool Site::HasSpoolToRead() const {
 std::optional<std::string> Site::Unsettled() const {
   if (!IsProtected()) return "the pair has not regained its redundancy";
   const std::vector<Application*> running = applications();
-  if (std::count_if(running.begin(), running.end(), [](const auto* one) { return one->owner(); }) != 1) {
-    return "the mailbox does not have exactly one owner";
-  }
+  const size_t owners = std::ranges::count_if(running, &Application::owner);
+  if (plan.style == Style::kWorkers && owners != running.size()) return "a worker has no share";
+  if (plan.style != Style::kWorkers && owners != 1) return "the mailbox does not have exactly one owner";
   if (!std::all_of(running.begin(), running.end(), [](const auto* one) { return one->idle(); })) {
     return "a commit is not accepted";
   }

@@ -1,0 +1,32 @@
+// What an application does differently as one of several workers. application.cc has the rest.
+#include "site/application.h"
+
+namespace hitless::sim {
+
+// An association's checkpoint is all that can show a successor that a transaction was real, and it goes with the Down.
+// So the last events of an association are in no transaction. They count as soon as all before them do, like a write
+// to a database that may be repeated, and are consumed afterwards.
+void Application::ConsumeLastWords() {
+  if (last_words_.empty() || !consumed_.empty()) return;
+  if (!unaccepted_.empty()) {
+    last_words_wait_for_ = last_words_wait_for_.value_or(unaccepted_.back().ticket);
+    if (unaccepted_.front().ticket <= *last_words_wait_for_) return;
+  }
+  std::vector<client::Progress> progress;
+  for (const client::Event& event : last_words_) {
+    progress.push_back({event.association(), event.sequence});
+    ledger_.OnLastWord(owner_since_, event);
+  }
+  if (core_.CommitProgress(progress, {}, std::nullopt)) last_words_.clear();
+}
+
+client::Result Application::CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint) {
+  std::map<client::Association, uint64_t> through;
+  for (const client::Outgoing& send : sends) through[send.association];
+  for (const client::Event& event : consumed_) through[event.association()] = event.sequence;
+  std::vector<client::Progress> progress;
+  for (const auto& [association, sequence] : through) progress.push_back({association, sequence, checkpoint});
+  return core_.CommitProgress(progress, sends, std::nullopt);
+}
+
+}  // namespace hitless::sim

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace hitless::sim {
+
+// Of the application.
+enum class Style : uint8_t {
+  kSurvivor,   // remote, and never restarted
+  kCommitter,  // remote, with commits and checkpoints
+  kTwins,      // one instance on each machine
+  kWorkers,    // one on each machine and one elsewhere, which share the associations
+};
+
+}  // namespace hitless::sim

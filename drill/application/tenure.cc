@@ -27,6 +27,7 @@ Tenure::Tenure(const Surroundings& surroundings, const client::Resumed& resumed)
       outbox_(surroundings.outbox),
       orders_(surroundings.orders),
       generation_(resumed.generation),
+      workers_(std::max(resumed.workers, 1u)),
       checkpoint_{.tenure = DrawName()},
       record_(surroundings.records / (std::to_string(checkpoint_.tenure) + ".record")),
       held_until_ns_(NowNs()) {

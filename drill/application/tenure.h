@@ -113,6 +113,7 @@ class Tenure {
   Outbox& outbox_;
   const Orders& orders_;
   uint64_t generation_;
+  int64_t workers_;
   std::optional<Share> share_;  // Only a worker has one.
   Checkpoint checkpoint_;
   RecordFile record_;

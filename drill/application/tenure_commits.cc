@@ -14,7 +14,8 @@ constexpr size_t kMostUnconfirmedBytes = 4 << 20;
 constexpr size_t kMostQueuedAtOnce = 1024;
 constexpr size_t kMostCommitsInTurn = 32;
 
-// The rest between commits counts towards each message's wait. A long checkpoint makes it longer.
+// The rest between commits counts towards each message's wait. A long checkpoint makes it longer. Workers rest
+// longer in proportion, so that between them they commit as often as one instance.
 constexpr int64_t kRestNs = 100'000;
 constexpr int64_t kRestPerQueueNs = 2'000;
 // While the events are left unread, so are those that tell of confirmations and of room.
@@ -41,7 +42,7 @@ std::optional<int64_t> Tenure::Work() {
       QueueWhatIsDue(now_ns);
       if (!uncommitted_ && !(outbox_.has_ready() && orders_.origin_ns)) break;
       deposed = Commit() == Status::kNotOwner;
-      resting_until_ns_ = now_ns + kRestNs + kRestPerQueueNs * std::ssize(bookmark_);
+      resting_until_ns_ = now_ns + kRestNs * workers_ + kRestPerQueueNs * std::ssize(bookmark_);
     }
   }
   return deposed ? std::nullopt : std::optional(NextWork(now_ns));
@@ -184,6 +185,7 @@ int64_t Tenure::NextWork(int64_t now_ns) const {
   if (uncommitted_ || (outbox_.has_ready() && orders_.origin_ns)) return resting_until_ns_;
   if (const peer::Entry* message = outbox_.Next(); message != nullptr && orders_.origin_ns) {
     next_ns = std::min(next_ns, *orders_.origin_ns + message->due_ns);
+    if (share_) next_ns = std::max(next_ns, now_ns + kRestNs * workers_);  // Most likely it is another's.
   }
   return std::max(next_ns, resting_until_ns_);
 }

@@ -11,6 +11,7 @@
 #include "mailbox/service.h"
 #include "mailbox/status.h"
 #include "mailbox/succession.h"
+#include "mailbox/worker_timeout.h"
 #include "sctp/config.h"
 
 namespace hitless::mailbox {
@@ -84,6 +85,7 @@ class Server {
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant next_announcement_ = kLongAgo;
   Succession succession_;
+  WorkerTimeout worker_timeout_;
   bool saw_later_state_ = false;
 };
 

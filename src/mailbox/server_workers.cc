@@ -27,6 +27,7 @@ void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
     std::vector<WorkerId> workers;
     for (const Seat& seat : position().seats) workers.push_back(seat.worker);
     workers.push_back(attach.worker);
+    worker_timeout_.OnJoined(connection.last_heard, attach.worker);
     Regroup(application, std::move(workers));
   }
   for (const auto& [id, other] : connections_) {
@@ -62,14 +63,18 @@ Instant Server::DismissSilentWorkers(Instant now, const std::string& application
   }
   if (!has_successor) return kNever;
 
+  // A silence counts only if another worker was heard twice in its second half. Otherwise we were not reading.
   Instant deadline = kNever;
   std::vector<WorkerId> staying;
   for (const Seat& seat : position.seats) {
-    OwnerSigns signs = SignsOf(application, seat.worker);
-    signs.attached = signs.attached || (signs.connected && seat.instance == InstanceId{});  // It is bidding again.
-    const Instant gone = succession_.GoneAt(signs);
+    const OwnerSigns signs = SignsOf(application, seat.worker);
+    const Instant gone = std::max(succession_.GoneAt(signs), signs.last_heard + worker_timeout_.At(now));
     if (now < gone) deadline = std::min(deadline, gone);
-    if (now < gone || !succession_.IsWitnessed(signs, witnessed)) staying.push_back(seat.worker);
+    if (now < gone || !succession_.IsWitnessed(signs, witnessed - worker_timeout_.At(now) / 2)) {
+      staying.push_back(seat.worker);
+    } else {
+      worker_timeout_.OnDismissed(now, seat.worker);
+    }
   }
   if (staying.size() == position.seats.size()) return deadline;
   Regroup(application, std::move(staying));

@@ -127,7 +127,7 @@ TEST_F(Workers, CommitOfAnEarlierGenerationTakesNoEffect) {
   a().replica->Arrive(id, "once");
   Run();
   sleeper.application->silent = true;
-  Work(150ms);
+  Work(WorkerTimeout::kLeast + 30ms);
   EXPECT_EQ(workers.back().counts.size(), 2);
   EXPECT_EQ(sleeper.Work(), Status::kOk);
   sleeper.application->silent = false;
@@ -135,6 +135,18 @@ TEST_F(Workers, CommitOfAnEarlierGenerationTakesNoEffect) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("once=1"));
   EXPECT_EQ(sleeper.generation, generation + 2);
   EXPECT_EQ(sleeper.counts.size(), 1);
+}
+
+TEST_F(Workers, OneThatKeepsFallingSilentForAMomentIsDismissedOnlyOnce) {
+  Staff(2, 2);
+  const uint64_t generation = workers.front().generation;
+  for (int turn = 0; turn < 10; ++turn) {
+    workers.back().application->silent = true;
+    Work(WorkerTimeout::kLeast * 3 / 2);
+    workers.back().application->silent = false;
+    Work();
+  }
+  EXPECT_EQ(workers.front().generation, generation + 2);
 }
 
 TEST_F(Workers, TakeoverChangesNoShare) {
@@ -219,7 +231,7 @@ TEST_P(WorkersInTurmoil, EachMessageIsAnsweredOnceWithTheRightCount) {
       expected[id].push_back(std::to_string(step) + "=" + std::to_string(expected[id].size() + 1));
     }
     for (Counter& worker : workers) {
-      if (random.Next() % (worker.application->silent ? 100 : 300) == 0) worker.application->silent ^= true;
+      if (random.Next() % (worker.application->silent ? 200 : 300) == 0) worker.application->silent ^= true;
       if (!worker.application->silent && random.Next() % 3 == 0) worker.Work(1 + random.Next() % 8);
     }
     if (!workers.empty() && random.Next() % 80 == 0) Fire(*std::next(workers.begin(), random.Next() % workers.size()));

@@ -31,8 +31,11 @@ void Traffic::SurgeAfter(Duration delay) {
   run_.After(delay, [this] {
     if (stopped_) return;
     for (int write = 0; write < kWrites; ++write) {
-      run_.After(write * 2ms, [this] {
-        for (Application* application : site_.applications()) application->Write(kMessages);
+      run_.After(write * 2ms, [this, write] {
+        std::vector<Application*> writers = site_.applications();
+        // Of twins only one can write. Workers take turns, so that their surge is of the same size.
+        if (site_.plan.style == Style::kWorkers && !writers.empty()) writers = {writers[write % writers.size()]};
+        for (Application* application : writers) application->Write(kMessages);
       });
     }
     SurgeAfter(3s);

@@ -34,8 +34,27 @@ anybody: one fact fences all the old owners, and each worker resumes after its o
 - A healthy worker loses its uncommitted work whenever another comes or goes, and reads its checkpoints again. A worker that flaps costs all the others that.
 - Each worker's attachment looks at every delivery, and most deliveries are set aside once. The gateway's work grows with the number of workers.
 
+## What failed
+
+At first a worker was dismissed after a twin's 100 ms of silence, or 30 ms after a takeover. One of the first five runs of `workloads/workers.toml` then stalled for 16 s, and an association was aborted.
+Its median wait was five times the others', which suggests a shortage of processor time, but its logs were not kept. On four cores in place of eight we saw the likely mechanism. A starved worker was dismissed, which threw away
+everybody's work in hand, which starved the next: a hundred tenures in one short run.
+
+For a twin a false verdict costs one process one batch, so we had guessed that the same times would do. The timeout is now 200 ms, and doubles up to 800 ms whenever a dismissed worker comes straight back.
+The drill's workers also committed four times as often as one instance, and no longer do. The same starved run then had 11 tenures, and six changes of generation on another machine. It still fails, because
+the peers' own stacks need more than four cores. So does one instance, though less badly: the worst stall was 3.5 s and 15 s in two runs, against 21 s and 24 s with four workers.
+
+The simulator's first check passed with a planted bug that withheld checkpoints, which the drill caught. It now checks that each transaction builds on the latest checkpoint of each of its associations.
+
 ## Measured
 
-With four workers at the rated load (`workloads/workers.toml`, two seeds), the worst stall was 58 and 86 ms when a worker was killed, and 131 and 129 ms when one was paused.
-Of the latter, 100 ms is the silence that the gateway waits out. The power cut of the primary in the same runs stalled a message for 882 and 780 ms. That is not the workers' doing:
-with one instance and no other fault, on the same eight cores, it was 1,011 ms.
+The worst stall after each fault of `workloads/workers.toml`, in ms, at the rated load on eight shared cores:
+
+| seed | a worker is killed | a worker is paused | the primary loses power |
+| --- | --- | --- | --- |
+| 8201, which had failed | 187 | 277 | 998 |
+| 9301 | 120 | 240 | 849 |
+| 9302 | 59 | 251 | 991 |
+| 9303 | 83 | 243 | 773 |
+
+The last column is close to the workload's limit of 1,000 ms, and is not the workers' doing. With one instance and no other fault it was 1,011 and 768 ms on the same machine.

@@ -24,11 +24,12 @@ struct Circumstances {
   // From the end of a lineage to the last turn of its primary, which had not heard of that.
   std::map<Instant, Instant> afterlives;
 
+  bool has_workers = false;  // each of whose ownerships is a line of transactions by itself
+
   // The ended lineages of which an old journal was put back that has all that the record ever heard of.
   std::set<uint64_t> old_journal_passes;
   // A live lineage's journal was put back, and is so recent that the record cannot tell. This is the one excuse for a
   // repeat, and only the class `rollback` has it.
-  bool has_workers = false;  // each of whose ownerships is a line of transactions by itself
   bool rolled_back = false;
   // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the
   // second. It excuses only what no peer can bear witness to.

@@ -139,6 +139,10 @@ void Ledger::OnReal(TransactionNumber number) {
     const bool begins_line = transaction.parent == 0 && (circumstances_.lineage_ended || circumstances_.has_workers);
     run_.Require(!forks || begins_line || circumstances_.rolled_back, "transaction {} and another both follow {}",
                  *next, transaction.parent);
+    for (const auto& [association, previous] : transaction.builds_on) {
+      run_.Require(std::exchange(checkpoints_[association], *next) == previous,
+                   "transaction {} builds on a stale checkpoint of association {:x}", *next, association);
+    }
     transaction.real = run_.now();
     ConsumeAll(*next);
   }

@@ -38,6 +38,10 @@ class Ledger : public Witness {
   TransactionNumber Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
                             std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
+  // A worker's transaction replaces the checkpoint of that association, which it believes to name `previous`.
+  void OnBuildsOn(TransactionNumber number, client::Association association, TransactionNumber previous) {
+    transactions_[number].builds_on.emplace_back(association, previous);
+  }
   // A worker's event of an association that has ended. It is real at once, and may be told again.
   void OnLastWord(Instant owner_since, const client::Event& event);
   void OnWrittenOff(TransactionNumber number);
@@ -106,6 +110,7 @@ class Ledger : public Witness {
     Instant owner_since;
     bool written_off = false;
     bool continued = false;
+    std::vector<std::pair<client::Association, TransactionNumber>> builds_on;
   };
 
   Letter Write(Entry entry, uint64_t owner);
@@ -132,7 +137,8 @@ class Ledger : public Witness {
   std::deque<Entry> entries_{1};  // by letter number, from 1
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
-  std::set<uint64_t> last_words_;  // by sequence
+  std::map<client::Association, TransactionNumber> checkpoints_;  // as real transactions of workers have left them
+  std::set<uint64_t> last_words_;                                 // by sequence
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

@@ -164,7 +164,7 @@ void Application::TakeOwnership(const client::Resumed& resumed) {
   ledger_.OnReal(head_);
   for (const client::Up& up : resumed.associations) {
     streams_[up.association] = up.outbound_streams;
-    ledger_.OnReal(TransactionIn(up.checkpoint));
+    ledger_.OnReal(checkpoints_[up.association] = TransactionIn(up.checkpoint));
     if (!up.checkpoint.empty()) run_.Count("application: resumed an association from its checkpoint");
     ledger_.book().OnInherited(up);
   }
@@ -224,6 +224,7 @@ void Application::DropOwnersState() {
   to_write_.clear();
   unaccepted_.clear();
   last_words_.clear();
+  checkpoints_.clear();
   spool_.reset();
   unreleased_.clear();
 }
@@ -259,6 +260,9 @@ bool Application::TryCommit(std::span<const client::Outgoing> sends) {
     if (event.As<client::Message>()) messages.push_back(*LetterIn(event));
   }
   unaccepted_.push_back({result.ticket, Propose(sends), std::move(messages)});
+  for (const client::Association association : touched_) {
+    ledger_.OnBuildsOn(head_, association, std::exchange(checkpoints_[association], head_));
+  }
   return true;
 }
 

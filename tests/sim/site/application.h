@@ -83,6 +83,8 @@ class Application final : public Program, private Random {
   std::deque<Unaccepted> unaccepted_;
   std::vector<client::Event> last_words_;  // of a worker's associations that have ended
   std::optional<client::Ticket> last_words_wait_for_;
+  std::map<client::Association, TransactionNumber> checkpoints_;  // a worker's
+  std::vector<client::Association> touched_;                      // by its last commit
 
   std::set<uint32_t> had_;  // letters that the library must leave out of a spool
   std::optional<Ledger::Reading> spool_;

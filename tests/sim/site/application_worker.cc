@@ -25,7 +25,11 @@ client::Result Application::CommitShare(std::span<const client::Outgoing> sends,
   for (const client::Outgoing& send : sends) through[send.association];
   for (const client::Event& event : consumed_) through[event.association()] = event.sequence;
   std::vector<client::Progress> progress;
-  for (const auto& [association, sequence] : through) progress.push_back({association, sequence, checkpoint});
+  touched_.clear();
+  for (const auto& [association, sequence] : through) {
+    progress.push_back({association, sequence, checkpoint});
+    touched_.push_back(association);
+  }
   return core_.CommitProgress(progress, sends, std::nullopt);
 }
 

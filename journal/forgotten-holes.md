@@ -40,6 +40,24 @@ the run ended, 17 s later. The first withdrawal now comes after the usual time, 
 **What is left.** The one association of those 18 that we traced had forgotten its *last* chunks. We cannot see a hole
 that nothing follows. The peer's next message reveals it; in the drill there was none.
 
+## A wait that only looked like one: late answers to heartbeats
+
+`wide-area` failed about one run in four. An inbound message waited 2.1 to 3.0 s, always just after a primary that had been paused for 4 s came back.
+**We guessed, wrongly,** that this was a forgotten hole and that 2 s of patience was too long. But the gap blocks were never withdrawn in the two captures that we read. They showed this:
+
+1. The peers' heartbeats had waited in the paused machine's socket. Once it followed the new primary it answered them, some 2,700 in 90 ms.
+2. A peer takes the time in the answer for a round trip: 2.7 s in seed 42432. The answer also brings it back to that path.
+3. On a timeout usrsctp resends only chunks that are older than SRTT + 4 RTTVAR, and RTO.max does not cap that sum. One such sample raises it to 3.0 s.
+4. A chunk that was then lost on that path was resent after 2.09 s, two good samples later. In seed 42401, with none, it took 2.99 s.
+
+| option | |
+| --- | --- |
+| Less patience with a hole | Not built. The peer's timer was not what was missing, and it would pass over the same chunk again |
+| Judge each heartbeat by the kernel's time of arrival | Not built. It costs every packet something, and is wrong when the whole virtual machine was paused |
+| **A follower that wakes from a pause of over 0.5 s ignores heartbeats for 0.5 s** | To the peers the pause is only that much longer. Reading the backlog took 0.15 s. DATA is relayed as ever |
+
+In the capture of seed 42401 afterwards, the first answer left 0.5 s after the pause, and there was no burst.
+
 ## Messages behind a hole when the association fails
 
 An earlier such run also lost 489 SACKed messages, while 1,808 associations failed. We had treated an abort as other stacks

@@ -111,7 +111,7 @@ A pair 20 ms apart, at the rated load with 0.1% loss, was never unprotected in t
 With 2% loss at that distance, a switchover, a cut and two crashes lost nothing. The worst stalls were 1.2 and 1.8 s, and 3.7 s in one run before repeats went twice.
 
 On a machine of 32 cores with a load average of 30 to 46 from other work, four runs of twelve of the acceptance workloads failed on their longest wait. None lost a message or the standby to the link. In `lossy-link` (seed 9522) the wait was 2.6 s, five seconds after the takeover,
-when no link was in use. In `two-sites` (9523) it was 2.3 s, and the gateway's helper threads stood still for 200 ms seven times. In `wide-area` (9521 and 9523) it was 2.1 s against a limit of 2, both times just after the paused primary had returned. We have not traced that. On a machine of their own, the four workloads then passed three more seeds each.
+when no link was in use. In `two-sites` (9523) it was 2.3 s, and the gateway's helper threads stood still for 200 ms seven times. In `wide-area` (9521 and 9523) it was 2.1 s against a limit of 2, both times just after the paused primary had returned. That was [traced later](forgotten-holes.md#a-wait-that-only-looked-like-one-late-answers-to-heartbeats), and was not the link. On a machine of their own, the four workloads then passed three more seeds each.
 
 ## What went wrong
 

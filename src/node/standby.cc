@@ -49,6 +49,9 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
     ++context_.counters.packets_rejected;
     return;
   }
+  // It may have waited here for seconds. The peer would take that for the round trip, return to this path, and be as
+  // slow to resend whatever it then loses on it. Without an answer it only asks again.
+  if (context_.watch.has_just_woken() && sctp::IsLoneHeartbeat(datagram)) return;
   if (evidence == sctp::Evidence::kPeer) {
     context_.hearing.OnPacket();
     Keep(datagram);

@@ -12,22 +12,28 @@ namespace hitless::pair {
 // itself held up has not been listening, and on a shared host its mate was probably held up too.
 class Watch {
  public:
+  // After so long a pause, what the node reads may be as old. It is given the same time again to get through that.
+  static constexpr Duration kLongPause = 500ms;
+
   // The node looks at the time at least every `tick`.
   Watch(Instant now, Duration tick) : now_(now), awake_(now), longest_step_(2 * tick) {}
 
   void Advance(Instant now) {
     if (now <= now_) return;
     awake_ += std::min(now - now_, longest_step_);
+    if (now - now_ > longest_step_ + kLongPause) woke_at_ = awake_;
     now_ = now;
   }
 
   Instant now() const { return now_; }
   Instant awake() const { return awake_; }
   Duration AwakeSince(Instant earlier_awake) const { return awake_ - earlier_awake; }
+  bool has_just_woken() const { return awake_ < woke_at_ + kLongPause; }
 
  private:
   Instant now_;
   Instant awake_;
+  Instant woke_at_ = kLongAgo;
   Duration longest_step_;
 };
 

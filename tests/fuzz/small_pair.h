@@ -28,6 +28,7 @@ class SmallPair {
   void Form();
   void Kill(Side side);
   void RunFor(Duration duration);
+  void PauseBoth(Duration duration) { now_ += duration; }
   // Returns the node's verification tag, if it answered.
   std::optional<uint32_t> Open(Side side);
   void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);

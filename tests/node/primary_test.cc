@@ -179,6 +179,35 @@ TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {
   EXPECT_EQ(pair.node(Side::kB).status().offenders.size(), 1u);
 }
 
+TEST(Standby, LeavesUnansweredTheHeartbeatsThatMayHaveWaitedThroughALongPause) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  const Counters& counters = pair.node(Side::kB).counters();
+  const auto send_heartbeat = [&] {
+    pair.RunFor(100ms);
+    pair.FromPeer(Side::kB, tag, {sim::ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
+    pair.RunFor(10ms);
+  };
+  pair.PauseBoth(300ms);
+  send_heartbeat();
+  EXPECT_EQ(counters.heartbeats_answered, 1);
+
+  pair.PauseBoth(3s);
+  const uint64_t relayed = counters.packets_relayed;
+  send_heartbeat();
+  EXPECT_EQ(counters.heartbeats_answered, 1);
+  EXPECT_EQ(counters.packets_relayed, relayed) << "or the primary would answer it";
+  pair.FromPeer(Side::kB, tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 10));
+  pair.RunFor(10ms);
+  EXPECT_EQ(pair.node(Side::kA).counters().sctp.messages_received, 1);
+
+  pair.RunFor(pair::Watch::kLongPause);
+  send_heartbeat();
+  EXPECT_EQ(counters.heartbeats_answered, 2);
+}
+
 TEST(Standby, ReplayedHeartbeatsDelayATakeoverByNoMoreThanPatience) {
   fuzz::SmallPair pair;
   pair.Form();

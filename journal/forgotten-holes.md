@@ -37,6 +37,10 @@ harmless to one that has merely backed off. After Set-Primary it is not, so a pe
 before a resumption is just when both paths time out. In one run of a lone primary that was killed for 0.4 s, 137 acknowledged messages still waited behind such a hole when
 the run ended, 17 s later. The first withdrawal now comes after the usual time, and the probation forgets what it had seen. Only later ones wait 90 s.
 
+That alone did not cure the run, whose network had 2 ms of jitter. Two new chunks changed places, we took the second for a retransmission, and we showed the gap blocks again after 86 ms,
+before the peer's timer had fired. On a busy association the same mistake could put off the withdrawal for ever. So only a chunk that is older than the watch now counts as a retransmission.
+A peer that discards our SACKs may resend only a newer one, which kept the gap blocks hidden from the probation for good (`rollback`, 1 seed in 5,000). On probation they are therefore hidden for one period only.
+
 **What is left.** The one association of those 18 that we traced had forgotten its *last* chunks. We cannot see a hole
 that nothing follows. The peer's next message reveals it; in the drill there was none.
 

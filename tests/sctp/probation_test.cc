@@ -125,6 +125,17 @@ TEST_F(OnProbation, SlowPeerThatDiscardsOurSacksCondemnsTheJournalAllTheSame) {
   EXPECT_TRUE(condemned());
 }
 
+TEST_F(OnProbation, GapBlocksAreShownAgainToAPeerThatDoesNotReact) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(5, "x"));
+  peer.Send(peer.Data(6, "x"));
+  gateway.Advance(5s);
+  peer.Send(peer.Data(6, "x"));
+  Resend(6);
+  Resend(6);
+  EXPECT_TRUE(condemned());
+}
+
 TEST_F(OnProbation, PeerThatHasSkippedFurtherThanAGapBlockReachesCondemnsTheJournal) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(100'000, "x"));

@@ -106,6 +106,20 @@ TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
   EXPECT_EQ(inbox().texts(), (Lines{"a", "b", "c", "d"}));
 }
 
+TEST_P(Receive, ReorderingIsNotTakenForAnAttemptToFillAHole) {
+  Connect();
+  peer.Send(peer.Data(2, "b"));
+  MaybeHandOver();
+  gateway.Advance(1s);
+  for (const uint32_t number : {4, 3}) peer.Send(peer.Data(number, "x"));
+  gateway.Advance(1s);
+  peer.Take();
+  for (const uint32_t number : {6, 5}) peer.Send(peer.Data(number, "x"));
+  EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines(2, "SACK 0"));
+  peer.Send(peer.Data(1, "a"));
+  EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines{"SACK 6"});
+}
+
 TEST_P(Receive, PeerThatCanBeSteeredKeepsItsGapBlocksUntilItsSecondTimeoutHasPassed) {
   peer.offers_asconf = true;
   Connect();

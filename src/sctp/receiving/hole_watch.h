@@ -25,7 +25,9 @@ class HoleWatch {
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
 
-  void OnRetransmission() {
+  // A chunk that is newer than the watch may only have been overtaken or duplicated on its way.
+  void OnOutOfOrder(Tsn tsn) {
+    if (deadline_ == kNever || tsn > Unwrap(highest_at_start_, tsn)) return;
     deadline_ = kNever;
     hides_gaps_ = false;
   }
@@ -34,7 +36,9 @@ class HoleWatch {
   bool Check(const Tcb& tcb, Instant now) {
     if (tcb.inbound.received.ranges().empty()) return false;
     if (deadline_ != kNever && now < deadline_) return false;
-    hides_gaps_ = deadline_ != kNever;
+    const bool probations_turn = hides_gaps_ && tcb.probation.inbound;  // A peer that discards our SACKs never reacts.
+    hides_gaps_ = deadline_ != kNever && !probations_turn;
+    if (!hides_gaps_) highest_at_start_ = Wrap(tcb.inbound.received.highest());
     has_hidden_gaps_ |= hides_gaps_;
     deadline_ = now + Patience(tcb);
     return hides_gaps_;
@@ -47,6 +51,7 @@ class HoleWatch {
   }
 
   Instant deadline_ = kNever;
+  wire::Tsn highest_at_start_{};
   bool hides_gaps_ = false;
   bool has_hidden_gaps_ = false;
 };

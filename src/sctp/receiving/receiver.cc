@@ -19,7 +19,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   const ReceivedTsns& received = tcb_.inbound.received;
   const Tsn tsn = Unwrap(data.tsn, received.cumulative());
   if (tsn <= received.highest()) {
-    hole_watch_.OnRetransmission();
+    hole_watch_.OnOutOfOrder(tsn);
     peer_waits_ = true;
   }
 
@@ -67,7 +67,7 @@ Outcome Receiver::TakeKeptProbe() {
   const Tsn next = tcb_.inbound.received.cumulative().next();
   if (probe->data.tsn != Wrap(next)) return std::nullopt;
   sack_due_ = true;
-  hole_watch_.OnRetransmission();
+  hole_watch_.OnOutOfOrder(next);
   return Take(next, probe->data);
 }
 

@@ -56,5 +56,9 @@ The worst stall after each fault of `workloads/workers.toml`, in ms, at the rate
 | 9301 | 120 | 240 | 849 |
 | 9302 | 59 | 251 | 991 |
 | 9303 | 83 | 243 | 773 |
+| 9401 | 49 | 236 | 793 |
+| 9402, which fails | 71 | 366 | 1,127 |
+| 9403 | 140 | 349 | 755 |
 
-The last column is close to the workload's limit of 1,000 ms, and is not the workers' doing. With one instance and no other fault it was 1,011 and 768 ms on the same machine.
+Nothing was lost, and no run had a change of generation that no fault had caused. But the last column lies around the workload's limit of 1,000 ms, and seed 9402 breaks it.
+The machine's host took 26 s of processor time from that run, and 31 s from 9403. The stall does not need workers: with one instance and no other fault it was 1,011 and 768 ms on the same machine.

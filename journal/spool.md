@@ -70,3 +70,6 @@ removals that are already in the disk's queue. The one seed that did give up a m
 
 The checker had excused every spool's claim to be exact once any old journal had been put back. Without that excuse 2 of 12,000 seeds failed. In both, a lone primary could not reach the arbiter, so the record's mark stood at the journal's start, and the old copy
 reached it. Only an application that has seen more can tell, and the library now does. The other way out is never to call a journal exact, which would take the claim from every honest disk too. The excuse now covers only that lineage, and only a copy that reaches the mark.
+
+A later batch found an association that never sent again (`multiple` 54024668 at 34340a8). A successor resends its probe on each heartbeat from the peer, and each resend restarted the timer. With heartbeats more frequent than
+the timeout, a probe on a dead path never timed out, and so never took another path. Those resends now leave the timer alone.

@@ -85,6 +85,19 @@ TEST_F(Takeover, PeersHeartbeatCutsShortTheWaitForAnUnansweredProbe) {
   EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
 }
 
+// Otherwise a probe that takes a dead path would never be sent by another.
+TEST_F(Takeover, PeersHeartbeatsDoNotKeepAnUnansweredProbeFromTimingOut) {
+  Connect();
+  Send(5);
+  TakeOver();
+  const uint64_t before = gateway.counters.retransmission_timeouts;
+  for (int beats = 0; beats < 100; ++beats) {
+    gateway.Advance(50ms);
+    peer.Send(peer.Heartbeat());
+  }
+  EXPECT_GT(gateway.counters.retransmission_timeouts, before);
+}
+
 TEST_F(Takeover, PeersHeartbeatCutsShortOurBackingOffOnceForEachTimeout) {
   Connect();
   TakeOver();

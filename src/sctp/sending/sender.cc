@@ -110,7 +110,9 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
-  if (destination.retransmit_at == kNever || Previous(tsn) == tcb_.outbound.position().acknowledged) {
+  const bool is_earliest = Previous(tsn) == tcb_.outbound.position().acknowledged;
+  if (const bool prompted = std::exchange(probe_prompted_, false);
+      destination.retransmit_at == kNever || (is_earliest && !prompted)) {
     destination.retransmit_at = context_.now + destination.rto.value();
   }
   destination.last_data_at = context_.now;
@@ -154,7 +156,9 @@ void Sender::RepeatProbe() {
 }
 
 void Sender::OnPeerHeartbeat() {
-  if (std::exchange(resend_on_heartbeat_, false) || position_unknown_) outstanding_.MarkLost();
+  const bool after_timeout = std::exchange(resend_on_heartbeat_, false);
+  probe_prompted_ = position_unknown_ && !after_timeout;
+  if (after_timeout || position_unknown_) outstanding_.MarkLost();
 }
 
 void Sender::OnPathAnswered() {

@@ -83,6 +83,8 @@ class Sender {
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
   // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.
   bool resend_on_heartbeat_ = false;
+  // Every heartbeat prompts a successor to send its probe again, so that leaves the timer alone.
+  bool probe_prompted_ = false;
 };
 
 }  // namespace hitless::sctp

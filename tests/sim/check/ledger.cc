@@ -223,9 +223,12 @@ bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (!entry.acknowledged && entry.skipped_in == 0) return true;
   if (book_.MayBeForgotten(entry.conversation) && entry.written <= circumstances_.forgotten_until) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  // A journal can forget some fragments before the last have come, so that no copy ever has the whole letter.
-  const bool split_by_rollback =
-      entry.written <= circumstances_.forgotten_until && custody_.CountHolders(entry.letter.number) == 0;
+  // A journal can forget some fragments before the last have come, so that no copy ever has the whole letter. Or
+  // the one that had it died before it had acknowledged them all.
+  const bool died_unconfirmed =
+      custody_.IsDestroyed(entry.letter.number) && entry.acknowledged_at > circumstances_.forgotten_until;
+  const bool split_by_rollback = entry.written <= circumstances_.forgotten_until &&
+                                 (custody_.CountHolders(entry.letter.number) == 0 || died_unconfirmed);
   return told && (!entry.acknowledged || IsDestroyed(entry) || split_by_rollback);
 }
 

@@ -26,7 +26,7 @@ class Ledger : public Witness {
   void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
   void OnAcknowledged(uint32_t letter) override {
-    entries_[letter].acknowledged = true;
+    if (!std::exchange(entries_[letter].acknowledged, true)) entries_[letter].acknowledged_at = run_.now();
     book_.OnAcknowledged(entries_[letter].conversation);
   }
   void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
@@ -90,6 +90,7 @@ class Ledger : public Witness {
     bool seen = false;                    // by some instance: the message if inbound, its failure notice if outbound
     std::optional<Instant> seen_unflagged;
     bool acknowledged = false;
+    Instant acknowledged_at;           // in full
     bool arrived = false;              // at the peer, or in a transaction that is real or written off
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
     bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound

@@ -8,6 +8,7 @@ namespace hitless::node {
 void Log::Record(const sctp::Fact& fact) {
   NoteFact();
   for (Follower* follower : followers_) follower->Add(fact);
+  revealed_.Note(replica_.associations, fact, latest_.value);
   HITLESS_ASSERT(replica_.associations.Apply(fact));
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/replica.h"
 #include "replication/position.h"
+#include "sctp/revealed_states.h"
 
 namespace hitless::node {
 
@@ -23,6 +24,9 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   bool turn_has_facts() const { return turn_has_facts_; }
   Replica& replica() const { return replica_; }
 
+  void OnReleased(replication::LogIndex index) { revealed_.RevealThrough(index.value); }
+  const sctp::RevealedStates& revealed() const { return revealed_; }
+
   // Stands for the state that the log began with, so that even output which follows no fact waits for a new follower.
   static constexpr replication::LogIndex kInherited{1};
 
@@ -33,6 +37,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
 
   Replica& replica_;
   std::vector<Follower*> followers_;
+  sctp::RevealedStates revealed_;
   replication::LogIndex latest_ = kInherited;
   bool turn_has_facts_ = false;
 };

@@ -268,6 +268,7 @@ bool Primary::Release() {
                                                }});
   if (!waited) return false;
   released_ = std::max(released_, committed);
+  log_.OnReleased(released_);
   context_.counters.commit.Add(*waited);
   if (const auto since = std::exchange(predecessor_heard_at_, std::nullopt)) {
     context_.counters.takeover.Add(context_.watch.AwakeSince(*since));

@@ -14,12 +14,13 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
   if (const auto asked_at = prober_.Answered(store, datagram)) context_.hearing.OnAnswer(*asked_at);
 }
 
-void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
+void SelfTest::Step(const sctp::Store& store, const sctp::RevealedStates* revealed, bool reads_packets,
+                    bool reads_requests) {
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
-  if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store)) && has_peers_) context_.hearing.ProbeNow();
+  if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store, revealed)) && has_peers_) context_.hearing.ProbeNow();
   FollowRecord();
-  tests_peers() ? TestPeers(store) : context_.hearing.Suspend();
+  tests_peers() ? TestPeers(store, revealed) : context_.hearing.Suspend();
   TestApplications();
   Report();
 }
@@ -45,7 +46,7 @@ bool SelfTest::CanProbe() const {
   return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
 }
 
-void SelfTest::TestPeers(const sctp::Store& store) {
+void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* revealed) {
   pair::Hearing& hearing = context_.hearing;
   const pair::Stance& mate = context_.mate.stance();
   const bool can_probe = CanProbe();
@@ -63,7 +64,9 @@ void SelfTest::TestPeers(const sctp::Store& store) {
 
   const size_t peers = hearing.Poll(mate_fitness(), context_.mate.allowance());
   if (peers == 0) return;
-  const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now());
+  const bool summons = paired_as_ == pair::Role::kStandby && context_.membership.witnesses().in_doubt();
+  const Instant now = context_.watch.now();
+  const auto probes = summons ? prober_.Summon(store, peers, now) : prober_.Ask(store, peers, now, revealed);
   if (probes.empty()) return hearing.OnNobodyToAsk();
   if (!can_probe) return;  // They count as unanswered.
   for (const sctp::Datagram& probe : probes) context_.environment.SendPacket(probe);
@@ -102,6 +105,7 @@ pair::Testimony SelfTest::testimony() const {
   return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
           .peers_proven_at = hearing.proven_at(),
           .holds_address = holds_address,
+          .can_probe = CanProbe(),
           .reads_applications = tests_applications(),
           .applications = audience_.heard(),
           .application_heard_at = server_.last_heard()};

@@ -16,7 +16,7 @@ class SelfTest {
 
   void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
-  void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
+  void Step(const sctp::Store& store, const sctp::RevealedStates* revealed, bool reads_packets, bool reads_requests);
 
   pair::Testimony testimony() const;
   pair::Fitness fitness() const;
@@ -28,7 +28,7 @@ class SelfTest {
 
  private:
   void FollowRecord();
-  void TestPeers(const sctp::Store& store);
+  void TestPeers(const sctp::Store& store, const sctp::RevealedStates* revealed);
   void TestApplications();
   void Report();
   bool IsPaired() const;

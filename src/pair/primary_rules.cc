@@ -54,7 +54,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   }
   // Even the same record again settles an admission that may be on its way.
   if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
-  if (has_standby() && !desired.standby && !witnesses_.allow_acting()) return;
+  if (has_standby() && !desired.standby && !witnesses_.allow_dropping()) return;
   // With the arbiter away, a swap that names the standby would only spoil the promise.
   if (desired.standby && context_.arbiter.lost()) return;
   if (progress.journal && progress.journal->durable.id == desired.journal.id) {

@@ -18,17 +18,26 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   const Doubt doubt = FindDoubt();
   // What they said before matters got worse shows nothing.
   if (doubt > std::exchange(doubt_, doubt)) Call(testimony);
-  if (testimony.peers_proven_at >= called_at_) awaits_peers_ = false;
+  // The same trouble can take away the lease or the address. What the peers said before that must then stand.
+  const Instant asked_since = testimony.can_probe ? called_at_ : first_called_at_.value_or(called_at_);
+  if (testimony.peers_proven_at >= asked_since) awaits_peers_ = false;
+  if (doubt_ == Doubt::kNone && context_.watch.now() - context_.mate.since_round_trip() > called_at_) {
+    first_called_at_.reset();
+  }
   if (testimony.application_heard_at >= called_at_) awaits_application_ = false;
   holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
-  if (!accusing_since_) accusing_since_ = context_.watch.awake();
-  if (doubt_ != Doubt::kNone && !context_.arbiter.HasAnswered(question_)) context_.arbiter.Insist();
+  if (!accusing_since_) {
+    accusing_since_ = context_.watch.awake();
+    if (!in_doubt()) question_ = context_.arbiter.AskNow();
+  }
+  if (!context_.arbiter.HasAnswered(question_)) context_.arbiter.Insist();
 }
 
 void Witnesses::Dismiss() {
   watching_ = false;
   doubt_ = Doubt::kNone;
+  first_called_at_.reset();
   accusing_since_.reset();
 }
 
@@ -49,6 +58,7 @@ Duration Witnesses::UntilSilence() const {
 
 void Witnesses::Call(const Testimony& testimony) {
   called_at_ = context_.watch.now();
+  if (!first_called_at_) first_called_at_ = called_at_;
   question_ = context_.arbiter.AskNow();
   // An answer that cannot come in time is not worth a wait.
   const Fitness& mate = context_.mate.stance().fitness;

@@ -15,7 +15,7 @@ namespace hitless::pair {
 //   - A peer and an application should have been heard. A node that lacks them waits a little, which lets a mate that
 //     has them go first.
 //
-// Two nodes that are in touch need no witnesses: they do not race, and each tells the other of any new record.
+// Two nodes that are in touch need no peer and no application as witnesses, since they do not race.
 class Witnesses {
  public:
   explicit Witnesses(const Context& context) : context_(context) {}
@@ -25,6 +25,10 @@ class Witnesses {
   void Dismiss();
 
   bool allow_acting() const;
+  // A primary that drops a mate it is in touch with may have just gone deaf, so it needs the arbiter's answer even
+  // then.
+  bool allow_dropping() const { return allow_acting() && context_.arbiter.HasAnswered(question_); }
+  bool in_doubt() const { return doubt_ != Doubt::kNone; }
   // They are so slow to answer that the mate had better act, if it can.
   bool fail_us() const;
   bool lacks_peers() const { return awaits_peers_; }
@@ -44,7 +48,8 @@ class Witnesses {
   const Context context_;
   bool watching_ = false;
   Doubt doubt_ = Doubt::kNone;
-  Instant called_at_ = kLongAgo;  // on the real clock
+  Instant called_at_ = kLongAgo;            // on the real clock
+  std::optional<Instant> first_called_at_;  // until the two are in touch again
   Arbiter::Question question_;
   bool awaits_peers_ = false;
   bool holds_address_ = true;

@@ -129,7 +129,8 @@ void Engine::SetMateServes(Instant now, bool serves) {
   if (serves == (context.mate_serves_since != kNever)) return;
   context.now = now;
   context.mate_serves_since = serves ? now : kNever;
-  if (serves) parts_->invitation_sweep.Begin();
+  if (serves) return parts_->invitation_sweep.Begin();
+  context.mate_left_at = now;
 }
 
 std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limit) const {

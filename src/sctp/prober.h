@@ -2,7 +2,7 @@
 
 #include "base/random.h"
 #include "sctp/packet_sink.h"
-#include "sctp/state/store.h"
+#include "sctp/revealed_states.h"
 
 namespace hitless::sctp {
 
@@ -14,14 +14,20 @@ class Prober {
  public:
   Prober(const Config& config, Random& random) : config_(config), random_(random) {}
 
-  static bool HasAnyoneToAsk(const Store& store);
+  // Only a primary has `revealed`.
+  static bool HasAnyoneToAsk(const Store& store, const RevealedStates* revealed);
   // Makes a probe for each address of up to `peers` peers, drawn at random. They last until the next call.
-  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now);
+  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now,
+                                const RevealedStates* revealed = nullptr);
+  // The same for a standby that has lost touch. A peer that may still wait for its COOKIE ACK first gets one: the
+  // primary holds it back for want of our acknowledgement, but what our store has is on both machines.
+  std::span<const Datagram> Summon(const Store& store, size_t peers, Instant now);
   // When the probe was sent that this packet answers, if it answers one of this machine's.
   std::optional<Instant> Answered(const Store& store, const Datagram& datagram) const;
 
  private:
-  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers);
+  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers, const RevealedStates* revealed);
+  void AddProbes(const Store& store, const Tcb& tcb, Instant now);
 
   const Config& config_;
   Random& random_;

@@ -170,6 +170,12 @@ std::optional<uint32_t> SmallPair::Open(Side side) {
   return tag;
 }
 
+uint32_t SmallPair::initial_tsn() const {
+  sim::Reader init_ack(last_init_ack_.chunks.at(0).value);
+  init_ack.Take(12);
+  return init_ack.U32();
+}
+
 std::optional<uint32_t> SmallPair::Converse(Side side) {
   const std::optional<uint32_t> opened = Open(side);
   if (!opened) return std::nullopt;

@@ -31,6 +31,8 @@ class SmallPair {
   void PauseBoth(Duration duration) { now_ += duration; }
   // Returns the node's verification tag, if it answered.
   std::optional<uint32_t> Open(Side side);
+  // Of the node, in the association that was last opened.
+  uint32_t initial_tsn() const;
   void FromPeer(Side side, uint32_t tag, sim::Chunk chunk);
   void ReplayHeartbeat(Side to, ByteView heartbeat);
   void FromStranger(Side side, ByteView packet);

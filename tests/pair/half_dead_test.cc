@@ -19,6 +19,16 @@ TEST_F(Pair, DeafPrimaryNeverDropsItsStandbyAndIsTakenOver) {
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
+TEST_F(Pair, PrimaryThatCannotHearTheArbiterDoesNotDropASlowStandby) {
+  a_->hears_arbiter = false;
+  b_->lag.delay = 1s;
+  Run(10ms);
+  EXPECT_TRUE(world_.store.record->standby);
+  b_->heard = false;
+  Run(200ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
 TEST_F(Pair, WitnessesCostATakeoverNothing) {
   b_->peers_answer = true;
   EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 2ms);
@@ -39,6 +49,29 @@ TEST_F(Pair, OfTwoNodesThatLoseEachOtherTheOneWithPeersWins) {
   a_->heard = b_->heard = false;
   Run(1s);
   EXPECT_EQ(world_.store.record->primary, b_->membership.self());
+}
+
+TEST_F(Pair, PeersAnswerStandsWhenTheTroubleGrowsAndTheNodeCanAskNoMore) {
+  a_->peers_answer = true;
+  b_->peers_answer = false;
+  a_->heard_on_link = b_->heard_on_link = false;
+  Run(60ms);
+  ASSERT_TRUE(AWaitsForB());
+  a_->probes_until = world_.now;
+  a_->heard = b_->heard = false;
+  Run(3 * a_->config.suspect_after);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Pair, PeersAnswerDoesNotStandForALaterTrouble) {
+  a_->peers_answer = b_->peers_answer = true;
+  Flip(b_->heard_on_link, 60ms);
+  Run(60ms);
+  ASSERT_TRUE(AWaitsForB());
+  a_->probes_until = world_.now;
+  b_->running = false;
+  Run(3 * a_->config.suspect_after);
+  EXPECT_TRUE(AWaitsForB());
 }
 
 // A second machine with the same `node`, which shares nothing with the pair but the arbiter.

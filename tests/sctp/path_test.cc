@@ -83,6 +83,49 @@ TEST_P(Paths, IdleAndSilentPeerFails) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerUnreachable));
 }
 
+class Stranded : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  std::set<IpAddress> SourcesOfCookieAcks() {
+    std::set<IpAddress> sources;
+    for (const SentPacket& packet : std::exchange(gateway.sent, {})) {
+      if (wire::Packet::Parse(packet.bytes)->chunks.Find(kCookieAck)) sources.insert(packet.route.local);
+    }
+    return sources;
+  }
+  void AnswerOnlyHeartbeatsFor(Duration length) {
+    for (const Instant end = gateway.now() + length; gateway.now() < end;) {
+      gateway.Advance(100ms);
+      peer.AnswerEveryHeartbeat();
+      gateway.sent.clear();
+    }
+  }
+};
+
+TEST_F(Stranded, PeerThatIsSilentAfterItsCookieEchoGetsTheCookieAckByEveryPath) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  Send(1);
+  gateway.Advance(100ms);
+  gateway.sent.clear();
+  gateway.Advance(1500ms);
+  EXPECT_EQ(SourcesOfCookieAcks(), std::set({kSideA, kSideB}));
+  peer.Send(peer.Heartbeat());
+  gateway.Advance(5s);
+  EXPECT_TRUE(SourcesOfCookieAcks().empty());
+}
+
+TEST_F(Stranded, PeerWhoseSacksGoToTheDeadMachineIsKeptUntilItCanHaveProbedUs) {
+  group().rto_max = 1s;
+  Connect();
+  gateway.HandOver();
+  peer.route.local = own_address();
+  Send(1);
+  AnswerOnlyHeartbeatsFor(100s);
+  EXPECT_TRUE(inbox().downs.empty());
+  AnswerOnlyHeartbeatsFor(40s);
+  EXPECT_TRUE(EndedBy(CloseReason::kPeerUnreachable));
+}
+
 TEST_P(Paths, SackGoesBackToWhereTheDataCameFrom) {
   ConnectMultihomed();
   MaybeHandOver();

@@ -51,6 +51,22 @@ TEST_P(Probes, GoToDifferentPeersFromOurOwnAddress) {
   EXPECT_EQ(peers.size(), 3u);
 }
 
+TEST_P(Probes, OfAStandbyInDoubtFinishAHandshakeThatMayBeOpen) {
+  Connect();
+  standby_config = gateway.config;
+  standby_config.side = Other(gateway.config.side);
+  const auto summon = [&] {
+    std::vector<wire::ChunkType> types;
+    for (const Datagram& probe : prober.Summon(gateway.standby_store(), 1, gateway.now())) {
+      types.push_back(wire::Packet::Parse(probe.packet)->chunks.front().type());
+    }
+    return types;
+  };
+  EXPECT_EQ(summon(), std::vector({kCookieAck, kHeartbeat}));
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(summon(), std::vector({kHeartbeat}));
+}
+
 TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
   Connect();
   Send(1);

@@ -34,20 +34,20 @@ void Association::RepeatResumption() {
 
 // A peer that is still in its handshake would not answer the heartbeat.
 void Association::Probe(Side from) {
-  if (MayLackCookieAck(from)) {
-    for (const Route& route : RoutesFrom(context_.config, from, tcb_)) {
-      Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
-    }
-  }
+  if (MayLackCookieAck(from)) RepeatCookieAck(from);
   heartbeats_.Probe(from);
+}
+
+void Association::RepeatCookieAck(Side from) {
+  for (const Route& route : RoutesFrom(context_.config, from, tcb_)) {
+    Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+  }
 }
 
 // A peer whose COOKIE ACK was lost with the other side may repeat its COOKIE ECHO to that address alone. Any other peer
 // discards the chunk (RFC 9260, 5.2.5).
 bool Association::MayLackCookieAck(Side from) const {
-  const std::vector<Ssn>& next_ssn = tcb_.inbound.next_ssn;
-  return !tcb_.steering.HasReached(from) && tcb_.outbound.position().last_confirmed == RequestNumber{} &&
-         std::all_of(next_ssn.begin(), next_ssn.end(), [](Ssn ssn) { return ssn == Ssn{}; });
+  return !tcb_.steering.HasReached(from) && HasCarriedNothing(tcb_);
 }
 
 void Association::FlushReceiver(Bundler& bundler) {
@@ -58,12 +58,23 @@ void Association::FlushReceiver(Bundler& bundler) {
   if (probation_ && receiver_.hides_gaps()) *probation_ = {};  // The peer may now rightly resend anything.
 }
 
+void Association::ExpireTimers() {
+  const uint32_t silences = paths_.silences();
+  sender_.ExpireTimers();
+  closer_.ExpireTimer();
+  if (sends_heartbeats()) heartbeats_.ExpireTimers();
+  // The path of the handshake may have failed before its end. The peer then answers on no other, until it has that.
+  const bool may_be_stranded = paths_.silences() > silences && !peer_has_spoken_ && HasCarriedNothing(tcb_);
+  if (!may_be_stranded || !paths_.HasChoice() || paths_.peer_unreachable()) return;
+  RepeatCookieAck(context_.config.side);
+  if (context_.mate_serves_since != kNever) RepeatCookieAck(Other(context_.config.side));
+}
+
 Outcome Association::Flush() {
   const bool resuming = repeat_at_ <= context_.now;
   if (resuming) RepeatResumption();
   if (steerer_.PollGreeting() && sends_heartbeats()) Probe(Other(context_.config.side));
-  sender_.ExpireTimers();
-  closer_.ExpireTimer();
+  ExpireTimers();
   if (takes_data()) {
     if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
   }

@@ -73,6 +73,8 @@ class Association {
 
   // association.cc
   void RepeatResumption();
+  void ExpireTimers();
+  void RepeatCookieAck(Side from);
   bool MayLackCookieAck(Side from) const;
   void FlushReceiver(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
@@ -96,7 +98,8 @@ class Association {
   Instant repeat_at_ = kNever;
   uint8_t repeats_left_ = 0;
   bool more_to_send_ = false;
-  bool peer_repeats_ = false;  // DATA, since our SHUTDOWN
+  bool peer_has_spoken_ = false;  // other than by a COOKIE ECHO
+  bool peer_repeats_ = false;     // DATA, since our SHUTDOWN
 };
 
 }  // namespace hitless::sctp

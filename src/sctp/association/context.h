@@ -41,9 +41,10 @@ struct Context {
   Instant started;
   Instant now;
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
-  Bytes packet;                        // the one being built
-  size_t narrow_windows = 0;           // receive windows last advertised as less than half open
-  size_t window_limit = SIZE_MAX;      // while the link cannot take all that the peers would send
+  Instant mate_left_at = started;
+  Bytes packet;                    // the one being built
+  size_t narrow_windows = 0;       // receive windows last advertised as less than half open
+  size_t window_limit = SIZE_MAX;  // while the link cannot take all that the peers would send
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   bool condemned = false;
   RecentShutdowns shutdowns{started};

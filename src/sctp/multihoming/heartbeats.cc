@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sctp/multihoming/addresses.h"
 #include "sctp/multihoming/heartbeat_info.h"
 
 namespace hitless::sctp {
@@ -46,20 +47,24 @@ bool Heartbeats::IsDue(Path& path) {
   const Destination& destination = paths_.DestinationOf(path);
   const bool carried_data = destination.data_from == path.local;
   const bool just_moved = suspicion == kWorthAsking && path.errors < destination.errors;
-  if (carried_data && destination.retransmit_at != kNever && !just_moved) return false;
+  const bool data_proves_nothing = paths_.silences() > 1 && SacksMayGoAstray();
+  if (carried_data && destination.retransmit_at != kNever && !just_moved && !data_proves_nothing) return false;
   if (suspicion == kWorthAsking) return true;
   if (path.heartbeat_lost_at != kNever) return false;
   const bool idle = !carried_data || context_.now - destination.last_data_at >= tcb_.group.heartbeat_interval;
   return IsInDoubt(path) || (its_turn && (idle || paths_.StateOf(path) != PathState::kActive));
 }
 
-void Heartbeats::Flush(Bundler& bundler) {
+void Heartbeats::ExpireTimers() {
   for (Path& path : paths_.all()) {
     if (path.heartbeat_lost_at > context_.now) continue;
     path.heartbeat_lost_at = kNever;
     if (path.doubted()) path.suspicion = Path::Suspicion::kNone;
     if (paths_.IsUsable(path)) paths_.OnHeartbeatLost(path);
   }
+}
+
+void Heartbeats::Flush(Bundler& bundler) {
   for (Path& path : paths_.all()) {
     if (IsDue(path)) Send(bundler, path);
   }
@@ -105,6 +110,15 @@ bool Heartbeats::RecordProof(const Path& path) {
   return true;
 }
 
+// A peer answers a heartbeat where it came from, but sends a SACK only to an address that it has confirmed (RFC 9260,
+// 5.4). That may be just the one of the handshake, until its own next heartbeat.
+bool Heartbeats::SacksMayGoAstray() const {
+  constexpr Duration kLongestBetweenHeartbeats = 2min;  // HB.interval and RTO.Max with its jitter (RFC 9260, 8.3, 16)
+  const bool opened_on_mate = SideOf(context_.config, tcb_.local_addresses.front()) == Other(context_.config.side);
+  return opened_on_mate && context_.mate_serves_since == kNever &&
+         context_.now - context_.mate_left_at < kLongestBetweenHeartbeats;
+}
+
 std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
   const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
   Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
@@ -119,7 +133,7 @@ std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
     rto.Measure(context_.now - info->sent_at);
   }
   // RFC 9260, 8.3: a peer that answers heartbeats but never DATA must still fail in the end.
-  if (tcb_.outbound.all_acknowledged()) paths_.OnPeerHeard();
+  if (tcb_.outbound.all_acknowledged() || SacksMayGoAstray()) paths_.OnPeerHeard();
   return info->sent_at;
 }
 

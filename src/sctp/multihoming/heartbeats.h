@@ -10,6 +10,7 @@ class Heartbeats {
  public:
   Heartbeats(Context& context, const Tcb& tcb, Paths& paths) : context_(context), tcb_(tcb), paths_(paths) {}
 
+  void ExpireTimers();
   void Flush(Bundler& bundler);
   Instant deadline() const;
   // Returns when the heartbeat was sent, if it is ours.
@@ -31,6 +32,7 @@ class Heartbeats {
   void Send(Bundler& bundler, Path& path);
   void Write(Bundler& bundler, const Route& route);
   bool RecordProof(const Path& path);
+  bool SacksMayGoAstray() const;
 
   Context& context_;
   const Tcb& tcb_;

@@ -104,6 +104,7 @@ class Paths {
   // The association's own error counter.
   void OnPeerSilent();
   void OnPeerHeard() { errors_ = 0; }
+  uint32_t silences() const { return errors_; }
   bool peer_unreachable() const { return errors_ > tcb_.group.association_max_retransmissions; }
 
   std::vector<PathStatus> Describe() const;

@@ -66,4 +66,10 @@ struct Tcb : Control {
   AccountTie account;
 };
 
+// Neither side has had a message acknowledged, so the peer may not even have finished its handshake.
+inline bool HasCarriedNothing(const Tcb& tcb) {
+  return tcb.outbound.position().last_confirmed == RequestNumber{} &&
+         std::ranges::all_of(tcb.inbound.next_ssn, [](Ssn ssn) { return ssn == Ssn{}; });
+}
+
 }  // namespace hitless::sctp

@@ -11,11 +11,12 @@ namespace hitless::node {
 //
 // - what is written to the standby's own address, but for DATA and SACKs, which are nearly all of the traffic;
 // - DATA that leaves the standby's tail without having turned up in the log;
-// - all that comes from an address to which the primary has lately had the standby send DATA or a SACK.
+// - all that comes from an address to which the primary has lately had the standby send DATA, a SACK or a SHUTDOWN.
 class Overhearing {
  public:
   void OnForwarded(Instant now, const sctp::Datagram& datagram) {
-    if (IsTraffic(datagram)) unheard_[datagram.route.remote] = now + kLasts;
+    if (IsTraffic(datagram) || Has(datagram, wire::ChunkType::kShutdown))
+      unheard_[datagram.route.remote] = now + kLasts;
   }
 
   bool Relays(const sctp::Datagram& datagram, bool to_own_address) const {

@@ -19,6 +19,8 @@ void SelfTest::Step(const sctp::Store& store, const sctp::RevealedStates* reveal
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
   if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store, revealed)) && has_peers_) context_.hearing.ProbeNow();
+  // As a last resort, a primary in doubt asks a peer whose handshake the standby may have finished.
+  if (!has_peers_ && context_.membership.witnesses().in_doubt()) revealed = nullptr;
   FollowRecord();
   tests_peers() ? TestPeers(store, revealed) : context_.hearing.Suspend();
   TestApplications();
@@ -101,9 +103,10 @@ void SelfTest::Report() {
 pair::Testimony SelfTest::testimony() const {
   const pair::Hearing& hearing = context_.hearing;
   const bool holds_address = context_.steering.Holds(context_.config.pair.side);
-  const bool asks_peers = tests_peers() && has_peers_ && holds_address;
+  const bool asks_peers = tests_peers() && (holds_address || !has_peers_);
   return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
           .peers_proven_at = hearing.proven_at(),
+          .has_peers = has_peers_,
           .holds_address = holds_address,
           .can_probe = CanProbe(),
           .reads_applications = tests_applications(),

@@ -31,6 +31,7 @@ struct JournalProgress {
 struct Testimony {
   Duration peers_answer_in = Duration::max();  // if a probe were sent now
   Instant peers_proven_at = kLongAgo;          // when the latest probe that has been answered was sent
+  bool has_peers = true;                       // that would answer a probe
   bool holds_address = true;
   bool can_probe = true;  // It has that, and a lease.
   bool reads_applications = false;

@@ -8,6 +8,11 @@ namespace {
 constexpr int kPleadAfter = 1;
 constexpr int kHandicapWithoutApplication = 2;
 constexpr int kHandicapWithoutPeers = 5;
+// With nobody to ask, a node goes after a mate that a peer has answered, and before one that is not answered. Only one
+// of the two may know of an association that has just opened or closed.
+constexpr int kHandicapWithNobodyToAsk = 2;
+static_assert(kPleadAfter < kHandicapWithNobodyToAsk);
+static_assert(kHandicapWithNobodyToAsk + kHandicapWithoutApplication < kHandicapWithoutPeers);
 static_assert(kPleadAfter < kHandicapWithoutApplication);
 static_assert(kPleadAfter + kHandicapWithoutApplication < kHandicapWithoutPeers);
 
@@ -25,6 +30,7 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
     first_called_at_.reset();
   }
   if (testimony.application_heard_at >= called_at_) awaits_application_ = false;
+  has_peers_ = testimony.has_peers;
   holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
   if (!accusing_since_) {
@@ -70,7 +76,8 @@ Duration Witnesses::handicap() const {
   if (context_.mate.has_died()) return 0s;  // Nobody fitter is left to go first.
   const Stance& mate = context_.mate.stance();
   // With adoption a standby gives up its address when the link fails, so it may be unable to show that it is better.
-  const int for_peers = awaits_peers_ && (holds_address_ || !mate.lacks_peers) ? kHandicapWithoutPeers : 0;
+  const int if_unanswered = holds_address_ || !mate.lacks_peers ? kHandicapWithoutPeers : 0;
+  const int for_peers = !awaits_peers_ ? 0 : has_peers_ ? if_unanswered : kHandicapWithNobodyToAsk;
   // Pings show only that we hear an application. If the mate hears one, and not us on that network, we are mute there.
   const bool mute_on_management = context_.mate.alive() && mate.fitness.applications != 0 &&
                                   mate.hears[Index(Network::kLink)] && !mate.hears[Index(Network::kManagement)];

@@ -31,7 +31,7 @@ class Witnesses {
   bool in_doubt() const { return doubt_ != Doubt::kNone; }
   // They are so slow to answer that the mate had better act, if it can.
   bool fail_us() const;
-  bool lacks_peers() const { return awaits_peers_; }
+  bool lacks_peers() const { return awaits_peers_ && has_peers_; }
   // When they were called. The node should then probe the peers.
   Instant called_at() const { return called_at_; }
   Instant deadline() const;
@@ -52,6 +52,7 @@ class Witnesses {
   std::optional<Instant> first_called_at_;  // until the two are in touch again
   Arbiter::Question question_;
   bool awaits_peers_ = false;
+  bool has_peers_ = true;
   bool holds_address_ = true;
   bool awaits_application_ = false;
   std::optional<Instant> accusing_since_;

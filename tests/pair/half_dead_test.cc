@@ -51,6 +51,22 @@ TEST_F(Pair, OfTwoNodesThatLoseEachOtherTheOneWithPeersWins) {
   EXPECT_EQ(world_.store.record->primary, b_->membership.self());
 }
 
+TEST_F(Pair, PrimaryWithNobodyToAskLetsAStandbyGoFirstThatIsAnswered) {
+  a_->peers_answer = a_->has_peers = false;
+  b_->peers_answer = true;
+  b_->heard = false;
+  Run(200ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(Pair, PrimaryWithNobodyToAskGoesBeforeAStandbyThatIsNotAnswered) {
+  a_->peers_answer = a_->has_peers = false;
+  b_->peers_answer = false;
+  a_->heard = false;
+  Run(200ms);
+  EXPECT_EQ(world_.store.record->primary, a_->membership.self());
+}
+
 TEST_F(Pair, PeersAnswerStandsWhenTheTroubleGrowsAndTheNodeCanAskNoMore) {
   a_->peers_answer = true;
   b_->peers_answer = false;

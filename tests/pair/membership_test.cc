@@ -182,9 +182,9 @@ TEST_F(Pair, DismissalOutlastsADemotion) {
 
 TEST_F(Pair, StandbyDroppedForAMomentsSlownessWaitsToBeReadmitted) {
   b_->lag.delay = 1s;
-  Run(1ms);
+  Run(2ms);  // one turn to ask the arbiter, and one to swap
   b_->lag = {};
-  Run(10ms);
+  Run(9ms);
   b_ = std::make_unique<Machine>(world_, Side::kB);
   Run(300ms);
   EXPECT_EQ(RoleOf(b_), Role::kCatchingUp);

@@ -114,6 +114,21 @@ TEST_F(Stranded, PeerThatIsSilentAfterItsCookieEchoGetsTheCookieAckByEveryPath) 
   EXPECT_TRUE(SourcesOfCookieAcks().empty());
 }
 
+TEST_F(Stranded, AddressThatWasNeverConfirmedIsProbedAgainWhenAPacketComesFromIt) {
+  peer.other_addresses = {kPeerSecond};
+  Connect();
+  for (int step = 0; step < 3000; ++step) {
+    gateway.Advance(100ms);
+    peer.AnswerEveryHeartbeat([](const Route& route) { return route.remote == kPeer; });
+  }
+  gateway.sent.clear();
+  ASSERT_EQ(Status().paths[1].state, PathState::kUnconfirmed);
+  peer.route.remote = kPeerSecond;
+  peer.Send(peer.Heartbeat());
+  peer.AnswerEveryHeartbeat();
+  EXPECT_EQ(Status().paths[1].state, PathState::kActive);
+}
+
 TEST_F(Stranded, PeerWhoseSacksGoToTheDeadMachineIsKeptUntilItCanHaveProbedUs) {
   group().rto_max = 1s;
   Connect();

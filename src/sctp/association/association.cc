@@ -34,14 +34,12 @@ void Association::RepeatResumption() {
 
 // A peer that is still in its handshake would not answer the heartbeat.
 void Association::Probe(Side from) {
-  if (MayLackCookieAck(from)) RepeatCookieAck(from);
-  heartbeats_.Probe(from);
-}
-
-void Association::RepeatCookieAck(Side from) {
-  for (const Route& route : RoutesFrom(context_.config, from, tcb_)) {
-    Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+  if (MayLackCookieAck(from)) {
+    for (const Route& route : RoutesFrom(context_.config, from, tcb_)) {
+      Bundler(context_, tcb_).AddChunk(route, wire::ChunkType::kCookieAck);
+    }
   }
+  heartbeats_.Probe(from);
 }
 
 // A peer whose COOKIE ACK was lost with the other side may repeat its COOKIE ECHO to that address alone. Any other peer
@@ -65,9 +63,7 @@ void Association::ExpireTimers() {
   if (sends_heartbeats()) heartbeats_.ExpireTimers();
   // The path of the handshake may have failed before its end. The peer then answers on no other, until it has that.
   const bool may_be_stranded = paths_.silences() > silences && !peer_has_spoken_ && HasCarriedNothing(tcb_);
-  if (!may_be_stranded || !paths_.HasChoice() || paths_.peer_unreachable()) return;
-  RepeatCookieAck(context_.config.side);
-  if (context_.mate_serves_since != kNever) RepeatCookieAck(Other(context_.config.side));
+  if (may_be_stranded && paths_.HasChoice() && !paths_.peer_unreachable()) heartbeats_.RepeatCookieAck();
 }
 
 Outcome Association::Flush() {

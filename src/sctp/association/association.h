@@ -74,7 +74,6 @@ class Association {
   // association.cc
   void RepeatResumption();
   void ExpireTimers();
-  void RepeatCookieAck(Side from);
   bool MayLackCookieAck(Side from) const;
   void FlushReceiver(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }

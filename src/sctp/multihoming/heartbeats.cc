@@ -40,15 +40,21 @@ bool Heartbeats::IsDue(Path& path) {
   if (its_turn || path.heartbeat_at == kNever) PlanNext(path);
   if (!its_turn && path.suspicion == kNone && path.errors == 0 && HasWorked(tcb_, path)) return false;
   const Path::Suspicion suspicion = path.suspicion;
+  // A packet has come by this path, so its address is no mere claim.
+  if (suspicion == kWorthAsking && !paths_.IsConfirmed(path) && paths_.IsUsable(path)) {
+    path.suspicion = kNone;
+    return true;
+  }
   if (suspicion == kWorthAsking || !MayProbe(path)) path.suspicion = kNone;
   if (!MayProbe(path)) return false;
   if (suspicion == kDoubted) return true;
+  const bool half_given_up = paths_.silences() > tcb_.group.association_max_retransmissions / 2u;
+  if (half_given_up && SacksMayGoAstray()) return path.heartbeat_lost_at == kNever;
   // DATA in flight probes a path just as well, except just after it has moved there: see Sender::OnPathAnswered.
   const Destination& destination = paths_.DestinationOf(path);
   const bool carried_data = destination.data_from == path.local;
   const bool just_moved = suspicion == kWorthAsking && path.errors < destination.errors;
-  const bool data_proves_nothing = paths_.silences() > 1 && SacksMayGoAstray();
-  if (carried_data && destination.retransmit_at != kNever && !just_moved && !data_proves_nothing) return false;
+  if (carried_data && destination.retransmit_at != kNever && !just_moved) return false;
   if (suspicion == kWorthAsking) return true;
   if (path.heartbeat_lost_at != kNever) return false;
   const bool idle = !carried_data || context_.now - destination.last_data_at >= tcb_.group.heartbeat_interval;
@@ -90,6 +96,16 @@ Instant Heartbeats::deadline() const {
 void Heartbeats::Probe(Side from) {
   Bundler bundler(context_, tcb_);
   for (const Route& route : RoutesFrom(context_.config, from, tcb_)) Write(bundler, route);
+}
+
+// An address that is not yet confirmed may have that chunk only together with a heartbeat (RFC 9260, 5.4).
+void Heartbeats::RepeatCookieAck() {
+  for (const Path& path : paths_.all()) {
+    if (!MayProbe(path)) continue;
+    Bundler bundler(context_, tcb_);
+    bundler.AddChunk(paths_.RouteOf(path), wire::ChunkType::kCookieAck);
+    if (!paths_.IsConfirmed(path)) Accompany(bundler, path);
+  }
 }
 
 void Heartbeats::Write(Bundler& bundler, const Route& route) {

@@ -18,6 +18,8 @@ class Heartbeats {
 
   // Sends one on each way from that side's addresses. Nothing follows if they go unanswered.
   void Probe(Side from);
+  // On every path, for a peer that may answer no heartbeat because it is still in its handshake.
+  void RepeatCookieAck();
   // Sends one behind whatever the bundler holds for that path.
   void Accompany(Bundler& bundler, const Path& path) { Write(bundler, paths_.RouteOf(path)); }
 

@@ -153,12 +153,12 @@ void Paths::CountAgainstDestination(size_t index) {
 // What broke one path may have broken others, or be over for one that had failed. By the next timeout we shall know.
 void Paths::AskTheOthers(const Path& failed) {
   for (Path& path : paths_) {
-    if (&path != &failed) Suspect(path, Path::Suspicion::kWorthAsking);
+    if (&path != &failed && IsConfirmed(path)) Suspect(path, Path::Suspicion::kWorthAsking);
   }
 }
 
 void Paths::Suspect(Path& path, Path::Suspicion suspicion) {
-  if (!IsUsable(path) || !IsConfirmed(path) || !HasChoice() || path.doubted()) return;
+  if (!IsUsable(path) || !HasChoice() || path.doubted()) return;
   if (context_.now - path.heartbeat_sent_at >= tcb_.group.rto_min) {
     path.suspicion = suspicion;
   } else if (suspicion == Path::Suspicion::kDoubted && path.heartbeat_lost_at != kNever) {

@@ -35,6 +35,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
 - [half-dead](half-dead.md): Machines that fail halfway, witnesses before a swap, and a standby that proves that it could serve.
+- [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.
 - [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.

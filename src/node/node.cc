@@ -165,6 +165,7 @@ Instant Node::Turn(Instant now) {
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
+  self_test_.SetFed(standby_ && standby_->fed());
   self_test_.Step(replica_->associations, primary_ ? &primary_->revealed() : nullptr, WantsInput(), WantsRequests());
   if (standby_) deadline = std::min(deadline, standby_->EndTurn());
   if (primary_) deadline = std::min(deadline, primary_->EndTurn());

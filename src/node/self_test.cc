@@ -48,6 +48,13 @@ bool SelfTest::CanProbe() const {
   return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
 }
 
+// What a standby has had from its primary is committed, unless a journal must have it too, or the standby has promised
+// never to serve it.
+bool SelfTest::HoldsOnlyCommittedFacts() const {
+  return paired_as_ == pair::Role::kStandby && fed_ && !context_.config.pair.journal_always &&
+         !context_.membership.has_promised();
+}
+
 void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* revealed) {
   pair::Hearing& hearing = context_.hearing;
   const pair::Stance& mate = context_.mate.stance();
@@ -66,7 +73,7 @@ void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* r
 
   const size_t peers = hearing.Poll(mate_fitness(), context_.mate.allowance());
   if (peers == 0) return;
-  const bool summons = paired_as_ == pair::Role::kStandby && context_.membership.witnesses().in_doubt();
+  const bool summons = HoldsOnlyCommittedFacts() && context_.membership.witnesses().in_doubt();
   const Instant now = context_.watch.now();
   const auto probes = summons ? prober_.Summon(store, peers, now) : prober_.Ask(store, peers, now, revealed);
   if (probes.empty()) return hearing.OnNobodyToAsk();

@@ -15,6 +15,9 @@ class SelfTest {
       : context_(context), server_(server), prober_(context.config.sctp, context.environment) {}
 
   void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
+  // Whether the store has had a batch of the present epoch from the primary. Until then it may hold more than that
+  // does.
+  void SetFed(bool fed) { fed_ = fed; }
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
   void Step(const sctp::Store& store, const sctp::RevealedStates* revealed, bool reads_packets, bool reads_requests);
 
@@ -33,6 +36,7 @@ class SelfTest {
   void Report();
   bool IsPaired() const;
   bool CanProbe() const;
+  bool HoldsOnlyCommittedFacts() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.overload.lagging; }
   bool tests_applications() const {
     return reads_requests_ && context_.overload.behind < context_.config.pair.application_silence() / 2;
@@ -47,6 +51,7 @@ class SelfTest {
   std::optional<pair::Role> paired_as_;
   bool reads_packets_ = true;
   bool reads_requests_ = true;
+  bool fed_ = false;
   bool could_probe_ = false;
   bool has_peers_ = false;
   bool mate_heard_segment_ = false;

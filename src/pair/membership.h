@@ -53,6 +53,7 @@ class Membership {
   // Another machine is running as this node.
   bool side_is_taken() const { return role_ == Role::kJoining && knock_.found_side_taken(); }
   const Witnesses& witnesses() const { return witnesses_; }
+  bool has_promised() const { return record() && promise_ == record()->edition(); }
 
   // Until when this node may speak on the peers' network.
   Instant fence() const;
@@ -103,7 +104,6 @@ class Membership {
   }
   bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
   bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
-  bool has_promised() const { return record() && promise_ == record()->edition(); }
   Duration in_role_for() const { return context_.watch.AwakeSince(role_began_at_); }
 
   const Context context_;

@@ -20,7 +20,7 @@ class Prober {
   std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now,
                                 const RevealedStates* revealed = nullptr);
   // The same for a standby that has lost touch. A peer that may still wait for its COOKIE ACK first gets one: the
-  // primary holds it back for want of our acknowledgement, but what our store has is on both machines.
+  // primary holds it back for want of our acknowledgement, but all that `store` has must be committed.
   std::span<const Datagram> Summon(const Store& store, size_t peers, Instant now);
   // When the probe was sent that this packet answers, if it answers one of this machine's.
   std::optional<Instant> Answered(const Store& store, const Datagram& datagram) const;

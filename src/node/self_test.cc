@@ -18,9 +18,8 @@ void SelfTest::Step(const sctp::Store& store, const sctp::RevealedStates* reveal
                     bool reads_requests) {
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
-  if (!std::exchange(has_peers_, prober_.HasAnyoneToAsk(store, revealed)) && has_peers_) context_.hearing.ProbeNow();
-  // As a last resort, a primary in doubt asks a peer whose handshake the standby may have finished.
-  if (!has_peers_ && context_.membership.witnesses().in_doubt()) revealed = nullptr;
+  const bool has_peers = prober_.HasAnyoneToAsk(store, {revealed});
+  if (!std::exchange(has_peers_, has_peers) && has_peers) context_.hearing.ProbeNow();
   FollowRecord();
   tests_peers() ? TestPeers(store, revealed) : context_.hearing.Suspend();
   TestApplications();
@@ -73,9 +72,11 @@ void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* r
 
   const size_t peers = hearing.Poll(mate_fitness(), context_.mate.allowance());
   if (peers == 0) return;
-  const bool summons = HoldsOnlyCommittedFacts() && context_.membership.witnesses().in_doubt();
-  const Instant now = context_.watch.now();
-  const auto probes = summons ? prober_.Summon(store, peers, now) : prober_.Ask(store, peers, now, revealed);
+  const bool in_doubt = context_.membership.witnesses().in_doubt();
+  const sctp::ProbeTerms terms{.revealed = revealed,
+                               .last_resort = in_doubt && !has_peers_,
+                               .finish_handshakes = in_doubt && HoldsOnlyCommittedFacts()};
+  const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), terms);
   if (probes.empty()) return hearing.OnNobodyToAsk();
   if (!can_probe) return;  // They count as unanswered.
   for (const sctp::Datagram& probe : probes) context_.environment.SendPacket(probe);

@@ -14,8 +14,9 @@ constexpr Epoch kEpochOfProbes{};  // No engine has it, so none takes the answer
 constexpr size_t kMostDraws = 64;
 
 // A peer that is further into a shutdown may forget the association before the probe arrives, and would abort it.
-bool MayBeProbed(const Tcb& tcb, const RevealedStates* revealed) {
-  const State state = revealed ? revealed->Of(tcb) : tcb.state;
+bool MayBeProbed(const Tcb& tcb, const ProbeTerms& terms) {
+  if (terms.last_resort) return tcb.is_up();
+  const State state = terms.revealed ? terms.revealed->Of(tcb) : tcb.state;
   return state == State::kEstablished || state == State::kShutdownPending;
 }
 
@@ -32,23 +33,23 @@ bool SeemsToHoldHeartbeatAck(ByteView packet) {
 
 }  // namespace
 
-bool Prober::HasAnyoneToAsk(const Store& store, const RevealedStates* revealed) {
+bool Prober::HasAnyoneToAsk(const Store& store, const ProbeTerms& terms) {
   const TcbTable& table = store.table();
   for (size_t place = 0; place < std::min(table.size(), kMostDraws); ++place) {
-    if (MayBeProbed(table.At(place), revealed)) return true;
+    if (MayBeProbed(table.At(place), terms)) return true;
   }
   return table.size() > kMostDraws;
 }
 
 // One association each of different peers. Those that are known to use our address come first.
-std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers, const RevealedStates* revealed) {
+std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers, const ProbeTerms& terms) {
   std::vector<const Tcb*> acquainted;
   std::vector<const Tcb*> others;
   const uint64_t start = table.size() > 0 ? random_.Next() : 0;
   for (size_t draw = 0; draw < std::min(table.size(), kMostDraws) && acquainted.size() < peers; ++draw) {
     const Tcb& tcb = table.At((table.size() > kMostDraws ? random_.Next() : start / 2 + draw) % table.size());
     const IpAddress& peer = tcb.addresses.list.front().ip;
-    if (!MayBeProbed(tcb, revealed) || RoutesToProbe(config_, config_.side, tcb).empty()) continue;
+    if (!MayBeProbed(tcb, terms) || RoutesToProbe(config_, config_.side, tcb).empty()) continue;
     std::vector<const Tcb*>& drawn = tcb.steering.HasReached(config_.side) ? acquainted : others;
     const auto has_that_peer = [&](const Tcb* other) { return other->addresses.list.front().ip == peer; };
     if (absl::c_none_of(drawn, has_that_peer)) drawn.push_back(&tcb);
@@ -58,35 +59,21 @@ std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers, const 
   return acquainted;
 }
 
-std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant now, const RevealedStates* revealed) {
+std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant now, const ProbeTerms& terms) {
   packets_.clear();
   probes_.clear();
-  for (const Tcb* tcb : Draw(store.table(), peers, revealed)) AddProbes(store, *tcb, now);
-  return probes_;
-}
-
-std::span<const Datagram> Prober::Summon(const Store& store, size_t peers, Instant now) {
-  packets_.clear();
-  probes_.clear();
-  for (const Tcb* tcb : Draw(store.table(), peers, nullptr)) {
-    for (const Route& route : RoutesFrom(config_, config_.side, *tcb)) {
-      if (!HasCarriedNothing(*tcb)) break;
+  for (const Tcb* tcb : Draw(store.table(), peers, terms)) {
+    for (const Route& route : RoutesToProbe(config_, config_.side, *tcb)) {
       PacketBuilder packet(*tcb, packets_.emplace_back());
-      packet.WriterFor(wire::ChunkType::kCookieAck).PutChunk(wire::ChunkType::kCookieAck, {});
+      if (terms.finish_handshakes && HasCarriedNothing(*tcb)) {
+        packet.WriterFor(wire::ChunkType::kCookieAck).PutChunk(wire::ChunkType::kCookieAck, {});
+      }
+      HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now}.WriteChunk(
+          packet.WriterFor(wire::ChunkType::kHeartbeat), store.secret(), tcb->identity);
       probes_.push_back({.route = route, .packet = packet.Seal(), .dscp = tcb->group.dscp});
     }
-    AddProbes(store, *tcb, now);
   }
   return probes_;
-}
-
-void Prober::AddProbes(const Store& store, const Tcb& tcb, Instant now) {
-  for (const Route& route : RoutesToProbe(config_, config_.side, tcb)) {
-    PacketBuilder packet(tcb, packets_.emplace_back());
-    HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now}.WriteChunk(
-        packet.WriterFor(wire::ChunkType::kHeartbeat), store.secret(), tcb.identity);
-    probes_.push_back({.route = route, .packet = packet.Seal(), .dscp = tcb.group.dscp});
-  }
 }
 
 std::optional<Instant> Prober::Answered(const Store& store, const Datagram& datagram) const {

@@ -6,6 +6,14 @@
 
 namespace hitless::sctp {
 
+struct ProbeTerms {
+  const RevealedStates* revealed = nullptr;  // of a primary
+  // Ask even a peer that may be opening or closing, and so may not answer.
+  bool last_resort = false;
+  // Put a COOKIE ACK before the probe of a peer that may be waiting for one. All that the store has must be committed.
+  bool finish_handshakes = false;
+};
+
 // Tests the way from this machine to the peers and back, with HEARTBEATs of its own (RFC 9260, 8.3).
 //
 // It only reads the store, so a standby can use it. A probe changes nothing at the peer and counts against no path, so
@@ -14,20 +22,14 @@ class Prober {
  public:
   Prober(const Config& config, Random& random) : config_(config), random_(random) {}
 
-  // Only a primary has `revealed`.
-  static bool HasAnyoneToAsk(const Store& store, const RevealedStates* revealed);
+  static bool HasAnyoneToAsk(const Store& store, const ProbeTerms& terms);
   // Makes a probe for each address of up to `peers` peers, drawn at random. They last until the next call.
-  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now,
-                                const RevealedStates* revealed = nullptr);
-  // The same for a standby that has lost touch. A peer that may still wait for its COOKIE ACK first gets one: the
-  // primary holds it back for want of our acknowledgement, but all that `store` has must be committed.
-  std::span<const Datagram> Summon(const Store& store, size_t peers, Instant now);
+  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now, const ProbeTerms& terms = {});
   // When the probe was sent that this packet answers, if it answers one of this machine's.
   std::optional<Instant> Answered(const Store& store, const Datagram& datagram) const;
 
  private:
-  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers, const RevealedStates* revealed);
-  void AddProbes(const Store& store, const Tcb& tcb, Instant now);
+  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers, const ProbeTerms& terms);
 
   const Config& config_;
   Random& random_;

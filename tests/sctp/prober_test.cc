@@ -10,11 +10,11 @@ class Probes : public EngineTest, Random {
   uint64_t Next() override { return generator_(); }
 
   // Sends them from the standby, and returns how many the peers got.
-  size_t Ask(size_t peers) {
+  size_t Ask(size_t peers, const ProbeTerms& terms = {}) {
     standby_config = gateway.config;
     standby_config.side = Other(gateway.config.side);
     peer.Take();
-    for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now())) {
+    for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now(), terms)) {
       gateway.sent.push_back({probe.route, Bytes(probe.packet.begin(), probe.packet.end())});
     }
     return peer.Take(kHeartbeat).size();
@@ -51,20 +51,13 @@ TEST_P(Probes, GoToDifferentPeersFromOurOwnAddress) {
   EXPECT_EQ(peers.size(), 3u);
 }
 
-TEST_P(Probes, OfAStandbyInDoubtFinishAHandshakeThatMayBeOpen) {
+TEST_P(Probes, FinishAHandshakeThatMayBeOpenIfAskedTo) {
   Connect();
-  standby_config = gateway.config;
-  standby_config.side = Other(gateway.config.side);
-  const auto summon = [&] {
-    std::vector<wire::ChunkType> types;
-    for (const Datagram& probe : prober.Summon(gateway.standby_store(), 1, gateway.now())) {
-      types.push_back(wire::Packet::Parse(probe.packet)->chunks.front().type());
-    }
-    return types;
-  };
-  EXPECT_EQ(summon(), std::vector({kCookieAck, kHeartbeat}));
+  ASSERT_EQ(Ask(1, {.finish_handshakes = true}), 1u);
+  EXPECT_EQ(wire::Packet::Parse(peer.taken.at(0).bytes)->chunks.front().type(), kCookieAck);
   peer.Send(peer.Data(1, "x"));
-  EXPECT_EQ(summon(), std::vector({kHeartbeat}));
+  ASSERT_EQ(Ask(1, {.finish_handshakes = true}), 1u);
+  EXPECT_EQ(wire::Packet::Parse(peer.taken.at(0).bytes)->chunks.front().type(), kHeartbeat);
 }
 
 TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
@@ -76,6 +69,7 @@ TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
   EXPECT_EQ(Ask(1), 1u);
   peer.Send(peer.Sack(1));
   EXPECT_EQ(Ask(1), 0u);
+  EXPECT_EQ(Ask(1, {.last_resort = true}), 1u);
 }
 
 TEST_P(Probes, AnswerCountsOnlyUnalteredAndForTheMachineThatAsked) {

@@ -15,7 +15,7 @@ Of 200,000 seeds each, `cuts` failed 13, `hitch` 5 and `noisy` 1. Five lost an a
 | a node waited for peers that had answered it | the witnesses were called again after it had lost its lease or its address | the earlier answer of the same trouble stands for a node that cannot probe |
 | a primary went deaf, dropped its standby and never learnt so; every association ended | the log had been late, and a drop for slowness needed no witness | it needs the arbiter's answer too |
 | messages waited until a cut of one path ended | the COOKIE ACK was lost with that path, and the peer answered nothing on any other | repeat it by every path after a timeout; to an unconfirmed address, bundled with a heartbeat |
-| we aborted a peer that answered every heartbeat | after a takeover its SACKs went to the dead address, the only one that it had confirmed | for two minutes an answered heartbeat clears the error count |
+| we aborted a peer that answered every heartbeat | after a takeover or a cut its SACKs went to the dead address, the only one that it had confirmed | for two minutes an answered heartbeat clears the error count |
 | a peer's second address stayed unused while its first was dead | its proof had been lost in an earlier cut, and we had given it up | a packet from it draws a heartbeat |
 | with shadowing, a closing association's DATA was not relayed | only forwarded DATA and SACKs told the standby that the primary is cut off from that peer | so does a forwarded SHUTDOWN |
 

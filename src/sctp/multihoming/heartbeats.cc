@@ -127,12 +127,16 @@ bool Heartbeats::RecordProof(const Path& path) {
 }
 
 // A peer answers a heartbeat where it came from, but sends a SACK only to an address that it has confirmed (RFC 9260,
-// 5.4). That may be just the one of the handshake, until its own next heartbeat.
+// 5.4). Until its own next heartbeat, that may be just one which has left with the mate, or whose path has failed.
 bool Heartbeats::SacksMayGoAstray() const {
   constexpr Duration kLongestBetweenHeartbeats = 2min;  // HB.interval and RTO.Max with its jitter (RFC 9260, 8.3, 16)
   const bool opened_on_mate = SideOf(context_.config, tcb_.local_addresses.front()) == Other(context_.config.side);
-  return opened_on_mate && context_.mate_serves_since == kNever &&
-         context_.now - context_.mate_left_at < kLongestBetweenHeartbeats;
+  const Instant lately = context_.now - kLongestBetweenHeartbeats;
+  if (opened_on_mate && context_.mate_serves_since == kNever && context_.mate_left_at > lately) return true;
+  return absl::c_any_of(paths_.all(), [&](const Path& path) {
+    const bool has_failed = path.errors > tcb_.group.path_max_retransmissions && path.answered_at > lately;
+    return has_failed && path.local != paths_.Best().local;
+  });
 }
 
 std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {

@@ -1,0 +1,100 @@
+#!/usr/bin/python3
+"""Measures one build's stalls, latency and processor time in short drills, and prints a line for each.
+
+    tools/speed.py [--bin DIR] [--seed N] TRIAL...
+
+Run it on two builds in turn to compare them. It needs about 24 cores. A trial is one of these words, to which
+`,ip`, `,cards` or `,baseline` may be added:
+
+    faults      ten power cuts, three kills and three switchovers at rated load, with shadowing
+    rated       the rated load, or two thirds of it for the baseline, which holds no more
+    idle        2,000 associations and 20 messages a second
+    steady=N    the traffic of `surge` at N thousand messages a second in all, from lean peers
+    struck=N    the same with shadowing, through a power cut
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(ROOT / "drill"))
+from hitless_drill.subjects.configuration import toml_text  # noqa: E402
+
+PATIENCE_S = 25
+WITNESSES = 6
+RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
+
+
+def rates(in_all):
+    return {"inbound_per_s": in_all / 2, "outbound_per_s": in_all / 2}
+
+
+def shadowed(actions):
+    faults = [{"at_s": 2 + 1.5 * turn, "when": "redundant", "do": action} for turn, action in enumerate(actions)]
+    for fault in faults:
+        fault |= {} if fault["do"] == "switchover" else {"target": "primary", "for_s": 0.5}
+    peers = {"profile": ["bare", "quick", "tuned"]}
+    return {"duration_s": faults[-1]["at_s"] + 2, "peers": peers, "network": {"shadowing": True}, "fault": faults}
+
+
+def workload_of(kind, thousands, variants):
+    if kind == "faults":
+        return shadowed(["power-off"] * 10 + ["kill"] * 3 + ["switchover"] * 3)
+    if kind == "rated":
+        return {"duration_s": 5, "traffic": rates(40_000 if "baseline" in variants else 60_000)}
+    if kind == "idle":
+        return {"duration_s": 5, "traffic": rates(20)}
+    traffic = rates(1000 * int(thousands)) | {"sizes": [[64, 0.4], [250, 0.5], [1000, 0.1]], "skew": 0.8}
+    return {"steady": {"duration_s": 5}, "struck": shadowed(["power-off"])}[kind] | {
+        "traffic": traffic | {"bursts": RAMP}
+    }
+
+
+def summary(report):
+    cores = report["cpu_us_per_message"] * report["messages"] / report["duration_s"] / 1e6
+    late = max(each["generator_lateness"]["p99_ms"] for each in report["by_direction"].values())
+    wrong = sum(report[name] for name in ("lost", "duplicated", "reordered", "corrupted", "restarts"))
+    line = (
+        f"p50 {report['p50_ms']:.2f} p99 {max(each['p99_ms'] for each in report['by_direction'].values()):.2f}"
+        f" max {report['max_stall_ms']:.0f} us {report['cpu_us_per_message']:.1f} cores {cores:.3f}"
+        f" late {late:.1f} wrong {wrong} takeovers {report['takeovers']}"
+    )
+    for fault in report["faults"]:
+        line += f" {fault['do'][0]}{fault.get('takeover_ms', 0):.0f}/{fault['max_stall_ms']:.0f}"
+    return line + "".join(f" [{failure[:90]}]" for failure in report["failures"][:1])
+
+
+def play(trial, options, folder):
+    name, *variants = trial.split(",")
+    kind, _, thousands = name.partition("=")
+    workload = workload_of(kind, thousands, variants)
+    workload.setdefault("peers", {})["transport"] = "ip" if "ip" in variants else "udp"
+    file, report = folder / f"{kind}.toml", folder / "report.json"
+    file.write_text(toml_text(workload))
+    command = ["timeout", workload["duration_s"] + PATIENCE_S, options.drill, file, "--json", report]
+    command += ["--cores", 4, "--seed", options.seed, *(f"--{each}" for each in variants if each != "ip")]
+    command += ["--lean", WITNESSES] if thousands else []
+    command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
+    ended = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    judged = json.loads(report.read_text()) if report.exists() else {}
+    return f"exit {ended.returncode} " + (summary(judged) if "by_direction" in judged else repr(ended.stdout[-100:]))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--drill", default=ROOT / "build/bin/hitless-drill")
+    parser.add_argument("--bin", help="the gateway of another build")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("trials", nargs="+", metavar="TRIAL")
+    options = parser.parse_args()
+    for trial in options.trials:
+        with tempfile.TemporaryDirectory() as folder:
+            print(trial, play(trial, options, Path(folder)), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -41,7 +41,8 @@ sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, bool f
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kAfresh,
-          .from_journal = from_journal};
+          .from_journal = from_journal,
+          .shadowed = config.shadowing && !from_journal};
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ struct Startup {
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
   bool from_journal = false;
+  // This machine has heard what the peers sent to its predecessor.
+  bool shadowed = false;
 };
 
 }  // namespace hitless::sctp

@@ -5,6 +5,10 @@ namespace {
 
 constexpr size_t kBusyAssociations = 4096;
 constexpr size_t kBusyPerStep = 128;
+// The full pace takes most of what a machine can send, and delays the backlog. A successor that has heard every packet
+// need only hurry with those whose last messages may have died with the predecessor.
+constexpr size_t kUrgentIfShadowed = 256;
+constexpr size_t kUnhurriedPerStep = 32;
 constexpr size_t kQuietPerStep = 64;
 constexpr Duration kStep = 1ms;
 
@@ -25,7 +29,9 @@ Instant TakeoverSweep::Step() {
   next_step_ = context_.now + kStep;
   const TcbTable& table = context_.store.table();
   if (!busiest_last_.empty()) {
-    for (size_t visits = 0; visits < kBusyPerStep && !busiest_last_.empty(); ++visits, busiest_last_.pop_back()) {
+    const bool urgent = !context_.startup.shadowed || busy_visited_ < kUrgentIfShadowed;
+    const size_t goal = busy_visited_ + (urgent ? kBusyPerStep : kUnhurriedPerStep);
+    for (; busy_visited_ < goal && !busiest_last_.empty(); ++busy_visited_, busiest_last_.pop_back()) {
       if (const Tcb* const tcb = table.Find(busiest_last_.back())) Visit(*tcb, Association::kRepeatsIfBusy);
     }
     return next_step_;

@@ -20,6 +20,7 @@ class TakeoverSweep {
   Roster& roster_;
   Initiator& initiator_;
   std::vector<AssociationId> busiest_last_;
+  size_t busy_visited_ = 0;
   AssociationId walked_;
   const AssociationId first_own_;
   Instant next_step_;

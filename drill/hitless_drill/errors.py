@@ -7,3 +7,7 @@ class CannotRun(Exception):
 
 class DrillFailed(Exception):
     """The system under test did not get as far as the load: exit status 1."""
+
+
+class TimedOut(DrillFailed):
+    """Something did not happen in time, though nothing crashed."""

@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from .errors import DrillFailed
+from .errors import DrillFailed, TimedOut
 
 _POLL_S = 0.002
 
@@ -29,4 +29,4 @@ async def require(condition, programs, complaint, timeout_s=30):
         if program.crashes:
             raise DrillFailed(program.crashes[0])
     if not reached:
-        raise DrillFailed(f"{complaint} within {timeout_s:.0f} s.")
+        raise TimedOut(f"{complaint} within {timeout_s:.0f} s.")

@@ -283,11 +283,16 @@ def test_a_late_sender_makes_the_run_inconclusive_unless_it_was_held_back(run, f
     assert run.assert_fails("waited", status)["generator_was_the_limit"] == (status == 2)
 
 
-@pytest.mark.parametrize("ends_after_ms, late_ms, status", [(3400, 3300, 2), (3400, 100, 1), (9000, 3300, 1)])
-def test_a_late_wire_makes_the_run_inconclusive_only_if_it_explains_the_wait(run, ends_after_ms, late_ms, status):
+@pytest.mark.parametrize(
+    "wait_ms, ends_after_ms, late_ms, status",
+    [(3500, 3400, 3300, 2), (3500, 3400, 100, 1), (3500, 9000, 3300, 1), (9000, 3400, 1000, 1)],
+)
+def test_a_late_wire_makes_the_run_inconclusive_only_if_it_explains_the_wait(
+    run, wait_ms, ends_after_ms, late_ms, status
+):
     received = run.peers[0][run.peers[0].last(kind=Kind.RECEIVED)]
     due_ns = int(received["due_ns"])
-    received["time_ns"] = due_ns + 3500 * MS
+    received["time_ns"] = due_ns + wait_ms * MS
     spell = {"at_ns": due_ns + ends_after_ms * MS, "late_ns": late_ms * MS}
     run.manifest["wires"] = [{"p99_late_ns": 0, "spells": [spell]}]
     assert run.assert_fails("waited", status)["wire_was_the_limit"] == (status == 2)

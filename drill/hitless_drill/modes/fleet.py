@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..drill import Drill
-from ..errors import CannotRun, DrillFailed
+from ..errors import CannotRun, TimedOut
 from ..faults import timeline
 from ..site import cores
 from ..subjects.arbiters import EtcdArbiter
@@ -93,7 +93,7 @@ async def _set_up(drills):
             before = cores.ticks(_cores_of(drill))
             try:
                 await drill.set_up()
-            except DrillFailed as error:
+            except TimedOut as error:
                 if (busy := cores.busy_since(before, _cores_of(drill))) < _SATURATED:
                     raise
                 raise CannotRun(f"this machine is too small, for a core was {busy:.0%} busy. {error}") from None

@@ -71,8 +71,8 @@ void Verdict::CheckWait(Duration wait, double limit_ms, Lateness lateness, const
     Fail(fmt::format("{}, but the load generator itself was {:.2f} ms behind its schedule.", complaint,
                      Milliseconds(lateness.generator)),
          Outcome::kInconclusive);
-  } else if (Milliseconds(wait - 2 * lateness.wire) <= limit_ms || 4 * Milliseconds(lateness.wire) > limit_ms) {
-    wire_was_the_limit = true;  // A message may need it there and back, and a long delay backs off the peers' timers.
+  } else if (Milliseconds(wait - 2 * lateness.wire) <= limit_ms) {
+    wire_was_the_limit = true;  // A message may need it there and back.
     Fail(fmt::format("{}, but the drill's own wire was {:.2f} ms late.", complaint, Milliseconds(lateness.wire)),
          Outcome::kInconclusive);
   } else {

@@ -109,48 +109,6 @@ TEST_P(Sending, ThirdMissRetransmitsOnce) {
   EXPECT_EQ(peer.Take(), Lines{});
 }
 
-class Reordering : public Sending {
- protected:
-  // Opens the window to 24 chunks, of which the first two are then reported missing and sent again.
-  void ResendTwo() {
-    Connect();
-    MaybeHandOver();
-    Send(45, 1400);
-    for (uint32_t acknowledged = 0; const uint32_t end : {3, 9, 21}) {
-      while (acknowledged < end) peer.Post(peer.Sack(acknowledged = std::min(acknowledged + 2, end)));
-      gateway.Flush();
-    }
-    peer.Take();
-    for (const uint16_t end : {3, 4, 24}) peer.Send(peer.Sack(21, {{3, end}}));
-    ASSERT_EQ(peer.Take(), (Lines{"DATA 22", "DATA 23"}));
-  }
-
-  size_t ChunksAllowedAfter(const Script& sack) {
-    peer.Send(sack);
-    Send(100, 1400);
-    return peer.Take().size();
-  }
-};
-INSTANTIATE_TEST_SUITE_P(, Reordering, ::testing::Bool(), NameOfRun);
-
-TEST_P(Reordering, WindowComesBackIfAllThatWasResentHadArrived) {
-  ResendTwo();
-  peer.Send(peer.Sack(45, {}, {22}));
-  EXPECT_GE(ChunksAllowedAfter(peer.Sack(45, {}, {23})), 24u);
-}
-
-TEST_P(Reordering, WindowStaysHalvedIfOneChunkWasReallyLost) {
-  ResendTwo();
-  EXPECT_LE(ChunksAllowedAfter(peer.Sack(45, {}, {22, 22, 24})), 13u);
-}
-
-TEST_P(Reordering, WindowStaysSmallAfterATimeout) {
-  ResendTwo();
-  gateway.Advance(500ms);
-  peer.Take();
-  EXPECT_LE(ChunksAllowedAfter(peer.Sack(45, {}, {22, 23})), 3u);
-}
-
 TEST_P(Sending, TimeoutSendsOnePacketAndBacksOff) {
   Connect();
   MaybeHandOver();

@@ -108,7 +108,6 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
     ++context_.counters.retransmitted_chunks;
     ++tcb_.account->counters.retransmitted_chunks;
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
-    if (review_ && !review_->OnResent(Wrap(tsn))) review_.reset();
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
   const bool is_earliest = Previous(tsn) == tcb_.outbound.position().acknowledged;
@@ -140,7 +139,6 @@ void Sender::OnTimeout(size_t index) {
   ++context_.counters.retransmission_timeouts;
   resend_on_heartbeat_ = true;
   fast_recovery_until_.reset();
-  review_.reset();
   destination.congestion.OnTimeout();
   paths_.OnTimeout(paths_.DataPathTo(index));
   paths_.OnPeerSilent();
@@ -183,7 +181,6 @@ void Sender::OnPathAnswered() {
 }
 
 void Sender::OnPathsRenumbered() {
-  review_.reset();
   outstanding_.ForgetDestinations();
   timed_.reset();
   for (Destination& each : paths_.destinations()) each.retransmit_at = kNever;

@@ -3,7 +3,6 @@
 #include "sctp/association/ending.h"
 #include "sctp/multihoming/paths.h"
 #include "sctp/packets/bundler.h"
-#include "sctp/sending/loss_review.h"
 #include "sctp/sending/outstanding.h"
 
 namespace hitless::sctp {
@@ -64,7 +63,6 @@ class Sender {
   void OnWindow(uint32_t window, bool progressed);
   void OnProgress(const Outstanding::Progress& progress);
   void OnLoss(uint8_t destinations);
-  void ReviewLoss(const wire::Sack& sack);
 
   // sender_probation.cc
   void AskPosition(Bundler& bundler);
@@ -78,7 +76,6 @@ class Sender {
   uint32_t peer_window_;
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
-  std::unique_ptr<LossReview> review_;  // of the latest fast recovery
   bool fast_retransmit_due_ = false;
   bool position_unknown_;
   bool question_due_ = false;

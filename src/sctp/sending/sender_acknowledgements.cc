@@ -44,7 +44,6 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   if (sack || progress.earliest_acknowledged != 0 || outstanding_.size() == 0) position_unknown_ = false;
   if (sack || advanced) paths_.OnPeerHeard();
   OnProgress(progress);
-  if (sack && review_) ReviewLoss(*sack);
   if (progress.lost != 0) OnLoss(progress.lost);
   NoteWork(sack && (had_gaps || !sack->gaps.empty()),
            outstanding_.chunks_lost() - std::min(lost_before, outstanding_.chunks_lost()));
@@ -99,18 +98,8 @@ void Sender::OnLoss(uint8_t destinations) {
   if (fast_recovery_until_) return;
   fast_recovery_until_ = Previous(outstanding_.horizon());
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
-    if (!Has(destinations, index)) continue;
-    CongestionWindow& window = paths_.destinations()[index].congestion;
-    review_ = std::make_unique<LossReview>(index, window);
-    window.OnLoss();
+    if (Has(destinations, index)) paths_.destinations()[index].congestion.OnLoss();
   }
-}
-
-void Sender::ReviewLoss(const wire::Sack& sack) {
-  if (!review_->OnSack(sack) || outstanding_.has_lost()) return;
-  paths_.destinations()[review_->destination()].congestion = review_->window_before();
-  fast_recovery_until_.reset();
-  review_.reset();
 }
 
 }  // namespace hitless::sctp

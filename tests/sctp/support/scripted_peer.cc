@@ -95,11 +95,8 @@ Script ScriptedPeer::Data(uint32_t number, std::string text) const {
   return Data(number, std::move(text), {.ssn = {static_cast<uint16_t>(number - 1)}});
 }
 
-Script ScriptedPeer::Sack(uint32_t cumulative, std::vector<wire::GapBlock> gaps,
-                          std::vector<uint32_t> duplicates) const {
-  const auto tsn = [&](uint32_t number) { return gateway_initial_tsn + (int64_t{number} - 1); };
-  wire::Sack sack{tsn(cumulative), window, {gaps.begin(), gaps.end()}};
-  for (const uint32_t duplicate : duplicates) sack.duplicates.push_back(tsn(duplicate));
+Script ScriptedPeer::Sack(uint32_t cumulative, std::vector<wire::GapBlock> gaps) const {
+  const wire::Sack sack{gateway_initial_tsn + (int64_t{cumulative} - 1), window, {gaps.begin(), gaps.end()}};
   return [=](Writer& writer) { sack.Write(writer); };
 }
 

@@ -36,7 +36,7 @@ class ScriptedPeer {
   Script CookieEcho() const;
   Script Data(uint32_t number, std::string text, wire::Data fields) const;
   Script Data(uint32_t number, std::string text) const;  // on stream 0, of which it is message `number`
-  Script Sack(uint32_t cumulative, std::vector<wire::GapBlock> gaps = {}, std::vector<uint32_t> duplicates = {}) const;
+  Script Sack(uint32_t cumulative, std::vector<wire::GapBlock> gaps = {}) const;
   Script Shutdown(uint32_t cumulative) const;
   static Script Plain(wire::ChunkType type, Bytes value = {}, uint8_t flags = 0);
   static Script Heartbeat();

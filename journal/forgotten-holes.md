@@ -66,7 +66,7 @@ In the capture of seed 42401 afterwards, the first answer left 0.5 s after the p
 cores the drill kept 88 to 92% busy. In each a busy association fell behind, by 2.1 to 18.6 s. In the worst the median delay was five times the usual, and the backlog never cleared.
 
 **A cure for that, which failed.** In two captures we resent about 5% of the busiest association's chunks, where the network loses 0.05%. So reordering keeps halving its congestion window. We built the undoing of
-RFC 3708, which gives the window back when the peer reports every resent chunk as a duplicate (commit LOSER). On three machines that had room, the worst outbound wait was 0.7 to 1.5 s in 18 runs, against 0.7 to 2.0 s in 22.
+RFC 3708, which gives the window back when the peer reports every resent chunk as a duplicate (commit b40392c). On three machines that had room, the worst outbound wait was 0.7 to 1.5 s in 18 runs, against 0.7 to 2.0 s in 22.
 But 8 of its 34 runs failed, on the same two machines and by up to 27 s, and all 8 failed inbound, where the window is the peer's. The runs were not interleaved, and the machines' speed drifted. That is too little for a departure from RFC 9260, so we took it out.
 
 ## Messages behind a hole when the association fails

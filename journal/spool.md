@@ -73,3 +73,6 @@ reached it. Only an application that has seen more can tell, and the library now
 
 A later batch found an association that never sent again (`multiple` 54024668 at 34340a8). A successor resends its probe on each heartbeat from the peer, and each resend restarted the timer. With heartbeats more frequent than
 the timeout, a probe on a dead path never timed out, and so never took another path. Those resends now leave the timer alone.
+
+Two seeds lost a message outright (one is `multiple` 52029265 at 34340a8). The link failed in the middle of a switchover, so the new primary had a standby in the record, and no feed to it. When that standby was dropped,
+there was no list of what it had missed, and the journal's first batch let the SACKs out. Such a primary now collects its facts all the same.

@@ -81,7 +81,7 @@ void SpoolReader::Announce(const Session& owner) {
   state_ = State::kOpen;
   const SpoolSource& latest = *std::ranges::max_element(sources_, {}, Recency);
   const mailbox::SpoolSummary& summary = latest.opened()->summary;
-  const bool is_first = owner.directly_follows() == lineage_ && !std::exchange(has_read_former_, true);
+  const bool is_first = announced_.insert(lineage_.number()).second && owner.directly_follows() == lineage_;
   may_have_been_read_ = !is_first;
   const bool damaged = std::ranges::any_of(sources_, &SpoolSource::damaged);
   const LostOwnership* const loss = FindLoss();
@@ -120,7 +120,6 @@ void SpoolReader::OnOwnershipEnded() {
   release_after_ = {};
   unreleased_ = {};
   unreleased_sends_.clear();
-  has_read_former_ = false;
 }
 
 Status SpoolReader::Readiness() const {

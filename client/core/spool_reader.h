@@ -63,7 +63,7 @@ class SpoolReader {
   NameSet unreleased_;
   SendNames unreleased_sends_;
   SendNames released_sends_;
-  bool has_read_former_ = false;  // of the lineage that the present one directly follows
+  absl::flat_hash_set<uint64_t> announced_;  // lineages, in any ownership
 };
 
 }  // namespace hitless::client

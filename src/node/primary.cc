@@ -60,6 +60,8 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   }
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
+  } else if (term_.standby) {
+    unsent_.emplace(log_, replication::Position{});
   }
   // Before any input, so that the journal hears as live facts all that the first output reveals.
   if (journal_after || rules().journal())
@@ -234,8 +236,10 @@ void Primary::MatchFollowersToRules() {
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
   if (wanted && !journal_) {
     StartJournal(*wanted, {});
-    if (was_gated && mate_) journal_->RestateFirst(Unreplicated::In(mate_->follower().feed()));
+    const Follower* const dropped = unsent_ ? &*unsent_ : mate_ ? &mate_->follower() : nullptr;
+    if (was_gated && dropped) journal_->RestateFirst(Unreplicated::In(dropped->feed()));
   }
+  if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
   if (mate_ && rules().Dismisses(mate_->incarnation())) {
     if (session()) Dismiss(session()->connection, "The primary has dropped this node.");
     mate_.reset();

@@ -92,6 +92,8 @@ class Primary final : private sctp::PacketSink {
   const pair::Record term_;
   Log log_;
   std::optional<MateFeed> mate_;
+  // Collects the facts that a standby has missed, if the link to it was lost in the change of roles.
+  std::optional<Follower> unsent_;
   std::optional<Journal> journal_;
   bool gated_on_mate_ = term_.standby.has_value();    // in the last turn
   std::optional<AssociationId> first_since_journal_;  // if the replica was recovered from one

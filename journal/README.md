@@ -47,6 +47,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.
 - [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
 - [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.
+- [lean-load](lean-load.md): A cheap peer and a network of cards, so that high rates measure the gateway and not the rig.
 - [judge](judge.md): Judging 100 million messages in seconds.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.

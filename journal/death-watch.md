@@ -18,3 +18,16 @@ that was granted to an earlier process of that side is still waited out. The arb
 **If the watch dies too,** as when a container or a whole control group is killed, nothing is sent and the silence decides as before. The simulator does that in three crashes of ten.
 
 **The watch is a fork,** made before the log on disk is read, so that it holds only a few megabytes. It closes every descriptor, so it keeps no lock or port from a successor, and it leaves the gateway's process group.
+
+**What it gained.** These are nine kills of each build, at rated load with shadowing. The builds took turns on an idle machine.
+
+| ms | before (`4f1461a`) | with the watch (`3664ecf`) |
+| --- | --- | --- |
+| from the kill to the successor's first packet | 25 to 32 | 9 to 15 |
+| worst stall: median, worst | 55, 69 | 28, 40 |
+
+On a slower host the first packet took 11 to 20 ms, and the stall was 30 to 54.
+
+**The target of 15 ms is missed.** The record has changed 2 to 4 ms after the kill. On a busy machine another 8 ms passed before the first packet, largely in the first sync of a new journal file. The backlog
+then takes 15 to 25 ms more: the application must attach again, and its messages leave among [the sweep's](worst-stall.md#the-sweep-held-up-the-backlog). A standby that had its file and its engine ready would
+save some of that. It is not built.

@@ -91,3 +91,18 @@ holes took one turn of 34 ms. The standby took over before that turn's work reac
 attempt had more to deliver. The release build never took 11 ms over it. But nothing bounded the work that filling a hole
 releases, and with gigabytes held the release build did the same. A turn's reassembly is now bounded: see
 [held-state.md](held-state.md).
+
+## The sweep held up the backlog
+
+A timeline of a takeover with shadowing showed the successor sending as fast as it could, about 190 packets a millisecond, for 15 ms. Most were the sweep's SACKs, at 128 associations a millisecond, and
+the messages that had piled up waited among them. With shadowing those SACKs are not urgent, because the successor has heard every packet. Only the associations whose last messages may have died with
+the predecessor are, and they come first. So with shadowing the sweep now slows to 32 a millisecond after the first 256.
+
+| worst stall at rated load, ms: median, worst | 128 a millisecond | 256 at that pace, and then 32 |
+| --- | --- | --- |
+| 30 power cuts | 59, 76 | 51, 64 |
+| 9 kills | 38, 45 | 36, 54 |
+| 9 switchovers | 21, 40 | 12, 20 |
+
+The two took turns on an idle machine, with the same seeds. An earlier try on a busy machine had shown nothing. The gain for kills is within the noise, and we tried no other pace. Without shadowing the
+pace is unchanged, since there a peer may be waiting for the sweep. With it, the last of 4,096 busy associations and all the quiet ones are visited 90 ms later than before.

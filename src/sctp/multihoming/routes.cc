@@ -8,8 +8,10 @@ namespace hitless::sctp {
 
 absl::InlinedVector<PathEnds, 8> PathsOf(const Config& config, const Control& control) {
   absl::InlinedVector<PathEnds, 8> all, kept;
-  for (uint8_t destination = 0; destination < control.addresses.list.size(); ++destination) {
-    for (uint8_t local = 0; local < control.local_addresses.size(); ++local) {
+  const auto destinations = static_cast<uint8_t>(control.addresses.list.size());
+  const auto locals = static_cast<uint8_t>(control.local_addresses.size());
+  for (uint8_t destination = 0; destination < destinations; ++destination) {
+    for (uint8_t local = 0; local < locals; ++local) {
       const IpAddress &ours = control.local_addresses[local], &theirs = control.addresses.list[destination].ip;
       if (ours.family() != theirs.family()) continue;
       all.push_back({local, destination, SideOf(config, ours), ShareSubnet(config, ours, theirs)});

@@ -121,6 +121,10 @@ SmallPair::~SmallPair() = default;
 
 const node::Node& SmallPair::node(Side side) const { return *hosts_[Index(side)]->node; }
 
+std::optional<std::string> SmallPair::Switchover(Side side) {
+  return hosts_[Index(side)]->node->Switchover(now_, /*force=*/true);
+}
+
 SmallPair::Journal& SmallPair::journal(Side side) { return hosts_[Index(side)]->journal; }
 
 void SmallPair::Start(Side side) {

@@ -27,6 +27,8 @@ class SmallPair {
   // Starts both nodes, and gives them time to become primary (A) and standby.
   void Form();
   void Kill(Side side);
+  // Returns why not, if the node refuses.
+  std::optional<std::string> Switchover(Side side);
   void RunFor(Duration duration);
   void PauseBoth(Duration duration) { now_ += duration; }
   // Returns the node's verification tag, if it answered.

@@ -69,6 +69,23 @@ TEST_F(SecondCopy, JournalHasWhatANewPrimaryReplaysBeforeThatIsSacked) {
   EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kReplayed);
 }
 
+TEST_F(SecondCopy, JournalHasWhatCameAfterTheLinkBrokeInASwitchoverBeforeThatIsSacked) {
+  constexpr uint32_t kAfterwards = 100;
+  bool broken = false;
+  pair.on_link = [&](Bytes& bytes) {
+    if (broken) return bytes.clear();
+    ByteView rest = bytes;
+    while (const auto record = TakeRecord(rest)) broken |= record->type == link::HandOver::kType;
+    if (broken) AppendRecord(bytes, link::Hello{});  // A standby hangs up on that.
+  };
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  while (pair.node(Side::kB).status().role != pair::Role::kPrimary) pair.RunFor(1ms);
+  ASSERT_TRUE(broken);
+  Send(Side::kB, kBacklog + 1, kAfterwards, /*ordered=*/true);
+  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kAfterwards);
+}
+
 TEST_F(SecondCopy, ResumedJournalStaysUntilItsSuccessorIsWhole) {
   pair.Kill(Side::kB);
   pair.RunFor(2s);

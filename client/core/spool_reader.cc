@@ -19,6 +19,17 @@ auto Recency(const SpoolSource& source) {
   return std::tuple(source.opened()->epoch, summary.last_request, summary.last, summary.committed, summary.exact);
 }
 
+// A deposed primary may have applied commits that never reached its successor, and freed their messages. If the
+// successor's copy is not whole, those commits are all that is left of them. One owner's requests form one sequence.
+const mailbox::SpoolSummary& FurthestAlong(const mailbox::SpoolSummary& latest, std::span<const SpoolSource> sources) {
+  const mailbox::SpoolSummary* furthest = &latest;
+  for (const SpoolSource& source : sources) {
+    const mailbox::SpoolSummary& summary = source.opened()->summary;
+    if (summary.owner == latest.owner && summary.last_request > furthest->last_request) furthest = &summary;
+  }
+  return *furthest;
+}
+
 }  // namespace
 
 bool SpoolReader::OnFrame(const Link& link, const frame::FromGateway& frame) {
@@ -88,7 +99,7 @@ void SpoolReader::Announce(const Session& owner) {
   // A journal that was put back can pass for the last, but not with an instance that has seen more.
   exact_ = summary.exact && !damaged && !(loss && loss->accepted > summary.last_request);
   Spooled spooled{.lineage = lineage_.number(),
-                  .checkpoint = summary.checkpoint,
+                  .checkpoint = (exact_ ? summary : FurthestAlong(summary, sources_)).checkpoint,
                   .exact = exact_,
                   .late = !is_first,
                   .damaged = damaged};

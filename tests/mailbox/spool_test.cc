@@ -141,6 +141,25 @@ TEST_F(Spools, JournalThatLacksAnAcceptedCommitIsNotExact) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'later'"));
 }
 
+TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadStandsForTheMessagesThatItFreed) {
+  const Bytes successor = a().replica->log;  // Its journal never got as far as the message.
+  Strand({"one"});
+  Run();
+  application->Receive();
+  application->Commit({}, "after one");
+  Run();
+  const Bytes deposed = a().replica->log;
+  Lose();
+  Succeed();
+  b().to_come = {kFirst};
+  Run(frame::kRoleInterval);
+  ComeBack(deposed, /*exact=*/false);
+  b().to_come.clear();
+  b().Spool(now, kFirst, {2}, successor, /*exact=*/false);
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+}
+
 // A stale standby has the oldest messages, and a journal that was still filling the newest.
 class TwoSpools : public Spools {
  protected:

@@ -12,6 +12,7 @@ struct Arguments {
   size_t jobs = 1;
   bool coverage = false;
   bool twice = false;
+  bool digest = false;
   std::vector<std::string> must_reach;
 };
 
@@ -40,6 +41,7 @@ int Survey(const Arguments& arguments) {
   uint64_t failed = 0;
   Duration simulated{};
   Duration worst_stall{};
+  uint64_t digest = 0;  // a sum, because the seeds finish in any order
   std::map<std::string, std::pair<uint64_t, uint64_t>> coverage;  // runs, and times in all
   const auto tally = [&](uint64_t seed, Outcome outcome) {
     if (arguments.twice && Simulate(seed, arguments.options).fingerprint != outcome.fingerprint) {
@@ -50,6 +52,7 @@ int Survey(const Arguments& arguments) {
       fmt::print("seed {}: {}\n", seed, outcome.violation);
       std::fflush(stdout);
     }
+    digest += outcome.fingerprint;
     simulated += outcome.simulated;
     worst_stall = std::max(worst_stall, outcome.worst_stall);
     for (const auto& [event, count] : outcome.coverage) {
@@ -65,6 +68,7 @@ int Survey(const Arguments& arguments) {
   }
   fmt::print("{} of {} seeds passed; {:.1f} hours simulated; worst stall under single faults {:.0f} ms\n",
              arguments.seeds - failed, arguments.seeds, Milliseconds(simulated) / 3.6e6, Milliseconds(worst_stall));
+  if (arguments.digest) fmt::print("digest {:016x}\n", digest);
   for (const std::string& event : arguments.must_reach) {
     if (coverage.contains(event)) continue;
     fmt::print("no seed reached \"{}\"\n", event);
@@ -99,6 +103,7 @@ int main(int argc, char** argv) {
   app.add_flag("--coverage", arguments.coverage, "Count the faults, events and corner cases that were reached");
   app.add_option("--reach", arguments.must_reach, "Fail unless some seed reaches each of these lines of the coverage");
   app.add_flag("--twice", arguments.twice, "Check that each seed replays exactly");
+  app.add_flag("--digest", arguments.digest, "Print a digest of the runs, which a pure refactoring leaves unchanged");
   CLI11_PARSE(app, argc, argv);
   if (!kind.empty()) arguments.options.kind = classes.at(kind);
   if (!defect.empty()) arguments.options.defect = defects.at(defect);

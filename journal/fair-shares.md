@@ -22,7 +22,7 @@ but that is a sum for every chunk, over as many addresses as a network has.
 
 **Counting work.** Counting packets or bytes does not help: the SACK that costs 50 µs has 32 bytes. Timing each packet would be exact, but the
 core has no clock, and the simulator could no longer replay a seed. It would also miss what a packet costs later, in the application and in the
-threads that send. So the engine adds up a [price list](../src/sctp/work.h).
+threads that send. So the engine adds up a [price list](../src/sctp/context/work.h).
 
 **A slice of each turn, or a rate.** A fixed rate for each peer is simplest, but any default is either too low for a site with two busy peers or
 too high to protect anyone. A slice of each turn wastes nothing. It was not enough, because the loop is not the only queue: one-byte messages

@@ -1,6 +1,6 @@
 #include "core/core.h"
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::client {
 namespace {

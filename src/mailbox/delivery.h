@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "base/checksum.h"
-#include "sctp/user.h"
+#include "sctp/types/user.h"
 
 // What a mailbox holds for its application. Each kind has a number, which is added to the type of the record that
 // carries it.

@@ -3,7 +3,7 @@
 #include "mailbox/counters.h"
 #include "mailbox/protocol.h"
 #include "mailbox/service.h"
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::mailbox {
 

@@ -12,7 +12,7 @@
 #include "mailbox/status.h"
 #include "mailbox/succession.h"
 #include "mailbox/worker_timeout.h"
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::mailbox {
 

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "mailbox/names.h"
-#include "sctp/user.h"
+#include "sctp/types/user.h"
 
 // A spool is what one copy of an ended lineage held for one application. It is a summary and then numbered blocks, the
 // same on the disk and in the application protocol.

@@ -2,7 +2,7 @@
 
 #include "pair/config.h"
 #include "pair/fitness.h"
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::node {
 

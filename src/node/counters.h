@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "mailbox/counters.h"
-#include "sctp/counters.h"
+#include "sctp/types/counters.h"
 
 namespace hitless::node {
 

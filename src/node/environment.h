@@ -7,7 +7,7 @@
 #include "base/random.h"
 #include "pair/config.h"
 #include "pair/record.h"
-#include "sctp/datagram.h"
+#include "sctp/types/datagram.h"
 #include "spool/orders.h"
 #include "transport/quality.h"
 

@@ -5,7 +5,7 @@
 
 #include "node/environment.h"
 #include "node/replica.h"
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::node {
 

@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "sctp/datagram.h"
+#include "sctp/types/datagram.h"
 #include "wire/packet.h"
 
 namespace hitless::node {

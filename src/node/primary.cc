@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
-#include "sctp/multihoming/addresses.h"
 #include "sctp/standby.h"
+#include "sctp/types/addresses.h"
 #include "wire/packet.h"
 
 namespace hitless::node {

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "sctp/peers/accounts.h"
+#include "sctp/state/accounts.h"
 
 namespace hitless::node {
 
-// How much work one sender may cause, by the prices in sctp/work.h. Work is paid for after it is done, so a costly
-// packet leaves a debt that later ones wait out.
+// How much work one sender may cause, by the prices in sctp/context/work.h. Work is paid for after it is done, so a
+// costly packet leaves a debt that later ones wait out.
 //
 // There are two limits. A slice of each turn keeps turns short, and costs a fast sender nothing while the machine has
 // time to spare. A part of each second is for when its work queues up in front of others', or serves nobody.

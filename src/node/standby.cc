@@ -1,9 +1,9 @@
 #include "node/standby.h"
 
 #include "base/overloaded.h"
-#include "sctp/multihoming/addresses.h"
+#include "sctp/context/work.h"
 #include "sctp/standby.h"
-#include "sctp/work.h"
+#include "sctp/types/addresses.h"
 #include "wire/packet.h"
 
 namespace hitless::node {

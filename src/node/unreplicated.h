@@ -3,7 +3,7 @@
 #include <map>
 
 #include "replication/feed.h"
-#include "sctp/state/tsn.h"
+#include "sctp/types/tsn.h"
 
 namespace hitless::node {
 

@@ -7,7 +7,7 @@
 #include "base/names.h"
 #include "base/spare_buffers.h"
 #include "replication/position.h"
-#include "sctp/datagram.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::replication {
 

@@ -2,13 +2,13 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/association/takeover_sweep.h"
 #include "sctp/containers/prefetch.h"
+#include "sctp/dispatcher.h"
 #include "sctp/handshake/order_desk.h"
-#include "sctp/multihoming/addresses.h"
-#include "sctp/multihoming/invitation_sweep.h"
-#include "sctp/packets/dispatcher.h"
-#include "sctp/peers/peer_sweep.h"
+#include "sctp/sweeps/invitation_sweep.h"
+#include "sctp/sweeps/peer_sweep.h"
+#include "sctp/sweeps/takeover_sweep.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 

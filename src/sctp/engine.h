@@ -3,12 +3,12 @@
 #include <memory>
 
 #include "base/event_log.h"
-#include "sctp/counters.h"
-#include "sctp/evidence.h"
-#include "sctp/packet_sink.h"
-#include "sctp/startup.h"
+#include "sctp/context/status.h"
 #include "sctp/state/store.h"
-#include "sctp/status.h"
+#include "sctp/types/counters.h"
+#include "sctp/types/evidence.h"
+#include "sctp/types/packet_sink.h"
+#include "sctp/types/startup.h"
 
 namespace hitless::sctp {
 

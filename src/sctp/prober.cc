@@ -2,10 +2,10 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/multihoming/addresses.h"
 #include "sctp/multihoming/heartbeat_info.h"
 #include "sctp/multihoming/routes.h"
 #include "sctp/packets/bundler.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/random.h"
-#include "sctp/packet_sink.h"
 #include "sctp/revealed_states.h"
+#include "sctp/types/packet_sink.h"
 
 namespace hitless::sctp {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "sctp/evidence.h"
 #include "sctp/state/store.h"
+#include "sctp/types/evidence.h"
 
 namespace hitless::sctp {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sctp/handshake/offer.h"
+#include "sctp/packets/offer.h"
 #include "wire/data.h"
 #include "wire/packet.h"
 #include "wire/print.h"

@@ -1,4 +1,4 @@
-#include "sctp/sending/congestion_window.h"
+#include "sctp/multihoming/congestion_window.h"
 
 #include "support/engine_test.h"
 

@@ -1,6 +1,6 @@
 #include <absl/algorithm/container.h>
 
-#include "sctp/work.h"
+#include "sctp/context/work.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {

@@ -1,4 +1,4 @@
-#include "sctp/association/recent_shutdowns.h"
+#include "sctp/context/recent_shutdowns.h"
 #include "support/engine_test.h"
 
 namespace hitless::sctp::testing {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::host {
 namespace {

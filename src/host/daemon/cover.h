@@ -3,7 +3,7 @@
 #include <map>
 
 #include "pair/config.h"
-#include "sctp/status.h"
+#include "sctp/context/status.h"
 
 // What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
 namespace hitless::host {

@@ -4,7 +4,7 @@
 
 #include "base/event_log.h"
 #include "host/system/socket.h"
-#include "sctp/datagram.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::host {
 

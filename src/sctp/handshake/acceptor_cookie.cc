@@ -1,6 +1,6 @@
 #include "sctp/handshake/acceptor.h"
-#include "sctp/multihoming/addresses.h"
-#include "sctp/peers/admission.h"
+#include "sctp/handshake/admission.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 

@@ -1,5 +1,5 @@
 #include "sctp/handshake/dialer.h"
-#include "sctp/peers/admission.h"
+#include "sctp/handshake/admission.h"
 
 namespace hitless::sctp {
 namespace {

@@ -1,6 +1,6 @@
 #include "sctp/handshake/initiator.h"
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 namespace {

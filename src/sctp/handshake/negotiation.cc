@@ -1,7 +1,7 @@
 #include "sctp/handshake/negotiation.h"
 
-#include "sctp/multihoming/addresses.h"
 #include "sctp/packets/authentication.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 namespace {

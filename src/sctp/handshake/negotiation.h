@@ -1,8 +1,8 @@
 #pragma once
 
-#include "sctp/association/context.h"
-#include "sctp/handshake/offer.h"
-#include "sctp/multihoming/addresses.h"
+#include "sctp/context/context.h"
+#include "sctp/packets/offer.h"
+#include "sctp/types/addresses.h"
 
 // What is the same for both roles in the handshake (RFC 9260, 5.1).
 namespace hitless::sctp {

@@ -2,8 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/multihoming/addresses.h"
-#include "sctp/peers/admission.h"
+#include "sctp/handshake/admission.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 namespace {

@@ -1,6 +1,6 @@
 #include "sctp/multihoming/address_change.h"
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 #include "wire/init.h"
 
 namespace hitless::sctp {

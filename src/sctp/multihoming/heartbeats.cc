@@ -2,8 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/multihoming/addresses.h"
 #include "sctp/multihoming/heartbeat_info.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 

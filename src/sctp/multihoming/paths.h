@@ -1,10 +1,10 @@
 #pragma once
 
-#include "sctp/association/context.h"
+#include "sctp/context/context.h"
+#include "sctp/context/status.h"
+#include "sctp/multihoming/congestion_window.h"
 #include "sctp/multihoming/retransmission_timeout.h"
 #include "sctp/multihoming/routes.h"
-#include "sctp/sending/congestion_window.h"
-#include "sctp/status.h"
 
 namespace hitless::sctp {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::sctp {
 

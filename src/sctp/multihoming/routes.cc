@@ -2,7 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 

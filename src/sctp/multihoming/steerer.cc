@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 #include "wire/init.h"
 
 namespace hitless::sctp {

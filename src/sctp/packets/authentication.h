@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/handshake/offer.h"
+#include "sctp/packets/offer.h"
 #include "sctp/state/facts.h"
 
 // Authenticated chunks (RFC 4895), with the empty shared key. They prove that a chunk comes from whoever took part in

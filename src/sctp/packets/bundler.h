@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/context.h"
+#include "sctp/context/context.h"
 
 namespace hitless::sctp {
 

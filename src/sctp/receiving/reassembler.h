@@ -1,7 +1,7 @@
 #pragma once
 
-#include "sctp/association/context.h"
-#include "sctp/association/ending.h"
+#include "sctp/context/context.h"
+#include "sctp/context/ending.h"
 
 namespace hitless::sctp {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/ending.h"
+#include "sctp/context/ending.h"
 #include "sctp/multihoming/reply_path.h"
 #include "sctp/packets/bundler.h"
 #include "sctp/receiving/hole_watch.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/ending.h"
+#include "sctp/context/ending.h"
 #include "sctp/multihoming/paths.h"
 #include "sctp/packets/bundler.h"
 #include "sctp/sending/outstanding.h"

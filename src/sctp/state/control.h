@@ -2,9 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "sctp/config.h"
-#include "sctp/peers/affiliation.h"
-#include "sctp/state/tsn.h"
+#include "sctp/types/affiliation.h"
+#include "sctp/types/config.h"
+#include "sctp/types/tsn.h"
 
 // The part of an association's durable state that is not about messages.
 namespace hitless::sctp {

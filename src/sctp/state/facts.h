@@ -3,10 +3,10 @@
 #include <variant>
 
 #include "base/random.h"
-#include "sctp/peers/directives.h"
 #include "sctp/state/standing_orders.h"
 #include "sctp/state/tcb.h"
 #include "sctp/state/tombstones.h"
+#include "sctp/types/directives.h"
 
 // Every way in which SCTP's durable state can change. A fact says what happened and never why: the decisions are the
 // engine's, so a follower needs neither the packets nor, while it catches up, the payloads that they rested on.

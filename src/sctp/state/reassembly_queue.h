@@ -3,8 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "sctp/state/tsn.h"
-#include "sctp/user.h"
+#include "sctp/types/tsn.h"
+#include "sctp/types/user.h"
 
 namespace hitless::sctp {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "sctp/state/tsn.h"
+#include "sctp/types/tsn.h"
 
 namespace hitless::sctp {
 

@@ -1,6 +1,6 @@
 #include "sctp/state/send_queue.h"
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::sctp {
 

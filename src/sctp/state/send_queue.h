@@ -1,8 +1,8 @@
 #pragma once
 
 #include "sctp/containers/ring.h"
-#include "sctp/state/tsn.h"
-#include "sctp/user.h"
+#include "sctp/types/tsn.h"
+#include "sctp/types/user.h"
 #include "wire/data.h"
 
 namespace hitless::sctp {

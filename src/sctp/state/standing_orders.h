@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 // What applications have asked for at run time, and what stays in force until they take it back.
 namespace hitless::sctp {

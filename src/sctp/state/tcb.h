@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
-#include "sctp/peers/accounts.h"
+#include "sctp/state/accounts.h"
 #include "sctp/state/control.h"
 #include "sctp/state/reassembly_queue.h"
 #include "sctp/state/received_tsns.h"

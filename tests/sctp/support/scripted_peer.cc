@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <openssl/hmac.h>
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 #include "wire/print.h"
 
 namespace hitless::sctp::testing {

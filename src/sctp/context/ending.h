@@ -1,7 +1,8 @@
 #pragma once
 
-#include "sctp/handshake/offer.h"
-#include "sctp/user.h"
+#include "sctp/types/objection.h"
+#include "sctp/types/user.h"
+#include "wire/packet.h"
 
 namespace hitless::sctp {
 

@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::sctp {
 

@@ -1,4 +1,4 @@
-#include "sctp/peers/directives.h"
+#include "sctp/types/directives.h"
 
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>

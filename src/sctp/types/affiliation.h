@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::sctp {
 

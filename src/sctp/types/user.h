@@ -5,8 +5,8 @@
 
 #include "base/names.h"
 #include "base/payload.h"
-#include "sctp/datagram.h"
-#include "sctp/state/tsn.h"
+#include "sctp/types/datagram.h"
+#include "sctp/types/tsn.h"
 
 // What SCTP and the layer above it say to each other (RFC 9260, 11), in the words of RFC 6458.
 namespace hitless::sctp {

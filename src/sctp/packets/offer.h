@@ -3,15 +3,10 @@
 #include <variant>
 
 #include "sctp/state/control.h"
+#include "sctp/types/objection.h"
 #include "wire/init.h"
 
 namespace hitless::sctp {
-
-// Why we send an ABORT (RFC 9260, 3.3.10).
-struct Objection {
-  wire::CauseCode code;
-  ByteView information;
-};
 
 // What a peer's INIT or INIT ACK says. It allocates nothing: its views point into the packet, or into a cookie.
 struct Offer {

@@ -1,7 +1,7 @@
-#include "sctp/packets/dispatcher.h"
+#include "sctp/dispatcher.h"
 
-#include "sctp/multihoming/addresses.h"
 #include "sctp/packets/out_of_the_blue.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 

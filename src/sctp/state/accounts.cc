@@ -1,4 +1,4 @@
-#include "sctp/peers/accounts.h"
+#include "sctp/state/accounts.h"
 
 namespace hitless::sctp {
 

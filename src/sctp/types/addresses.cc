@@ -1,4 +1,4 @@
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 
 #include <absl/algorithm/container.h>
 

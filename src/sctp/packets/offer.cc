@@ -1,8 +1,8 @@
-#include "sctp/handshake/offer.h"
+#include "sctp/packets/offer.h"
 
 #include <absl/algorithm/container.h>
 
-#include "sctp/multihoming/addresses.h"
+#include "sctp/types/addresses.h"
 
 namespace hitless::sctp {
 namespace {

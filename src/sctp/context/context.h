@@ -1,13 +1,13 @@
 #pragma once
 
 #include "base/event_log.h"
-#include "sctp/association/recent_shutdowns.h"
-#include "sctp/counters.h"
-#include "sctp/evidence.h"
-#include "sctp/packet_sink.h"
-#include "sctp/startup.h"
+#include "sctp/context/recent_shutdowns.h"
+#include "sctp/context/work.h"
 #include "sctp/state/store.h"
-#include "sctp/work.h"
+#include "sctp/types/counters.h"
+#include "sctp/types/evidence.h"
+#include "sctp/types/packet_sink.h"
+#include "sctp/types/startup.h"
 #include "wire/packet.h"
 
 namespace hitless::sctp {

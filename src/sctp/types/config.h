@@ -7,7 +7,7 @@
 
 #include "base/names.h"
 #include "base/time.h"
-#include "sctp/datagram.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::sctp {
 

@@ -1,4 +1,4 @@
-#include "sctp/peers/admission.h"
+#include "sctp/handshake/admission.h"
 
 namespace hitless::sctp {
 

@@ -1,4 +1,4 @@
-#include "sctp/association/takeover_sweep.h"
+#include "sctp/sweeps/takeover_sweep.h"
 
 namespace hitless::sctp {
 namespace {

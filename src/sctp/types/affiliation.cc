@@ -1,4 +1,4 @@
-#include "sctp/peers/affiliation.h"
+#include "sctp/types/affiliation.h"
 
 namespace hitless::sctp {
 

@@ -1,4 +1,4 @@
-#include "sctp/association/context.h"
+#include "sctp/context/context.h"
 
 #include <fmt/core.h>
 

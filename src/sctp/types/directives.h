@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "sctp/config.h"
+#include "sctp/types/config.h"
 
 namespace hitless::sctp {
 

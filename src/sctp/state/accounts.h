@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "sctp/peers/affiliation.h"
+#include "sctp/types/affiliation.h"
 
 namespace hitless::sctp {
 

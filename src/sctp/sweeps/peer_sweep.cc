@@ -1,4 +1,4 @@
-#include "sctp/peers/peer_sweep.h"
+#include "sctp/sweeps/peer_sweep.h"
 
 #include <absl/algorithm/container.h>
 #include <fmt/core.h>

@@ -1,0 +1,175 @@
+#pragma once
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+#include <functional>
+#include <semaphore>
+#include <thread>
+
+#include "node/node.h"
+#include "peers.h"
+
+namespace hitless::speed {
+
+inline IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10.0.0.1" : "10.0.0.2"); }
+
+// A node on a host that does nothing but copy its input and output. It has a thread of its own, so that a profiler
+// can tell it from the others, but only one of them runs at a time.
+class Machine final : node::Environment {
+ public:
+  enum Phase { kLink, kPackets, kApplication, kTurn, kPhases };
+
+  struct Surroundings {
+    Instant now;
+    pair::Reading arbiter{.arbiter = 1};
+    std::array<Machine*, 2> machines;
+    Wire to_peers;
+  };
+
+  Machine(Side side, const char* name, Surroundings& surroundings)
+      : side_(side),
+        surroundings_(surroundings),
+        generator_(Index(side)),
+        node_({.pair = {.side = side},
+               .sctp = {.side = side,
+                        .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
+                        .listeners = {{.port = kServicePort, .application = "bench"}}}},
+              *this, surroundings.now) {
+    surroundings.machines[Index(side)] = this;
+    node_.OnApplicationOpened(kApplicationConnection, "bench");
+    pthread_setname_np(thread_.native_handle(), name);
+  }
+
+  ~Machine() override {
+    stopping_ = true;
+    go_.release();
+  }
+
+  void Step() {
+    go_.release();
+    done_.acquire();
+  }
+
+  const node::Node& node() const { return node_; }
+
+  Wire from_peers;
+  Bytes from_application;
+  Bytes to_application;
+  std::array<Duration, kPhases> spent{};
+  uint64_t link_bytes = 0;  // that it has received
+
+ private:
+  static constexpr ConnectionId kApplicationConnection{uint64_t{1} << 32};
+  static constexpr ConnectionId kLinkConnection{1};
+  static constexpr size_t kPacketsPerRead = 32;
+  static constexpr size_t kBytesPerRead = 64 * kKiB;
+
+  static Duration ThreadTime() {
+    timespec time;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  }
+
+  void Run() {
+    for (go_.acquire(); !stopping_; go_.acquire()) {
+      Work(surroundings_.now);
+      done_.release();
+    }
+  }
+
+  void Work(Instant now) {
+    for (const auto& news : std::exchange(news_, {})) news(now);
+    Instant began(ThreadTime());
+    const auto end = [&](Phase phase) {
+      const Instant ended(ThreadTime());
+      spent[phase] += ended - std::exchange(began, ended);
+    };
+    link_bytes += from_mate_.size();
+    Read(from_mate_, [&](ByteView bytes) { node_.OnLinkBytes(now, kLinkConnection, bytes); });
+    end(kLink);
+    ReadPackets(now);
+    end(kPackets);
+    Read(from_application, [&](ByteView bytes) { node_.OnApplicationBytes(now, kApplicationConnection, bytes); });
+    end(kApplication);
+    node_.Turn(now);
+    end(kTurn);
+  }
+
+  static void Read(Bytes& stream, auto&& take) {
+    for (size_t at = 0; at < stream.size(); at += kBytesPerRead) {
+      take(ByteView(stream).subspan(at, std::min(kBytesPerRead, stream.size() - at)));
+    }
+    stream.clear();
+  }
+
+  void ReadPackets(Instant now) {
+    std::array<sctp::Datagram, kPacketsPerRead> batch;
+    for (size_t at = 0; at < from_peers.size(); at += batch.size()) {
+      const size_t count = std::min(batch.size(), from_peers.size() - at);
+      for (size_t i = 0; i < count; ++i) batch[i] = from_peers[at + i];
+      node_.OnPackets(now, std::span(batch).first(count));
+    }
+    from_peers.clear();
+  }
+
+  Machine& mate() { return *surroundings_.machines[Index(Other(side_))]; }
+
+  void Write(Severity severity, std::string_view name, std::string_view text) override {
+    if (severity >= Severity::kWarning && node_.counters().sctp.messages_received > 0)
+      fmt::print("{}: {}\n", name, text);
+  }
+  uint64_t Next() override { return generator_(); }
+  void SendPacket(const sctp::Datagram& datagram) override {
+    surroundings_.to_peers.Put(datagram.route, datagram.packet);
+  }
+  void SendHeartbeat(pair::Network network, ByteView heartbeat) override {
+    mate().news_.push_back([this, network, bytes = Bytes(heartbeat.begin(), heartbeat.end())](Instant now) {
+      mate().node_.OnHeartbeat(now, network, bytes);
+    });
+  }
+  ConnectionId OpenLink(pair::Network) override {
+    for (Machine* end : {&mate(), this}) {
+      end->news_.push_back([end](Instant now) { end->node_.OnLinkOpened(now, kLinkConnection); });
+    }
+    return kLinkConnection;
+  }
+  void Send(ConnectionId id, ByteView bytes) override {
+    Append(id == kApplicationConnection ? to_application : mate().from_mate_, bytes);
+  }
+  void Close(ConnectionId id) override {
+    mate().news_.push_back([this, id](Instant now) { mate().node_.OnLinkClosed(now, id); });
+  }
+  void AskArbiter(const pair::ArbiterRequest& request) override {
+    pair::Reading& record = surroundings_.arbiter;
+    if (request.replacement && request.expected.revision == record.revision) {
+      record = {record.arbiter, record.revision + 1, request.replacement};
+    }
+    news_.push_back(
+        [this, reply = pair::ArbiterReply{request.id, record}](Instant now) { node_.OnArbiterReply(now, reply); });
+  }
+  void AppendJournal(uint64_t, ByteView, uint64_t ticket) override {
+    news_.push_back([this, ticket](Instant now) { node_.OnJournalSynced(now, ticket); });
+  }
+  void RemoveJournal(uint64_t, uint64_t) override {}
+  void SetFence(Instant) override {}
+  void HoldAddresses(Side, bool) override {}
+  void ProbeSegment() override {}
+  void OrderSpool(spool::Order) override {}
+  void Dispose(std::shared_ptr<void>) override {}
+  size_t Backlog(ConnectionId) override { return 0; }
+  transport::Quality Measure(ConnectionId) override { return {}; }
+
+  const Side side_;
+  Surroundings& surroundings_;
+  std::mt19937_64 generator_;
+  std::vector<std::function<void(Instant)>> news_;
+  Bytes from_mate_;
+  node::Node node_;
+  bool stopping_ = false;
+  std::binary_semaphore go_{0};
+  std::binary_semaphore done_{0};
+  std::jthread thread_{[this] { Run(); }};
+};
+
+}  // namespace hitless::speed

@@ -8,8 +8,8 @@ namespace hitless::node {
 
 Node::Node(Config config, Environment& environment, Instant now)
     : context_(std::move(config), environment, now),
-      recovery_(std::make_unique<Recovery>(environment)),
       replica_(std::make_unique<Replica>()),
+      work_(Joining{.recovery = std::make_unique<Recovery>(environment)}),
       server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
               context_.config.pair.ping_interval()) {}
 
@@ -17,14 +17,14 @@ Node::~Node() = default;
 
 void Node::Recover(uint64_t segment, ByteView piece) {
   context_.next_segment = segment + 1;
-  recovery_->Read(segment, piece);
+  std::get<Joining>(work_).recovery->Read(segment, piece);
 }
 
-void Node::OnSegmentUnreadable() { recovery_->OnUnreadable(); }
+void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadable(); }
 
 // A node writes to the journal of a new lineage only once it has given up the old one. So all but the last have ended.
-void Node::FinishRecovery() {
-  std::vector<Recovery::Found> found = std::exchange(recovery_, nullptr)->Finish();
+void Node::FinishRecovery(Joining& joining) {
+  std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
   const pair::Remains remains = found.back().remains;
   auto current = found.end();
@@ -34,23 +34,23 @@ void Node::FinishRecovery() {
   for (auto one = found.begin(); one != current; ++one) ended.push_back({std::move(one->replica)});
   if (!ended.empty()) spooler_.Keep(std::move(ended), current->first_segment);
   for (; current != found.end(); ++current) kept_.Keep(std::exchange(replica_, std::move(current->replica)));
-  recovered_to_ = replication::Position{remains.mark.position};
+  joining.recovered_to = replication::Position{remains.mark.position};
   context_.membership.Inherit(remains);
 }
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
-  if (primary_) primary_->engine().Expect(datagrams);
+  if (primary()) primary()->engine().Expect(datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
     self_test_.OnPacket(replica_->associations, datagram);
-    if (primary_) primary_->OnPacket(datagram);
-    if (standby_) standby_->OnPacket(datagram);
+    if (primary()) primary()->OnPacket(datagram);
+    if (standby()) standby()->OnPacket(datagram);
   }
 }
 
 void Node::OnProtocolUnreachable(Instant now, const sctp::Datagram& quoted) {
   context_.watch.Advance(now);
-  if (primary_) primary_->engine().OnProtocolUnreachable(now, quoted);
+  if (primary()) primary()->engine().OnProtocolUnreachable(now, quoted);
 }
 
 void Node::OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat) {
@@ -94,14 +94,14 @@ void Node::OnSpoolReport(Instant now, const spool::Report& report) {
 void Node::OnLinkOpened(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnOpened(id);
-  if (standby_) standby_->OnLinkOpened(id);
-  if (!standby_ && !primary_) context_.link.Close(id);
+  if (standby()) standby()->OnLinkOpened(id);
+  if (!standby() && !primary()) context_.link.Close(id);
 }
 
 void Node::OnLinkBytes(Instant now, ConnectionId id, ByteView bytes) {
   context_.watch.Advance(now);
   const bool sound = context_.link.OnBytes(id, bytes, [&](const link::Message& message) {
-    return primary_ ? primary_->OnLinkMessage(id, message) : standby_ && standby_->OnLinkMessage(id, message);
+    return primary() ? primary()->OnLinkMessage(id, message) : standby() && standby()->OnLinkMessage(id, message);
   });
   if (sound) return;
   ++context_.counters.malformed_from_mate;
@@ -112,7 +112,7 @@ void Node::OnLinkClosed(Instant now, ConnectionId id) {
   context_.watch.Advance(now);
   context_.link.OnClosed(id);
   context_.mate.OnHungUp();
-  if (standby_) standby_->OnLinkClosed(id);
+  if (standby()) standby()->OnLinkClosed(id);
 }
 
 void Node::OnApplicationOpened(ConnectionId id, std::string application) {
@@ -121,7 +121,7 @@ void Node::OnApplicationOpened(ConnectionId id, std::string application) {
 
 void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
   context_.watch.Advance(now);
-  if (primary_) primary_->OnRequestsRead(bytes.size());
+  if (primary()) primary()->OnRequestsRead(bytes.size());
   server_.OnBytes(now, id, bytes);
 }
 
@@ -132,8 +132,8 @@ void Node::Send(ConnectionId connection, ByteView frames) {
 }
 
 replication::OutputGate& Node::gate() {
-  HITLESS_ASSERT(primary_);
-  return primary_->gate();
+  HITLESS_ASSERT(primary());
+  return primary()->gate();
 }
 
 mailbox::SpoolListing Node::List(const std::string& application) const {
@@ -152,23 +152,23 @@ void Node::ShareReceiveMemory() {
 
 Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
-  if (recovery_) FinishRecovery();
-  if (standby_ && replica_->whole && !kept_.empty()) FreeReplacedCopies();
+  if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
+  if (standby() && replica_->whole && !kept_.empty()) FreeReplacedCopies();
 
   context_.requests_wait = server_.RequestsWait();
   Instant deadline = Flush();
-  while (context_.membership.Step(GatherProgress())) {
-    ChangeRole();
+  for (Role former = role(); context_.membership.Step(GatherProgress()); former = role()) {
+    ChangeRole(former);
     deadline = Flush();
   }
-  if (standby_ && replica_->whole) spooler_.OnWholeCopy(replica_->lineage);
+  if (standby() && replica_->whole) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
-  self_test_.SetFed(standby_ && standby_->fed());
-  self_test_.Step(replica_->associations, primary_ ? &primary_->revealed() : nullptr, WantsInput(), WantsRequests());
-  if (standby_) deadline = std::min(deadline, standby_->EndTurn());
-  if (primary_) deadline = std::min(deadline, primary_->EndTurn());
+  self_test_.SetFed(standby() && standby()->fed());
+  self_test_.Step(replica_->associations, primary() ? &primary()->revealed() : nullptr, WantsInput(), WantsRequests());
+  if (standby()) deadline = std::min(deadline, standby()->EndTurn());
+  if (primary()) deadline = std::min(deadline, primary()->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
@@ -178,28 +178,28 @@ Instant Node::Turn(Instant now) {
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
 Instant Node::Flush() {
   const Instant now = context_.watch.now();
-  if (!primary_) return server_.Flush(now);
+  if (!primary()) return server_.Flush(now);
   // In this order, which the braces guarantee: packets make deliveries, and the engine sends what both have asked for.
-  return std::min({primary_->ProcessQueued(), server_.Flush(now), primary_->FlushEngine()});
+  return std::min({primary()->ProcessQueued(), server_.Flush(now), primary()->FlushEngine()});
 }
 
 pair::Progress Node::GatherProgress() const {
-  pair::Progress progress = primary_ ? primary_->progress() : pair::Progress{};
-  if (standby_) progress.linked = standby_->linked();
-  progress.fed = standby_ && standby_->fed();
+  pair::Progress progress = primary() ? primary()->progress() : pair::Progress{};
+  if (standby()) progress.linked = standby()->linked();
+  progress.fed = standby() && standby()->fed();
   progress.whole = replica_->whole;
   progress.testimony = self_test_.testimony();
-  progress.proven_stale = server_.saw_later_state() || (primary_ && primary_->engine().condemned());
+  progress.proven_stale = server_.saw_later_state() || (primary() && primary()->engine().condemned());
   return progress;
 }
 
 // Addresses first, then the fence, then packets: the fence must not open on an address that is no longer ours.
 void Node::Steer() {
   pair::Steering& steering = context_.steering;
-  const bool mate_is_leaving = primary_ && context_.membership.primary()->vacancy().handing_back();
+  const bool mate_is_leaving = primary() && context_.membership.primary()->vacancy().handing_back();
   // A primary whose lease has run out may have been deposed. Without a fence, it must not draw its successor's traffic.
   const bool in_limbo =
-      primary_ && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
+      primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
     steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
                   context_.hearing.unanswered_for());
@@ -217,7 +217,7 @@ void Node::SpeakToMateAndArbiter() {
 
   pair::Stance stance = context_.membership.stance();
   context_.steering.FillIn(stance);
-  stance.keeps_up = primary_ && primary_->keeps_up();
+  stance.keeps_up = primary() && primary()->keeps_up();
   stance.fitness = self_test_.fitness();
   stance.gives_way = self_test_.gives_way();
   stance.in_maintenance = in_maintenance_;
@@ -226,20 +226,20 @@ void Node::SpeakToMateAndArbiter() {
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
 }
 
-bool Node::WantsInput() const { return !primary_ || primary_->wants_input() || primary_->owes_host_a_turn(); }
+bool Node::WantsInput() const { return !primary() || primary()->wants_input() || primary()->owes_host_a_turn(); }
 
-bool Node::WantsRequests() const { return !primary_ || primary_->wants_requests(); }
+bool Node::WantsRequests() const { return !primary() || primary()->wants_requests(); }
 
 std::optional<std::string> Node::Switchover(Instant now, bool force) {
   context_.watch.Advance(now);
-  if (!primary_) return "this node is not the primary";
+  if (!primary()) return "this node is not the primary";
   if (!force && self_test_.flaws().disqualify_standby()) return WhyUnprotected();
   return context_.membership.primary()->RequestSwitchover();
 }
 
 std::optional<std::string> Node::HandBack(Instant now) {
   context_.watch.Advance(now);
-  if (!primary_) return "this node is not the primary";
+  if (!primary()) return "this node is not the primary";
   return context_.membership.primary()->vacancy().RequestHandBack();
 }
 
@@ -251,23 +251,23 @@ void Node::Reconfigure(Instant now, sctp::Config config, pair::Digests digests) 
   context_.config.sctp = std::move(config);
   receive_memory_ = context_.config.sctp.receive_memory;
   ShareReceiveMemory();
-  if (primary_) primary_->engine().Reconfigure(now);
+  if (primary()) primary()->engine().Reconfigure(now);
 }
 
 std::variant<Node::Receipt, std::string> Node::Give(Instant now, sctp::Directive directive,
                                                     const sctp::Selector& whom) {
   context_.watch.Advance(now);
-  if (!primary_) return "this node is not the primary";
-  if (auto refusal = primary_->engine().Give(now, directive, whom)) return *std::move(refusal);
-  return Receipt{primary_->epoch(), primary_->latest()};
+  if (!primary()) return "this node is not the primary";
+  if (auto refusal = primary()->engine().Give(now, directive, whom)) return *std::move(refusal);
+  return Receipt{primary()->epoch(), primary()->latest()};
 }
 
 bool Node::IsSafe(const Receipt& receipt) const {
-  return primary_ && primary_->epoch() == receipt.epoch && primary_->Committed() >= receipt.index;
+  return primary() && primary()->epoch() == receipt.epoch && primary()->Committed() >= receipt.index;
 }
 
 const sctp::Store& Node::store() const { return replica_->associations; }
 
-Journal* Node::journal() const { return primary_ ? primary_->journal() : nullptr; }
+Journal* Node::journal() const { return primary() ? primary()->journal() : nullptr; }
 
 }  // namespace hitless::node

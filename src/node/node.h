@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "mailbox/server.h"
 #include "node/context.h"
 #include "node/kept_copies.h"
@@ -86,7 +88,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   // For the host to send like a heartbeat when this process has died, after it has closed the fence.
   Bytes DeathNotice() const { return context_.mate.OurDeathNotice(); }
 
-  Role role() const { return role_; }
+  Role role() const { return context_.membership.role(); }
   bool hears_mate() const { return context_.mate.alive(); }
   // Where there are spares: until when the host may use this side's link and management addresses.
   Instant tenure() const { return context_.membership.tenure(); }
@@ -102,6 +104,13 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   const Counters& counters() const { return context_.counters; }
 
  private:
+  struct Joining {
+    std::unique_ptr<Recovery> recovery;  // until the first turn
+    std::optional<replication::Position> recovered_to;
+  };
+  // What only one role has. A node that is catching up does a standby's work.
+  using Work = std::variant<Joining, std::unique_ptr<Standby>, std::unique_ptr<Primary>>;
+
   void Send(ConnectionId connection, ByteView frames) override;
   GateMark Mark() override { return gate().Mark(); }
   GateMark passed() override { return gate().passed(); }
@@ -111,15 +120,17 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   void Ask(ConnectionId connection, const std::string& application,
            const mailbox::frame::SpoolRequest& request) override;
 
-  void FinishRecovery();
+  void FinishRecovery(Joining& joining);
   Instant Flush();
   pair::Progress GatherProgress() const;
-  void ChangeRole();
+  void ChangeRole(Role former);
   void BecomePrimary(Role former);
+  void BecomeStandby();
   void StopWork();
+  Work TakeWork();
   void BeginCatchingUp();
   void FreeReplacedCopies();
-  void SpoolCopies(pair::Membership::End end);
+  void SpoolCopies(pair::LineageEnd end);
   void DiscardState();
   void ShareReceiveMemory();
   void AnnounceRole(Role former);
@@ -131,16 +142,19 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   Journal* journal() const;
   replication::OutputGate& gate();  // of a node that serves applications
 
-  Context context_;
-  std::unique_ptr<Recovery> recovery_;
-  std::optional<replication::Position> recovered_to_;
+  // Each is null in any other role.
+  Standby* standby() const { return WorkAs<Standby>(); }
+  Primary* primary() const { return WorkAs<Primary>(); }
+  template <typename Kind>
+  Kind* WorkAs() const {
+    const auto* const work = std::get_if<std::unique_ptr<Kind>>(&work_);
+    return work ? work->get() : nullptr;
+  }
 
-  Role role_ = Role::kJoining;
+  Context context_;
   std::unique_ptr<Replica> replica_;  // the latest copy
   KeptCopies kept_{context_.config.sctp, context_.environment};
-  // At most one of these, by role.
-  std::unique_ptr<Standby> standby_;
-  std::unique_ptr<Primary> primary_;
+  Work work_;
 
   Spooler spooler_{context_};
   size_t receive_memory_ = context_.config.sctp.receive_memory;  // as configured

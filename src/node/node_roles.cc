@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "node/primary.h"
+#include "node/recovery.h"
 #include "node/standby.h"
 
 namespace hitless::node {
@@ -31,17 +32,16 @@ const char* Explain(pair::Reason reason) {
 
 }  // namespace
 
-void Node::ChangeRole() {
-  const Role former = std::exchange(role_, context_.membership.role());
+void Node::ChangeRole(Role former) {
   const Instant now = context_.watch.now();
-  if (role_ != former) AnnounceRole(former);
-  context_.steering.OnRoleChanged(role_, context_.membership.term().reason);
-  if (primary_) {
+  if (role() != former) AnnounceRole(former);
+  context_.steering.OnRoleChanged(role(), context_.membership.term().reason);
+  if (primary()) {
     context_.environment.SetFence(fence_ = kLongAgo);
     server_.Withdraw(now);
   }
 
-  switch (role_) {
+  switch (role()) {
     case Role::kJoining:
       if (const auto end = context_.membership.PollEnd()) SpoolCopies(*end);
       context_.membership.has_remains() ? StopWork() : DiscardState();
@@ -50,39 +50,43 @@ void Node::ChangeRole() {
       if (former != Role::kStandby) BeginCatchingUp();  // One that was demoted goes on from its place in the log.
       break;
     case Role::kStandby:
-      if (former == Role::kCatchingUp) break;
-      standby_ = std::make_unique<Standby>(context_, *replica_, std::exchange(primary_, nullptr)->HandOver());
-      context_.link.CloseAllBut(standby_->session());
-      Journal::Erase(context_);
+      if (former == Role::kPrimary) BecomeStandby();
       break;
     case Role::kPrimary:
       BecomePrimary(former);
       break;
   }
-  recovered_to_.reset();
 }
 
 void Node::BecomePrimary(Role former) {
   const bool resuming = former == Role::kJoining && context_.membership.term().reason == pair::Reason::kResumed;
+  const auto recovered_to = resuming ? std::get<Joining>(work_).recovered_to : std::nullopt;
   if (former == Role::kJoining && !resuming) DiscardState();
   context_.counters.takeovers += former == Role::kStandby;
 
-  Standby::Legacy legacy = standby_ ? std::exchange(standby_, nullptr)->Promote() : Standby::Legacy{};
+  Standby::Legacy legacy = standby() ? std::get<std::unique_ptr<Standby>>(TakeWork())->Promote() : Standby::Legacy{};
   context_.link.CloseAllBut(legacy.session);
-  primary_ = std::make_unique<Primary>(context_, *replica_, std::move(legacy), resuming ? recovered_to_ : std::nullopt);
-  server_.Serve(context_.watch.now(), primary_->service());
+  work_ = std::make_unique<Primary>(context_, *replica_, std::move(legacy), recovered_to);
+  server_.Serve(context_.watch.now(), primary()->service());
 }
 
+void Node::BecomeStandby() {
+  work_ = std::make_unique<Standby>(context_, *replica_, std::get<std::unique_ptr<Primary>>(TakeWork())->HandOver());
+  context_.link.CloseAllBut(standby()->session());
+  Journal::Erase(context_);
+}
+
+Node::Work Node::TakeWork() { return std::exchange(work_, Joining{}); }
+
 void Node::StopWork() {
-  standby_.reset();
-  primary_.reset();
+  TakeWork();
   context_.link.CloseAllBut(std::nullopt);
 }
 
 void Node::BeginCatchingUp() {
   kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
   if (kept_.empty()) Journal::Erase(context_);  // Nothing could be read from it.
-  standby_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
+  work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
 }
 
 // The journal, if there is one, holds the same as one of the kept copies, or less.
@@ -91,8 +95,8 @@ void Node::FreeReplacedCopies() {
   Journal::Erase(context_);
 }
 
-void Node::SpoolCopies(pair::Membership::End end) {
-  HITLESS_ASSERT(!primary_ && !standby_);
+void Node::SpoolCopies(pair::LineageEnd end) {
+  HITLESS_ASSERT(std::holds_alternative<Joining>(work_));
   if (end.lineage_lives) {
     context_.environment.Write(
         Severity::kWarning, "displaced",
@@ -112,13 +116,12 @@ void Node::DiscardState() {
   HITLESS_ASSERT(kept_.empty());
   struct Garbage {
     std::unique_ptr<Replica> replica;  // first, so that it is destroyed last
-    std::unique_ptr<Standby> standby;
-    std::unique_ptr<Primary> primary;
+    Work work;
   };
   context_.link.CloseAllBut(std::nullopt);
   Journal::Erase(context_);
-  context_.environment.Dispose(std::make_shared<Garbage>(
-      Garbage{std::exchange(replica_, std::make_unique<Replica>()), std::move(standby_), std::move(primary_)}));
+  context_.environment.Dispose(
+      std::make_shared<Garbage>(Garbage{std::exchange(replica_, std::make_unique<Replica>()), TakeWork()}));
 }
 
 void Node::AnnounceRole(Role former) {
@@ -126,9 +129,9 @@ void Node::AnnounceRole(Role former) {
   const std::optional<pair::Record>& record = context_.arbiter.record();
   const std::string epoch =
       record ? fmt::format(" Epoch {} began with {}.", record->epoch.value, Explain(record->reason)) : "";
-  const bool routine = role_ == Role::kStandby || role_ == Role::kCatchingUp;
+  const bool routine = role() == Role::kStandby || role() == Role::kCatchingUp;
   context_.environment.Write(routine ? Severity::kInfo : Severity::kWarning, "role_changed",
-                             fmt::format("Now {}, was {}.{}", ToString(role_), ToString(former), epoch));
+                             fmt::format("Now {}, was {}.{}", ToString(role()), ToString(former), epoch));
 }
 
 }  // namespace hitless::node

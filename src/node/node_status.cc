@@ -8,13 +8,15 @@ namespace hitless::node {
 
 Status Node::status() const {
   const std::optional<std::string> why_unprotected = WhyUnprotected();
-  const std::optional<Session> session = primary_ ? primary_->session() : standby_ ? standby_->session() : std::nullopt;
+  const std::optional<Session> session = primary()   ? primary()->session()
+                                         : standby() ? standby()->session()
+                                                     : std::nullopt;
   const std::optional<pair::Record>& record = context_.arbiter.record();
-  const uint64_t promise = primary_ ? context_.mate.stance().promise : context_.membership.stance().promise;
+  const uint64_t promise = primary() ? context_.mate.stance().promise : context_.membership.stance().promise;
   const auto link =
-      primary_ && session ? std::optional(context_.environment.Measure(session->connection)) : std::nullopt;
+      primary() && session ? std::optional(context_.environment.Measure(session->connection)) : std::nullopt;
   return {
-      .role = role_,
+      .role = role(),
       .incarnation = context_.membership.self().incarnation,
       .reading = context_.arbiter.reading(),
       .is_protected = !why_unprotected,
@@ -24,7 +26,7 @@ Status Node::status() const {
       .suspects_after = context_.mate.suspected_after(),
       .log_network = session ? std::optional(session->network) : std::nullopt,
       .link = link,
-      .link_warning = link ? WarnOfLink(*link, primary_->pressed_lately()) : std::nullopt,
+      .link_warning = link ? WarnOfLink(*link, primary()->pressed_lately()) : std::nullopt,
       .arbiter_reachable = context_.arbiter.known() && !context_.arbiter.lost(),
       .promised = record && record->standby && promise == record->edition(),
       .holds_addresses = {context_.steering.Holds(Side::kA), context_.steering.Holds(Side::kB)},
@@ -33,11 +35,11 @@ Status Node::status() const {
       .inbound_bytes = replica_->associations.inbound_bytes(),
       .outbound_bytes = replica_->associations.outbound_bytes(),
       .kept_bytes = kept_.bytes(),
-      .replication_lag_bytes = primary_ ? primary_->lag_bytes() : 0,
+      .replication_lag_bytes = primary() ? primary()->lag_bytes() : 0,
       .applications = server_.Describe(),
-      .offenders = primary_   ? primary_->offenders()
-                   : standby_ ? standby_->offenders()
-                              : std::vector<Offender>{},
+      .offenders = primary()   ? primary()->offenders()
+                   : standby() ? standby()->offenders()
+                               : std::vector<Offender>{},
       .spools = spooler_.spools(),
   };
 }
@@ -48,7 +50,7 @@ void Node::CountUnprotectedTime() {
   const Instant awake = context_.watch.awake();
   if (awake - protection_counted_at_ < kLookEvery) return;
   const Duration passed = awake - std::exchange(protection_counted_at_, awake);
-  if (primary_ && !context_.config.pair.single && WhyUnprotected()) context_.counters.unprotected += passed;
+  if (primary() && !context_.config.pair.single && WhyUnprotected()) context_.counters.unprotected += passed;
 }
 
 std::optional<std::string> Node::WhyUnprotected() const {
@@ -58,11 +60,11 @@ std::optional<std::string> Node::WhyUnprotected() const {
 }
 
 std::optional<std::string> Node::WhyOutOfSync() const {
-  switch (role_) {
+  switch (role()) {
     case Role::kPrimary:
       return context_.membership.primary()->WhyUnprotected();
     case Role::kStandby:
-      if (!standby_->linked()) return "the primary cannot be reached over the link";
+      if (!standby()->linked()) return "the primary cannot be reached over the link";
       if (context_.arbiter.lost()) return "the arbiter cannot be reached";
       return std::nullopt;
     case Role::kCatchingUp:
@@ -80,7 +82,7 @@ std::vector<const Replica*> Node::copies() const {
 }
 
 std::vector<sctp::AssociationStatus> Node::Describe(AssociationId after, size_t limit) const {
-  return primary_ ? primary_->engine().Describe(after, limit) : std::vector<sctp::AssociationStatus>{};
+  return primary() ? primary()->engine().Describe(after, limit) : std::vector<sctp::AssociationStatus>{};
 }
 
 }  // namespace hitless::node

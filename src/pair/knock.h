@@ -16,7 +16,6 @@ class Knock {
 
   // At each step of a joining node.
   void Listen();
-  void Forget();
   // Knocks if the primary is not heard and has long not written the record, so that a second machine learns early.
   void KnockIfQuiet(Duration joining_for);
   // Knocks. Returns true once that has gone unanswered, or if the record names nobody.
@@ -26,6 +25,7 @@ class Knock {
   bool found_side_taken() const;
 
  private:
+  void Forget();
   bool NamesAnybody() const;
   Duration answer_within() const { return context_.config.arbiter_poll + 2 * context_.config.arbiter_timeout; }
 

@@ -5,41 +5,25 @@
 namespace hitless::pair {
 
 Membership::Membership(const Context& context)
-    : context_(context),
-      incarnation_{context.random.Next()},
-      role_began_at_(context.watch.awake()),
-      joined_at_(context.watch.now()) {
+    : context_(context), incarnation_{context.random.Next()}, role_began_at_(context.watch.awake()) {
   if (context_.config.single) context_.arbiter.Accept({.arbiter = 1});
 }
 
 void Membership::Inherit(const Remains& remains) {
-  remains_ = remains;
+  std::get<role::Joining>(state_).remains = remains;
   if (!context_.config.single) return;
   // A single gateway has only its journal's word for what the record was.
   context_.arbiter.Swap({.epoch = remains.epoch, .lineage = remains.lineage, .primary = {}, .journal = remains.mark});
 }
 
 bool Membership::Step(const Progress& progress) {
-  const auto before = std::pair(role_, incarnation_);
-  if (role_ == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
+  const auto before = std::pair(role(), incarnation_);
+  if (role() == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
   LearnFromMate();
   WeighStrayArbiter();
-  switch (role_) {
-    case Role::kJoining:
-      StepJoining();
-      break;
-    case Role::kCatchingUp:
-      StepCatchingUp(progress);
-      break;
-    case Role::kStandby:
-      StepStandby(progress);
-      break;
-    case Role::kPrimary:
-      StepPrimary(progress);
-      break;
-  }
+  std::visit([&](auto& state) { StepAs(state, progress); }, state_);
   ConsiderPromise();
-  return before != std::pair(role_, incarnation_);
+  return before != std::pair(role(), incarnation_);
 }
 
 // The mate's reading is as good as our own, unless it would bring back something that we have buried.
@@ -69,7 +53,7 @@ void Membership::WeighStrayArbiter() {
   const auto is_other_realm = [&](const Reading& reading) {
     return reading.record && reading.record->lineage.realm != record()->lineage.realm;
   };
-  const bool mate_outranks_us = mate_is_primary() && (role_ != Role::kPrimary || context_.config.side == Side::kB);
+  const bool mate_outranks_us = mate_is_primary() && (role() != Role::kPrimary || context_.config.side == Side::kB);
   if (is_other_realm(*stray)) {
     context_.arbiter.Accept(*stray);
   } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us) {
@@ -82,7 +66,7 @@ void Membership::WeighStrayArbiter() {
 
 // Only its primary can say that a record was the last. Without it, the lineage ends and another begins.
 bool Membership::NobodyCanRestore() const {
-  if (is_named_primary()) return primary_ && primary_->cannot_restore();
+  if (is_named_primary()) return primary() && primary()->cannot_restore();
   const Member& primary = record()->primary;
   const bool primary_has_restarted =
       primary.side == context_.config.side || context_.mate.HasOutlived(primary.incarnation);
@@ -102,45 +86,49 @@ void Membership::ConsiderPromise() {
                      "Both nodes have lost the arbiter. This one will not promote meanwhile.");
 }
 
-void Membership::StepJoining() {
-  if (is_named_primary()) return Become(Role::kPrimary);
-  if (is_displaced()) return StepDisplaced();
-  knock_.Listen();
-  switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains_, joined_at_, in_role_for())) {
+void Membership::StepAs(role::Joining& joining, const Progress&) {
+  if (is_named_primary()) return BecomePrimary();
+  if (is_displaced()) return StepDisplaced(joining);
+  joining.knock.Listen();
+  std::optional<Remains>& remains = joining.remains;
+  switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains, joining.joined_at, in_role_for())) {
     case Prospect::kWait:
-      if (context_.arbiter.confirmed_at() < joined_at_ || context_.arbiter.hearsay()) context_.arbiter.ReadSoon();
-      return knock_.KnockIfQuiet(in_role_for());
+      if (context_.arbiter.confirmed_at() < joining.joined_at || context_.arbiter.hearsay())
+        context_.arbiter.ReadSoon();
+      return joining.knock.KnockIfQuiet(in_role_for());
     case Prospect::kFollow:
-      if (remains_) remains_->sound = false;  // The lineage has gone on without it.
-      return Become(Role::kCatchingUp);
+      if (remains) remains->sound = false;  // The lineage has gone on without it.
+      return BecomeCatchingUp({.remains = remains});
     case Prospect::kSpool:
-      return GiveUpRemains();
+      return GiveUpRemains(*remains);
     case Prospect::kEnd:
-      return EndLineage(Reason::kEnded);
+      return EndLineage(joining, Reason::kEnded);
     case Prospect::kResume:
       context_.arbiter.Swap(Successor(Reason::kResumed));
       break;
     case Prospect::kFound:
-      EndLineage(record() ? Reason::kAfresh : Reason::kFirstStart);
+      EndLineage(joining, record() ? Reason::kAfresh : Reason::kFirstStart);
       break;
   }
-  if (is_named_primary()) Become(Role::kPrimary);
+  if (is_named_primary()) BecomePrimary();
 }
 
-void Membership::EndLineage(Reason reason) {
-  if (knock_.FindsNobody()) context_.arbiter.Swap(Successor(reason));
+void Membership::EndLineage(role::Joining& joining, Reason reason) {
+  if (joining.knock.FindsNobody()) context_.arbiter.Swap(Successor(reason));
 }
 
-void Membership::StepDisplaced() {
-  if (!record_is_confirmed()) return context_.arbiter.ReadSoon();
-  if (remains_) GiveUpRemains();
+void Membership::StepDisplaced(const role::Joining& joining) {
+  if (!IsConfirmedSince(joining.joined_at)) return context_.arbiter.ReadSoon();
+  if (joining.remains) GiveUpRemains(*joining.remains);
 }
 
 // While the primary is only silent, we keep our place in its log. It may also have swapped us in with its last breath.
-void Membership::StepCatchingUp(const Progress& progress) {
-  if (progress.whole) remains_.reset();
-  if (is_named_standby() && !corrupt_) return Become(Role::kStandby);
-  if (corrupt_ || dismissed_ || !term_lasts()) return progress.fed || progress.whole ? StepAside() : Rejoin();
+void Membership::StepAs(role::CatchingUp& follower, const Progress& progress) {
+  if (progress.whole) follower.remains.reset();
+  if (is_named_standby() && !follower.faults.corrupt) return BecomeStandby(follower.faults);
+  if (follower.faults.corrupt || follower.faults.dismissed || !term_lasts()) {
+    return progress.fed || progress.whole ? StepAside() : Rejoin(follower.remains);
+  }
   if (context_.mate.IsAliveAs(term_.primary.incarnation)) return;
   if (context_.mate.silence() < context_.config.arbiter_poll) context_.arbiter.ReadSoon();
   if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for())) {
@@ -148,18 +136,18 @@ void Membership::StepCatchingUp(const Progress& progress) {
   }
 }
 
-void Membership::StepStandby(const Progress& progress) {
-  if (corrupt_) return StepAside();
+void Membership::StepAs(role::Standby& standby, const Progress& progress) {
+  if (standby.faults.corrupt) return StepAside();
   if (is_named_primary()) {
     witnesses_.Dismiss();
     // In a switchover the former primary's last facts are on their way, and worth a wait: with them, it is in sync.
     const bool expects_hand_over = record()->standby && context_.mate.IsAliveAs(record()->standby->incarnation) &&
                                    context_.arbiter.unchanged_for() < context_.config.slow_standby;
     const bool mate_is_fenced = context_.watch.now() >= context_.mate.lease_granted_until();
-    if (handed_over_ || (!expects_hand_over && mate_is_fenced)) Become(Role::kPrimary);
+    if (standby.handed_over || (!expects_hand_over && mate_is_fenced)) BecomePrimary();
     return;
   }
-  if (!is_named_standby()) return term_lasts() ? Become(Role::kCatchingUp) : StepAside();
+  if (!is_named_standby()) return term_lasts() ? BecomeCatchingUp({standby.faults}) : StepAside();
   const bool relieves = PrimaryGivesWay() && progress.linked;
   witnesses_.Step((SuspectsPrimary() || relieves) && !has_promised(), progress.testimony);
   if (witnesses_.allow_acting())
@@ -172,7 +160,7 @@ void Membership::StepStandby(const Progress& progress) {
   }
 }
 
-void Membership::StepPrimary(const Progress& progress) {
+void Membership::StepAs(role::Primary& primary, const Progress& progress) {
   if (progress.proven_stale) {
     // The lineage must end. A standby that has caught up meanwhile holds the same state, and would only carry it on.
     if (is_named_primary() && !context_.arbiter.lost()) return context_.arbiter.Swap(Successor(Reason::kEnded));
@@ -180,58 +168,79 @@ void Membership::StepPrimary(const Progress& progress) {
                        "Others have seen more of this lineage than this node holds, so it ends.");
     return StepAside();
   }
-  if (is_named_primary()) return primary_->Step(progress);
+  if (is_named_primary()) return primary.Step(progress);
 
   quiet_until_ = context_.watch.now() + context_.config.suspect_after;
-  if (is_named_standby()) return Become(Role::kStandby);
-  StepAside();
-  remains_->sound = true;
+  if (is_named_standby()) return BecomeStandby({});
+  StepAside(/*sound=*/true);
 }
 
 void Membership::OnHandedOver(const Reading& reading) {
   context_.arbiter.Learn(reading);
-  handed_over_ = is_named_primary();
+  if (auto* const standby = std::get_if<role::Standby>(&state_)) standby->handed_over = is_named_primary();
 }
 
-void Membership::Become(Role role) {
-  primary_.reset();
-  witnesses_.Dismiss();
-  knock_.Forget();
-  role_ = role;
-  if (!is_following()) dismissed_ = corrupt_ = false;  // They are of the log, which a follower keeps in either role.
-  role_began_at_ = context_.watch.awake();
-  if (role != Role::kJoining && role != Role::kCatchingUp) remains_.reset();
-  handed_over_ = false;
-  if (role != Role::kJoining) term_ = *record();
-  if (role == Role::kPrimary) primary_.emplace(context_, witnesses_);
+void Membership::BecomeCatchingUp(role::CatchingUp state) {
+  BeginRole();
+  term_ = *record();
+  state_.emplace<role::CatchingUp>(state);
 }
 
-void Membership::Rejoin() {
+void Membership::BecomeStandby(LogFaults faults) {
+  BeginRole();
+  term_ = *record();
+  state_.emplace<role::Standby>(faults);
+}
+
+void Membership::BecomePrimary() {
+  BeginRole();
+  term_ = *record();
+  state_.emplace<role::Primary>(context_, witnesses_);
+}
+
+void Membership::Rejoin(std::optional<Remains> remains, std::optional<LineageEnd> end) {
+  BeginRole();
   incarnation_ = {context_.random.Next()};
-  joined_at_ = context_.watch.now();
-  Become(Role::kJoining);
+  state_.emplace<role::Joining>(context_, remains, end);
 }
 
-// The record has gone on without us, but whoever it names may be dead, and our state the best that is left.
-void Membership::StepAside() {
-  Rejoin();
-  if (remains_) return;  // What we have had since is only part of a copy.
-  remains_ = {.lineage = term_.lineage, .epoch = state_epoch_, .mark = {kNoJournal}};
+void Membership::BeginRole() {
+  witnesses_.Dismiss();
+  role_began_at_ = context_.watch.awake();
 }
 
-void Membership::GiveUpRemains() {
-  const Remains remains = *std::exchange(remains_, std::nullopt);
+// The record has gone on without us, but whoever it names may be dead, and our state the best that is left. If we still
+// have earlier remains, what we have had since is only part of a copy.
+void Membership::StepAside(bool sound) {
+  Rejoin(remains().value_or(Remains{term_.lineage, state_epoch_, {kNoJournal}, sound}));
+}
+
+void Membership::GiveUpRemains(Remains remains) {
   const bool lives_on =
       record()->lineage == remains.lineage && record()->epoch >= remains.epoch && !context_.config.single;
   HITLESS_ASSERT(!lives_on || is_displaced());
-  end_ = End{.exact = IsLastWholeState(remains, *record()), .lineage_lives = lives_on};
   if (!lives_on) ended_ = remains.lineage;
-  Rejoin();
+  Rejoin(std::nullopt, LineageEnd{.exact = IsLastWholeState(remains, *record()), .lineage_lives = lives_on});
+}
+
+std::optional<LineageEnd> Membership::PollEnd() {
+  auto* const joining = std::get_if<role::Joining>(&state_);
+  return joining ? std::exchange(joining->end, std::nullopt) : std::nullopt;
+}
+
+std::optional<Remains> Membership::remains() const {
+  if (const auto* const follower = std::get_if<role::CatchingUp>(&state_)) return follower->remains;
+  return joining() ? joining()->remains : std::nullopt;
+}
+
+LogFaults& Membership::log_faults() {
+  if (auto* const standby = std::get_if<role::Standby>(&state_)) return standby->faults;
+  return std::get<role::CatchingUp>(state_).faults;
 }
 
 std::optional<Lineage> Membership::lineage_held() const {
-  if (remains_) return remains_->lineage;
-  return role_ == Role::kJoining ? std::nullopt : std::optional(term_.lineage);
+  if (const std::optional<Remains> held = remains()) return held->lineage;
+  return role() == Role::kJoining ? std::nullopt : std::optional(term_.lineage);
 }
 
 // The record that begins the next epoch, with this node alone in it; or, for kEnded, with nobody.
@@ -278,7 +287,7 @@ bool Membership::SuspectsPrimary() const {
 }
 
 bool Membership::GrantsLease() const {
-  if (role_ == Role::kPrimary) return true;
+  if (role() == Role::kPrimary) return true;
   return is_following() && !is_named_primary() && !SuspectsPrimary();
 }
 
@@ -287,8 +296,8 @@ Instant Membership::fence() const {
   const auto leased_by = [&](Incarnation grantor) {
     return lease.grantor == grantor && lease.epoch == term_.epoch ? lease.until : kLongAgo;
   };
-  if (primary_) {
-    return primary_->gating_mate() ? leased_by(*primary_->gating_mate()) : context_.watch.now() + kLoneLease;
+  if (primary()) {
+    return primary()->gating_mate() ? leased_by(*primary()->gating_mate()) : context_.watch.now() + kLoneLease;
   }
   // A former primary stays fenced for a while, for packets of its epoch that are still on their way out.
   if (context_.watch.now() < quiet_until_ || !is_following()) return kLongAgo;
@@ -301,12 +310,12 @@ Instant Membership::fence() const {
 Instant Membership::tenure() const {
   if (is_displaced() && !context_.arbiter.stray()) return kLongAgo;
   const Instant heard_at = std::max(context_.arbiter.confirmed_at(), context_.mate.lease_held().from);
-  const bool unchallenged = (primary_ && !primary_->gating_mate()) || context_.arbiter.stray();
+  const bool unchallenged = (primary() && !primary()->gating_mate()) || context_.arbiter.stray();
   return (unchallenged ? context_.watch.now() : heard_at) + context_.config.tenure();
 }
 
 bool Membership::may_leave() const {
-  return is_displaced() && role_ == Role::kJoining && !remains_ && record_is_confirmed();
+  return is_displaced() && joining() && !joining()->remains && IsConfirmedSince(joining()->joined_at);
 }
 
 Instant Membership::confirmed_at() const {
@@ -320,22 +329,22 @@ Instant Membership::confirmed_at() const {
 Stance Membership::stance() const {
   return {.member = self(),
           .machine = context_.config.machine,
-          .role = role_,
+          .role = role(),
           .reading = context_.arbiter.reading(),
           .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},
           .lease = GrantsLease() ? context_.mate.lease_to_grant() : 0s,
           .arbiter_lost = context_.arbiter.lost(),
           .arbiter_strayed = context_.arbiter.stray().has_value(),
           .promise = promise_,
-          .stuck = primary_ && primary_->stuck(),
-          .lacks_peers = primary_ && witnesses_.fail_us() && witnesses_.lacks_peers(),
+          .stuck = primary() && primary()->stuck(),
+          .lacks_peers = primary() && witnesses_.fail_us() && witnesses_.lacks_peers(),
           .speaks = fence() > context_.watch.now(),
-          .log_avoids = primary_ ? primary_->log_avoids() : std::nullopt};
+          .log_avoids = primary() ? primary()->log_avoids() : std::nullopt};
 }
 
 Instant Membership::deadline() const {
   const bool waiting =
-      role_ == Role::kStandby && is_named_primary() && context_.mate.lease_granted_until() > context_.watch.now();
+      role() == Role::kStandby && is_named_primary() && context_.mate.lease_granted_until() > context_.watch.now();
   return waiting ? context_.mate.lease_granted_until() : witnesses_.deadline();
 }
 

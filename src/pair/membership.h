@@ -1,8 +1,7 @@
 #pragma once
 
 #include "pair/joining_rules.h"
-#include "pair/knock.h"
-#include "pair/primary_rules.h"
+#include "pair/roles.h"
 
 namespace hitless::pair {
 
@@ -19,12 +18,6 @@ namespace hitless::pair {
 // A standby that its primary drops is only demoted: it keeps its incarnation, its state and its place in the log.
 class Membership {
  public:
-  // The lineage of the node's copies has ended, or has left this machine for another.
-  struct End {
-    bool exact = false;  // the latest of them is that lineage's last whole state
-    bool lineage_lives = false;
-  };
-
   explicit Membership(const Context& context);
 
   // Before the first step, if there was a journal.
@@ -32,26 +25,26 @@ class Membership {
   // Changes the role at most once, so that the node can keep up. Returns whether it did.
   bool Step(const Progress& progress);
   // After a step that has returned true.
-  std::optional<End> PollEnd() { return std::exchange(end_, std::nullopt); }
+  std::optional<LineageEnd> PollEnd();
 
   // The former primary has sent its last fact and fallen silent.
   void OnHandedOver(const Reading& reading);
   // The primary will not feed us, or has fed us something that does not fit.
-  void OnDismissed() { dismissed_ = true; }
-  void OnStateCorrupt() { corrupt_ = true; }
+  void OnDismissed() { log_faults().dismissed = true; }
+  void OnStateCorrupt() { log_faults().corrupt = true; }
 
-  Role role() const { return role_; }
+  Role role() const { return static_cast<Role>(state_.index()); }
   Member self() const { return {context_.config.side, incarnation_}; }
   // The record under which the role began.
   const Record& term() const { return term_; }
   // It holds a copy of the state that no record names, and that no whole, later copy has replaced.
-  bool has_remains() const { return remains_.has_value(); }
+  bool has_remains() const { return remains().has_value(); }
   std::optional<Lineage> lineage_held() const;  // of any copy that it has
-  PrimaryRules* primary() { return primary_ ? &*primary_ : nullptr; }
-  const PrimaryRules* primary() const { return primary_ ? &*primary_ : nullptr; }
+  PrimaryRules* primary() { return std::get_if<role::Primary>(&state_); }
+  const PrimaryRules* primary() const { return std::get_if<role::Primary>(&state_); }
 
   // Another machine is running as this node.
-  bool side_is_taken() const { return role_ == Role::kJoining && knock_.found_side_taken(); }
+  bool side_is_taken() const { return joining() && joining()->knock.found_side_taken(); }
   const Witnesses& witnesses() const { return witnesses_; }
   bool has_promised() const { return record() && promise_ == record()->edition(); }
 
@@ -73,17 +66,21 @@ class Membership {
   void WeighStrayArbiter();
   bool NobodyCanRestore() const;
   void ConsiderPromise();
-  void StepJoining();
-  void StepDisplaced();
-  void EndLineage(Reason reason);
-  void StepCatchingUp(const Progress& progress);
-  void StepStandby(const Progress& progress);
-  void StepPrimary(const Progress& progress);
+  // A change of role ends the life of the argument, so it is the last thing that any of these does.
+  void StepAs(role::Joining& joining, const Progress& progress);
+  void StepAs(role::CatchingUp& follower, const Progress& progress);
+  void StepAs(role::Standby& standby, const Progress& progress);
+  void StepAs(role::Primary& primary, const Progress& progress);
+  void StepDisplaced(const role::Joining& joining);
+  void EndLineage(role::Joining& joining, Reason reason);
 
-  void Become(Role role);
-  void Rejoin();
-  void StepAside();
-  void GiveUpRemains();
+  void BecomeCatchingUp(role::CatchingUp state);
+  void BecomeStandby(LogFaults faults);
+  void BecomePrimary();
+  void Rejoin(std::optional<Remains> remains, std::optional<LineageEnd> end = std::nullopt);
+  void BeginRole();
+  void StepAside(bool sound = false);
+  void GiveUpRemains(Remains remains);
   Record Successor(Reason reason);
   void RelievePrimary();
   Holders FirstHolders() const;
@@ -91,6 +88,9 @@ class Membership {
   bool PrimaryGivesWay() const;
   bool GrantsLease() const;
 
+  const role::Joining* joining() const { return std::get_if<role::Joining>(&state_); }
+  std::optional<Remains> remains() const;
+  LogFaults& log_faults();  // of a follower
   const std::optional<Record>& record() const { return context_.arbiter.record(); }
   bool is_displaced() const { return record() && record()->holders.of(self().side) != context_.config.machine; }
   bool is_named_primary() const { return record() && record()->primary == self() && !is_displaced(); }
@@ -99,35 +99,27 @@ class Membership {
     if (is_displaced()) return false;
     return record() && record()->primary == term_.primary && record()->epoch == term_.epoch;
   }
-  bool record_is_confirmed() const {
-    return !context_.arbiter.lost() && !context_.arbiter.hearsay() && context_.arbiter.confirmed_at() >= joined_at_;
+  bool IsConfirmedSince(Instant joined_at) const {
+    return !context_.arbiter.lost() && !context_.arbiter.hearsay() && context_.arbiter.confirmed_at() >= joined_at;
   }
-  bool is_following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
+  bool is_following() const { return role() == Role::kCatchingUp || role() == Role::kStandby; }
   bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
   Duration in_role_for() const { return context_.watch.AwakeSince(role_began_at_); }
 
   const Context context_;
 
-  Role role_ = Role::kJoining;
+  RoleState state_{std::in_place_type<role::Joining>, context_, std::nullopt, std::nullopt};
   Incarnation incarnation_;
   Record term_;
   // Whose log our state is a prefix of. After a switchover, our last facts may never have reached the new primary.
   Epoch state_epoch_;
   Instant role_began_at_;
-  Instant joined_at_;  // on the real clock
-  Witnesses witnesses_{context_};
-  Knock knock_{context_};
-  std::optional<PrimaryRules> primary_;
-  std::optional<Remains> remains_;
-  std::optional<End> end_;
+  Witnesses witnesses_{context_};  // It outlasts a role, because a question to the peers does.
 
   uint64_t promise_ = 0;                    // the edition of the record on which we will never promote
   std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
   std::optional<Lineage> ended_;            // nobody can bring it back
   Instant quiet_until_ = kLongAgo;          // of a former primary
-  bool handed_over_ = false;
-  bool dismissed_ = false;
-  bool corrupt_ = false;
   bool stray_reported_ = false;
 };
 

@@ -61,7 +61,7 @@ struct Machine {
   FollowerProgress lag;  // only its delays, backlog, snapshot size and network
   bool holds_released = true;
   bool proven_stale = false;
-  std::optional<Membership::End> spooled;
+  std::optional<LineageEnd> spooled;
   int requests = 0;
   std::vector<ArbiterRequest> delayed;  // those that did not reach it
   Bytes last_heartbeat;

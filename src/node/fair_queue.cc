@@ -84,7 +84,7 @@ void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, s
     flow.waiting_since = now;
     round_.push_back(&flow);
   }
-  flow.waiting->Push(now, datagram, arrival);
+  flow.waiting->Push(kNeverAwake, datagram, arrival);  // Nothing here is dropped for its age.
   of_its_kind += flow.waiting->bytes() - own;
   ++counters_.packets_deferred;
   if (flow.account) ++flow.account->counters.deferred_packets;

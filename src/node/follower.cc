@@ -99,7 +99,7 @@ void Follower::AdvanceSnapshot() {
   }
 }
 
-const replication::Batch* Follower::Seal(Instant awake) {
+const replication::Batch* Follower::Seal(AwakeTime awake) {
   if (urgent_) AdvanceUrgent();
   if (snapshot_) snapshot_->associations.CompleteMessages();
   if (snapshot_ && !urgent_) AdvanceSnapshot();

@@ -30,7 +30,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void Add(const sctp::Fact& fact);
   void Add(const mailbox::Fact& fact);
   // Ends the turn, after adding as much of the snapshot as the pacer allows.
-  const replication::Batch* Seal(Instant awake);
+  const replication::Batch* Seal(AwakeTime awake);
 
   replication::LogIndex Holds() const {
     if (urgent_ || feed_.acknowledged() < urgent_end_) return {};

@@ -47,8 +47,8 @@ class Journal {
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   bool whole_ = false;         // some segment's is
   bool mending_ = false;       // from the retry after a failure until it is whole again
-  std::optional<Instant> failed_at_;
-  Instant sized_at_ = kLongAgo;
+  std::optional<AwakeTime> failed_at_;
+  AwakeTime sized_at_ = kLongAgoAwake;
   size_t size_then_ = 0;
   bool draining_ = false;
   Bytes encoded_;

@@ -55,7 +55,7 @@ void MateFeed::NoteStanding(bool gating) {
 
 void MateFeed::EndTurn(bool gating) {
   NoteStanding(gating);
-  const Instant awake = context_.watch.awake();
+  const AwakeTime awake = context_.watch.awake();
   follower_.Seal(awake);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();

@@ -163,7 +163,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   bool mate_understood_ = true;
   bool in_maintenance_ = false;
   Instant fence_ = kLongAgo;
-  Instant protection_counted_at_ = context_.watch.awake();
+  AwakeTime protection_counted_at_ = context_.watch.awake();
 };
 
 }  // namespace hitless::node

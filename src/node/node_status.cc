@@ -47,7 +47,7 @@ Status Node::status() const {
 // By the primary alone, so that the two nodes' counts add up to the pair's.
 void Node::CountUnprotectedTime() {
   constexpr Duration kLookEvery = 2ms;
-  const Instant awake = context_.watch.awake();
+  const AwakeTime awake = context_.watch.awake();
   if (awake - protection_counted_at_ < kLookEvery) return;
   const Duration passed = awake - std::exchange(protection_counted_at_, awake);
   if (primary() && !context_.config.pair.single && WhyUnprotected()) context_.counters.unprotected += passed;

@@ -11,15 +11,15 @@ namespace hitless::node {
 class PacketQueue {
  public:
   struct Entry {
-    Instant arrived_at;
+    AwakeTime arrived_at;
     sctp::Arrival arrival;
     sctp::Route route;
     Bytes packet;
   };
 
   // Returns how many packets it dropped to make room.
-  size_t Push(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
-    entries_.push_back({now, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
+  size_t Push(AwakeTime awake, const sctp::Datagram& datagram, sctp::Arrival arrival) {
+    entries_.push_back({awake, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
     bytes_ += Cost(entries_.back());
     size_t dropped = 0;
     for (; bytes_ > kLimit; ++dropped) Pop();
@@ -31,7 +31,7 @@ class PacketQueue {
     entries_.pop_front();
   }
 
-  void DropBefore(Instant time) {
+  void DropBefore(AwakeTime time) {
     while (!empty() && front().arrived_at < time) Pop();
   }
 

@@ -110,8 +110,8 @@ class Primary final : private sctp::PacketSink {
   bool leased_ = false;
   bool mate_was_cut_off_ = false;
   size_t assembled_this_turn_ = 0;  // bytes that left the reassembly queues
-  Instant received_at_ = kLongAgo;
-  std::optional<Instant> predecessor_heard_at_;  // until our first output
+  AwakeTime received_at_ = kLongAgoAwake;
+  std::optional<AwakeTime> predecessor_heard_at_;  // until our first output
 };
 
 }  // namespace hitless::node

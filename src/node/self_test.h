@@ -58,7 +58,7 @@ class SelfTest {
   Instant witnesses_called_at_ = kLongAgo;
   uint64_t packets_sent_ = 0;
   pair::Flaws reported_;
-  Instant as_reported_at_ = kLongAgo;
+  AwakeTime as_reported_at_ = kLongAgoAwake;
   bool gave_way_ = false;
 };
 

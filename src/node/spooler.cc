@@ -45,8 +45,8 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
 }
 
 void Spooler::EndTurn() {
-  const bool due =
-      listed_ ? !spools_.empty() && context_.watch.awake() >= inspected_at_ + kInspectEvery : inspected_at_ == kLongAgo;
+  const bool due = listed_ ? !spools_.empty() && context_.watch.awake() >= inspected_at_ + kInspectEvery
+                           : inspected_at_ == kLongAgoAwake;
   if (!due) return;
   inspected_at_ = context_.watch.awake();
   context_.environment.OrderSpool(spool::Inspect{});

@@ -45,7 +45,7 @@ class Spooler {
   spool::Consignment last_;
   std::optional<spool::Consignment> listed_;  // nothing until the shelf has read its folder
   std::vector<spool::Status> spools_;
-  Instant inspected_at_ = kLongAgo;
+  AwakeTime inspected_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::node

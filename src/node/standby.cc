@@ -97,7 +97,7 @@ void Standby::Forward(const link::Emit& emit) {
 }
 
 void Standby::TrimTail() {
-  const Instant awake = context_.watch.awake();
+  const AwakeTime awake = context_.watch.awake();
   if (!linked() || !context_.mate.stance().keeps_up) return tail_.DropBefore(awake - kLongestTail);
   const bool shadowing = context_.config.pair.shadowing;
   for (; !tail_.empty() && tail_.front().arrived_at < awake - context_.mate.silence() - kTailMargin; tail_.Pop()) {

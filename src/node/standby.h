@@ -59,9 +59,9 @@ class Standby {
   const pair::Record term_;
 
   std::optional<Session> session_;
-  Instant dialled_at_ = kLongAgo;
-  Instant session_worked_at_;
-  Instant link_failed_at_;
+  AwakeTime dialled_at_ = kLongAgoAwake;
+  AwakeTime session_worked_at_;
+  AwakeTime link_failed_at_;
   bool dismissed_ = false;
   bool handed_over_ = false;
 

@@ -62,7 +62,7 @@ class Arbiter {
   struct Pending {
     uint64_t id;
     Instant asked_at;
-    Instant asked_at_awake;
+    AwakeTime asked_at_awake;
     uint64_t known_sequence;
   };
 
@@ -84,8 +84,8 @@ class Arbiter {
   bool hearsay_ = false;
   std::optional<Reading> stray_;
   std::vector<Record> unsettled_;
-  Instant accepted_at_ = kLongAgo;
-  Instant changed_at_ = kLongAgo;  // by more than a knock
+  AwakeTime accepted_at_ = kLongAgoAwake;
+  AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock
   Instant confirmed_at_ = kLongAgo;
   std::optional<Instant> unreachable_since_;
   Duration backoff_ = 0s;  // the least time from one read to the next

@@ -39,8 +39,8 @@ class Audience {
   ApplicationSet ours_ = 0;
   ApplicationSet mates_ = 0;
   bool misses_ = true;
-  Instant complete_at_ = kLongAgo;
-  Instant mate_gained_at_ = kLongAgo;
+  AwakeTime complete_at_ = kLongAgoAwake;
+  AwakeTime mate_gained_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::pair

@@ -27,17 +27,17 @@ class Candidacy {
   const TroubleWatch& troubles_;
   std::optional<Incarnation> demoted_;
   std::optional<Incarnation> dismissed_;
-  Instant closed_until_ = kLongAgo;
+  AwakeTime closed_until_ = kLongAgoAwake;
 
   // A mate that was too slow must keep up for longer each time before it is let back. One that was only away
   // has no such wait: to try it again holds up nobody.
   bool demoted_as_slow_ = false;
   Duration readmission_wait_{};
-  Instant behind_at_ = context_.watch.awake();
-  Instant admitted_at_ = context_.watch.awake();
+  AwakeTime behind_at_ = context_.watch.awake();
+  AwakeTime admitted_at_ = context_.watch.awake();
 
   Duration lateness_borne_;  // for so long a candidate may be too late to be a standby
-  Instant prompt_at_ = context_.watch.awake();
+  AwakeTime prompt_at_ = context_.watch.awake();
 };
 
 }  // namespace hitless::pair

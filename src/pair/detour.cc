@@ -46,7 +46,7 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
 
 // It is the network's fault only while the mate's loop runs, and means to follow us.
 Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower) {
-  const Instant awake = context_.watch.awake();
+  const AwakeTime awake = context_.watch.awake();
   const Role role = context_.mate.stance().role;
   const bool follows = role == Role::kCatchingUp || role == Role::kStandby;
   const bool runs = context_.mate.silence() <= LongestGapInHeartbeats(context_.config);

@@ -34,8 +34,8 @@ class Detour {
   Network stuck_on_ = Network::kLink;
   Standstill standstill_;
   bool dialling_ = false;  // until the log flows over the new connection
-  Instant excused_at_;     // no standstill before this counts against the present network
-  Instant began_at_ = kLongAgo;
+  AwakeTime excused_at_;   // no standstill before this counts against the present network
+  AwakeTime began_at_ = kLongAgoAwake;
   Duration length_{};
 };
 

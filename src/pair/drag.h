@@ -11,10 +11,10 @@ namespace hitless::pair {
 // somewhat slow stalls it as much as one that has stopped.
 class Drag {
  public:
-  explicit Drag(Instant awake) : noted_at_(awake) {}
+  explicit Drag(AwakeTime awake) : noted_at_(awake) {}
 
   // Returns whether it is `slow`, and has been for longer than `limit`.
-  bool Note(Instant awake, bool slow, Duration limit) {
+  bool Note(AwakeTime awake, bool slow, Duration limit) {
     constexpr int kForgivingTakes = 8;  // times as long
     const Duration step = awake - std::exchange(noted_at_, awake);
     total_ = std::clamp<Duration>(total_ + (slow ? step : -step / kForgivingTakes), 0s, 2 * limit);
@@ -22,7 +22,7 @@ class Drag {
   }
 
  private:
-  Instant noted_at_;
+  AwakeTime noted_at_;
   Duration total_{};
 };
 

@@ -53,14 +53,14 @@ class Hearing {
   bool hurried_ = false;
   uint64_t traffic_ = 0;  // packets that have not yet paid for a probe
 
-  Instant probed_at_ = kLongAgo;
-  std::optional<Instant> unanswered_since_;
-  Instant answered_at_ = kLongAgo;
-  Instant proven_at_ = kLongAgo;  // on the real clock
+  AwakeTime probed_at_ = kLongAgoAwake;
+  std::optional<AwakeTime> unanswered_since_;
+  AwakeTime answered_at_ = kLongAgoAwake;
+  Instant proven_at_ = kLongAgo;
   Duration round_trip_{};
   uint32_t answers_ = 0;
   uint32_t mate_answers_ = 0;
-  Instant spell_began_at_ = kLongAgo;
+  AwakeTime spell_began_at_ = kLongAgoAwake;
   uint32_t spells_ = 0;
   uint32_t mate_spells_ = 0;
 

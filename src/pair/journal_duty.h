@@ -36,7 +36,7 @@ class JournalDuty {
   Disk disk_ = Disk::kGood;
   Drag drag_{context_.watch.awake()};
   Duration rest_{};
-  Instant rests_until_ = kLongAgo;
+  AwakeTime rests_until_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::pair

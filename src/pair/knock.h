@@ -32,7 +32,7 @@ class Knock {
   const Context context_;
   bool has_knocked_ = false;
   std::optional<Record> knocked_on_;
-  std::optional<Instant> answered_at_;  // on the real clock
+  std::optional<Instant> answered_at_;
 };
 
 }  // namespace hitless::pair

@@ -17,9 +17,9 @@ class Lateness {
   // The rest of the 3 s is for an estimate that is too low, and for working off what has waited.
   static constexpr Duration kLongestBackPressure = 2s;
 
-  Lateness(const Config& config, Instant awake) : config_(config), drag_(awake) {}
+  Lateness(const Config& config, AwakeTime awake) : config_(config), drag_(awake) {}
 
-  bool IsTooMuch(Instant awake, const FollowerProgress& follower) {
+  bool IsTooMuch(AwakeTime awake, const FollowerProgress& follower) {
     const Duration patience = std::max(config_.patience, config_.slow_standby);
     const Duration longest = config_.slow_standby + config_.patience;
     const bool stands_still = standstill_.Note(awake, follower.delay) > patience;

@@ -75,7 +75,7 @@ void Mate::ForgetProcess() {
   granted_to_predecessors_until_ = lease_granted_until_;
   latest_ = {};
   sequences_ = {};
-  heard_at_ = repeated_at_ = {kLongAgo, kLongAgo};
+  heard_at_ = repeated_at_ = {kLongAgoAwake, kLongAgoAwake};
   allowance_.ForgetStamps();
 }
 

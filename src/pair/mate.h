@@ -82,11 +82,11 @@ class Mate {
   Heartbeat latest_{};
   Instant latest_arrived_at_ = kLongAgo;
   std::array<uint64_t, 2> sequences_{};
-  std::array<Instant, 2> heard_at_{kLongAgo, kLongAgo};
-  std::array<Instant, 2> repeated_at_{kLongAgo, kLongAgo};
+  std::array<AwakeTime, 2> heard_at_{kLongAgoAwake, kLongAgoAwake};
+  std::array<AwakeTime, 2> repeated_at_{kLongAgoAwake, kLongAgoAwake};
   Instant echoed_ = kLongAgo;  // our latest stamp that it has echoed
-  Instant round_trip_at_ = kLongAgo;
-  std::optional<Instant> deaf_since_;
+  AwakeTime round_trip_at_ = kLongAgoAwake;
+  std::optional<AwakeTime> deaf_since_;
   Allowance allowance_;
   Distance distance_{config_};
   bool hung_up_ = false;

@@ -113,7 +113,7 @@ class Membership {
   Record term_;
   // Whose log our state is a prefix of. After a switchover, our last facts may never have reached the new primary.
   Epoch state_epoch_;
-  Instant role_began_at_;
+  AwakeTime role_began_at_;
   Witnesses witnesses_{context_};  // It outlasts a role, because a question to the peers does.
 
   uint64_t promise_ = 0;                    // the edition of the record on which we will never promote

@@ -61,8 +61,8 @@ class PrimaryRules {
   Detour detour_{context_};
 
   bool linked_ = false;
-  Instant unhindered_at_ = context_.watch.awake();
-  std::optional<Instant> switchover_asked_at_;
+  AwakeTime unhindered_at_ = context_.watch.awake();
+  std::optional<AwakeTime> switchover_asked_at_;
 };
 
 }  // namespace hitless::pair

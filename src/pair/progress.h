@@ -27,7 +27,7 @@ struct JournalProgress {
   Duration delay{};
 };
 
-// What the node has lately heard of the world beyond its mate. The times are on the real clock.
+// What the node has lately heard of the world beyond its mate.
 struct Testimony {
   Duration peers_answer_in = Duration::max();  // if a probe were sent now
   Instant peers_proven_at = kLongAgo;          // when the latest probe that has been answered was sent

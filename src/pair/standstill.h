@@ -10,14 +10,14 @@ namespace hitless::pair {
 class Standstill {
  public:
   // `delay` is of the oldest batch that it has not acknowledged.
-  Duration Note(Instant awake, Duration delay) {
+  Duration Note(AwakeTime awake, Duration delay) {
     if (std::exchange(oldest_, awake - delay) != awake - delay) moved_at_ = awake;
     return awake - moved_at_;
   }
 
  private:
-  Instant oldest_ = kLongAgo;
-  Instant moved_at_ = kLongAgo;
+  AwakeTime oldest_ = kLongAgoAwake;
+  AwakeTime moved_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::pair

@@ -18,7 +18,7 @@ void Steering::OnRoleChanged(Role role, Reason reason) {
   if (was_following && following()) return;
   // In a planned switchover both machines are well, and no address need move.
   lends_ = swapped_roles;
-  segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgo;
+  segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgoAwake;
   changed_ = holds_;
 }
 

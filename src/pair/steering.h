@@ -43,11 +43,11 @@ class Steering {
   std::array<bool, 2> changed_{};
   bool lends_ = false;
   bool mate_held_ours_ = false;
-  Instant linked_at_ = kLongAgo;
-  Instant needed_mate_address_at_ = kLongAgo;
+  AwakeTime linked_at_ = kLongAgoAwake;
+  AwakeTime needed_mate_address_at_ = kLongAgoAwake;
   bool on_trial_ = false;  // the address is lent only to find out who has lost the segment
-  Instant segment_heard_at_ = kLongAgo;
-  Instant segment_probed_at_ = kLongAgo;
+  AwakeTime segment_heard_at_ = kLongAgoAwake;
+  AwakeTime segment_probed_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::pair

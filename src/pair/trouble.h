@@ -28,7 +28,7 @@ class TroubleWatch {
  private:
   const Context context_;
   const Vacancy& vacancy_;
-  Instant link_worked_at_ = context_.watch.awake();
+  AwakeTime link_worked_at_ = context_.watch.awake();
   Lateness lateness_{context_.config, context_.watch.awake()};
   bool too_late_ = false;
 };

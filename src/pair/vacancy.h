@@ -29,9 +29,9 @@ class Vacancy {
 
   const Context context_;
   Holders known_;
-  Instant known_since_;
+  AwakeTime known_since_;
   bool unclaimed_reported_ = false;
-  std::optional<Instant> hand_back_asked_at_;
+  std::optional<AwakeTime> hand_back_asked_at_;
 };
 
 }  // namespace hitless::pair

@@ -16,7 +16,7 @@ class Watch {
   static constexpr Duration kLongPause = 500ms;
 
   // The node looks at the time at least every `tick`.
-  Watch(Instant now, Duration tick) : now_(now), awake_(now), longest_step_(2 * tick) {}
+  Watch(Instant now, Duration tick) : now_(now), awake_(now.time_since_epoch()), longest_step_(2 * tick) {}
 
   void Advance(Instant now) {
     if (now <= now_) return;
@@ -26,14 +26,14 @@ class Watch {
   }
 
   Instant now() const { return now_; }
-  Instant awake() const { return awake_; }
-  Duration AwakeSince(Instant earlier_awake) const { return awake_ - earlier_awake; }
+  AwakeTime awake() const { return awake_; }
+  Duration AwakeSince(AwakeTime earlier) const { return awake_ - earlier; }
   bool has_just_woken() const { return awake_ < woke_at_ + kLongPause; }
 
  private:
   Instant now_;
-  Instant awake_;
-  Instant woke_at_ = kLongAgo;
+  AwakeTime awake_;
+  AwakeTime woke_at_ = kLongAgoAwake;
   Duration longest_step_;
 };
 

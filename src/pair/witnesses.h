@@ -48,14 +48,14 @@ class Witnesses {
   const Context context_;
   bool watching_ = false;
   Doubt doubt_ = Doubt::kNone;
-  Instant called_at_ = kLongAgo;            // on the real clock
+  Instant called_at_ = kLongAgo;
   std::optional<Instant> first_called_at_;  // until the two are in touch again
   Arbiter::Question question_;
   bool awaits_peers_ = false;
   bool has_peers_ = true;
   bool holds_address_ = true;
   bool awaits_application_ = false;
-  std::optional<Instant> accusing_since_;
+  std::optional<AwakeTime> accusing_since_;
 };
 
 }  // namespace hitless::pair

@@ -26,40 +26,40 @@ size_t BackPressure::Limit(double share) const {
 }
 
 // At a steady rate this comes to that rate times the period. While the link has room, it doubles in each round trip.
-void BackPressure::OnAcknowledged(Instant now, size_t bytes) {
-  const Duration passed = now - std::exchange(acknowledged_at_, now);
+void BackPressure::OnAcknowledged(AwakeTime awake, size_t bytes) {
+  const Duration passed = awake - std::exchange(acknowledged_at_, awake);
   const double kept = Milliseconds(period_length_) / Milliseconds(period_length_ + passed);
   acknowledged_per_period_ = (acknowledged_per_period_ + bytes) * kept;
 }
 
-Duration BackPressure::Note(Instant now, const Reading& reading) {
+Duration BackPressure::Note(AwakeTime awake, const Reading& reading) {
   period_length_ = std::min(kShortestPeriod + kRoundTripsInPeriod * reading.round_trip, kLongestPeriod);
   // One large message fills the backlog on any link. Only a slow one keeps it so.
   period_.held_requests |= HoldsRequests(reading.backlog) && reading.delay >= period_length_ / 4;
   period_.held_packets |= HoldsPackets(reading.backlog) && reading.delay >= period_length_ / 2;
-  if (now - judged_at_ < period_length_) return 0s;
+  if (awake - judged_at_ < period_length_) return 0s;
 
-  const Instant began_at = std::exchange(judged_at_, now);
+  const AwakeTime began_at = std::exchange(judged_at_, awake);
   JudgePackets(began_at);
-  JudgeRequests(began_at, now, reading.requests_wait);
-  return std::exchange(period_, {}).held_requests ? now - began_at : 0s;
+  JudgeRequests(began_at, awake, reading.requests_wait);
+  return std::exchange(period_, {}).held_requests ? awake - began_at : 0s;
 }
 
-void BackPressure::JudgeRequests(Instant began_at, Instant now, Duration requests_wait) {
+void BackPressure::JudgeRequests(AwakeTime began_at, AwakeTime awake, Duration requests_wait) {
   const Duration relief = kPeriodsUntilRelieved * period_length_;
-  if (period_.held_requests) held_requests_at_ = now;
+  if (period_.held_requests) held_requests_at_ = awake;
   // A link that is often busy is not the limit, so long as requests get through at once in between.
   const bool caught_up = !period_.held_requests && requests_wait < period_length_ / 4;
-  if (caught_up || now - held_requests_at_ >= relief) return spell_.reset();
+  if (caught_up || awake - held_requests_at_ >= relief) return spell_.reset();
   if (!spell_) {
     spell_.emplace(began_at);
     spell_bytes_ = 0;
   }
-  spell_->Note(now, spell_bytes_ += period_.request_bytes, requests_wait);
-  if (now - spell_->began_at() > 2 * relief) lasted_until_ = now;
+  spell_->Note(awake, spell_bytes_ += period_.request_bytes, requests_wait);
+  if (awake - spell_->began_at() > 2 * relief) lasted_until_ = awake;
 }
 
-void BackPressure::JudgePackets(Instant began_at) {
+void BackPressure::JudgePackets(AwakeTime began_at) {
   // One commit may be as large as the limit, so a full backlog alone is not the peers' doing.
   requests_per_period_ += (period_.request_bytes - requests_per_period_) / 2;
   if (period_.held_packets && requests_per_period_ < kShareOfStarvedRequests * Limit(1)) {
@@ -69,13 +69,13 @@ void BackPressure::JudgePackets(Instant began_at) {
     *window_ *= 2;
   } else {
     window_.reset();
-    closed_since_ = kNever;
+    closed_since_ = kNeverAwake;
   }
 }
 
 // A peer does not say how long its messages wait. The busiest association bears nearly all of the overload.
-Duration BackPressure::HeldBack(Instant now) const {
-  const Duration peers_wait = (now - std::min(closed_since_, now)) * 4 / 5;
+Duration BackPressure::HeldBack(AwakeTime awake) const {
+  const Duration peers_wait = (awake - std::min(closed_since_, awake)) * 4 / 5;
   return std::max(peers_wait, spell_ ? spell_->wait() : 0s);
 }
 

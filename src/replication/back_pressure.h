@@ -21,21 +21,21 @@ class BackPressure {
     Duration requests_wait{};  // as their libraries tell
   };
 
-  explicit BackPressure(Instant now) : acknowledged_at_(now), judged_at_(now) {}
+  explicit BackPressure(AwakeTime awake) : acknowledged_at_(awake), judged_at_(awake) {}
 
-  void OnAcknowledged(Instant now, size_t bytes);
+  void OnAcknowledged(AwakeTime awake, size_t bytes);
   void OnRequestsRead(size_t bytes) { period_.request_bytes += bytes; }
   // In every turn. Now and then it returns for how much longer the link has been the limit.
-  Duration Note(Instant now, const Reading& reading);
+  Duration Note(AwakeTime awake, const Reading& reading);
 
   bool HoldsRequests(size_t backlog) const { return backlog >= Limit(0.5); }
   bool HoldsPackets(size_t backlog) const { return backlog >= Limit(1); }
   // The most that a peer should be offered.
   std::optional<size_t> window() const { return window_; }
   // About how long a message has waited for the link.
-  Duration HeldBack(Instant now) const;
+  Duration HeldBack(AwakeTime awake) const;
   // When the link was last the limit for more than a hiccup.
-  Instant lasted_until() const { return lasted_until_; }
+  AwakeTime lasted_until() const { return lasted_until_; }
 
  private:
   // A peer's round trip includes ours, and must stay under its least timeout, which may be 100 ms.
@@ -48,23 +48,23 @@ class BackPressure {
   };
 
   size_t Limit(double share) const;
-  void JudgeRequests(Instant began_at, Instant now, Duration requests_wait);
-  void JudgePackets(Instant began_at);
+  void JudgeRequests(AwakeTime began_at, AwakeTime awake, Duration requests_wait);
+  void JudgePackets(AwakeTime began_at);
 
   Duration period_length_ = kShortestPeriod;  // in which the link should drain a full backlog
   double acknowledged_per_period_ = 0;        // bytes
-  Instant acknowledged_at_;
-  Instant judged_at_;
+  AwakeTime acknowledged_at_;
+  AwakeTime judged_at_;
   Period period_;
 
   std::optional<RequestQueue> spell_;
   double spell_bytes_ = 0;
-  Instant held_requests_at_ = kLongAgo;
-  Instant lasted_until_ = kLongAgo;
+  AwakeTime held_requests_at_ = kLongAgoAwake;
+  AwakeTime lasted_until_ = kLongAgoAwake;
 
   double requests_per_period_ = 0;  // bytes
   std::optional<size_t> window_;
-  Instant closed_since_ = kNever;
+  AwakeTime closed_since_ = kNeverAwake;
 };
 
 }  // namespace hitless::replication

@@ -4,22 +4,22 @@
 
 namespace hitless::replication {
 
-const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, Instant now) {
+const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake) {
   if (open_.empty()) return nullptr;
   sealed_ = sealed_.next();
   backlog_ += open_.size();
   pacer_.OnSent(snapshot_bytes);
   Bytes facts = TakeContent(open_, spares_, unacknowledged_.size());
-  return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, now, snapshot_bytes});
+  return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, awake, snapshot_bytes});
 }
 
-bool Feed::OnAcknowledged(Position position, Instant now) {
+bool Feed::OnAcknowledged(Position position, AwakeTime awake) {
   if (position > sealed_) return false;
   for (; acknowledged_ < position; unacknowledged_.pop_front()) {
     Batch& batch = unacknowledged_.front();
     acknowledged_ = batch.position;
     backlog_ -= batch.facts.size();
-    pacer_.OnAcknowledged(batch.snapshot_bytes, now - batch.sealed_at, now);
+    pacer_.OnAcknowledged(batch.snapshot_bytes, awake - batch.sealed_at, awake);
     spares_.Give(std::move(batch.facts));
   }
   return true;

@@ -15,7 +15,7 @@ struct Batch {
   Bytes facts;
 
   LogIndex lacks;  // until it has this batch, the follower lacks this index and all later ones
-  Instant sealed_at;
+  AwakeTime sealed_at;
   size_t snapshot_bytes = 0;
 };
 
@@ -29,14 +29,16 @@ class Feed {
   Bytes& open() { return open_; }
   ByteView open() const { return open_; }
   // Ends the turn. `snapshot_bytes` of it count against the pacer. Returns nothing if the turn added nothing.
-  const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, Instant now);
+  const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake);
   // Returns false for a position that was never sealed.
-  [[nodiscard]] bool OnAcknowledged(Position position, Instant now);
+  [[nodiscard]] bool OnAcknowledged(Position position, AwakeTime awake);
 
   // The follower has every fact up to the result, of a log that ends at `latest`.
   LogIndex Holds(LogIndex latest) const;
   // How long the oldest unacknowledged batch has waited.
-  Duration Delay(Instant now) const { return unacknowledged_.empty() ? 0s : now - unacknowledged_.front().sealed_at; }
+  Duration Delay(AwakeTime awake) const {
+    return unacknowledged_.empty() ? 0s : awake - unacknowledged_.front().sealed_at;
+  }
 
   const std::deque<Batch>& unacknowledged() const { return unacknowledged_; }
   size_t backlog() const { return backlog_; }

@@ -21,29 +21,29 @@ size_t Pacer::allowance() const {
   return std::min(first ? kLeastWindow : kPerTurn, window_ - std::min(window_, in_flight_));
 }
 
-void Pacer::OnAcknowledged(size_t bytes, Duration delay, Instant now) {
+void Pacer::OnAcknowledged(size_t bytes, Duration delay, AwakeTime awake) {
   in_flight_ -= bytes;
-  NoteDelay(delay, now);
+  NoteDelay(delay, awake);
   // A whole window acknowledged changes it by a quarter.
   const size_t step = std::min(bytes, window_) / 4;
   if (delay <= least_delay_ + kTolerableQueue + tolerated_) {
-    prompt_at_ = now;
+    prompt_at_ = awake;
     window_ = std::min(window_ + step, kGreatestWindow);
-  } else if (prompt_at_ < now - kStandingAfter) {
+  } else if (prompt_at_ < awake - kStandingAfter) {
     window_ = std::max(window_ - step, kLeastWindow);
   }
 }
 
 // A queue drains or grows. Delay that stays the same though the window is at its least is the path's, which has
 // changed.
-void Pacer::NoteDelay(Duration delay, Instant now) {
-  if (period_began_ < now - kPeriod) {
+void Pacer::NoteDelay(Duration delay, AwakeTime awake) {
+  if (period_began_ < awake - kPeriod) {
     const bool steady = std::chrono::abs(least_in_period_ - least_in_last_period_) < kTolerableQueue / 4;
     if (steady && window_ == kLeastWindow && prompt_at_ < period_began_) {
       least_delay_ = least_in_period_ - kTolerableQueue / 2;  // Some of it may be ours after all.
     }
     least_in_last_period_ = std::exchange(least_in_period_, delay);
-    period_began_ = now;
+    period_began_ = awake;
   }
   least_in_period_ = std::min(least_in_period_, delay);
   least_delay_ = std::min(least_delay_, delay);

@@ -19,17 +19,17 @@ class Pacer {
   void Tolerate(Duration lateness) { tolerated_ = lateness; }
   void OnSent(size_t bytes) { in_flight_ += bytes; }
   // For every batch: `bytes` of it were snapshot, and it took `delay`.
-  void OnAcknowledged(size_t bytes, Duration delay, Instant now);
+  void OnAcknowledged(size_t bytes, Duration delay, AwakeTime awake);
 
  private:
-  void NoteDelay(Duration delay, Instant now);
+  void NoteDelay(Duration delay, AwakeTime awake);
 
   size_t window_ = 512 * kKiB;  // a rated pair's control state, so that it goes in one round trip
   size_t in_flight_ = 0;
   Duration tolerated_{};
   Duration least_delay_ = Duration::max();
-  Instant prompt_at_ = kLongAgo;  // when a batch last met no queue
-  Instant period_began_ = kLongAgo;
+  AwakeTime prompt_at_ = kLongAgoAwake;  // when a batch last met no queue
+  AwakeTime period_began_ = kLongAgoAwake;
   Duration least_in_period_{};
   Duration least_in_last_period_{};
 };

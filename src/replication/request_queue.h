@@ -13,20 +13,20 @@ namespace hitless::replication {
 // spell, and is assumed to go on.
 class RequestQueue {
  public:
-  explicit RequestQueue(Instant began_at) : began_at_(began_at) {}
+  explicit RequestQueue(AwakeTime began_at) : began_at_(began_at) {}
 
   // Since the spell began, `bytes` have been read. The latest of them had waited for `seen_wait`.
-  void Note(Instant now, double bytes, Duration seen_wait) {
-    const Duration lasted = now - began_at_;
+  void Note(AwakeTime awake, double bytes, Duration seen_wait) {
+    const Duration lasted = awake - began_at_;
     const Duration made_in = std::max(lasted - seen_wait, lasted / 16);
     if (lasted >= kEnoughToJudgeBy) bytes_per_ms_ = std::max(bytes_per_ms_, bytes / Milliseconds(made_in));
     const Duration unseen_wait = bytes_per_ms_ > 0 ? lasted - FromSeconds(bytes / bytes_per_ms_ / 1000) : 0s;
     wait_ = std::max({std::min(seen_wait, lasted), unseen_wait, lasted / kLongestSpellPerWait});
-    if (wait_ >= kDeep) deep_since_ = std::min(deep_since_, now);
-    if (deep_since_ != kNever) wait_ = std::max(wait_, now - deep_since_);
+    if (wait_ >= kDeep) deep_since_ = std::min(deep_since_, awake);
+    if (deep_since_ != kNeverAwake) wait_ = std::max(wait_, awake - deep_since_);
   }
 
-  Instant began_at() const { return began_at_; }
+  AwakeTime began_at() const { return began_at_; }
   Duration wait() const { return wait_; }
 
  private:
@@ -36,8 +36,8 @@ class RequestQueue {
   // An application need not serve its queue in order. Once that is this long, what joins it may wait until it is empty.
   static constexpr Duration kDeep = 800ms;
 
-  Instant began_at_;
-  Instant deep_since_ = kNever;
+  AwakeTime began_at_;
+  AwakeTime deep_since_ = kNeverAwake;
   double bytes_per_ms_ = 0;
   Duration wait_{};
 };

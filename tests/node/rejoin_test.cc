@@ -196,11 +196,11 @@ class Rejoin : public testing::TestWithParam<uint64_t> {
       follower.holdings()->Add(piece, inventory.done());
       each_turn();
       successor.log.EndTurn();
-      const replication::Batch* batch = follower.Seal(Instant{});
+      const replication::Batch* batch = follower.Seal(AwakeTime{});
       if (!batch) continue;
       bytes += batch->facts.size();
       EXPECT_TRUE(latest->Apply(batch->facts, kept));
-      EXPECT_TRUE(follower.feed().OnAcknowledged(batch->position, Instant{}));
+      EXPECT_TRUE(follower.feed().OnAcknowledged(batch->position, AwakeTime{}));
     }
     return bytes;
   }

@@ -11,7 +11,7 @@ namespace {
 class Pressure : public testing::Test {
  protected:
   void Run(Duration length) {
-    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+    for (const AwakeTime end = now_ + length; now_ < end; now_ += 1ms) {
       for (; !batches_.empty() && batches_.front().acknowledged_at <= now_; batches_.pop_front()) {
         backlog_ -= batches_.front().bytes;
         pressure_.OnAcknowledged(now_, batches_.front().bytes);
@@ -39,11 +39,11 @@ class Pressure : public testing::Test {
   static constexpr size_t kMessage = 1000;
   struct Batch {
     size_t bytes;
-    Instant sealed_at;
-    Instant acknowledged_at;
+    AwakeTime sealed_at;
+    AwakeTime acknowledged_at;
   };
 
-  Instant now_{1s};
+  AwakeTime now_{1s};
   BackPressure pressure_{now_};
   size_t link_rate_ = 30'000;  // these three in bytes a millisecond
   size_t packet_rate_ = 0;
@@ -53,7 +53,7 @@ class Pressure : public testing::Test {
   Duration round_trip_ = 100us;
   size_t packets_ = 0, requests_ = 0;  // that wait
   size_t backlog_ = 0;
-  Instant busy_until_;
+  AwakeTime busy_until_;
   std::deque<Batch> batches_;
   Duration longest_commit_{};
 };

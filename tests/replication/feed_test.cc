@@ -5,7 +5,7 @@
 namespace hitless::replication {
 namespace {
 
-constexpr Instant kOpenedAt{100s};
+constexpr AwakeTime kOpenedAt{100s};
 
 TEST(Feed, FollowerHoldsWhatPrecedesItsOldestUnacknowledgedBatch) {
   Feed feed;
@@ -33,11 +33,11 @@ class PacerOnALink : public testing::TestWithParam<Bottleneck> {};
 TEST_P(PacerOnALink, FillsWhatLiveTrafficLeavesWithoutBuildingAQueue) {
   const auto [bytes_per_second, round_trip, live_share] = GetParam();
   Feed feed;
-  std::deque<Instant> acknowledgements;
-  Instant link_free = kOpenedAt;
+  std::deque<AwakeTime> acknowledgements;
+  AwakeTime link_free = kOpenedAt;
   Duration late_queue{};
   size_t sent = 0;
-  for (Instant now = kOpenedAt; now < kOpenedAt + 10s; now += 500us) {
+  for (AwakeTime now = kOpenedAt; now < kOpenedAt + 10s; now += 500us) {
     for (; !acknowledgements.empty() && acknowledgements.front() <= now; acknowledgements.pop_front()) {
       ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
     }
@@ -66,7 +66,7 @@ class PacerBesideLiveTraffic : public testing::Test {
   double RunFor(Duration duration, auto&& back) {
     constexpr double kRate = 125e6, kLive = 0.6;
     double sent = 0;
-    for (const Instant end = now_ + duration; now_ < end; now_ += 500us) {
+    for (const AwakeTime end = now_ + duration; now_ < end; now_ += 500us) {
       for (; !acknowledgements_.empty() && acknowledgements_.front() <= now_; acknowledgements_.pop_front()) {
         EXPECT_TRUE(feed_.OnAcknowledged(feed_.acknowledged().next(), now_));
       }
@@ -79,17 +79,17 @@ class PacerBesideLiveTraffic : public testing::Test {
     }
     return sent / (kRate * (1 - kLive) * Milliseconds(duration) / 1000);
   }
-  static Instant AtOnce(Instant arrival) { return arrival; }
+  static AwakeTime AtOnce(AwakeTime arrival) { return arrival; }
   Duration queue() const { return link_free_ - now_; }
 
   Feed feed_;
-  std::deque<Instant> acknowledgements_;
-  Instant now_ = kOpenedAt;
-  Instant link_free_ = kOpenedAt;
+  std::deque<AwakeTime> acknowledgements_;
+  AwakeTime now_ = kOpenedAt;
+  AwakeTime link_free_ = kOpenedAt;
 };
 
 TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomThoughTheMateReadsOnlyFor4MsIn24) {
-  const auto when_it_reads = [](Instant arrival) {
+  const auto when_it_reads = [](AwakeTime arrival) {
     return arrival + std::max<Duration>(20ms - (arrival - kOpenedAt) % 24ms, 0s);
   };
   EXPECT_GT(RunFor(10s, when_it_reads), 0.8);
@@ -97,7 +97,7 @@ TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomThoughTheMateReadsOnlyFor4MsIn24)
 }
 
 TEST_F(PacerBesideLiveTraffic, UsesTheSpareRoomAgainAfterThePathHasBecomeLonger) {
-  const auto later = [](Instant arrival) { return arrival + 20ms; };
+  const auto later = [](AwakeTime arrival) { return arrival + 20ms; };
   RunFor(1s, AtOnce);
   RunFor(3s, later);
   EXPECT_GT(RunFor(5s, later), 0.8);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/datagram.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::speed {
 

@@ -82,9 +82,9 @@ Instant Core::Flush(Instant now) {
       tally && tally->is_far_behind() && inbox_.owner() && inbox_.losses_waiting() == 0) {
     current_->Commit(last_ticket_, inbox_.taken(), {}, std::nullopt, tally->SetAllAside());
   }
-  if (current_) current_->Flush(now, links_);
   const bool reads_spools = inbox_.owner() && inbox_.losses_waiting() == 0 && current_->share().seat == 0;
-  spools_.Flush(now, links_, reads_spools ? current_.get() : nullptr);
+  if (reads_spools) spools_.Flush(now, links_, *current_);
+  if (current_) current_->Flush(now, links_);
   Instant deadline = kNever;
   const mailbox::InstanceId name = current_ && !options_.worker ? current_->instance() : worker_;
   for (Link& link : links_) deadline = std::min(deadline, link.Flush(now, name));
@@ -122,6 +122,7 @@ void Core::MoveOn(Instant now, const Lineage& lineage) {
   if (!current_) return Bid(lineage, /*incumbent=*/false);
   if (current_->owner()) {
     losses_.push_back(current_->ReportLoss());
+    spools_.SettleReleases();  // They are written off, like its commits.
     ended_.push_back(current_->lineage());
     if (losses_.size() > std::max(kLineagesRemembered, inbox_.losses_waiting())) losses_.pop_front();
     if (ended_.size() > kLineagesRemembered) ended_.pop_front();

@@ -35,7 +35,7 @@ class Core {
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
-  Status ReleaseSpool() { return spools_.Release(current_ ? current_->last_request() : RequestNumber{}); }
+  Status ReleaseSpool() { return spools_.Release(); }
   Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the machines have recorded it
   bool has_spool_work() const { return spools_.wants_flush(); }
 

@@ -42,6 +42,8 @@ void Session::Flush(Instant now, std::span<Link> links) {
 
 void Session::WriteRequests(Bytes& output) {
   Append(output, backlog_.TakeUnwritten());
+  if (std::exchange(attachment_.last_verify, last_verify_) < last_verify_)
+    AppendRecord(output, frame::Verify{last_verify_});
   if (options_.per_association || cursor_.committed() <= attachment_.committed) return;
   attachment_.committed = cursor_.committed();
   AppendRecord(output, frame::Consumed{attachment_.committed});
@@ -108,6 +110,9 @@ Session::Verdict Session::OnFrame(const frame::FromGateway& frame, size_t frame_
                         },
                         [&](const frame::Accepted& accepted) {
                           if (attachment_.answered) Accept(accepted.through);
+                        },
+                        [&](const frame::Verified& verified) {
+                          if (attachment_.answered) verified_ = std::max(verified_, verified.number);
                         },
                         [&](const frame::Confirmed& confirmed) {
                           if (attachment_.answered) ledger_.OnConfirmed(confirmed.association, confirmed.through);

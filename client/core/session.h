@@ -41,6 +41,9 @@ class Session {
               std::optional<Tally::Step> step = std::nullopt);
   void Close(Ticket ticket, AssociationId id, bool abort);
   void Order(Ticket ticket, const sctp::Order& order);
+  // Asks the primary whether this instance still owns the mailbox. A yes also means that earlier requests are accepted.
+  uint64_t Verify() { return ++last_verify_; }
+  bool IsVerified(uint64_t verify) const { return verify <= verified_; }
 
   const Lineage& lineage() const { return lineage_; }
   mailbox::InstanceId instance() const { return instance_; }
@@ -49,8 +52,6 @@ class Session {
   // The lineage that this one replaced, if no other instance can have owned a mailbox since that ended.
   const std::optional<Lineage>& directly_follows() const { return directly_follows_; }
   mailbox::Share share() const { return share_; }
-  RequestNumber last_request() const { return last_request_; }
-  RequestNumber accepted() const { return accepted_; }
   bool IsUp(AssociationId id) const { return ledger_.IsUp(id); }
 
  private:
@@ -63,6 +64,7 @@ class Session {
     DeliveryNumber maybe_seen;
     DeliveryNumber committed;  // as far as the node has been told
     int64_t credit = 0;
+    uint64_t last_verify = 0;
   };
 
   // Of the node that it is attached to.
@@ -109,6 +111,8 @@ class Session {
   RequestNumber first_request_{1};
   RequestNumber last_request_;
   RequestNumber accepted_;
+  uint64_t last_verify_ = 0;
+  uint64_t verified_ = 0;
   Bytes checkpoint_;
   size_t send_memory_ = SIZE_MAX;
   bool refused_[2] = {};  // by for_sends

@@ -19,17 +19,6 @@ auto Recency(const SpoolSource& source) {
   return std::tuple(source.opened()->epoch, summary.last_request, summary.last, summary.committed, summary.exact);
 }
 
-// A deposed primary may have applied commits that never reached its successor, and freed their messages. If the
-// successor's copy is not whole, those commits are all that is left of them. One owner's requests form one sequence.
-const mailbox::SpoolSummary& FurthestAlong(const mailbox::SpoolSummary& latest, std::span<const SpoolSource> sources) {
-  const mailbox::SpoolSummary* furthest = &latest;
-  for (const SpoolSource& source : sources) {
-    const mailbox::SpoolSummary& summary = source.opened()->summary;
-    if (summary.owner == latest.owner && summary.last_request > furthest->last_request) furthest = &summary;
-  }
-  return *furthest;
-}
-
 }  // namespace
 
 bool SpoolReader::OnFrame(const Link& link, const frame::FromGateway& frame) {
@@ -45,8 +34,8 @@ bool SpoolReader::OnFrame(const Link& link, const frame::FromGateway& frame) {
   return std::visit(pass_on, frame);
 }
 
-void SpoolReader::Flush(Instant now, std::span<Link> links, const Session* owner) {
-  if (!owner) return;
+void SpoolReader::Flush(Instant now, std::span<Link> links, Session& owner) {
+  if (release_waits_) VerifyRelease(owner);
   if (release_status_ == Status::kTimedOut && std::ranges::all_of(sources_, &SpoolSource::release_recorded)) {
     release_status_ = Status::kOk;
   }
@@ -54,13 +43,28 @@ void SpoolReader::Flush(Instant now, std::span<Link> links, const Session* owner
   // The older copies that were skipped may have what an exact one turns out to lack.
   const bool no_longer_exact = exact_ && std::ranges::any_of(sources_, &SpoolSource::damaged) && sources_.size() > 1;
   if (finished || no_longer_exact || std::ranges::any_of(sources_, &SpoolSource::broken)) Close();
-  if (state_ == State::kIdle) Open(now, links, owner->lineage());
+  if (state_ == State::kIdle) Open(now, links, owner.lineage());
   const auto is_open = [](const SpoolSource& source) { return source.opened().has_value(); };
-  if (state_ == State::kOpening && std::ranges::all_of(sources_, is_open)) Announce(*owner);
-  for (SpoolSource& source : sources_) {
-    if (owner->accepted() >= release_after_) source.LetReleaseOut();
-    source.Flush();
+  if (state_ == State::kOpening && std::ranges::all_of(sources_, is_open)) {
+    state_ = State::kVerifying;
+    verify_ = owner.Verify();
   }
+  if (state_ == State::kVerifying && owner.IsVerified(*verify_)) Announce(owner);
+  for (SpoolSource& source : sources_) source.Flush();
+}
+
+void SpoolReader::VerifyRelease(Session& owner) {
+  if (!verify_) verify_ = owner.Verify();
+  if (!owner.IsVerified(*verify_)) return;
+  SettleReleases();
+  for (SpoolSource& source : sources_) source.LetReleaseOut();
+}
+
+void SpoolReader::SettleReleases() {
+  release_waits_ = false;
+  inbox_.had().AddAll(std::exchange(unverified_.messages, {}));
+  if (released_sends_.size() > kMostSendsRemembered) released_sends_.clear();
+  released_sends_.merge(std::exchange(unverified_.sends, {}));
 }
 
 // The oldest lineage first, as far as lineages have an order.
@@ -99,7 +103,7 @@ void SpoolReader::Announce(const Session& owner) {
   // A journal that was put back can pass for the last, but not with an instance that has seen more.
   exact_ = summary.exact && !damaged && !(loss && loss->accepted > summary.last_request);
   Spooled spooled{.lineage = lineage_.number(),
-                  .checkpoint = (exact_ ? summary : FurthestAlong(summary, sources_)).checkpoint,
+                  .checkpoint = summary.checkpoint,
                   .exact = exact_,
                   .late = !is_first,
                   .damaged = damaged};
@@ -128,9 +132,8 @@ void SpoolReader::Close() {
 
 void SpoolReader::OnOwnershipEnded() {
   Close();
-  release_after_ = {};
-  unreleased_ = {};
-  unreleased_sends_.clear();
+  release_waits_ = false;
+  unreleased_ = unverified_ = {};
 }
 
 Status SpoolReader::Readiness() const {
@@ -179,7 +182,7 @@ SpoolReader::SendName SpoolReader::NameOfSend(const sctp::Send& send) const {
 bool SpoolReader::IsNew(const SpoolSource& source) const {
   if (const mailbox::SpooledMessage* spooled = source.message()) {
     const MessageName name = NameOf(lineage_, source.association().tags(), spooled->tsns);
-    return !inbox_.had().Contains(name) && !unreleased_.Contains(name);
+    return !inbox_.had().Contains(name) && !unreleased_.messages.Contains(name) && !unverified_.messages.Contains(name);
   }
   // Each send of our own has been confirmed, or has come back in the event stream.
   const sctp::Send& send = source.send();
@@ -189,7 +192,7 @@ bool SpoolReader::IsNew(const SpoolSource& source) const {
     return false;
   }
   const SendName name = NameOfSend(send);
-  return !released_sends_.contains(name) && !unreleased_sends_.contains(name);
+  return !released_sends_.contains(name) && !unreleased_.sends.contains(name) && !unverified_.sends.contains(name);
 }
 
 Event SpoolReader::Take(SpoolSource& source) {
@@ -197,10 +200,10 @@ Event SpoolReader::Take(SpoolSource& source) {
   Event event{.maybe_seen = true};
   if (const mailbox::SpooledMessage* spooled = source.message()) {
     const MessageName name = NameOf(lineage_, source.association().tags(), spooled->tsns);
-    unreleased_.Add(name, spooled->tsns.last.value);
+    unreleased_.messages.Add(name, spooled->tsns.last.value);
     event = {ToMessage(id, spooled->message, name), spooled->offered || !exact_ || may_have_been_read_};
   } else {
-    unreleased_sends_.insert(NameOfSend(source.send()));
+    unreleased_.sends.insert(NameOfSend(source.send()));
     event.what = SendFailed{ToMessage(id, source.send().message), source.send().context, SendOutcome::kUnknown};
   }
   all_released_ = false;
@@ -208,16 +211,19 @@ Event SpoolReader::Take(SpoolSource& source) {
   return event;
 }
 
-Status SpoolReader::Release(RequestNumber after) {
+Status SpoolReader::Release() {
   // A caller that has timed out asks again, and the spool may have gone meanwhile.
   if (Readiness() == Status::kNoSpool && all_released_ && release_status_ == Status::kOk) return Status::kOk;
   if (const Status status = Readiness(); status != Status::kOk) return status;
-  inbox_.had().AddAll(std::exchange(unreleased_, {}));
-  if (released_sends_.size() > kMostSendsRemembered) released_sends_.clear();
-  released_sends_.merge(unreleased_sends_);
+  unverified_.messages.AddAll(std::exchange(unreleased_.messages, {}));
+  unverified_.sends.merge(std::exchange(unreleased_.sends, {}));
   // A caller that has timed out asks again, and must not then wait for what it has committed meanwhile.
-  if (!all_released_) release_after_ = after;
-  for (SpoolSource& source : sources_) source.Release();
+  bool moves = !all_released_;
+  for (SpoolSource& source : sources_) moves |= source.Release();
+  if (moves) {
+    release_waits_ = true;
+    verify_.reset();
+  }
   all_released_ = true;
   release_status_ = std::ranges::all_of(sources_, &SpoolSource::release_recorded) ? Status::kOk : Status::kTimedOut;
   return Status::kOk;

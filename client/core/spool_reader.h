@@ -10,33 +10,45 @@ namespace hitless::client {
 // Reads the spools of one ended lineage at a time, for the owner of the present one's mailbox. It merges those of both
 // machines, and leaves out what this instance has had.
 //
-//   idle --> opening --> open --> idle, once all is released, a machine has gone, or the ownership has ended
+//   idle --> opening --> verifying --> open --> idle, once all is released, a machine has gone, or the ownership ends
+//
+// An instance may have been deposed without hearing of it. So it verifies its ownership after it has opened the spools,
+// and again before each release.
 class SpoolReader {
  public:
   SpoolReader(Inbox& inbox, const std::deque<LostOwnership>& losses) : inbox_(inbox), losses_(losses) {}
 
   // Returns whether the frame was about a spool.
   bool OnFrame(const Link& link, const frame::FromGateway& frame);
-  // `owner` is null unless the application has been told that it owns the mailbox, and still does.
-  void Flush(Instant now, std::span<Link> links, const Session* owner);
-  bool wants_flush() const { return std::ranges::any_of(sources_, &SpoolSource::wants_flush); }
+  // Only while the application has been told that it owns the mailbox, and for all we know still does.
+  void Flush(Instant now, std::span<Link> links, Session& owner);
+  bool wants_flush() const {
+    return (release_waits_ && !verify_) || std::ranges::any_of(sources_, &SpoolSource::wants_flush);
+  }
+  // This instance has had all that it has released, whatever becomes of its ownership.
+  void SettleReleases();
   void OnOwnershipEnded();
 
   Status Read(std::vector<Event>& events, size_t limit);
-  // The machines hear of it only once `after` is accepted. That commit may hold all that came of the released messages,
-  // and a deposed owner's never takes effect.
-  Status Release(RequestNumber after);
+  // The machines hear of it only once the commits before it are accepted. Those may hold all that came of the released
+  // messages, and a deposed owner's never take effect.
+  Status Release();
   Status release_status() const { return release_status_; }
 
  private:
-  enum class State { kIdle, kOpening, kOpen };
+  enum class State { kIdle, kOpening, kVerifying, kOpen };
   // A deposed primary's copy may have another instance's send under the same number.
   using SendName = std::tuple<uint64_t, RequestNumber, uint64_t, uint32_t>;
   using SendNames = absl::flat_hash_set<SendName>;
+  struct Names {
+    NameSet messages;
+    SendNames sends;
+  };
 
   void Open(Instant now, std::span<Link> links, const Lineage& current);
   void Announce(const Session& owner);
   void Close();
+  void VerifyRelease(Session& owner);
   Status Readiness() const;
   SpoolSource* NextInOrder();
   SendName NameOfSend(const sctp::Send& send) const;
@@ -57,11 +69,12 @@ class SpoolReader {
   bool may_have_been_read_ = false;  // by another instance
   bool all_released_ = false;        // that the application has read
   Status release_status_ = Status::kNoSpool;
-  RequestNumber release_after_;
+  std::optional<uint64_t> verify_;  // that the announcement, or a release, waits for
+  bool release_waits_ = false;
 
-  // What the application has read, and not released, while it has been the owner. Its successor gets that again.
-  NameSet unreleased_;
-  SendNames unreleased_sends_;
+  // What the application has read while it has been the owner. Its successor gets that again, unless it is released.
+  Names unreleased_;
+  Names unverified_;  // released, but the ownership has not been verified since
   SendNames released_sends_;
   absl::flat_hash_set<uint64_t> announced_;  // lineages, in any ownership
 };

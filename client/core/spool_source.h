@@ -40,8 +40,8 @@ class SpoolSource {
   // Before anything has been read: pops everything, without fetching it.
   void SkipAll() { next_block_ = opened_->blocks + 1; }
 
-  // All that has been popped.
-  void Release() { released_ = place(); }
+  // All that has been popped. Returns whether that is more than before.
+  bool Release() { return std::exchange(released_, place()) != place(); }
   void LetReleaseOut() { due_ = released_; }
   bool release_recorded() const { return recorded_ == released_; }
   bool finished() const { return recorded_ && recorded_->block > opened_->blocks; }  // and so removed

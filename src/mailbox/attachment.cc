@@ -54,6 +54,11 @@ Instant Attachment::Report(Instant now, Bytes& out) {
     accepted_ = last;
     AppendRecord(out, frame::Accepted{accepted_});
   }
+  if (const auto verify = std::exchange(to_verify_, std::nullopt)) {
+    // This fact changes nothing. But the answer now waits for the standby, which a deposed primary no longer has.
+    service_.recorder.Record(Offered{application_, mailbox_.position().offered});
+    AppendRecord(out, frame::Verified{verify->number});
+  }
   if (share_.is_workers()) PassOthersBacklog();
   const bool offered = OfferMore();
   if (offered || !out.empty() || now >= last_output_ + kConfirmationDelay) {

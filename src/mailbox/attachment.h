@@ -26,6 +26,7 @@ class Attachment {
   Share share() const { return share_; }
   Requests& requests() { return requests_; }
   void OnCredit(uint32_t bytes);
+  void OnVerify(const frame::Verify& verify) { to_verify_ = verify; }
   void OnConfirmed(AssociationId id, RequestNumber through) { confirmed_.push_back({id, through}); }
 
   // Sends what the owner is due through the gate, and offers it deliveries. Returns the next deadline.
@@ -71,6 +72,7 @@ class Attachment {
   std::deque<Offer> offers_;  // at the gate; each is of at least one uncommitted delivery
   int64_t credit_ = 0;
   RequestNumber accepted_;
+  std::optional<frame::Verify> to_verify_;
   std::vector<frame::Confirmed> confirmed_;
   Instant last_output_ = kLongAgo;
   Bytes output_;

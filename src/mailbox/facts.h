@@ -14,7 +14,7 @@ namespace hitless::mailbox {
 // Where an application stands: all of a mailbox but its deliveries.
 struct Position {
   InstanceId owner;            // zero while there are workers
-  RequestNumber last_request;  // with workers, the highest of any
+  RequestNumber last_request;  // with workers, no lower than any of theirs, and higher after each `Requested`
   DeliveryNumber committed;
   DeliveryNumber maybe_seen;  // an earlier owner was offered everything up to here
   DeliveryNumber offered;
@@ -86,8 +86,10 @@ struct Committed {
   DeliveryNumber through;
   std::optional<Bytes> checkpoint;
   Selection selection;  // It removes the checkpoint of each association whose Down is consumed.
+  // How many of the commits before it, of any application, some follower may still lack: see Store::consumed.
+  uint64_t unreplicated_before = 0;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.application, self.through, self.checkpoint, self.selection);
+    visit(self.application, self.through, self.checkpoint, self.selection, Appended(self.unreplicated_before));
   }
 };
 
@@ -143,6 +145,7 @@ class Recorder {
  public:
   virtual ~Recorder() = default;
   virtual void Record(const Fact& fact) = 0;
+  virtual size_t unreplicated_commits() const { return 0; }
 };
 
 }  // namespace hitless::mailbox

@@ -51,7 +51,7 @@ bool Mailbox::CountRequests(RequestNumber through, uint32_t seat) {
   RequestNumber& last = position_.seats.empty() ? position_.last_request : position_.seats[seat].last_request;
   if (through < last) return false;
   last = through;
-  position_.last_request = std::max(position_.last_request, through);
+  if (!position_.seats.empty()) position_.last_request = std::max(position_.last_request.next(), through);
   return true;
 }
 
@@ -69,11 +69,16 @@ bool Mailbox::Fits(DeliveryNumber through, const Selection& selection) const {
 }
 
 // A follower may lack some of the deliveries. It is then restated those that stay.
-bool Mailbox::Commit(const Committed& commit) {
-  const auto& [application, through, checkpoint, selection] = commit;
+bool Mailbox::Commit(const Committed& commit, std::vector<Delivery>& consumed) {
+  const auto& [application, through, checkpoint, selection, unreplicated_before] = commit;
   if (!Fits(through, selection) || (checkpoint && checkpoint->size() > kMaxCheckpointSize)) return false;
+  const auto consume = [&](Delivery& delivery) {
+    Leave(delivery);
+    consumed.push_back(std::move(delivery));
+  };
+  consumed.reserve(selection.released.size() + (std::max(through, before_first()) - before_first()));
   for (const DeliveryNumber number : selection.released) {
-    if (const auto released = aside_.extract(number)) Leave(released.mapped());
+    if (const auto released = aside_.extract(number)) consume(released.mapped());
   }
   auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
   for (; before_first() < through; deliveries_.pop_front()) {
@@ -81,7 +86,7 @@ bool Mailbox::Commit(const Committed& commit) {
     if (stays != selection.set_aside.end() && *stays == before_first().next()) {
       aside_.emplace_hint(aside_.end(), *stays++, std::move(deliveries_.front()));
     } else {
-      Leave(deliveries_.front());
+      consume(deliveries_.front());
     }
   }
   position_.aside += selection.set_aside.size() - selection.released.size();

@@ -33,7 +33,8 @@ class Mailbox {
   [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
   [[nodiscard]] bool Offer(DeliveryNumber through);
   [[nodiscard]] bool CountRequests(RequestNumber through, uint32_t seat);
-  [[nodiscard]] bool Commit(const Committed& commit);
+  // Moves what it consumes to `consumed`.
+  [[nodiscard]] bool Commit(const Committed& commit, std::vector<Delivery>& consumed);
   [[nodiscard]] bool SetCheckpoint(const AssociationCheckpoint& checkpoint);
   // Whether the numbers of a commit are in order, and on the right sides of the cursor.
   bool Fits(DeliveryNumber through, const Selection& selection) const;

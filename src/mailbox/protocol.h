@@ -158,8 +158,15 @@ struct LineageEnded {
   static void Fields(auto& self, auto&& visit) { visit(self.term); }
 };
 
+// Asks whether the instance still owns the mailbox, now that its earlier requests have been carried out.
+struct Verify {
+  static constexpr uint8_t kType = 28;
+  uint64_t number = 0;  // ascends
+  static void Fields(auto& self, auto&& visit) { visit(self.number); }
+};
+
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
-                                 ReadSpool, ReleaseSpool, LineageEnded>;
+                                 ReadSpool, ReleaseSpool, LineageEnded, Verify>;
 
 // From the gateway.
 
@@ -287,8 +294,15 @@ struct SpoolGone {
   static void Fields(auto& self, auto&& visit) { visit(self.handle); }
 };
 
+// It does. This answers that Verify, and all before it.
+struct Verified {
+  static constexpr uint8_t kType = 60;
+  uint64_t number = 0;
+  static void Fields(auto& self, auto&& visit) { visit(self.number); }
+};
+
 using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
                                  Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
-                                 Deposed, Refusal, SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone>;
+                                 Deposed, Refusal, SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone, Verified>;
 
 }  // namespace hitless::mailbox::frame

@@ -119,8 +119,11 @@ void Requests::Settle() {
     service_.recorder.Record(Requested{application_, last_, share_.seat});
 }
 
-void Requests::SetAsideThrough(DeliveryNumber through) {
-  service_.recorder.Record(Committed{application_, through, std::nullopt, SelectOnly({}, through)});
+void Requests::SetAsideThrough(DeliveryNumber through) { RecordCommit(through, std::nullopt, SelectOnly({}, through)); }
+
+void Requests::RecordCommit(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection) {
+  Recorder& log = service_.recorder;
+  log.Record(Committed{application_, through, checkpoint, std::move(selection), log.unreplicated_commits()});
 }
 
 bool Requests::IsSpent(RequestNumber number) {
@@ -249,7 +252,7 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
       mailbox_.at(number).Visit(note);
     }
   }
-  service_.recorder.Record(Committed{application_, through, checkpoint, std::move(selection)});
+  RecordCommit(through, checkpoint, std::move(selection));
   for (const AssociationId id : reopened_) service_.engine.OnWindowOpened(id);
 }
 

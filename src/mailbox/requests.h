@@ -37,6 +37,7 @@ class Requests {
   Outcome CheckShare(const frame::Commit& commit) const;
   Selection SelectOnly(std::span<const DeliveryNumber> consumed, DeliveryNumber through) const;
   Selection AllAsideThrough(DeliveryNumber through) const;
+  void RecordCommit(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection);
   void Consume(DeliveryNumber through, const std::optional<Bytes>& checkpoint, Selection selection);
 
   Service service_;

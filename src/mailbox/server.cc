@@ -103,6 +103,10 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    if (attachment) attachment->OnCredit(credit.bytes);
                    return Outcome();
                  },
+                 [&](const frame::Verify& verify) {
+                   if (attachment) attachment->OnVerify(verify);
+                   return Outcome();
+                 },
                  [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
                  [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
                  [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
@@ -299,11 +303,12 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
-  if (connections_.empty()) return kNever;
   if (now >= next_announcement_) {
     next_announcement_ = now + frame::kRoleInterval;
     AnnounceToAll();
+    if (service_) FreeReplicatedCommits();
   }
+  if (connections_.empty()) return kNever;
   Instant deadline = next_announcement_;
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
@@ -316,6 +321,14 @@ Instant Server::Flush(Instant now) {
     if (connection->attachment) deadline = std::min(deadline, connection->attachment->Flush(now));
   }
   return deadline;
+}
+
+// Each commit frees what earlier ones have left. If none follows soon, an empty one does that.
+void Server::FreeReplicatedCommits() {
+  const auto is_empty = [](const Store::Consumed& commit) { return commit.deliveries.empty(); };
+  if (service_->recorder.unreplicated_commits() > 0 || std::ranges::all_of(service_->store.consumed(), is_empty))
+    return;
+  service_->recorder.Record(Committed{.application = service_->store.mailboxes().begin()->first});
 }
 
 bool Server::Deliver() {

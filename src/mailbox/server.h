@@ -71,6 +71,7 @@ class Server {
   void Depose(Connection& connection);
   void Announce(const Connection& connection);
   void AnnounceToAll();
+  void FreeReplicatedCommits();
   void ChangeTerm(Instant now);
   Connection* FindAttached(std::string_view application, AssociationId association = {}) const;
 

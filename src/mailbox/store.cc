@@ -41,7 +41,12 @@ bool Store::Change(const Requested& fact) {
   return Find(fact.application) && Open(fact.application).CountRequests(fact.through, fact.seat);
 }
 
-bool Store::Change(const Committed& fact) { return Find(fact.application) && Open(fact.application).Commit(fact); }
+bool Store::Change(const Committed& fact) {
+  if (!Find(fact.application)) return false;
+  while (consumed_.size() > fact.unreplicated_before) consumed_.pop_front();
+  Mailbox& mailbox = Open(fact.application);
+  return mailbox.Commit(fact, consumed_.emplace_back(Consumed{&mailbox}).deliveries);
+}
 
 bool Store::Change(const CheckpointRestated& fact) {
   return Find(fact.application) && Open(fact.application).SetCheckpoint(fact.checkpoint);

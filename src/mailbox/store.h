@@ -14,6 +14,10 @@ class Store : public sctp::User {
  public:
   using Mailboxes = std::map<std::string, Mailbox, std::less<>>;
   using ConfirmationWatcher = std::function<void(const std::string& application, AssociationId, RequestNumber)>;
+  struct Consumed {
+    const Mailbox* mailbox;
+    std::vector<Delivery> deliveries;
+  };
 
   // Called once, straight after both stores are constructed.
   void Bind(sctp::Store& associations) { associations_ = &associations; }
@@ -26,6 +30,10 @@ class Store : public sctp::User {
   void Watch(ConfirmationWatcher watcher) { watcher_ = std::move(watcher); }
 
   const Mailboxes& mailboxes() const { return mailboxes_; }
+  // What the latest commits have consumed, the oldest first. A successor may go on without such a commit, and then owes
+  // its messages again, of which this is the second copy. So they are freed only by a later commit, which says that
+  // this one is replicated.
+  const std::deque<Consumed>& consumed() const { return consumed_; }
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool lacks_deliveries() const;
@@ -60,6 +68,7 @@ class Store : public sctp::User {
 
   sctp::Store* associations_ = nullptr;
   Mailboxes mailboxes_;
+  std::deque<Consumed> consumed_;
   ConfirmationWatcher watcher_;
 };
 

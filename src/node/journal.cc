@@ -47,14 +47,21 @@ void Journal::EndTurn() {
     StartOver(follower_->feed().sealed());
     batch = follower_->Seal(context_.watch.awake());
   }
-  if (batch) Write(replication::JournalBatch{batch->position, durable_, batch->facts}, batch->position);
+  if (batch) Write({batch->position, durable_, batch->facts});
+  RemoveReplacedSegments();
   WatchSize();
-  if (stands_alone_ && WorthCompacting()) BeginSegment();
+  if (stands_alone_ && !replacement_ && WorthCompacting()) BeginSegment();
 }
 
-void Journal::Write(const replication::JournalEntry& entry, Position position) {
-  AppendEntry(encoded_, segment_, entry);
-  context_.environment.AppendJournal(segment_, encoded_, segment_ << kPositionBits | position.value);
+// A snapshot leaves out what has been committed, so the segments before it stay until the standby has those commits.
+void Journal::RemoveReplacedSegments() {
+  if (!replacement_ || log_.HasUnreplicatedCommitThrough(replacement_->whole_at)) return;
+  context_.environment.RemoveJournal(context_.first_segment, std::exchange(replacement_, std::nullopt)->segment);
+}
+
+void Journal::Write(const replication::JournalBatch& batch) {
+  AppendEntry(encoded_, segment_, batch);
+  context_.environment.AppendJournal(segment_, encoded_, segment_ << kPositionBits | batch.position.value);
   segment_size_ += encoded_.size();
   context_.counters.journal_bytes += encoded_.size();
   encoded_.clear();
@@ -81,7 +88,8 @@ void Journal::OnSynced(uint64_t ticket) {
   if (!mending_) durable_ = follower_->feed().acknowledged();
   if (!stands_alone_ && follower_->has_snapshot()) {
     stands_alone_ = whole_ = true;
-    context_.environment.RemoveJournal(context_.first_segment, segment_);
+    replacement_ = {segment_, log_.latest()};
+    RemoveReplacedSegments();
   }
 }
 

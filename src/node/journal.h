@@ -30,9 +30,16 @@ class Journal {
   JournalState state() const;
 
  private:
+  // A segment that stands alone, while earlier ones are still there.
+  struct Replacement {
+    uint64_t segment;
+    replication::LogIndex whole_at;
+  };
+
   void StartOver(replication::Position after);
   void BeginSegment();
-  void Write(const replication::JournalEntry& entry, replication::Position position);
+  void Write(const replication::JournalBatch& batch);
+  void RemoveReplacedSegments();
   void WatchSize();
   bool WorthCompacting() const;
 
@@ -47,6 +54,7 @@ class Journal {
   bool stands_alone_ = false;  // the current segment's snapshot is on the disk
   bool whole_ = false;         // some segment's is
   bool mending_ = false;       // from the retry after a failure until it is whole again
+  std::optional<Replacement> replacement_;
   std::optional<AwakeTime> failed_at_;
   AwakeTime sized_at_ = kLongAgoAwake;
   size_t size_then_ = 0;

@@ -16,6 +16,12 @@ void Log::Record(const mailbox::Fact& fact) {
   NoteFact();
   for (Follower* follower : followers_) follower->Add(fact);
   HITLESS_ASSERT(replica_.mailboxes.Apply(fact));
+  if (std::holds_alternative<mailbox::Committed>(fact)) unreplicated_commits_.push_back(latest_);
+}
+
+void Log::OnReleased(replication::LogIndex index) {
+  revealed_.RevealThrough(index.value);
+  while (HasUnreplicatedCommitThrough(index)) unreplicated_commits_.pop_front();
 }
 
 void Log::NoteFact() {

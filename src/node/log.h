@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "node/replica.h"
@@ -24,7 +25,13 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   bool turn_has_facts() const { return turn_has_facts_; }
   Replica& replica() const { return replica_; }
 
-  void OnReleased(replication::LogIndex index) { revealed_.RevealThrough(index.value); }
+  // Every possible successor has the facts up to there.
+  void OnReleased(replication::LogIndex index);
+  // The applications' commits that one may still lack.
+  size_t unreplicated_commits() const override { return unreplicated_commits_.size(); }
+  bool HasUnreplicatedCommitThrough(replication::LogIndex index) const {
+    return !unreplicated_commits_.empty() && unreplicated_commits_.front() <= index;
+  }
   const sctp::RevealedStates& revealed() const { return revealed_; }
 
   // Stands for the state that the log began with, so that even output which follows no fact waits for a new follower.
@@ -38,6 +45,7 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   Replica& replica_;
   std::vector<Follower*> followers_;
   sctp::RevealedStates revealed_;
+  std::deque<replication::LogIndex> unreplicated_commits_;
   replication::LogIndex latest_ = kInherited;
   bool turn_has_facts_ = false;
 };

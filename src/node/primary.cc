@@ -271,9 +271,9 @@ bool Primary::Release() {
                                                [&](const replication::ToApplication& out) {
                                                  context_.environment.Send(out.connection, out.frames);
                                                }});
+  if (waited || log_.HasUnreplicatedCommitThrough(committed))
+    log_.OnReleased(released_ = std::max(released_, committed));
   if (!waited) return false;
-  released_ = std::max(released_, committed);
-  log_.OnReleased(released_);
   context_.counters.commit.Add(*waited);
   if (const auto since = std::exchange(predecessor_heard_at_, std::nullopt)) {
     context_.counters.takeover.Add(context_.watch.AwakeSince(*since));

@@ -30,6 +30,7 @@ void Arbiter::Knock() {
 
 void Arbiter::Restore(Record replacement) {
   replacement.knocked = false;
+  replacement.CountRestoration();
   replacement.sequence = sequence() + 2;  // above any swap that the former store took unseen
   if (stray_) Propose(*stray_, replacement);
 }

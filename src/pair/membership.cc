@@ -3,6 +3,12 @@
 #include "base/assert.h"
 
 namespace hitless::pair {
+namespace {
+
+// A store that was lost may have named later lineages. No name is ever used twice, and a later lineage has a later one.
+constexpr uint64_t kEpochsLeftToLostStore = 1000;
+
+}  // namespace
 
 Membership::Membership(const Context& context)
     : context_(context), incarnation_{context.random.Next()}, role_began_at_(context.watch.awake()) {
@@ -248,8 +254,11 @@ Record Membership::Successor(Reason reason) {
   Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(context_.random.Next())}});
   const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
   const bool follows_end = next.reason == Reason::kEnded;  // which has named the next lineage already
-  if (founds && !follows_end && record()) next.former = {next.lineage, next.journal};
   next.epoch = next.epoch.next();
+  if (founds && !follows_end && record()) {
+    next.epoch.value += static_cast<uint32_t>(kEpochsLeftToLostStore * next.restorations());
+    next.former = {next.lineage, next.journal};
+  }
   next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
   next.holders.vacant = false;

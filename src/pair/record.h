@@ -46,6 +46,10 @@ struct Record {
   // A node that is joining has written the record again, to find out whether its primary lives: see Knock.
   bool knocked = false;
 
+  // How often it has been written to a new store since its lineage began. The store before may have ended the lineage
+  // unheard, so `former` then names that lineage itself, and holds the count in place of a journal's mark.
+  uint64_t restorations() const { return former && former->lineage == lineage ? former->journal.position : 0; }
+  void CountRestoration() { former = {lineage, {kNoJournal, restorations() + 1}}; }
   // The sequence number of what it says. A knock changes nothing, so a promise outlasts it.
   uint64_t edition() const { return sequence - knocked; }
   friend bool operator==(const Record&, const Record&) = default;

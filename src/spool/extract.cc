@@ -62,6 +62,11 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
         [&](const mailbox::SendFailed& failed) { remnants_[failed.association].sends.push_back(&failed.send); },
         [&](const mailbox::Down& down) { remnants_[down.info.id].info = down.info; }, [](const auto&) {}});
   };
+  // An exact copy has no successor that could lack one of its commits.
+  for (const mailbox::Store::Consumed& commit : copy_.mailboxes->consumed()) {
+    if (copy_.exact || commit.mailbox != &mailbox) continue;
+    for (const mailbox::Delivery& delivery : commit.deliveries) take(position.committed, delivery);
+  }
   for (const auto& [number, delivery] : mailbox.aside()) take(number, delivery);
   for (auto number = mailbox.before_first().next(); number <= position.last; number = number.next()) {
     take(number, mailbox.at(number));

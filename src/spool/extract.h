@@ -24,7 +24,8 @@ struct Copy {
 };
 
 // What a copy holds for one application, laid out as a spool: every message that is whole and not committed, whether or
-// not its turn had come, and every send that is neither confirmed nor committed as failed. It copies no payload.
+// not its turn had come, and every send that is neither confirmed nor committed as failed. A commit that may
+// not have been replicated does not count. It copies no payload.
 class Extract {
  public:
   Extract(Copy copy, const std::string& application);

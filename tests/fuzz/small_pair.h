@@ -40,6 +40,8 @@ class SmallPair {
   void FromStranger(Side side, ByteView packet);
   std::variant<node::Node::Receipt, std::string> Give(Side side, sctp::Directive directive, const sctp::Selector& whom);
   void FromApplication(Side side, const mailbox::frame::FromLibrary& frame);
+  // The application attaches, and commits its first delivery with some sends.
+  void Attach(Side side);
   // Opens an association and leaves data in every queue that it has.
   std::optional<uint32_t> Converse(Side side);
 
@@ -59,7 +61,6 @@ class SmallPair {
   class Host;
 
   void SendData(Side side, uint32_t tag, uint32_t tsn, uint16_t sequence, uint8_t flags);
-  void Attach(Side side);
 
   Instant now_;
   std::array<std::unique_ptr<Host>, 2> hosts_;

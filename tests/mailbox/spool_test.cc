@@ -11,7 +11,10 @@ using ::testing::SizeIs;
 
 class Spools : public Lineages {
  protected:
-  Spools() { Begin({.auto_commit = false}); }
+  Spools() {
+    Begin({.auto_commit = false});
+    Run(frame::kRoleInterval);  // The first commit is freed.
+  }
 
   // They reach the gateway, and not the library.
   Bytes Strand(const Lines& texts) {
@@ -141,11 +144,12 @@ TEST_F(Spools, JournalThatLacksAnAcceptedCommitIsNotExact) {
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'later'"));
 }
 
-TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadStandsForTheMessagesThatItFreed) {
+TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadLeavesItsMessagesInThatSpool) {
   const Bytes successor = a().replica->log;  // Its journal never got as far as the message.
   Strand({"one"});
   Run();
   application->Receive();
+  a().replica->unreplicated = 1;
   application->Commit({}, "after one");
   Run();
   const Bytes deposed = a().replica->log;
@@ -156,8 +160,9 @@ TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadStandsForTheMessagesThatItFreed) 
   ComeBack(deposed, /*exact=*/false);
   b().to_come.clear();
   b().Spool(now, kFirst, {2}, successor, /*exact=*/false);
-  Run();
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'after one' late"));
+  Run(10ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
 }
 
 // A stale standby has the oldest messages, and a journal that was still filling the newest.
@@ -188,7 +193,7 @@ TEST_F(TwoSpools, AreMergedInStreamOrderOnceBothMachinesOfferThem) {
   EXPECT_THAT(application->Receive(), IsEmpty());
   b().to_come.clear();
   b().Spool(now, kFirst, {1}, stale, /*exact=*/false);
-  Run();
+  Run(10ms);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two", "three"));
   Release();
@@ -238,6 +243,42 @@ TEST_F(Spools, ReleaseWaitsForTheCommitBeforeIt) {
   Run();
   EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
   EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
+TEST_F(Spools, OwnerThatMayHaveBeenDeposedIsNotToldOfOne) {
+  const Bytes journal = Strand({"one"});
+  Lose();
+  b().gate_shut = true;
+  ComeBack(journal, /*exact=*/true);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  b().gate_shut = false;
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
+}
+
+TEST_F(Spools, OwnerThatIsDeposedUnawaresReleasesNothingAndGetsItAgainIfItReturns) {
+  const Bytes journal = Strand({"one"});
+  Lose();
+  ComeBack(journal, /*exact=*/true);
+  application->Receive();
+  Read();
+  application->silent = true;
+  Application& twin = StartOwner();
+  twin.silent = true;
+
+  application->silent = false;
+  machines[1].silent = true;
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  Run();
+  EXPECT_THAT(a().folder.files, SizeIs(1));
+
+  machines[1].silent = false;
+  Kill(twin);
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("deposed", "resumed ''"));
+  Run();
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
 }
 
 TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnWithoutARepeat) {

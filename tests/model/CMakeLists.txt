@@ -43,6 +43,18 @@ foreach(defect ERASE_ON_DEMOTION ERASE_WHEN_DEPOSED ERASE_JOURNAL_TO_FOLLOW FREE
   copies_test(catches_${name} 2 1 0 ${defect})
 endforeach()
 
+# When a commit may free its messages. The first argument bounds the commits.
+function(commits_test name)
+  model_test(${name} 4 0 0 ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES ENVIRONMENT MODEL=commits)
+endfunction()
+
+commits_test(commits_free_nothing_that_a_successor_owes)
+foreach(defect FREE_AT_ONCE STANDBY_ALONE_REPLICATES COMPACT_AT_ONCE)
+  string(TOLOWER ${defect} name)
+  commits_test(catches_${name} ${defect})
+endforeach()
+
 # For spares.pml the arguments bound the revisions and the spares.
 set(check_spares ${CMAKE_CURRENT_SOURCE_DIR}/check_spares.sh)
 add_test(NAME model.safe_with_a_spare COMMAND ${check_spares} 6 1)

@@ -75,7 +75,8 @@ TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {24, 12},
                                                                   {25, 16},
                                                                   {26, 20},
-                                                                  {27, 4}}));
+                                                                  {27, 4},
+                                                                  {28, 8}}));
 }
 
 TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
@@ -95,7 +96,8 @@ TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {56, 82},
                                                                   {57, 21},
                                                                   {58, 20},
-                                                                  {59, 12}}));
+                                                                  {59, 12},
+                                                                  {60, 8}}));
 }
 
 }  // namespace

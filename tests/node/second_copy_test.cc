@@ -11,7 +11,8 @@ namespace {
 
 class SecondCopy : public ::testing::Test, EventLog {
  protected:
-  SecondCopy() {
+  explicit SecondCopy(bool journal_always = false) {
+    pair.journal_always = journal_always;
     pair.Form();
     tag = pair.Open(Side::kA).value();
     Send(Side::kA, 1, kBacklog, /*ordered=*/false);
@@ -32,10 +33,16 @@ class SecondCopy : public ::testing::Test, EventLog {
   std::set<uint32_t> JournalledAtNextSack(Side side) {
     for (const size_t sacks = pair.sacks; pair.sacks == sacks;) pair.RunFor(1ms);
     EXPECT_EQ(pair.node(side).status().journal, JournalState::kFilling);
+    return Journalled(side);
+  }
+
+  std::set<uint32_t> Journalled(Side side) {
     Recovery recovery(*this);
     for (const auto& [segment, bytes] : pair.journal(side)) recovery.Read(segment, bytes);
-    const std::vector<Recovery::Found> found = recovery.Finish();
-    const Replica& copy = *found.at(0).replica;
+    return TsnsIn(*recovery.Finish().at(0).replica);
+  }
+
+  static std::set<uint32_t> TsnsIn(const Replica& copy) {
     const spool::Extract extract({nullptr, &copy.mailboxes, &copy.associations}, "echo");
     std::set<uint32_t> tsns;
     for (uint32_t block = 1; block <= extract.blocks(); ++block) {
@@ -120,6 +127,46 @@ TEST_F(SecondCopy, OutlastsACatchUpThatNeverEndsAndThenGoesToTheSpool) {
   pair.RunFor(2 * pair::Config().afresh_after);
   EXPECT_GE(pair.spooled_bytes, kBacklog * 500);
   EXPECT_TRUE(pair.journal(Side::kA).contains(journal.rbegin()->first)) << "until the spool is safe";
+}
+
+// The application consumes all that was offered, in two commits. Its association's Up is the first delivery.
+class UnreplicatedCommit : public SecondCopy {
+ protected:
+  UnreplicatedCommit() : SecondCopy(/*journal_always=*/true) {
+    pair.Attach(Side::kA);
+    pair.RunFor(2s);
+  }
+  void ConsumeAll() {
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{{kBacklog / 2}});
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{{kBacklog + 1}});
+  }
+  std::set<uint32_t> InMemory(Side side) { return TsnsIn(*pair.node(side).copies().front()); }
+};
+
+TEST_F(UnreplicatedCommit, FreesNothingOnThePrimaryThoughItsJournalIsCompacted) {
+  const uint64_t segment = pair.journal(Side::kA).rbegin()->first;
+  pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  ConsumeAll();
+  pair.RunFor(50ms);
+  ASSERT_GT(pair.journal(Side::kA).rbegin()->first, segment);
+  EXPECT_EQ(InMemory(Side::kA).size(), kBacklog);
+  EXPECT_EQ(Journalled(Side::kA).size(), kBacklog);
+}
+
+TEST_F(UnreplicatedCommit, FreesNothingOnTheStandbyWhileTheJournalLacksIt) {
+  pair.disk_hangs = true;
+  ConsumeAll();
+  pair.RunFor(16ms);
+  ASSERT_EQ(pair.node(Side::kB).copies().front()->mailboxes.PositionOf("echo").committed.value, kBacklog + 1);
+  EXPECT_EQ(InMemory(Side::kB).size(), kBacklog);
+}
+
+TEST_F(UnreplicatedCommit, IsFreedEverywhereSoonAfterItIsReplicated) {
+  ConsumeAll();
+  pair.RunFor(200ms);
+  for (const Side side : kSides) EXPECT_TRUE(InMemory(side).empty());
+  EXPECT_TRUE(Journalled(Side::kA).empty());
+  EXPECT_EQ(pair.journal(Side::kA).size(), 1u);
 }
 
 }  // namespace

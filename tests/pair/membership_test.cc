@@ -414,6 +414,26 @@ TEST_F(Pair, NobodyPromotesOnAnEmptiedArbiterBeforeBothHaveAgreed) {
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
+TEST_F(Pair, LineageNeverTakesTheNameOfOneThatALostStoreKnew) {
+  b_->running = false;
+  Run(100ms);
+  a_->running = false;
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(b_->config.afresh_after + 1s);
+  const Lineage forgotten = world_.store.record->lineage;
+
+  world_.store = {.arbiter = 2};
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  a_->running = true;
+  Run(3s);
+  ASSERT_EQ(world_.store.record.value().epoch, Epoch{1});
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(b_->config.afresh_after + 1s);
+  EXPECT_EQ(world_.store.record->lineage.realm, forgotten.realm);
+  EXPECT_GT(world_.store.record->lineage.first_epoch, forgotten.first_epoch);
+}
+
 TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly) {
   b_->running = false;
   Run(100ms);

@@ -74,7 +74,10 @@ void Faults::DamageDisk(Machine& machine) {
   if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
     damaged = AsOldCopy(backups_[Index(machine.place)], record->journal);
     fault = "journal old";
+    // One that has all that the record ever heard of its ended lineage cannot be told from the last.
     if (damaged && record->former && !AsOldCopy(*damaged, record->former->journal)) {
+      if (!site_.plan.rolls_back) return;
+      fault = "journal of an ended lineage rolled back";
       site_.circumstances.old_journal_passes.insert(record->former->lineage.number());
     }
   } else if (dice_.Percent(65)) {

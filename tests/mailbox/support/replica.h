@@ -15,6 +15,7 @@ class Replica : public Recorder, public sctp::Recorder {
 
   void Record(const Fact& fact) override;
   void Record(const sctp::Fact& fact) override;
+  size_t unreplicated_commits() const override { return unreplicated; }
   void Replay(ByteView facts);
 
   AssociationId Open(const std::string& application = "app", uint32_t send_buffer = 2 * kMiB);
@@ -28,6 +29,7 @@ class Replica : public Recorder, public sctp::Recorder {
   Store mailboxes;
   sctp::Store associations{mailboxes};
   Bytes log;
+  size_t unreplicated = 0;
 };
 
 inline std::string Text(ByteView bytes) { return {bytes.begin(), bytes.end()}; }

@@ -26,10 +26,11 @@ struct Circumstances {
 
   bool has_workers = false;  // each of whose ownerships is a line of transactions by itself
 
-  // The ended lineages of which an old journal was put back that has all that the record ever heard of.
+  // A journal was put back, and is so recent that the record cannot tell. This is the one excuse for a repeat, or for a
+  // spool that is wrongly called exact, and only the class `rollback` has it. These are the lineages that had ended by
+  // then.
   std::set<uint64_t> old_journal_passes;
-  // A live lineage's journal was put back, and is so recent that the record cannot tell. This is the one excuse for a
-  // repeat, and only the class `rollback` has it.
+  // The same, of a live lineage.
   bool rolled_back = false;
   // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the
   // second. It excuses only what no peer can bear witness to.

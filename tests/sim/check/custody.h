@@ -19,6 +19,7 @@ class Custody {
     Lineage lineage;
     Epoch epoch;
     bool on_disk = false;
+    bool only_in_checkpoint = false;
   };
   using Holdings = std::map<uint32_t, Source>;  // by letter
 
@@ -26,6 +27,12 @@ class Custody {
     for (const auto& [letter, source] : holdings) {
       holders_[Index(machine)][letter] = {source};
       if (source.on_disk) written_.insert(letter);
+      if (!source.only_in_checkpoint) left_in_checkpoint_[Index(machine)].erase(letter);
+    }
+    // A successor may since have gone on without the checkpoint that was all that a fault had left of a letter.
+    for (const uint32_t letter : left_in_checkpoint_[Index(machine)]) {
+      const auto held = holders_[Index(machine)].find(letter);
+      if (held != holders_[Index(machine)].end() && !holdings.contains(letter)) held->second.destroyed = true;
     }
   }
   // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed.
@@ -40,7 +47,13 @@ class Custody {
     for (const auto& [letter, source] : holdings) spooled_[Index(machine)][letter] = source.on_disk;
   }
   void OnFault(Place machine, const Holdings& before, const Holdings& after) {
-    for (const auto& [letter, source] : before) holders_[Index(machine)][letter] = {source, !after.contains(letter)};
+    for (const auto& [letter, source] : before) {
+      const auto left = after.find(letter);
+      holders_[Index(machine)][letter] = {source, left == after.end()};
+      if (left != after.end() && left->second.only_in_checkpoint && !source.only_in_checkpoint) {
+        left_in_checkpoint_[Index(machine)].insert(letter);
+      }
+    }
   }
 
   // What the machine has let go of by itself, other than from a spool; and what it has taken off its disk although its
@@ -85,6 +98,7 @@ class Custody {
   };
 
   std::array<std::map<uint32_t, Held>, kMachines> holders_;  // by Place
+  std::array<std::set<uint32_t>, kMachines> left_in_checkpoint_;
   std::set<uint32_t> written_;
   std::map<size_t, std::map<uint32_t, bool>> spooled_;  // by machine and letter: whether it was on the disk then
 };

@@ -89,6 +89,7 @@ Instant Application::Turn() {
   for (client::Event& event : events) Handle(std::move(event));
   EndBatch();
   ConsumeLastWords();
+  if (core_.SpoolRelease() == client::Status::kOk) releasing_.clear();
   if (reading_ && spool_) ReadSpool();
   const Instant deadline = core_.Flush(run_.now());
   return reading_ && core_.readable() ? run_.now() : deadline;
@@ -148,6 +149,7 @@ void Application::HandleNews(const client::Event& event) {
     run_.Trace(name_, "is deposed");
     run_.Count("application: deposed");
     run_.Require(commits_ || ledger_.circumstances().rolled_back, "the only instance was deposed");
+    for (const uint32_t letter : releasing_) had_.erase(letter);  // Like a commit, that may never take effect.
     DropOwnersState();
   }
   if (const auto* refused = event.As<client::Refused>()) throw Violation{"refused: " + refused->reason};
@@ -214,6 +216,7 @@ void Application::ReleaseSpool() {
   if (core_.ReleaseSpool() != client::Status::kOk) return;
   run_.Trace(name_, "releases {} letters", unreleased_.size());
   for (const uint32_t letter : unreleased_) ledger_.OnReleased(letter);
+  releasing_.insert(unreleased_.begin(), unreleased_.end());
   had_.merge(unreleased_);
 }
 
@@ -227,6 +230,7 @@ void Application::DropOwnersState() {
   checkpoints_.clear();
   spool_.reset();
   unreleased_.clear();
+  releasing_.clear();
 }
 
 // Sends that the library has no room for are given up.

@@ -89,6 +89,7 @@ class Application final : public Program, private Random {
   std::set<uint32_t> had_;  // letters that the library must leave out of a spool
   std::optional<Ledger::Reading> spool_;
   std::set<uint32_t> unreleased_;
+  std::set<uint32_t> releasing_;  // until the machines have recorded that
 };
 
 }  // namespace hitless::sim

@@ -14,6 +14,7 @@ spool::Copy ViewOf(const node::Replica& replica) {
 void Note(Custody::Holdings& holdings, uint32_t letter, Custody::Source source) {
   Custody::Source& known = holdings.try_emplace(letter, source).first->second;
   known.epoch = std::max(known.epoch, source.epoch);
+  known.only_in_checkpoint = known.only_in_checkpoint && source.only_in_checkpoint;
 }
 
 uint32_t LetterIn(const sctp::Message& message) {
@@ -54,6 +55,11 @@ void Copies::Strike(Machine& machine, const Action& fault) {
   const Custody::Holdings before = Audit(machine);
   fault();
   ledger_.custody().OnFault(machine.place, before, Survey(machine));
+}
+
+void Copies::OnEpochBegan(const node::Replica& replica) {
+  inherited_[{replica.lineage.number(), replica.epoch}] =
+      TransactionIn(replica.mailboxes.PositionOf(kApplicationName).checkpoint);
 }
 
 void Copies::OnLineage(const Lineage& lineage) {
@@ -136,9 +142,17 @@ void Copies::Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source 
   }
 }
 
-// A commit of which no instance has heard lives on only in its checkpoint.
+// A commit of which no instance has heard lives on only in its checkpoint. If a successor has gone on without that
+// commit, the checkpoint stands for nothing, and the letters themselves must be there.
 void Copies::AddConsumed(ByteView checkpoint, Custody::Source source, Custody::Holdings& holdings) const {
-  for (const uint32_t letter : ledger_.ConsumedUnnoticed(TransactionIn(checkpoint))) Note(holdings, letter, source);
+  TransactionNumber last = TransactionIn(checkpoint);
+  const auto successor = inherited_.upper_bound({source.lineage.number(), source.epoch});
+  if (successor != inherited_.end() && successor->first.first == source.lineage.number() &&
+      !circumstances_.rolled_back) {
+    last = std::min(last, successor->second);
+  }
+  source.only_in_checkpoint = true;
+  for (const uint32_t letter : ledger_.ConsumedUnnoticed(last)) Note(holdings, letter, source);
 }
 
 }  // namespace hitless::sim

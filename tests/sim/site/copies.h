@@ -1,6 +1,7 @@
 #pragma once
 
 #include "check/ledger.h"
+#include "node/replica.h"
 #include "site/machine.h"
 #include "spool/extract.h"
 
@@ -20,6 +21,8 @@ class Copies {
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
   // It is in the record, or a primary serves it.
   void OnLineage(const Lineage& lineage);
+  // A primary has begun to serve this.
+  void OnEpochBegan(const node::Replica& replica);
 
  private:
   Custody::Holdings Audit(Machine& machine);
@@ -35,6 +38,7 @@ class Copies {
   Ledger& ledger_;
   Circumstances& circumstances_;
   std::optional<Lineage> first_lineage_;
+  std::map<std::pair<uint64_t, Epoch>, TransactionNumber> inherited_;  // by lineage and epoch
 };
 
 }  // namespace hitless::sim

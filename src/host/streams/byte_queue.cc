@@ -30,6 +30,17 @@ void ByteQueue::Pop(size_t size) {
   }
 }
 
+size_t ByteQueue::PopInto(std::span<uint8_t> space) {
+  size_t filled = 0;
+  while (!empty() && filled < space.size()) {
+    const size_t size = std::min(front().size(), space.size() - filled);
+    std::copy_n(front().begin(), size, space.begin() + filled);
+    Pop(size);
+    filled += size;
+  }
+  return filled;
+}
+
 size_t ByteQueue::Gather(std::span<iovec> parts) const {
   const size_t count = empty() ? 0 : std::min(parts.size(), blocks_.size());
   for (size_t i = 0; i < count; ++i) {

@@ -15,6 +15,8 @@ class ByteQueue {
 
   void Push(ByteView bytes);
   void Pop(size_t size);
+  // Moves as much as fits, and returns how much that was.
+  size_t PopInto(std::span<uint8_t> space);
   ByteView front() const { return ByteView(blocks_.front()).subspan(popped_); }
   // Points `parts` at as much of the content as they can hold, and returns how many were needed.
   size_t Gather(std::span<iovec> parts) const;

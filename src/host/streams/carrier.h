@@ -10,8 +10,7 @@
 
 namespace hitless::host {
 
-// What takes a Stream's bytes to the other end, as a socket that never blocks does. One thread may receive while
-// another sends.
+// What takes a Stream's bytes to the other end, as a socket that never blocks does.
 class Carrier {
  public:
   struct Received {

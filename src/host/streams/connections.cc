@@ -12,12 +12,16 @@ constexpr size_t kMaxConnections = 512;
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
 constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
 
-// A backlog being delivered, or a snapshot. For a turn's ordinary bytes another thread gained nothing.
-constexpr size_t kWorthHandingOver = 192 * kKiB;
+// In bytes a second, both ways together. The rated load is 20 MB/s on the link, and as much for the application.
+constexpr double kLendAt = 40e6;
+constexpr double kReclaimAt = kLendAt * 3 / 4;
+constexpr size_t kWorthLending = 192 * kKiB;  // a backlog being delivered, or a snapshot
+constexpr size_t kMostWrittenInTurn = 2 * kMiB;
 
 // An application that is held back must still show that it lives, and free the deliveries that it has consumed.
 constexpr Duration kReadHeldBackEvery = 20ms;
-constexpr Duration kLookAtLentCarrierEvery = 1ms;
+
+Urgency UrgencyOf(Party party) { return party == Party::kMate ? Urgency::kControl : Urgency::kLoad; }
 
 }  // namespace
 
@@ -26,9 +30,7 @@ Connections::Connections(unsigned shards, EventLoop& loop, EventLog& log, Observ
       log_(log),
       observer_(observer),
       doorkeeper_(log, [this](Doorkeeper::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {
-  if (shards == 1) return;
-  writers_.try_emplace(Party::kMate, "write-link");
-  writers_.try_emplace(Party::kApplication, "write-apps");
+  if (shards > 1) thread_.emplace();
 }
 
 ConnectionId Connections::OpenLink(pair::Network network) {
@@ -49,6 +51,7 @@ void Connections::Send(ConnectionId id, ByteView bytes) {
     return loop_.Post([this, id] { Drop(id); });
   }
   connection->stream->Send(bytes);
+  connection->throughput.Add(bytes.size());
   ListForFlush(id, *connection);
 }
 
@@ -59,7 +62,7 @@ size_t Connections::Backlog(ConnectionId id) {
 
 transport::Quality Connections::Measure(ConnectionId id) {
   const Connection* connection = FindOpen(id);
-  return connection ? connection->stream->carrier().quality() : transport::Quality{};
+  return connection ? connection->stream->quality() : transport::Quality{};
 }
 
 void Connections::Close(ConnectionId id) {
@@ -76,41 +79,63 @@ Instant Connections::Flush(Party party) {
     if (found == connections_.end()) return true;
     Connection& connection = found->second;
     if (connection.party != party) return false;
-    if (connection.stream) deadline = std::min(deadline, Write(connection));
-    if (connection.closed) {
-      connections_.erase(found);
-      return true;
-    }
-    return !connection.listed;
+    connection.listed = false;
+    if (connection.stream) deadline = std::min(deadline, Tend(id, connection));
+    if (!connection.closed) return !connection.listed;
+    connections_.erase(found);
+    return true;
   });
+  if (std::exchange(thread_has_news_, false)) thread_->Wake();
   return deadline;
+}
+
+// A lent connection stays listed, so that it is taken back once it is quiet.
+Instant Connections::Tend(ConnectionId id, Connection& connection) {
+  Stream& stream = *connection.stream;
+  const double rate = connection.throughput.BytesPerSecond(Now());
+  if (thread_ && !stream.lent() && (rate >= kLendAt || stream.backlog() >= kWorthLending)) Lend(id, connection);
+  if (!stream.lent()) {
+    if (!connection.watch) WatchCarrier(id, connection);
+    return Write(connection);
+  }
+  if (rate < kReclaimAt && stream.backlog() == 0) stream.Reclaim();
+  thread_has_news_ = stream.PollNews() || connection.closed || thread_has_news_;
+  connection.listed = true;
+  return kNever;
 }
 
 Instant Connections::Write(Connection& connection) {
   Stream& stream = *connection.stream;
-  bool took_all = true;
-  connection.listed = false;
-  if (!stream.lent()) {
-    const auto writer = writers_.find(connection.party);
-    if (writer != writers_.end() && stream.backlog() >= kWorthHandingOver) {
-      writer->second.Take(connection.stream);
-    } else {
-      took_all = stream.Write();
-      // It stays listed while it has a backlog, since the loop may not be heeding its watch.
-      connection.listed = stream.backlog() > 0;
-    }
-  }
-  if (!stream.carrier().needs_tending()) {
-    connection.watch->WantWritable(connection.listed);
-    return kNever;
-  }
-  const bool has_more = std::exchange(connection.listed, true);
-  if (stream.lent()) return Now() + kLookAtLentCarrierEvery;
-  return has_more && took_all ? kLongAgo : stream.carrier().deadline();
+  const bool took_all = stream.Write(kMostWrittenInTurn);
+  const bool has_more = stream.backlog() > 0;
+  // It stays listed while it has a backlog, since the loop may not be heeding its watch.
+  connection.listed = has_more || stream.carrier().needs_tending();
+  if (stream.carrier().needs_tending()) return has_more && took_all ? kLongAgo : stream.carrier().deadline();
+  connection.watch->WantWritable(has_more);
+  return kNever;
 }
 
-bool Connections::WriterHangs(Instant now) {
-  return std::any_of(writers_.begin(), writers_.end(), [&](auto& entry) { return entry.second.Hangs(now); });
+void Connections::Lend(ConnectionId id, Connection& connection) {
+  if (!connection.stream->Lend()) return;
+  connection.watch.reset();
+  connection.lifeline_watch.reset();
+  if (!connection.bell_watch) {
+    connection.bell_watch.emplace(loop_, connection.stream->bell(), UrgencyOf(connection.party),
+                                  [this, id] { OnReady(id); });
+  }
+  thread_->Take(connection.stream, /*urgent=*/connection.party == Party::kMate);
+}
+
+void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
+  Carrier& carrier = connection.stream->carrier();
+  connection.watch.emplace(loop_, carrier.descriptor(), UrgencyOf(connection.party), [this, id] { OnReady(id); });
+  if (const std::optional<int> lifeline = carrier.lifeline()) {
+    connection.lifeline_watch.emplace(loop_, *lifeline, Urgency::kControl, [this, id, &carrier] {
+      carrier.OnLifelineReadable();
+      OnReady(id);
+    });
+  }
+  if (carrier.holds_unread()) Recall(id, connection);
 }
 
 Duration Connections::Behind(Party party, Instant now) const {
@@ -134,15 +159,7 @@ void Connections::Adopt(Doorkeeper::Arrival arrival) {
   Connection& connection = connections_[id];
   connection.party = arrival.party;
   connection.stream = std::move(arrival.stream);
-  connection.watch.emplace(loop_, connection.stream->carrier().descriptor(),
-                           arrival.party == Party::kMate ? Urgency::kControl : Urgency::kLoad,
-                           [this, id] { OnReady(id); });
-  if (const std::optional<int> lifeline = connection.stream->carrier().lifeline()) {
-    connection.lifeline_watch.emplace(loop_, *lifeline, Urgency::kControl, [this, id, &connection] {
-      connection.stream->carrier().OnLifelineReadable();
-      OnReady(id);
-    });
-  }
+  WatchCarrier(id, connection);
   ListForFlush(id, connection);
   observer_.OnOpened(arrival.party, id, std::move(arrival.identity));
 }
@@ -155,10 +172,12 @@ void Connections::OnReady(ConnectionId id) {
     if (held_back) connection->read_at = Now();
     const ByteView bytes = stream.Read(*scratch_);
     taken += bytes.size();
+    connection->throughput.Add(bytes.size());
+    ListForFlush(id, *connection);
     if (!bytes.empty()) observer_.OnBytes(connection->party, id, bytes);
     if (stream.ended()) return Drop(id);
     if (!stream.drained() && MayReadOn(connection->party)) continue;
-    if (stream.carrier().holds_unread()) Recall(id, *connection);
+    if (stream.holds_unread()) Recall(id, *connection);
     return connection->arrears.Note(Now(), taken, stream.Unread());
   }
 }
@@ -178,6 +197,7 @@ bool Connections::MayReadOn(Party party) const {
 
 void Connections::Drop(ConnectionId id) {
   const auto dropped = connections_.extract(id);
+  if (dropped && dropped.mapped().stream && dropped.mapped().stream->lent()) thread_has_news_ = true;
   if (dropped && !dropped.mapped().closed) observer_.OnClosed(dropped.mapped().party, id);
 }
 

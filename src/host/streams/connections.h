@@ -3,12 +3,16 @@
 #include <map>
 
 #include "host/loop/arrears.h"
-#include "host/streams/bulk_writer.h"
 #include "host/streams/doorkeeper.h"
+#include "host/streams/stream_thread.h"
+#include "host/streams/throughput.h"
 
 namespace hitless::host {
 
 // The link's connections and the applications', as the loop's thread sees them.
+//
+// The loop serves a quiet connection itself, since waking a thread would cost more than the work. It lends a busy one
+// to the StreamThread.
 class Connections {
  public:
   // Called only from the loop's Dispatch.
@@ -22,7 +26,7 @@ class Connections {
     virtual bool WantsRequests() const { return true; }
   };
 
-  // With one shard the loop does all the writing itself.
+  // With one shard the loop serves every connection itself.
   Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer);
 
   Doorkeeper& doorkeeper() { return doorkeeper_; }
@@ -34,10 +38,10 @@ class Connections {
   transport::Quality Measure(ConnectionId id);
   void Close(ConnectionId id);
 
-  // Writes what the turn has sent to `party`, or has that party's writer do so if it is much. Returns when to
-  // call it again, if nothing else happens.
+  // Writes what the turn has sent to `party`, or has it written. Returns when to call it again, if nothing else
+  // happens.
   Instant Flush(Party party);
-  bool WriterHangs(Instant now);
+  bool WriterHangs(Instant now) { return thread_ && thread_->Hangs(now); }
 
   // How long that party's bytes wait for the loop.
   Duration Behind(Party party, Instant now) const;
@@ -52,8 +56,10 @@ class Connections {
 
     Party party;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
-    std::optional<Watch> watch;
+    std::optional<Watch> watch;      // These two are of its carrier, while the stream is not lent.
     std::optional<Watch> lifeline_watch;
+    std::optional<Watch> bell_watch;  // once it has been
+    Throughput throughput;
     Arrears arrears;
     Instant read_at = kLongAgo;
     bool recalled = false;    // the loop has been asked to come back for what its carrier holds
@@ -62,7 +68,10 @@ class Connections {
     bool listed = false;      // in `unflushed_`
   };
 
+  Instant Tend(ConnectionId id, Connection& connection);
   Instant Write(Connection& connection);
+  void Lend(ConnectionId id, Connection& connection);
+  void WatchCarrier(ConnectionId id, Connection& connection);
   void Adopt(Doorkeeper::Arrival arrival);
   void OnReady(ConnectionId id);
   void Recall(ConnectionId id, Connection& connection);
@@ -79,8 +88,8 @@ class Connections {
   std::map<ConnectionId, Connection> connections_;
   std::vector<ConnectionId> unflushed_;
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
-  // One each, so that the log never waits behind deliveries.
-  std::map<Party, BulkWriter> writers_;
+  std::optional<StreamThread> thread_;
+  bool thread_has_news_ = false;
   Doorkeeper doorkeeper_;
 };
 

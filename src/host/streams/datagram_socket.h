@@ -12,7 +12,7 @@
 namespace hitless::host {
 
 // A UDP socket between the same addresses and ports as a TCP connection. It sends and receives in batches, and has the
-// kernel's word for when each datagram arrived. One thread may receive while another sends.
+// kernel's word for when each datagram arrived.
 class DatagramSocket {
  public:
   static absl::StatusOr<DatagramSocket> Beside(int connection);

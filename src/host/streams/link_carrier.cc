@@ -3,8 +3,6 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <mutex>
-
 #include "host/system/clock.h"
 #include "host/system/socket.h"
 
@@ -49,7 +47,6 @@ void LinkCarrier::OnLifelineReadable() {
   Append(last_words_, received.bytes);
   cut_ = received.ended || last_words_.size() > 2 * space.size();
   if (!cut_) return;
-  const std::lock_guard lock(mutex_);
   channel_.ReceiveLastWords(last_words_, in_order_);
 }
 
@@ -58,11 +55,9 @@ Carrier::Received LinkCarrier::Receive(std::span<uint8_t> space) {
   if (reads) {
     in_order_.clear();
     given_ = 0;
-    std::unique_lock lock(mutex_, std::defer_lock);
     socket_drained_ = socket_.Receive([&](Instant arrived_at, ByteView bytes) {
       const auto datagram = transport::Datagram::Parse(bytes, token_);
       if (!datagram) return;
-      if (!lock) lock.lock();
       channel_.Receive(arrived_at, *datagram, in_order_);
       probe_.Receive(arrived_at, *datagram);
     });
@@ -85,7 +80,6 @@ std::optional<size_t> LinkCarrier::Send(std::span<iovec> parts) {
 
 // Returns how much of `parts` the channel has taken, and leaves them at the rest.
 size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
-  const std::lock_guard lock(mutex_);
   size_t taken = 0;
   for (; !parts.empty(); parts = parts.subspan(1)) {
     const auto* const bytes = static_cast<uint8_t*>(parts.front().iov_base);
@@ -108,12 +102,10 @@ size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
 }
 
 Instant LinkCarrier::deadline() const {
-  const std::lock_guard lock(mutex_);
   return std::min(channel_.deadline(), probe_.deadline());
 }
 
 transport::Quality LinkCarrier::quality() const {
-  const std::lock_guard lock(mutex_);
   transport::Quality quality = channel_.quality(Now());
   quality.capacity = probe_.capacity();
   return quality;

@@ -2,7 +2,6 @@
 
 #include "host/streams/carrier.h"
 #include "host/streams/datagram_socket.h"
-#include "host/system/mutex.h"
 #include "transport/capacity_probe.h"
 #include "transport/channel.h"
 
@@ -41,13 +40,11 @@ class LinkCarrier final : public Carrier {
   DatagramSocket socket_;
   const uint64_t token_;
 
-  mutable Mutex mutex_;  // for these two; never held over a system call
   transport::Channel channel_;
   transport::CapacityProbe probe_;
 
-  Bytes batch_;  // for whoever sends
-
-  Bytes in_order_;  // the rest is for whoever receives
+  Bytes batch_;
+  Bytes in_order_;
   size_t given_ = 0;
   bool socket_drained_ = true;
   Bytes last_words_;

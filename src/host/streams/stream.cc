@@ -1,71 +1,142 @@
 #include "host/streams/stream.h"
 
+#include <sys/eventfd.h>
+
 #include <mutex>
 
 namespace hitless::host {
 namespace {
 
-constexpr size_t kBlocksPerWrite = 32;
+// So little that it is still in the cache when the kernel copies it, and the other end can begin on it meanwhile.
+constexpr size_t kBlocksInSlice = 2;
+constexpr size_t kSliceSize = kBlocksInSlice * ByteQueue::kBlockSize;
 
 }  // namespace
 
 ByteView Stream::Read(Scratch& scratch) {
-  const Carrier::Received received = carrier_->Receive(scratch.received_);
+  if (lent() || rings_) return TakeIncoming(scratch);
+  const Carrier::Received received = Decrypt(scratch);
   drained_ = received.drained;
   ended_ = received.ended;
-  if (!tls_ || received.bytes.empty()) return received.bytes;
-  const std::lock_guard lock(tls_mutex_);
-  const ByteView plain = tls_->Decrypt(received.bytes, scratch.plain_);
-  ended_ = ended_ || tls_->ended();
-  return plain;
+  return received.bytes;
+}
+
+Carrier::Received Stream::Decrypt(Scratch& scratch) {
+  Carrier::Received received = carrier_->Receive(scratch.received_);
+  if (!tls_ || received.bytes.empty()) return received;
+  received.bytes = tls_->Decrypt(received.bytes, scratch.plain_);
+  received.ended = received.ended || tls_->ended();
+  return received;
+}
+
+// One large copy fetches another core's bytes several times faster than a parser's small reads would.
+ByteView Stream::TakeIncoming(Scratch& scratch) {
+  const std::lock_guard lock(incoming_mutex_);
+  has_news_ = has_news_ || incoming_size_ >= kMostReadAhead;
+  const size_t size = incoming_.PopInto(scratch.received_);
+  incoming_size_ = incoming_.size();
+  drained_ = incoming_.empty();
+  ended_ = drained_ && ended_ahead_;
+  if (eventfd_t count = 0; drained_ && rings_.exchange(false)) eventfd_read(bell_.get(), &count);
+  return ByteView(scratch.received_).first(size);
+}
+
+size_t Stream::Unread() const {
+  if (lent()) return incoming_size_ + left_in_carrier_;
+  return drained_ ? 0 : incoming_size_ + carrier_->Unread();
 }
 
 void Stream::Send(ByteView bytes) {
   const std::lock_guard lock(outgoing_mutex_);
   outgoing_.Push(bytes);
   backlog_ += bytes.size();
+  has_news_ = true;
 }
 
-bool Stream::Write() {
-  const bool last_chance = abandoned_;
-  if (taken_.empty()) {
+transport::Quality Stream::quality() const {
+  if (!lent()) return carrier_->quality();
+  const std::lock_guard lock(incoming_mutex_);
+  return quality_;
+}
+
+bool Stream::Lend() {
+  HITLESS_ASSERT(!lent());
+  if (!bell_.valid()) bell_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!bell_.valid()) return false;
+  quality_ = carrier_->quality();
+  custody_ = Custody::kBorrower;
+  return true;
+}
+
+void Stream::Reclaim() {
+  Custody expected = Custody::kBorrower;
+  has_news_ = custody_.compare_exchange_strong(expected, Custody::kReclaimed) || has_news_;
+}
+
+bool Stream::Write(size_t most) {
+  for (size_t written = kSliceSize; WriteSlice(); written += kSliceSize) {
+    if (backlog_ == 0 || written >= most) return true;
+  }
+  return false;
+}
+
+bool Stream::WriteSlice() {
+  if (taken_.empty() && backlog_ > encrypted_) {
     const std::lock_guard lock(outgoing_mutex_);
     std::swap(taken_, outgoing_);
   }
   const size_t waiting_before = taken_.size() + encrypted_;
-  std::array<iovec, kBlocksPerWrite + 2> parts;
   ByteQueue& ready = tls_ ? tls_->encrypted() : taken_;
-  std::unique_lock lock(tls_mutex_);
-  // A record at a time, so that a reader never waits for long.
-  while (tls_ && !taken_.empty() && ready.size() < kBlocksPerWrite * ByteQueue::kBlockSize) {
-    const ByteView plain = taken_.front().first(std::min(taken_.front().size(), TlsSession::kMaxPlainInRecord));
-    tls_->Encrypt(plain);
-    lock.unlock();
-    taken_.Pop(plain.size());
-    lock.lock();
+  while (tls_ && !taken_.empty() && ready.size() < kSliceSize) {
+    tls_->Encrypt(taken_.front());
+    taken_.Pop(taken_.front().size());
   }
+  std::array<iovec, kBlocksInSlice + 2> parts;
   const std::span gathered = std::span(parts).first(ready.Gather(parts));
-  lock.unlock();
   size_t offered = 0;
   for (const iovec& part : gathered) offered += part.iov_len;
   const std::optional<size_t> written = carrier_->Send(gathered);
-  lock.lock();
   if (written > 0) ready.Pop(*written);
-  const bool failed = !written || (tls_ && tls_->ended());
+  failed_ = !written || (tls_ && tls_->ended());
   // A failure is left for Read to find, after whatever the other end said last.
-  if (failed) carrier_->ShutDown();
+  if (failed_) carrier_->ShutDown();
   encrypted_ = tls_ ? ready.size() : 0;
   backlog_ += taken_.size() + encrypted_ - waiting_before;
-  given_up_ = failed || ((last_chance || carrier_->needs_tending()) && written < offered);
   return written == offered;
 }
 
-// Under the lock, so that the owner cannot send and then leave the writing to a borrower who has just gone.
-bool Stream::TryGiveBack() {
-  const std::lock_guard lock(outgoing_mutex_);
-  if (backlog_ > 0 && !given_up_) return false;
-  lent_ = false;
-  return true;
+bool Stream::ReadAhead(Scratch& scratch, size_t most) {
+  Carrier::Received received;
+  size_t total = 0;
+  do {
+    received = Decrypt(scratch);
+    total += Scratch::kMaxRead;
+    if (received.bytes.empty()) continue;
+    const std::lock_guard lock(incoming_mutex_);
+    incoming_.Push(received.bytes);
+    incoming_size_ = incoming_.size();
+  } while (!received.drained && !received.ended && total < most);
+  left_in_carrier_ = received.drained ? 0 : carrier_->Unread();
+
+  const std::lock_guard lock(incoming_mutex_);
+  quality_ = carrier_->quality();
+  ended_ahead_ = received.ended;
+  if (!incoming_.empty() || ended_ahead_) Ring();
+  return !received.drained;
+}
+
+bool Stream::TryGiveBack(bool full) {
+  Custody expected = Custody::kReclaimed;
+  if (custody_ == Custody::kAbandoned) return backlog_ == 0 || full || failed_;
+  if (custody_ != expected) return false;
+  const std::lock_guard lock(incoming_mutex_);
+  Ring();
+  return custody_.compare_exchange_strong(expected, Custody::kOwner);
+}
+
+// Under the lock, so that the bell rings for as long as there is something to read.
+void Stream::Ring() {
+  if (!rings_.exchange(true)) eventfd_write(bell_.get(), 1);
 }
 
 }  // namespace hitless::host

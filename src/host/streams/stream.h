@@ -10,6 +10,9 @@ namespace hitless::host {
 
 // An authenticated connection that never blocks: TLS over some carrier, or a bare Unix socket. What is sent gathers
 // until it is written.
+//
+// The cipher and the carrier belong to one thread at a time: the owner, or one that has borrowed the stream. While it
+// is lent, the two share only a queue of plain bytes in each direction.
 class Stream {
  public:
   Stream(std::unique_ptr<Carrier> carrier, std::unique_ptr<TlsSession> tls)
@@ -28,46 +31,81 @@ class Stream {
     std::array<uint8_t, kMaxRead + TlsSession::kMaxRecordSize> plain_;
   };
 
+  // For the owner.
+
   // Reads once. The result lies in `scratch`, and may be empty.
   ByteView Read(Scratch& scratch);
   bool drained() const { return drained_; }  // as of the last Read
-  size_t Unread() const { return drained_ ? 0 : carrier_->Unread(); }
+  size_t Unread() const;
+  // Read has more to give, though no descriptor may be readable.
+  bool holds_unread() const { return !lent() && carrier_->holds_unread(); }
   // The other end has gone or has broken the protocol. The last Read may still have returned bytes.
   bool ended() const { return ended_; }
-
   void Send(ByteView bytes);
-  // Encrypts and writes a bounded amount. Returns false if the carrier did not take it all.
-  bool Write();
   size_t backlog() const { return backlog_; }
+  transport::Quality quality() const;
 
-  // While the stream is lent, only the thread that borrowed it calls Write. The owner goes on with everything else.
-  void Lend() { lent_ = true; }
-  bool lent() const { return lent_; }
-  // The borrower's call. It fails while anything that is still wanted has not been written, unless only the owner
-  // can learn when there is room for it.
-  bool TryGiveBack();
+  // From now on the owner watches bell() in place of the carrier's descriptors. Fails for lack of a descriptor.
+  [[nodiscard]] bool Lend();
+  // Asks for it back. The bell rings when it is.
+  void Reclaim();
+  bool lent() const { return custody_ != Custody::kOwner; }
+  int bell() const { return bell_.get(); }
+  // Whether the borrower must be woken, for something that the owner has done since the last call.
+  bool PollNews() { return std::exchange(has_news_, false); }
   // The owner is done with it. What has been sent is written only until the socket is full.
-  void Abandon() { abandoned_ = true; }
+  void Abandon() { custody_ = Custody::kAbandoned; }
 
+  // For whoever has the carrier.
+
+  // Encrypts and writes about `most` bytes at most. Returns false if the carrier did not take them all.
+  bool Write(size_t most);
+  bool failed() const { return failed_; }  // to write
   Carrier& carrier() const { return *carrier_; }
 
+  // For the borrower.
+
+  // Decrypts about `most` bytes at most, for the owner to read. Returns false if it has drained the carrier.
+  bool ReadAhead(Scratch& scratch, size_t most);
+  bool wants_input() const { return !ended_ahead_ && incoming_size_ < kMostReadAhead; }
+  // Ends the loan if the owner has asked for that. `full` is whether the last Write failed.
+  bool TryGiveBack(bool full);
+
  private:
+  enum class Custody : uint8_t { kOwner, kBorrower, kReclaimed, kAbandoned };
+
+  static constexpr size_t kMostReadAhead = 512 * kKiB;
+
+  Carrier::Received Decrypt(Scratch& scratch);
+  ByteView TakeIncoming(Scratch& scratch);
+  bool WriteSlice();
+  void Ring();
+
+  // With the carrier.
   std::unique_ptr<Carrier> carrier_;
   std::unique_ptr<TlsSession> tls_;
-  Mutex tls_mutex_;
-  Mutex outgoing_mutex_;
-  ByteQueue outgoing_;
-  std::atomic<size_t> backlog_ = 0;
-  std::atomic<bool> lent_ = false;
-  std::atomic<bool> abandoned_ = false;
-
-  // For whoever writes.
   ByteQueue taken_;       // from `outgoing_`
   size_t encrypted_ = 0;  // bytes that wait in the session, as the last write left it
-  bool given_up_ = false;
+  bool failed_ = false;
 
-  bool drained_ = true;
+  // Shared. Each queue has a lock of its own, which is held for one copy.
+  alignas(kCacheLine) Mutex outgoing_mutex_;
+  ByteQueue outgoing_;
+  std::atomic<size_t> backlog_ = 0;
+  alignas(kCacheLine) mutable Mutex incoming_mutex_;
+  ByteQueue incoming_;
+  std::atomic<size_t> incoming_size_ = 0;
+  std::atomic<size_t> left_in_carrier_ = 0;
+  std::atomic<bool> ended_ahead_ = false;  // behind `incoming_`
+  std::atomic<bool> rings_ = false;
+  transport::Quality quality_;
+  FileDescriptor bell_;
+  std::atomic<Custody> custody_ = Custody::kOwner;
+
+  // The owner's.
+  alignas(kCacheLine) bool drained_ = true;
   bool ended_ = false;
+  bool has_news_ = false;
 };
 
 }  // namespace hitless::host

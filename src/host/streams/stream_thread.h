@@ -1,0 +1,60 @@
+#pragma once
+
+#include <poll.h>
+
+#include <thread>
+#include <vector>
+
+#include "host/streams/stream.h"
+#include "host/system/clock.h"
+
+namespace hitless::host {
+
+// The thread that does the encryption and the system calls of busy streams, in both directions. Their bytes then flow
+// at the network's pace, and cost the loop one copy.
+class StreamThread {
+ public:
+  StreamThread();
+  ~StreamThread();
+
+  // It must have been lent. An urgent one is served before the others in each round.
+  void Take(std::shared_ptr<Stream> stream, bool urgent);
+  void Wake();
+  // It has had a stream for a long time, and has not even looked at it. For the loop's thread.
+  bool Hangs(Instant now);
+
+ private:
+  struct Loan {
+    std::shared_ptr<Stream> stream;
+    bool urgent = false;
+    bool readable = true;
+    bool lifeline_readable = false;
+    bool full = false;
+  };
+
+  void Run();
+  void AdmitArrivals();
+  // Returns whether the loan has ended.
+  bool Serve(Loan& loan);
+  void Wait();
+
+  FileDescriptor wake_;
+  Mutex mutex_;
+  std::vector<Loan> arrivals_;
+  std::atomic<size_t> lent_ = 0;
+  std::atomic<uint64_t> rounds_ = 0;
+  std::atomic<bool> stopping_ = false;
+
+  // The loop's.
+  uint64_t rounds_seen_ = 0;
+  Instant moved_at_ = kNever;
+
+  // The thread's own.
+  std::vector<Loan> loans_;
+  std::vector<pollfd> watched_;
+  std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
+
+  std::thread thread_;
+};
+
+}  // namespace hitless::host

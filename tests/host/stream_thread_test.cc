@@ -1,0 +1,95 @@
+#include "host/streams/stream_thread.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include "frozen_thread.h"
+
+namespace hitless::host {
+namespace {
+
+class StreamThreadTest : public testing::Test {
+ protected:
+  // Returns a stream with more to write than its socket holds.
+  std::shared_ptr<Stream> Overfull() {
+    std::array<int, 2> ends;
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    readers_.emplace_back(ends[1]);
+    auto stream = std::make_shared<Stream>(FileDescriptor(ends[0]), nullptr);
+    stream->Send(Bytes(8 * kMiB));
+    return stream;
+  }
+
+  void Lend(const std::shared_ptr<Stream>& stream) {
+    ASSERT_TRUE(stream->Lend());
+    thread_.Take(stream, /*urgent=*/false);
+  }
+
+  static bool Eventually(auto&& condition) {
+    for (const Instant limit = Now() + 5s; Now() < limit; std::this_thread::sleep_for(100us)) {
+      if (condition()) return true;
+    }
+    return false;
+  }
+
+  std::vector<FileDescriptor> readers_;
+  StreamThread thread_;
+};
+
+TEST_F(StreamThreadTest, ReaderThatHasStoppedHoldsUpNoOther) {
+  const std::shared_ptr<Stream> stopped = Overfull(), reading = Overfull();
+  Lend(stopped);
+  Lend(reading);
+  Bytes space(kMiB);
+  const auto has_read_all = [&] {
+    return read(readers_[1].get(), space.data(), space.size()) < 0 && reading->backlog() == 0;
+  };
+  EXPECT_TRUE(Eventually(has_read_all));
+  EXPECT_GT(stopped->backlog(), 0);
+}
+
+TEST_F(StreamThreadTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStreamChangesHands) {
+  const std::shared_ptr<Stream> stream = Overfull();
+  const auto scratch = std::make_unique<Stream::Scratch>();
+  Bytes sent(6 * kMiB), received;
+  for (size_t i = 0; i < sent.size(); ++i) sent[i] = static_cast<uint8_t>(i % 251);
+  size_t written = 0;
+  for (int round = 0; !stream->ended() && round < 10'000'000; ++round) {
+    written += std::max<ssize_t>(send(readers_[0].get(), sent.data() + written, sent.size() - written, MSG_NOSIGNAL), 0);
+    if (written == sent.size()) shutdown(readers_[0].get(), SHUT_WR);
+    Append(received, stream->Read(*scratch));
+    if (round % 7 == 0) stream->lent() ? stream->Reclaim() : Lend(stream);
+    if (stream->PollNews()) thread_.Wake();
+  }
+  EXPECT_TRUE(stream->ended());
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(StreamThreadTest, LetsGoOfAFullStreamThatIsAbandonedOrBroken) {
+  const std::shared_ptr<Stream> abandoned = Overfull(), broken = Overfull();
+  Lend(abandoned);
+  Lend(broken);
+  abandoned->Abandon();
+  readers_.pop_back();
+  const auto scratch = std::make_unique<Stream::Scratch>();
+  EXPECT_TRUE(Eventually([&] { return broken->Read(*scratch).empty() && broken->ended(); }));
+  broken->Abandon();
+  EXPECT_TRUE(Eventually([&] { return abandoned.use_count() == 1 && broken.use_count() == 1; }));
+}
+
+TEST_F(StreamThreadTest, HangsOnlyWhileItsThreadStandsStillWithAStream) {
+  std::optional<FrozenThread> frozen("streams");
+  const Instant start = Now();
+  EXPECT_FALSE(thread_.Hangs(start - 1s));
+  Lend(Overfull());
+  EXPECT_FALSE(thread_.Hangs(start));
+  EXPECT_TRUE(thread_.Hangs(start + 200ms));
+
+  frozen.reset();
+  for (Instant now = start + 1s; now < start + 4s; now += 1s) {
+    EXPECT_TRUE(Eventually([&] { return !thread_.Hangs(now); })) << "A full socket is no hang.";
+  }
+}
+
+}  // namespace
+}  // namespace hitless::host

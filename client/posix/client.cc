@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "posix/bell.h"
 #include "posix/sockets.h"
 
 namespace hitless::client {
@@ -18,6 +19,11 @@ using SteadyClock = std::chrono::steady_clock;
 // A request is written by its caller's thread, which saves a wake-up. Those that follow it within this time are left
 // for the library's thread, which writes many at once.
 constexpr Duration kBurst = 50us;
+
+// A caller that has just received this many events is busy, and will be back soon. For a while the library's thread then
+// only reads and decrypts, and Receive decodes. So each message, and the state that it touches, stays on one core.
+constexpr size_t kBusyBatch = 48;
+constexpr Duration kCallerDecodesFor = 2ms;
 
 Instant Now() { return Instant(SteadyClock::now().time_since_epoch()); }
 
@@ -60,19 +66,26 @@ class ThreadedClient : public Client {
     events.clear();
     const auto deadline = After(timeout);
     for (std::unique_lock lock(mutex_);;) {
+      const bool decodes = left_to_caller_;
+      if (decodes) Decode();
       core_.Receive(events, std::max<size_t>(limit, 1));
+      if (events.size() >= kBusyBatch) caller_decodes_until_ = Now() + kCallerDecodesFor;
+      if (decodes && core_.readable()) readable_.notify_one();
       Flush(lock);
+      if (decodes) progress_.notify_all();
       if (!events.empty() || timeout <= 0s) return !events.empty();
       lock.lock();
-      if (!readable_.wait_until(lock, deadline, [&] { return core_.readable(); })) return false;
+      ++receivers_waiting_;
+      const bool ready = readable_.wait_until(lock, deadline, [&] { return core_.readable() || left_to_caller_; });
+      --receivers_waiting_;
+      if (!ready) return false;
     }
   }
 
   int descriptor() const override {
-    const std::lock_guard lock(mutex_);
-    bell_wanted_ = true;
-    sockets_->Wake();
-    return bell_.get();
+    const int descriptor = bell_.Share();
+    if (!bell_shared_.exchange(true)) sockets_->Wake();
+    return descriptor;
   }
 
   Result Send(const Outgoing& message, Duration timeout) override {
@@ -108,7 +121,7 @@ class ThreadedClient : public Client {
     if (timeout > 0s) {
       Flush(lock);
       lock.lock();
-      progress_.wait_until(lock, After(timeout), [&] { return core_.Acceptance(ticket) != Status::kTimedOut; });
+      AwaitProgress(lock, timeout, [&] { return core_.Acceptance(ticket) != Status::kTimedOut; });
     }
     return core_.Acceptance(ticket);
   }
@@ -134,12 +147,18 @@ class ThreadedClient : public Client {
   Status Await(Duration timeout, auto&& attempt) {
     std::unique_lock lock(mutex_);
     Status status = Status::kTimedOut;
-    progress_.wait_until(lock, After(timeout), [&] {
+    AwaitProgress(lock, timeout, [&] {
       status = attempt();
       if (core_.has_spool_work()) sockets_->Wake();
       return status != Status::kTimedOut;
     });
     return status;
+  }
+
+  // A caller that waits here does not decode.
+  void AwaitProgress(std::unique_lock<std::mutex>& lock, Duration timeout, auto&& done) {
+    if (timeout > 0s && caller_decodes_until_.exchange(kLongAgo) > Now()) sockets_->Wake();
+    progress_.wait_until(lock, After(timeout), done);
   }
 
   Result Place(const sctp::Order& order) {
@@ -150,7 +169,7 @@ class ThreadedClient : public Client {
     std::unique_lock lock(mutex_);
     Result result = attempt();
     if (result.status == Status::kQueueFull && timeout > 0s) {
-      progress_.wait_until(lock, After(timeout), [&] { return (result = attempt()).status != Status::kQueueFull; });
+      AwaitProgress(lock, timeout, [&] { return (result = attempt()).status != Status::kQueueFull; });
     }
     if (!result) return result;
     if (const Instant now = Now(); now - last_request_.exchange(now) < kBurst) {
@@ -170,20 +189,21 @@ class ThreadedClient : public Client {
     Sockets::Push(streams);
   }
 
+  void Decode() {
+    left_to_caller_ = false;
+    sockets_->Serve(Now(), core_);
+  }
+
   Instant FlushCore() {
     const Instant deadline = core_.Flush(Now());
-    if (bell_wanted_ && bell_rings_ != core_.readable()) {
-      bell_rings_ = !bell_rings_;
-      eventfd_t count = 0;
-      bell_rings_ ? eventfd_write(bell_.get(), 1) : eventfd_read(bell_.get(), &count);
-    }
+    bell_.RingIf([&] { return core_.readable() || left_to_caller_; });
     return deadline;
   }
 
   void Run() {
     pthread_setname_np(pthread_self(), "hitless-client");
     for (std::unique_lock lock(mutex_); !stopping_; lock.lock()) {
-      sockets_->Serve(Now(), core_);
+      Decode();
       const Instant deadline = wakes_at_ = FlushCore();
       const bool readable = core_.readable();
       const Sockets::Streams streams = sockets_->streams();
@@ -191,11 +211,29 @@ class ThreadedClient : public Client {
       if (readable) readable_.notify_one();
       progress_.notify_all();
       Sockets::Push(streams);
-      sockets_->Wait(streams, deadline - Now());
+      ReadUntilNeeded(streams, deadline);
     }
   }
 
-  mutable std::mutex mutex_;
+  // For as long as a busy caller decodes, it keeps the core's timers too.
+  void ReadUntilNeeded(const Sockets::Streams& streams, Instant deadline) {
+    for (;;) {
+      const Sockets::Found found = sockets_->Wait(streams, deadline - Now());
+      deadline = caller_decodes_until_;
+      if (found.woken || deadline <= Now()) return;
+      if (found.news) LeaveToCaller();
+    }
+  }
+
+  void LeaveToCaller() {
+    left_to_caller_ = true;
+    bell_.RingIf([] { return true; });
+    if (receivers_waiting_ == 0) return;
+    const std::lock_guard lock(mutex_);  // or one might be between its test and its sleep
+    readable_.notify_one();
+  }
+
+  std::mutex mutex_;
   std::condition_variable readable_;
   std::condition_variable progress_;
   SystemRandom random_;
@@ -203,9 +241,11 @@ class ThreadedClient : public Client {
   Core core_;
   Instant wakes_at_ = kLongAgo;  // the thread's
   std::atomic<Instant> last_request_ = kLongAgo;
-  Descriptor bell_;  // costs two calls a batch, so it rings only once someone has asked for it
-  mutable bool bell_wanted_ = false;
-  bool bell_rings_ = false;
+  std::atomic<Instant> caller_decodes_until_ = kLongAgo;
+  std::atomic<bool> left_to_caller_ = false;  // bytes have been read, and not decoded
+  std::atomic<int> receivers_waiting_ = 0;
+  mutable Bell bell_;
+  mutable std::atomic<bool> bell_shared_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -19,7 +19,6 @@ std::unique_ptr<Sockets> Sockets::Open(const Options& options, std::string& erro
   }
   const size_t count = options.endpoints.size();
   sockets->streams_.resize(count);
-  sockets->readings_.resize(count);
   sockets->epoll_ = Descriptor(epoll_create1(EPOLL_CLOEXEC));
   sockets->alarm_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   // Each write to the alarm is an edge, so it need never be read.
@@ -40,7 +39,12 @@ void Sockets::Push(const Streams& streams) {
   }
 }
 
-void Sockets::Wait(const Streams& streams, Duration timeout) {
+void Sockets::HangUp(size_t endpoint) {
+  streams_[endpoint].reset();
+  Wake();  // The library's thread has a reference too.
+}
+
+Sockets::Found Sockets::Wait(const Streams& streams, Duration timeout) {
   const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(timeout, 0s, 1s));
   std::array<epoll_event, 8> events;
   int count = 0;
@@ -48,35 +52,35 @@ void Sockets::Wait(const Streams& streams, Duration timeout) {
   do {
     count = epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(milliseconds.count()));
   } while (count < 0 && errno == EINTR);
+  Found found;
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    if (event.data.u64 == streams.size() || !streams[event.data.u64]) continue;
-    Reading& reading = readings_[event.data.u64];
-    // A stream that was hung up reports under the same tag for as long as another thread is still writing to it.
-    if (reading.stream) continue;
-    reading.stream = streams[event.data.u64];
-    reading.just_connected = reading.stream->FinishConnecting();
-    reading.bytes = reading.stream->Read(reading.buffer, reading.plain);
-    reading.stream->Push();
+    if (event.data.u64 == streams.size()) {
+      found.woken = woken_.exchange(false);
+    } else if (const std::shared_ptr<Stream>& stream = streams[event.data.u64]) {
+      stream->FinishConnecting();
+      stream->Read(buffer_);
+      stream->Push();
+      found.news = true;
+    }
   }
+  return found;
 }
 
 void Sockets::Wake() {
-  if (!std::exchange(woken_, true)) eventfd_write(alarm_.get(), 1);
+  if (!woken_ && !woken_.exchange(true)) eventfd_write(alarm_.get(), 1);
 }
 
 void Sockets::Serve(Instant now, Core& core) {
-  woken_ = false;
   for (size_t endpoint = 0; endpoint < streams_.size(); ++endpoint) {
     std::shared_ptr<Stream>& stream = streams_[endpoint];
-    Reading& reading = readings_[endpoint];
-    if (const auto source = std::move(reading.stream); source && source == stream) {
-      if (reading.just_connected) core.OnConnected(now, endpoint);
-      if (!reading.bytes.empty()) core.OnBytes(now, endpoint, reading.bytes);  // which may hang up
-    }
-    if (!stream || !stream->ended()) continue;
+    if (!stream) continue;
+    const Stream::News news = stream->TakeNews(incoming_);
+    if (news.connected) core.OnConnected(now, endpoint);
+    if (!incoming_.empty()) core.OnBytes(now, endpoint, incoming_);  // which may hang up
+    if (!stream || !news.ended) continue;
     const std::string refusal = stream->refusal();
     refusal.empty() ? core.OnClosed(now, endpoint) : core.OnRefused(now, endpoint, refusal);
-    stream.reset();
+    HangUp(endpoint);
   }
 }
 

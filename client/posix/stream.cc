@@ -31,30 +31,42 @@ Stream::Stream(const Endpoint& endpoint, const Credential* credential, int epoll
   Watch(EPOLL_CTL_ADD, /*writable=*/true);
 }
 
-bool Stream::FinishConnecting() {
-  if (connected_ || ended_) return false;
+void Stream::FinishConnecting() {
+  if (connected_ || ended_) return;
   pollfd state{.fd = socket_.get(), .events = POLLOUT};
-  if (poll(&state, 1, 0) <= 0) return false;
+  if (poll(&state, 1, 0) <= 0) return;
   int error = 0;
   socklen_t size = sizeof error;
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   const std::lock_guard lock(mutex_);
   if (error != 0) Fail(error);
-  return connected_ = error == 0;
+  connected_ = error == 0;
 }
 
-ByteView Stream::Read(std::span<uint8_t> buffer, Bytes& plain) {
-  if (!connected_ || ended_) return {};
+void Stream::Read(std::span<uint8_t> buffer) {
+  if (!connected_ || ended_) return;
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size <= 0) {
     if (size == 0 || (errno != EAGAIN && errno != EINTR)) ended_ = true;
-    return {};
+    return;
   }
-  if (!tls_) return buffer.first(size);
-  plain.clear();
   const std::lock_guard lock(mutex_);
-  if (!tls_->Decrypt(buffer.first(size), plain, unsent_)) End(tls_->error());
-  return plain;
+  plain_.clear();
+  const bool sound = !tls_ || tls_->Decrypt(buffer.first(size), plain_, unsent_);
+  {
+    const std::lock_guard queue_lock(queue_mutex_);
+    Append(incoming_, tls_ ? ByteView(plain_) : buffer.first(size));
+  }
+  if (!sound) End(tls_->error());
+}
+
+Stream::News Stream::TakeNews(Bytes& incoming) {
+  // In this order, so that neither the bytes nor the end can overtake what came before them.
+  const bool ended = ended_;
+  incoming.clear();
+  const std::lock_guard lock(queue_mutex_);
+  incoming.swap(incoming_);
+  return {.connected = connected_ && !std::exchange(connection_told_, true), .ended = ended};
 }
 
 void Stream::Queue(ByteView bytes) {

@@ -10,22 +10,26 @@
 namespace hitless::client {
 
 // One connection to a gateway, which never waits for the network. It has locks of its own, so that encryption and
-// system calls need not hold up the core. A failure shows only in ended().
+// system calls need not hold up the core. A failure shows only in its news.
 class Stream {
  public:
   // Starts to connect, and has `epoll` watch the socket under `tag`. Only TCP needs the credential.
   Stream(const Endpoint& endpoint, const Credential* credential, int epoll, uint64_t tag);
 
   // For the library's thread.
-  bool FinishConnecting();  // true just once
-  // Returns what has arrived, in one of the two buffers.
-  ByteView Read(std::span<uint8_t> buffer, Bytes& plain);
+  void FinishConnecting();
+  void Read(std::span<uint8_t> buffer);  // and keeps what has arrived for TakeNews
 
   // For any thread.
   void Queue(ByteView bytes);
   bool has_queued() const { return has_queued_; }
   void Push();  // writes what the kernel will take
-  bool ended() const { return ended_; }
+  struct News {
+    bool connected = false;  // just once
+    bool ended = false;
+  };
+  // Replaces `incoming` by the bytes that have arrived.
+  News TakeNews(Bytes& incoming);
   std::string refusal() const;  // why it ended, if that needs an operator
 
  private:
@@ -40,11 +44,14 @@ class Stream {
   std::atomic<bool> ended_ = false;
 
   std::mutex queue_mutex_;
+  Bytes incoming_;
+  bool connection_told_ = false;
   Bytes queued_;
   std::atomic<bool> has_queued_ = false;
 
   mutable std::mutex mutex_;  // for all the rest
   std::optional<Tls> tls_;
+  Bytes plain_;
   Bytes taken_;
   Bytes unsent_;  // the core's backlog bounds it
   size_t sent_ = 0;

@@ -1,5 +1,7 @@
 #include "host/streams/byte_queue.h"
 
+#include <algorithm>
+
 #include "base/assert.h"
 
 namespace hitless::host {

@@ -20,8 +20,8 @@ using SteadyClock = std::chrono::steady_clock;
 // for the library's thread, which writes many at once.
 constexpr Duration kBurst = 50us;
 
-// A caller that has just received this many events is busy, and will be back soon. For a while the library's thread then
-// only reads and decrypts, and Receive decodes. So each message, and the state that it touches, stays on one core.
+// A caller that has just received this many events is busy, and will be back soon. For a while the library's thread
+// then only reads and decrypts, and Receive decodes. So each message, and the state that it touches, stays on one core.
 constexpr size_t kBusyBatch = 48;
 constexpr Duration kCallerDecodesFor = 2ms;
 

@@ -39,7 +39,7 @@ class Sockets : public Transport {
   std::atomic<bool> woken_ = false;
   Streams streams_;
   Bytes buffer_ = Bytes(64 * kKiB);  // Wait's
-  Bytes incoming_;  // Serve's
+  Bytes incoming_;                   // Serve's
 };
 
 }  // namespace hitless::client

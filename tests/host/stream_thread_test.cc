@@ -55,7 +55,8 @@ TEST_F(StreamThreadTest, BytesStayInOrderAndTheEndComesLastHoweverOftenTheStream
   for (size_t i = 0; i < sent.size(); ++i) sent[i] = static_cast<uint8_t>(i % 251);
   size_t written = 0;
   for (int round = 0; !stream->ended() && round < 10'000'000; ++round) {
-    written += std::max<ssize_t>(send(readers_[0].get(), sent.data() + written, sent.size() - written, MSG_NOSIGNAL), 0);
+    written +=
+        std::max<ssize_t>(send(readers_[0].get(), sent.data() + written, sent.size() - written, MSG_NOSIGNAL), 0);
     if (written == sent.size()) shutdown(readers_[0].get(), SHUT_WR);
     Append(received, stream->Read(*scratch));
     if (round % 7 == 0) stream->lent() ? stream->Reclaim() : Lend(stream);

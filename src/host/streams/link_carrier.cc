@@ -101,9 +101,7 @@ size_t LinkCarrier::FillBatch(std::span<iovec>& parts) {
   return taken;
 }
 
-Instant LinkCarrier::deadline() const {
-  return std::min(channel_.deadline(), probe_.deadline());
-}
+Instant LinkCarrier::deadline() const { return std::min(channel_.deadline(), probe_.deadline()); }
 
 transport::Quality LinkCarrier::quality() const {
   transport::Quality quality = channel_.quality(Now());

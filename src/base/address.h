@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <compare>
 #include <optional>
 #include <string>
@@ -24,6 +25,12 @@ struct IpAddress {
   std::string ToString() const;
 
   friend auto operator<=>(const IpAddress&, const IpAddress&) = default;
+  // Two words, where the default would call a function.
+  friend bool operator==(const IpAddress& a, const IpAddress& b) {
+    using Words = std::array<uint64_t, 2>;
+    const auto x = std::bit_cast<Words>(a.octets), y = std::bit_cast<Words>(b.octets);
+    return ((x[0] ^ y[0]) | (x[1] ^ y[1])) == 0;
+  }
   template <typename H>
   friend H AbslHashValue(H hash, const IpAddress& address) {
     return H::combine_contiguous(std::move(hash), address.octets.data(), address.octets.size());

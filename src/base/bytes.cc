@@ -5,6 +5,11 @@
 
 namespace hitless {
 
+uint8_t* Extend(Bytes& bytes, size_t more) {
+  bytes.resize(bytes.size() + more);
+  return bytes.data() + bytes.size() - more;
+}
+
 uint32_t Crc32c(ByteView bytes, uint32_t so_far) {
   return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~so_far);
 }

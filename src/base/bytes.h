@@ -16,6 +16,9 @@ inline constexpr size_t kCacheLine = 64;
 
 inline void Append(Bytes& to, ByteView from) { to.insert(to.end(), from.begin(), from.end()); }
 
+// Makes `bytes` longer, and returns where the new ones are.
+uint8_t* Extend(Bytes& bytes, size_t more);
+
 inline ByteView AsBytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
 
 // The CRC of RFC 9260, appendix A. Pass an earlier result as `so_far` to continue it.

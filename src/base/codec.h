@@ -7,6 +7,7 @@
 #include <string>
 #include <variant>
 
+#include "base/byte_buffer.h"
 #include "base/payload.h"
 #include "base/time.h"
 
@@ -71,6 +72,8 @@ class FieldWalker {
     Put(static_cast<uint32_t>(payload.size()));
     if constexpr (requires { std::remove_reference_t<Sink>::kTakesChecksums; }) {
       Put(payload.checksum());
+    } else if constexpr (requires { std::remove_reference_t<Sink>::kOnlyMeasures; }) {
+      sink_(nullptr, payload.size());
     } else {
       for (const Payload& piece : payload.pieces()) sink_(piece.view().data(), piece.size());
     }
@@ -95,30 +98,33 @@ class FieldWalker {
   Sink sink_;
 };
 
+struct SizeSink {
+  static constexpr bool kOnlyMeasures = true;
+  size_t size = 0;
+  void operator()(const void*, size_t more) { size += more; }
+};
+
+void EncodeAt(uint8_t* to, const auto&... values) {
+  FieldWalker{[&](const void* from, size_t size) { std::memcpy(std::exchange(to, to + size), from, size); }}(values...);
+}
+
+size_t EncodedSize(const auto&... values) {
+  SizeSink measure;
+  FieldWalker<SizeSink&>{measure}(values...);
+  return measure.size;
+}
+
+// Appends to Bytes or to a ByteBuffer.
+template <typename Buffer>
 class Encoder {
  public:
-  explicit Encoder(Bytes& out) : out_(out) {}
+  explicit Encoder(Buffer& out) : out_(out) {}
 
   // Measures first, so that the buffer grows once and each small field is a plain store.
-  void operator()(const auto&... values) {
-    Measure measure{out_.size()};
-    const size_t start = measure.size;
-    FieldWalker<Measure&>{measure}(values...);
-    out_.resize(measure.size);
-    FieldWalker<Copy>{Copy{out_.data() + start}}(values...);
-  }
+  void operator()(const auto&... values) { EncodeAt(Extend(out_, EncodedSize(values...)), values...); }
 
  private:
-  struct Measure {
-    size_t size;
-    void operator()(const void*, size_t more) { size += more; }
-  };
-  struct Copy {
-    uint8_t* to;
-    void operator()(const void* from, size_t size) { std::memcpy(std::exchange(to, to + size), from, size); }
-  };
-
-  Bytes& out_;
+  Buffer& out_;
 };
 
 // Reads what an Encoder wrote. After the first short read it yields only zeros, and ok() is false.
@@ -197,16 +203,15 @@ struct RawRecord {
   size_t encoded_size() const { return kRecordLengthSize + sizeof type + fields.size(); }
 };
 
+// Flattened, so that the walks over the fields are compiled away.
 template <typename T>
-void AppendRecord(Bytes& out, const T& record) {
-  const size_t start = out.size();
-  Encoder{out}(uint32_t{0}, T::kType, record);
-  const auto length = static_cast<uint32_t>(out.size() - start - kRecordLengthSize);
-  std::memcpy(out.data() + start, &length, sizeof length);
+[[gnu::flatten]] void AppendRecord(auto& out, const T& record) {
+  const auto length = static_cast<uint32_t>(EncodedSize(T::kType, record));
+  EncodeAt(Extend(out, kRecordLengthSize + length), length, T::kType, record);
 }
 
 template <typename... Ts>
-void AppendRecord(Bytes& out, const std::variant<Ts...>& record) {
+void AppendRecord(auto& out, const std::variant<Ts...>& record) {
   std::visit([&](const auto& alternative) { AppendRecord(out, alternative); }, record);
 }
 
@@ -220,31 +225,44 @@ inline std::optional<RawRecord> TakeRecord(ByteView& in) {
   return RawRecord{body[0], body.subspan(1)};
 }
 
+// Returns false if `fields` are too short.
+[[gnu::flatten]] bool DecodeFields(ByteView fields, auto& record) {
+  Decoder decoder(fields);
+  decoder(record);
+  return decoder.ok();
+}
+
 // Returns nothing if `raw` is of another type, or too short.
 template <typename T>
 std::optional<T> DecodeRecordAs(const RawRecord& raw) {
   if (raw.type != T::kType) return std::nullopt;
   T record;
-  Decoder decoder(raw.fields);
-  decoder(record);
-  if (!decoder.ok()) return std::nullopt;
+  if (!DecodeFields(raw.fields, record)) return std::nullopt;
   return record;
 }
 
-// Decodes `raw` as that alternative of `Variant` whose kType it has. Returns nothing if there is none, or if the
-// record is too short.
+// Decodes `raw` as that alternative of `Variant` whose kType it has, and returns what `visit` makes of that. Returns
+// false if there is none, or if the record is too short. The first alternatives are the fastest.
 template <typename Variant, size_t I = 0>
-std::optional<Variant> DecodeRecord(const RawRecord& raw) {
+bool VisitRecord(const RawRecord& raw, auto&& visit) {
   if constexpr (I == std::variant_size_v<Variant>) {
-    return std::nullopt;
+    return false;
   } else {
-    if (raw.type != std::variant_alternative_t<I, Variant>::kType) return DecodeRecord<Variant, I + 1>(raw);
+    if (raw.type != std::variant_alternative_t<I, Variant>::kType) return VisitRecord<Variant, I + 1>(raw, visit);
     std::variant_alternative_t<I, Variant> record;
-    Decoder decoder(raw.fields);
-    decoder(record);
-    if (!decoder.ok()) return std::nullopt;
-    return std::optional<Variant>(std::in_place, std::in_place_index<I>, std::move(record));
+    return DecodeFields(raw.fields, record) && visit(std::move(record));
   }
+}
+
+// The same, for a caller that wants the variant.
+template <typename Variant>
+std::optional<Variant> DecodeRecord(const RawRecord& raw) {
+  std::optional<Variant> decoded;
+  VisitRecord<Variant>(raw, [&]<typename T>(T&& record) {
+    decoded.emplace(std::in_place_type<T>, std::move(record));
+    return true;
+  });
+  return decoded;
 }
 
 }  // namespace hitless

@@ -2,22 +2,23 @@
 
 namespace hitless {
 
-std::span<uint8_t> Payload::Allocate(size_t size, uint32_t checksum) {
-  block_ = new (::operator new(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size), false, checksum};
-  return {block_->bytes(), size};
+void Payload::Free(Block* block) {
+  if (block->joined) return delete static_cast<JoinedBlock*>(block);
+  Allocator().deallocate(reinterpret_cast<uint8_t*>(block), sizeof(Block) + block->size);
 }
 
-void Payload::Free(Block* block) { block->joined ? delete static_cast<JoinedBlock*>(block) : ::operator delete(block); }
+void Payload::TakeChecksum() const {
+  uint32_t checksum = 0;
+  for (const Payload& piece : pieces()) checksum = Crc32c(piece.view(), checksum);
+  block_->checksum = checksum;
+  block_->has_checksum = true;
+}
 
 Payload Payload::Join(std::vector<Payload> pieces) {
   size_t size = 0;
-  uint32_t checksum = 0;
-  for (const Payload& piece : pieces) {
-    size += piece.size();
-    checksum = Crc32c(piece.view(), checksum);
-  }
+  for (const Payload& piece : pieces) size += piece.size();
   Payload payload;
-  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true, checksum}, 0, std::move(pieces)};
+  payload.block_ = new JoinedBlock{{1, static_cast<uint32_t>(size), true}, 0, std::move(pieces)};
   return payload;
 }
 
@@ -37,8 +38,9 @@ Payload Payload::CopyInPieces(size_t piece_size) const {
     cut.emplace_back(flat.view().subspan(at, std::min(piece_size, size() - at)));
   }
   Payload payload;
-  payload.block_ =
-      new JoinedBlock{{1, block_->size, true, checksum()}, static_cast<uint32_t>(piece_size), std::move(cut)};
+  payload.block_ = new JoinedBlock{{1, block_->size, true, block_->has_checksum, block_->checksum},
+                                   static_cast<uint32_t>(piece_size),
+                                   std::move(cut)};
   return payload;
 }
 

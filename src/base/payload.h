@@ -1,7 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <new>
+#include <cstring>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -16,7 +17,7 @@ class Payload {
  public:
   Payload() = default;
   explicit Payload(ByteView bytes) {
-    if (!bytes.empty()) std::copy(bytes.begin(), bytes.end(), Allocate(bytes.size(), Crc32c(bytes)).begin());
+    if (!bytes.empty()) std::memcpy(Allocate(bytes.size()).data(), bytes.data(), bytes.size());
   }
   Payload(const Payload& other) : block_(other.block_) {
     if (block_) ++block_->references;
@@ -33,8 +34,7 @@ class Payload {
   // Makes a payload in place: `fill` is handed the `size` bytes to write.
   static Payload Build(size_t size, auto&& fill) {
     Payload payload;
-    fill(payload.Allocate(size, 0));
-    payload.block_->checksum = Crc32c(payload.view());
+    fill(payload.Allocate(size));
     return payload;
   }
 
@@ -46,9 +46,13 @@ class Payload {
 
   size_t size() const { return block_ ? block_->size : 0; }
   bool empty() const { return size() == 0; }
-  // Of all its bytes, however they are cut. It is taken while they are in the cache, so that two nodes can compare
-  // gigabytes without reading them.
-  uint32_t checksum() const { return block_ ? block_->checksum : 0; }
+  // Of all its bytes, however they are cut. Only a rejoin needs it, so it is taken when first asked for, and then kept.
+  uint32_t checksum() const {
+    if (block_ && !block_->has_checksum) TakeChecksum();
+    return block_ ? block_->checksum : 0;
+  }
+  // For one that joins a long queue. Its bytes are in the cache now, and a rejoin must compare gigabytes quickly.
+  void PrepareForLongWait() const { checksum(); }
   bool joined() const { return block_ && block_->joined; }
   ByteView view() const {
     HITLESS_ASSERT(!joined());
@@ -72,10 +76,13 @@ class Payload {
   friend bool operator==(const Payload& a, const Payload& b);
 
  private:
+  using Allocator = std::allocator<uint8_t>;
+
   struct Block {
     uint32_t references;
-    uint32_t size : 31;
+    uint32_t size : 30;
     uint32_t joined : 1;
+    uint32_t has_checksum : 1;
     uint32_t checksum;
     uint8_t* bytes() { return reinterpret_cast<uint8_t*>(this + 1); }
   };
@@ -85,7 +92,11 @@ class Payload {
     std::vector<Payload> pieces;
   };
 
-  std::span<uint8_t> Allocate(size_t size, uint32_t checksum);
+  std::span<uint8_t> Allocate(size_t size) {
+    block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size)};
+    return {block_->bytes(), size};
+  }
+  void TakeChecksum() const;
   Payload CopyTogether() const;
   Payload CopyInPieces(size_t piece_size) const;
   static void Free(Block* block);

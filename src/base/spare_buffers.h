@@ -8,17 +8,18 @@ namespace hitless {
 
 // A few buffers that have been used, kept for their room. A steady load then allocates nothing, and writes to memory
 // that is still in the cache.
-class SpareBuffers {
+template <typename Buffer>
+class Spares {
  public:
   // Returns an empty one.
-  Bytes Take() {
+  Buffer Take() {
     if (spares_.empty()) return {};
-    Bytes buffer = std::move(spares_.back());
+    Buffer buffer = std::move(spares_.back());
     spares_.pop_back();
     return buffer;
   }
 
-  void Give(Bytes buffer) {
+  void Give(Buffer buffer) {
     if (spares_.size() == kMost || buffer.capacity() > kLargest) return;
     buffer.clear();
     spares_.push_back(std::move(buffer));
@@ -28,16 +29,19 @@ class SpareBuffers {
   static constexpr size_t kMost = 4;
   static constexpr size_t kLargest = kMiB;
 
-  std::vector<Bytes> spares_;
+  std::vector<Buffer> spares_;
 };
+
+using SpareBuffers = Spares<Bytes>;
 
 // Takes the content of `open`, which is left with room for more. While little is `waiting` that costs no copy.
 // Otherwise the result is of exactly its size, so that a long queue of small contents does not hold on to much more
 // than them.
-inline Bytes TakeContent(Bytes& open, SpareBuffers& spares, size_t waiting) {
+template <typename Buffer>
+Buffer TakeContent(Buffer& open, Spares<Buffer>& spares, size_t waiting) {
   constexpr size_t kFewWaiting = 4;
   if (waiting < kFewWaiting || open.size() >= open.capacity() / 2) return std::exchange(open, spares.Take());
-  Bytes exact = open;
+  Buffer exact = open;
   open.clear();
   return exact;
 }

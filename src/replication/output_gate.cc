@@ -19,7 +19,7 @@ void OutputGate::EndTurn(LogIndex needs, Instant now) {
 }
 
 void OutputGate::DropOldest() {
-  Bytes& outputs = turns_.front().outputs;
+  ByteBuffer& outputs = turns_.front().outputs;
   bytes_ -= outputs.capacity();
   spares_.Give(std::move(outputs));
   turns_.pop_front();

@@ -47,7 +47,12 @@ class OutputGate {
       if (!waited) waited = now - turns_.front().ended_at;
       ByteView outputs = turns_.front().outputs;
       released += outputs.size();
-      while (const auto raw = TakeRecord(outputs)) std::visit(emit, *DecodeRecord<Output>(*raw));
+      while (const auto raw = TakeRecord(outputs)) {
+        VisitRecord<Output>(*raw, [&](const auto& output) {
+          emit(output);
+          return true;
+        });
+      }
     }
     return waited;
   }
@@ -62,13 +67,13 @@ class OutputGate {
   struct Turn {
     LogIndex needs;
     Instant ended_at;
-    Bytes outputs;
+    ByteBuffer outputs;
   };
 
   void DropOldest();
 
-  Bytes open_;
-  SpareBuffers spares_;
+  ByteBuffer open_;
+  Spares<ByteBuffer> spares_;
   std::deque<Turn> turns_;
   size_t bytes_ = 0;
   bool marked_ = false;  // the open turn

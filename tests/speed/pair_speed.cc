@@ -5,6 +5,13 @@
 #include "application.h"
 #include "machine.h"
 
+#if __has_include(<valgrind/callgrind.h>)
+#include <valgrind/callgrind.h>
+#else
+#define CALLGRIND_START_INSTRUMENTATION
+#define CALLGRIND_STOP_INSTRUMENTATION
+#endif
+
 namespace hitless::speed {
 namespace {
 
@@ -32,7 +39,9 @@ class Bench {
 
     primary_.spent = standby_.spent = {};
     standby_.link_bytes = inbound_.delivered = outbound_.delivered = packets_in_ = packets_out_ = 0;
+    CALLGRIND_START_INSTRUMENTATION;
     RunFor(std::chrono::duration_cast<Duration>(settings_.seconds * 1.0s), true);
+    CALLGRIND_STOP_INSTRUMENTATION;
     Report();
 
     RunFor(1s, false);

@@ -21,6 +21,7 @@ Payload JoinFragments(ReassemblyQueue::Chunks::const_iterator begin, ReassemblyQ
 void ReassemblyQueue::Hold(Tsn tsn, const HeldChunk& chunk) {
   if (!chunks_.try_emplace(tsn, chunk).second) return;
   bytes_ += Charge(chunk.payload.size());
+  if (bytes_ > kLongQueue) chunk.payload.PrepareForLongWait();
   if (chunk.beginning && !chunk.unordered) ordered_beginnings_.try_emplace(SequenceKey(chunk.stream, chunk.ssn), tsn);
   if (chunk.is_whole()) return;
   fragment_bytes_ += Charge(chunk.payload.size());

@@ -55,6 +55,8 @@ class ReassemblyQueue {
   friend bool operator==(const ReassemblyQueue& a, const ReassemblyQueue& b) { return a.chunks_ == b.chunks_; }
 
  private:
+  static constexpr size_t kLongQueue = 32 * kKiB;
+
   static uint32_t SequenceKey(uint16_t stream, Ssn ssn) { return uint32_t{stream} << 16 | ssn.value; }
   void Erase(Chunks::iterator begin, Chunks::iterator end);
   void Unindex(Tsn tsn, const HeldChunk& chunk);

@@ -35,6 +35,7 @@ bool SendQueue::Push(const Send& send) {
   position_.next = EndOf(queued);
   position_.last_queued = send.number;
   bytes_ += Charge(send.message.payload.size());
+  if (bytes_ > kLongQueue) send.message.payload.PrepareForLongWait();
   sends_.PushBack(Fragmented(std::move(queued)));
   return true;
 }
@@ -45,6 +46,7 @@ bool SendQueue::Restore(const QueuedSend& older) {
   const Tsn oldest = sends_.empty() ? position_.next : sends_.front().first_tsn;
   if (EndOf(older) != oldest || oldest <= position_.acknowledged.next()) return false;
   bytes_ += Charge(older.send.message.payload.size());
+  older.send.message.payload.PrepareForLongWait();
   sends_.PushFront(Fragmented(older));
   return true;
 }

@@ -66,6 +66,8 @@ class SendQueue {
   friend bool operator==(const SendQueue&, const SendQueue&) = default;
 
  private:
+  static constexpr size_t kLongQueue = 32 * kKiB;
+
   bool Fits(const Message& message) const;
   QueuedSend Fragmented(QueuedSend queued) const;
   Tsn EndOf(const QueuedSend& queued) const;

@@ -90,6 +90,7 @@ Instant Core::Flush(Instant now) {
   for (Link& link : links_) deadline = std::min(deadline, link.Flush(now, name));
   if (std::optional<Reachability> news = outage_.Watch(now, links_, options_))
     inbox_.NoteReachability(std::move(*news));
+  CheckInvariants();
   return deadline;
 }
 

@@ -47,6 +47,7 @@ class Core {
   bool HasEnded(const Lineage& lineage) const;
   void MoveOn(Instant now, const Lineage& lineage);
   void StepDown(Instant now);
+  void CheckInvariants() const;
   void Bid(Lineage lineage, bool incumbent);
   Result Record(std::span<const Progress> progress, std::span<const Outgoing> sends,
                 std::optional<ByteView> checkpoint);

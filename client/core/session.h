@@ -32,6 +32,7 @@ class Session {
   // Of an owner. Tells the application so, and accounts for all that is open. Nothing but Leave may follow.
   LostOwnership ReportLoss();
   void Leave(Instant now);
+  void CheckInvariants() const;
 
   // Each of the last three follows a kOk from the first two. After kQueueFull the inbox hears when there is room.
   Status HasRoom(bool for_sends);

@@ -33,9 +33,10 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   const replication::Batch* Seal(AwakeTime awake);
 
   replication::LogIndex Holds() const {
-    if (urgent_ || feed_.acknowledged() < urgent_end_) return {};
+    if (lacks_unreplicated()) return {};
     return feed_.Holds(lacks_ ? replication::LogIndex{lacks_->value - 1} : log_.latest());
   }
+  bool lacks_unreplicated() const { return urgent_ || feed_.acknowledged() < urgent_end_; }
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;

@@ -46,6 +46,7 @@ Holdings::Verdict Holdings::Check(const QueueName& queue, const Range& theirs) {
     ++counters_.ranges_differing;
     return Verdict::kUseless;
   }
+  HITLESS_RULE(OnlyAnEqualRangeIsReused, ours.range.digest == theirs.digest);
   using enum QueueName::Kind;
   (queue.kind == kSends    ? counters_.sends_reused
    : queue.kind == kChunks ? counters_.chunks_reused

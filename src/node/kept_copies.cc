@@ -30,7 +30,7 @@ bool KeptCopies::IsTooMuch() const {
 }
 
 void KeptCopies::ReplaceWith(const Replica& later) {
-  HITLESS_ASSERT(later.whole);
+  HITLESS_RULE(OnlyAWholeCopyReplacesOthers, later.whole);
   for (std::unique_ptr<Replica>& copy : TakeAll()) {
     HITLESS_ASSERT(copy->lineage == later.lineage && copy->epoch <= later.epoch);
     environment_.Dispose(std::move(copy));

@@ -130,6 +130,8 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   Work TakeWork();
   void BeginCatchingUp();
   void FreeReplacedCopies();
+  void EraseJournal();
+  void CheckCopyIsKept(const Replica* copy, Role former) const;
   void SpoolCopies(pair::LineageEnd end);
   void DiscardState();
   void ShareReceiveMemory();

@@ -41,6 +41,7 @@ void Node::ChangeRole(Role former) {
     server_.Withdraw(now);
   }
 
+  const Replica* const copy = replica_->associations.founded() ? replica_.get() : nullptr;
   switch (role()) {
     case Role::kJoining:
       if (const auto end = context_.membership.PollEnd()) SpoolCopies(*end);
@@ -55,6 +56,17 @@ void Node::ChangeRole(Role former) {
     case Role::kPrimary:
       BecomePrimary(former);
       break;
+  }
+  if (copy) CheckCopyIsKept(copy, former);
+}
+
+void Node::CheckCopyIsKept(const Replica* copy, Role former) const {
+  if (former == Role::kJoining && role() == Role::kCatchingUp) {
+    HITLESS_RULE(CatchUpKeepsTheEarlierCopy, !kept_.empty() && kept_.copies().back().get() == copy);
+  } else if (former == Role::kStandby && role() == Role::kCatchingUp) {
+    HITLESS_RULE(DemotedStandbyKeepsItsCopy, replica_.get() == copy);
+  } else if (former != Role::kJoining) {
+    HITLESS_RULE(DeposedNodeKeepsItsCopy, replica_.get() == copy);
   }
 }
 
@@ -73,7 +85,7 @@ void Node::BecomePrimary(Role former) {
 void Node::BecomeStandby() {
   work_ = std::make_unique<Standby>(context_, *replica_, std::get<std::unique_ptr<Primary>>(TakeWork())->HandOver());
   context_.link.CloseAllBut(standby()->session());
-  Journal::Erase(context_);
+  EraseJournal();
 }
 
 Node::Work Node::TakeWork() { return std::exchange(work_, Joining{}); }
@@ -85,13 +97,18 @@ void Node::StopWork() {
 
 void Node::BeginCatchingUp() {
   kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
-  if (kept_.empty()) Journal::Erase(context_);  // Nothing could be read from it.
+  if (kept_.empty()) EraseJournal();  // Nothing could be read from it.
   work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
 }
 
 // The journal, if there is one, holds the same as one of the kept copies, or less.
 void Node::FreeReplacedCopies() {
   kept_.ReplaceWith(*replica_);
+  EraseJournal();
+}
+
+void Node::EraseJournal() {
+  HITLESS_RULE(JournalOutlastsKeptCopies, kept_.empty() || replica_->whole);
   Journal::Erase(context_);
 }
 
@@ -106,9 +123,11 @@ void Node::SpoolCopies(pair::LineageEnd end) {
         Severity::kAlarm, "lineage_ended",
         "Nobody can continue the associations that this node has a copy of. What is left of them goes to the spool.");
   }
+  const size_t held = copies().size();
   std::vector<Spooler::Ended> ended;
   for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy), false, end.lineage_lives});
   ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), end.exact, end.lineage_lives});
+  HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
   spooler_.Keep(std::move(ended), context_.next_segment);
 }
 
@@ -119,7 +138,7 @@ void Node::DiscardState() {
     Work work;
   };
   context_.link.CloseAllBut(std::nullopt);
-  Journal::Erase(context_);
+  EraseJournal();
   context_.environment.Dispose(
       std::make_shared<Garbage>(Garbage{std::exchange(replica_, std::make_unique<Replica>()), TakeWork()}));
 }

@@ -156,6 +156,7 @@ void Primary::Greet(ConnectionId id, const link::Hello& hello) {
   if (hello.lineage != term_.lineage || hello.epoch != term_.epoch || hello.network > pair::Network::kManagement) {
     return Dismiss(id, "The primary is in another epoch.");
   }
+  HITLESS_RULE(PlaceIsGoodOnlyInItsEpoch, hello.epoch == term_.epoch);
   const Session offered{id, hello.network};
   if (mate_ && mate_->incarnation() == hello.follower) {
     if (!mate_->Resume(offered, hello.position)) return Dismiss(id, "The log no longer reaches back that far.");
@@ -266,6 +267,8 @@ bool Primary::Release() {
   if (!leased) return false;
 
   const LogIndex committed = Committed();
+  const bool neither_has_all = journal_ && journal_->follower().lacks_unreplicated();
+  HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas, !neither_has_all || committed == LogIndex{});
   const auto waited = gate_.Release(committed, now,
                                     Overloaded{[&](const replication::ToPeer& out) { Transmit(out.datagram); },
                                                [&](const replication::ToApplication& out) {

@@ -45,6 +45,10 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
 }
 
 void Spooler::EndTurn() {
+  // Whoever else removes segments begins at `first_segment`.
+  for (const auto& [number, consignment] : unsafe_) {
+    HITLESS_RULE(JournalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
+  }
   const bool due = listed_ ? !spools_.empty() && context_.watch.awake() >= inspected_at_ + kInspectEvery
                            : inspected_at_ == kLongAgoAwake;
   if (!due) return;

@@ -186,6 +186,7 @@ bool Standby::Apply(const link::Facts& batch) {
 }
 
 Instant Standby::EndTurn() {
+  HITLESS_RULE(FollowerAcknowledgesOnlyItsEpoch, term_.epoch == context_.membership.term().epoch);
   while (shares_.ServeOne(context_.watch.now())) continue;
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), /*congested=*/true);  // The link is everybody's.
   if (acknowledged_ != applied_ && session_ && context_.link.IsOpen(session_->connection) && !handed_over_) {

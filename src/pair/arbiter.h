@@ -34,6 +34,7 @@ class Arbiter {
   void Insist() { insists_ = true; }
 
   std::optional<ArbiterRequest> PollRequest();
+  const std::optional<ArbiterRequest>& proposal() const { return proposal_; }  // a swap that has yet to be polled
   void OnReply(const ArbiterReply& reply);
   // A reading that the mate trusts. It is taken if it is later than ours.
   void Learn(const Reading& reading);

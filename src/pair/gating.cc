@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/assert.h"
-
 namespace hitless::pair {
 
 Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(context), troubles_(context, vacancy) {
@@ -20,7 +18,6 @@ void Gating::Step(const std::optional<FollowerProgress>& follower) {
     mate_ = follower->incarnation;
   }
   if (state_ != State::kAlone) WatchMate(follower);
-  HITLESS_ASSERT(WaitsForAnyMateThatCouldPromote());
 }
 
 void Gating::WatchMate(const std::optional<FollowerProgress>& follower) {

@@ -32,7 +32,6 @@ class Gating {
 
   void WatchMate(const std::optional<FollowerProgress>& follower);
   void Demote(Trouble why);
-  bool WaitsForAnyMateThatCouldPromote() const { return mate_ || MateCannotPromote(); }
   const Record& record() const { return *context_.arbiter.record(); }
 
   const Context context_;

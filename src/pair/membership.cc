@@ -23,12 +23,14 @@ void Membership::Inherit(const Remains& remains) {
 }
 
 bool Membership::Step(const Progress& progress) {
+  audit_.BeforeStep();
   const auto before = std::pair(role(), incarnation_);
   if (role() == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
   LearnFromMate();
   WeighStrayArbiter();
   std::visit([&](auto& state) { StepAs(state, progress); }, state_);
   ConsiderPromise();
+  audit_.AfterStep();
   return before != std::pair(role(), incarnation_);
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "pair/audit.h"
 #include "pair/joining_rules.h"
 #include "pair/roles.h"
 
 namespace hitless::pair {
 
-// Which role this node has, and when that changes. tests/model holds the same rules for SPIN.
+// Which role this node has, and when that changes. tests/model holds the same rules for SPIN, and Audit asserts them.
 //
 //              +------------- resumes its journal, or founds a lineage ------------+
 //              |                                                                   v
@@ -38,14 +39,17 @@ class Membership {
   // The record under which the role began.
   const Record& term() const { return term_; }
   // It holds a copy of the state that no record names, and that no whole, later copy has replaced.
+  std::optional<Remains> remains() const;
   bool has_remains() const { return remains().has_value(); }
   std::optional<Lineage> lineage_held() const;  // of any copy that it has
+  const role::Joining* joining() const { return std::get_if<role::Joining>(&state_); }
   PrimaryRules* primary() { return std::get_if<role::Primary>(&state_); }
   const PrimaryRules* primary() const { return std::get_if<role::Primary>(&state_); }
 
   // Another machine is running as this node.
   bool side_is_taken() const { return joining() && joining()->knock.found_side_taken(); }
   const Witnesses& witnesses() const { return witnesses_; }
+  uint64_t promise() const { return promise_; }
   bool has_promised() const { return record() && promise_ == record()->edition(); }
 
   // Until when this node may speak on the peers' network.
@@ -88,8 +92,6 @@ class Membership {
   bool PrimaryGivesWay() const;
   bool GrantsLease() const;
 
-  const role::Joining* joining() const { return std::get_if<role::Joining>(&state_); }
-  std::optional<Remains> remains() const;
   LogFaults& log_faults();  // of a follower
   const std::optional<Record>& record() const { return context_.arbiter.record(); }
   bool is_displaced() const { return record() && record()->holders.of(self().side) != context_.config.machine; }
@@ -121,6 +123,7 @@ class Membership {
   std::optional<Lineage> ended_;            // nobody can bring it back
   Instant quiet_until_ = kLongAgo;          // of a former primary
   bool stray_reported_ = false;
+  Audit audit_{context_, *this};
 };
 
 }  // namespace hitless::pair

@@ -1,7 +1,5 @@
 #include "pair/primary_rules.h"
 
-#include "base/assert.h"
-
 namespace hitless::pair {
 namespace {
 
@@ -60,7 +58,6 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   if (progress.journal && progress.journal->durable.id == desired.journal.id) {
     desired.journal = progress.journal->durable;
   }
-  HITLESS_ASSERT(NamesOnlyTheMateThatOutputWaitsFor(desired));
   context_.arbiter.Swap(desired);
 }
 
@@ -105,12 +102,6 @@ std::optional<std::string> PrimaryRules::WhyUnprotected() const {
   if (mate_in_doubt()) return Describe(gating_.trouble());
   if (context_.mate.stance().arbiter_lost || gating_.promised()) return "the standby cannot reach the arbiter";
   return std::nullopt;
-}
-
-bool PrimaryRules::NamesOnlyTheMateThatOutputWaitsFor(const Record& record) const {
-  if (!record.standby) return record.primary.side == context_.config.side;
-  const Member& mate = record.primary.side == context_.config.side ? *record.standby : record.primary;
-  return mate.incarnation == gating_mate();
 }
 
 }  // namespace hitless::pair

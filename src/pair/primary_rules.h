@@ -28,6 +28,7 @@ class PrimaryRules {
 
   // The mate that output waits for.
   const std::optional<Incarnation>& gating_mate() const { return gating_.mate(); }
+  bool holds_promise() const { return gating_.promised(); }
   // The journal to write, and that output waits for.
   std::optional<uint64_t> journal() const { return journal_.Wanted(has_standby()); }
   // A follower that is to get nothing more.
@@ -47,7 +48,6 @@ class PrimaryRules {
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;
-  bool NamesOnlyTheMateThatOutputWaitsFor(const Record& record) const;
 
   const Record& record() const { return *context_.arbiter.record(); }
   bool has_standby() const { return gating_.has_standby(); }

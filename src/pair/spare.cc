@@ -44,7 +44,8 @@ void Spare::ChooseClaim(Instant now) {
     const std::optional<Side> side = SideOnOffer(watched, now);
     if (!side) continue;
     Record claimed = *watched.reading.record;
-    HITLESS_ASSERT(!claimed.standby);
+    HITLESS_RULE(SpareClaimsOnlyWhatIsOffered, claimed.holders.vacant && !claimed.standby);
+    HITLESS_RULE(SpareClaimsOneSideAtATime, !claim_);
     ++claimed.sequence;
     claimed.knocked = false;
     claimed.holders.names[Index(*side)] = *watched.candidate.names[Index(*side)];

@@ -27,7 +27,8 @@ class Witnesses {
   bool allow_acting() const;
   // A primary that drops a mate it is in touch with may have just gone deaf, so it needs the arbiter's answer even
   // then.
-  bool allow_dropping() const { return allow_acting() && context_.arbiter.HasAnswered(question_); }
+  bool allow_dropping() const { return allow_acting() && heard_arbiter(); }
+  bool heard_arbiter() const { return context_.arbiter.HasAnswered(question_); }
   bool in_doubt() const { return doubt_ != Doubt::kNone; }
   // They are so slow to answer that the mate had better act, if it can.
   bool fail_us() const;

@@ -1,10 +1,10 @@
 #!/bin/sh
-# check.sh REVISIONS CRASHES RESETS [DEFECT]
+# check.sh REVISIONS CRASHES RESETS [RULE]
 #
 # KNOCKS=1 in the environment adds the knocks of a second machine, and LOSSES=1 adds one-way loss.
 #
-# Explores every behaviour of the model within those bounds. Without a defect, succeeds if none breaks the property;
-# with one, only if some behaviour does. The model is pair.pml, unless MODEL names another.
+# Explores every behaviour of the model within those bounds. It succeeds if none breaks the property; or, with that
+# RULE removed, only if some behaviour does. The model is pair.pml, unless MODEL names another.
 set -eu
 
 model=$(cd "$(dirname "$0")" && pwd)
@@ -14,7 +14,7 @@ cp "$model"/*.pml "$work"
 cd "$work"
 
 if [ $# -eq 4 ]; then
-  defect=-DDEFECT_$4 optimise=-O0 verdict='assertion violated'
+  defect=-DWITHOUT_$4 optimise=-O0 verdict='assertion violated'
 else
   defect='' optimise=-O1 verdict='errors: 0'
 fi

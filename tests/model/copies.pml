@@ -11,7 +11,8 @@
         spool on the disk has.
      4. Until the first crash, a message is revealed only when the mate or the journal has it too.
 
-   Each DEFECT_ macro removes one rule. check.sh shows that a property then fails. */
+   Each WITHOUT_ macro removes the rule that it names, which the C++ asserts under the same name.
+   check.sh shows that a property then fails. */
 
 #define LENGTH 2
 #define MESSAGES 3
@@ -91,7 +92,7 @@ inline Log() { self.journal.at[self.journal_reached] = self.working.at[self.jour
 inline StopJournal() { EraseJournal(); journal_is_named = false }
 
 /* What the mate never had goes to a new journal first, and output waits for it. */
-#ifdef DEFECT_REVEAL_WHAT_NEITHER_HAS
+#ifdef WITHOUT_OutputWaitsForWhatNeitherFollowerHas
 #define IsJournalled(index) (index < self.journal_reached)
 #else
 #define IsJournalled(index) (index < self.journal_reached && (index < mate_had || self.journal.at[index] != 0))
@@ -108,7 +109,7 @@ inline Reveal(index) {
 inline Demote() {
   mate.role = CATCHING_UP;
   mate_had = mate.reached;
-#ifdef DEFECT_ERASE_ON_DEMOTION
+#ifdef WITHOUT_DemotedStandbyKeepsItsCopy
   Clear(mate.working)
 #endif
 }
@@ -116,7 +117,7 @@ inline Demote() {
 
 /* The follower. Every new epoch may be a branch, so a place is good only in its own. */
 
-#ifdef DEFECT_TRUST_PLACE_IN_ANY_EPOCH
+#ifdef WITHOUT_PlaceIsGoodOnlyInItsEpoch
 #define IsFed (Follows && mate.role == PRIMARY && (log_is_kept || self.epoch != epoch) && self.reached <= mate.reached)
 #else
 #define IsFed (Follows && mate.role == PRIMARY && log_is_kept && self.epoch == epoch)
@@ -130,7 +131,7 @@ inline Apply() { self.working.at[self.reached] = mate.working.at[self.reached]; 
 #define MayBegin (self.role == JOINING && mate.role == PRIMARY && (In(self.kept) == 0 || In(self.partial) == 0))
 inline Begin() {
   if
-#ifdef DEFECT_DROP_PARTIAL_COPY
+#ifdef WITHOUT_CatchUpKeepsTheEarlierCopy
   :: !IsWhole(self.working, self.reached) -> skip
 #endif
   :: else ->
@@ -140,7 +141,7 @@ inline Begin() {
      fi
   fi;
   Clear(self.working);
-#ifdef DEFECT_ERASE_JOURNAL_TO_FOLLOW
+#ifdef WITHOUT_JournalOutlastsKeptCopies
   EraseJournal();
 #endif
   self.role = CATCHING_UP;
@@ -151,7 +152,7 @@ inline Begin() {
 
 #define MayRestate(index) (IsFed && Lacks(self.working, self.reached, index))
 /* Messages are compared where the code compares their digests. */
-#ifdef DEFECT_REUSE_UNCHECKED
+#ifdef WITHOUT_OnlyAnEqualRangeIsReused
 #define MayReuse(copy, index) (MayRestate(index) && copy.at[index] != 0)
 #else
 #define MayReuse(copy, index) (MayRestate(index) && copy.at[index] == mate.working.at[index])
@@ -159,7 +160,7 @@ inline Begin() {
 inline Reuse(copy, index) { self.working.at[index] = copy.at[index]; copy.at[index] = 0 }
 
 #define HasEarlierCopies (In(self.kept) | In(self.partial) | In(self.journal) | self.journal_reached)
-#ifdef DEFECT_FREE_BEFORE_WHOLE
+#ifdef WITHOUT_OnlyAWholeCopyReplacesOthers
 #define MayFree (Follows && HasEarlierCopies)
 #else
 #define MayFree (Follows && HasEarlierCopies && IsWhole(self.working, self.reached))
@@ -187,7 +188,7 @@ inline TakeOver() {
   journal_is_named = false;
   mate_had = self.reached;
   mate.role = JOINING;
-#ifdef DEFECT_ERASE_WHEN_DEPOSED
+#ifdef WITHOUT_DeposedNodeKeepsItsCopy
   Clear(mate.working)
 #endif
 }
@@ -218,14 +219,14 @@ inline End() { ended = true; mate.role = JOINING; epoch = 0; mate_had = 0; log_i
 #define MaySpool (ended && (In(self.working) | In(self.kept) | In(self.partial)))
 inline Spool() {
   self.spooling = In(self.working);
-#ifndef DEFECT_SPOOL_ONLY_THE_LATEST
+#ifndef WITHOUT_EveryCopyIsSpooled
   self.spooling = self.spooling | In(self.kept) | In(self.partial);
 #endif
   Clear(self.working);
   Clear(self.kept);
   Clear(self.partial);
   self.reached = 0;
-#ifdef DEFECT_ERASE_JOURNAL_BEFORE_SPOOL_IS_SYNCED
+#ifdef WITHOUT_JournalStaysUntilTheSpoolIsSynced
   EraseJournal()
 #endif
 }

@@ -24,7 +24,7 @@ inline FailHalfway(how) {
 }
 
 #define MayHearArbiter (loss != NO_LOSS && victim != me && !self.witnessed)
-#ifdef DEFECT_ACT_UNHEARD
+#ifdef WITHOUT_ArbiterIsHeardBeforeActing
 #define MayActAgainstMate true
 #else
 #define MayActAgainstMate (loss == NO_LOSS || self.witnessed)

@@ -8,7 +8,8 @@
 
    With one-way loss there is a second property, in loss.pml.
 
-   Each DEFECT_ macro removes one rule. check.sh shows that the property then fails. */
+   Each WITHOUT_ macro removes the rule that it names, which the C++ asserts under the same name.
+   check.sh shows that the property then fails. */
 
 #define NOBODY 0
 
@@ -52,7 +53,7 @@ byte crashes;
 #define self node[me]
 #define mate node[1 - me]
 #define known history[self.seen]
-#ifdef DEFECT_KNOCK_ENDS_PROMISE
+#ifdef WITHOUT_PromiseOutlastsAKnock
 #define edition self.seen
 #else
 #define edition (self.seen - known.knocked) /* a promise outlasts a knock */
@@ -65,7 +66,7 @@ byte crashes;
 #include "swaps.pml"
 
 /* Output needs an acknowledgement from the mate that it is gated on, and a follower acknowledges only its own epoch. */
-#ifdef DEFECT_ACKNOWLEDGE_ANY_EPOCH
+#ifdef WITHOUT_FollowerAcknowledgesOnlyItsEpoch
 #define MateAcknowledges (mate.incarnation == self.gated_on)
 #else
 #define MateAcknowledges (mate.incarnation == self.gated_on && mate.role == FOLLOWER && mate.epoch == self.epoch)
@@ -84,9 +85,9 @@ inline Level() {
 }
 
 #define HoldsPromise (promise_sent[1 - me] != 0 && promise_sent[1 - me] == edition)
-#if defined(DEFECT_DROP_WITHOUT_SWAP)
+#if defined(WITHOUT_OutputWaitsForTheNamedStandby)
 #define MateCannotPromote true
-#elif defined(DEFECT_FORGET_ADMISSION)
+#elif defined(WITHOUT_OutputWaitsWhileAnAdmissionMayLand)
 #define MateCannotPromote (known.standby_incarnation == NOBODY || HoldsPromise)
 #else
 #define MateCannotPromote (!self.admitting && (known.standby_incarnation == NOBODY || HoldsPromise))
@@ -94,9 +95,9 @@ inline Level() {
 #define MayGoAlone (self.role == PRIMARY && self.gated_on != NOBODY && MateCannotPromote)
 
 /* Only the standby's own word counts: a later incarnation does not know whether an earlier one took over. */
-#if defined(DEFECT_PROMISE_WHILE_UNSETTLED)
+#if defined(WITHOUT_NoPromiseWhileASwapMayLand)
 #define MayPromise NamesMeStandby
-#elif defined(DEFECT_PROMISE_FOR_PREDECESSOR)
+#elif defined(WITHOUT_OnlyTheNamedStandbyPromises)
 #define MayPromise (self.role != PRIMARY && Exists(known) && !self.unsettled)
 #else
 #define MayPromise (NamesMeStandby && !self.unsettled)
@@ -111,7 +112,7 @@ inline StartJournal() {
   disk[me].whole = self.whole
 }
 
-#ifdef DEFECT_ABANDON_NAMED_JOURNAL
+#ifdef WITHOUT_NamedJournalIsWritten
 #define MayStopJournal self.journaling
 #else
 #define MayStopJournal (self.journaling && disk[me].journal != known.journal)

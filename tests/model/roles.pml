@@ -10,7 +10,7 @@ inline Reveal() {
 
 inline Rejoin() {
   self.role = JOINING;
-#ifndef DEFECT_KEEP_INCARNATION
+#ifndef WITHOUT_RejoiningTakesANewIncarnation
   self.incarnation++;
 #endif
   self.lineage = 0;
@@ -31,7 +31,7 @@ inline Restart() {
 
 /* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory, and the
    journal that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
-#ifdef DEFECT_ANYONE_HAS_LAST_WORD
+#ifdef WITHOUT_OnlyTheLastPrimaryIsExact
 #define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
 #else
 #define HasLastWord (self.role == PRIMARY && known.replaced_epoch == self.epoch)
@@ -54,7 +54,7 @@ inline Promote() {
   self.gated_on = known.standby_incarnation
 }
 
-#ifdef DEFECT_ANY_JOURNAL_IS_EXACT
+#ifdef WITHOUT_OnlyTheLastJournalIsExact
 #define JournalHasLastWord true
 #else
 #define JournalHasLastWord (disk[me].journal == known.replaced_journal)
@@ -100,7 +100,7 @@ inline Trust(revision) {
 }
 
 inline Stray(revision) {
-#ifdef DEFECT_FORGET_SWAPS_ON_STRAYING
+#ifdef WITHOUT_OnlyALaterRecordSettlesASwap
   self.unsettled = false;
   self.admitting = false;
 #endif
@@ -111,7 +111,7 @@ inline Stray(revision) {
 
 inline Learn(revision) {
   if
-#ifdef DEFECT_TRUST_RESTORED_RECORD
+#ifdef WITHOUT_RestoredRecordIsNotTrusted
   :: history[revision].foreign && (self.role != JOINING || !Exists(history[revision])) -> Stray(revision)
 #else
   :: history[revision].foreign -> Stray(revision)

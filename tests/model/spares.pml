@@ -12,7 +12,8 @@
      - a side changes hands only by the swap of its primary, or on a record in which that primary has offered it;
      - no machine wins two sides.
 
-   Each DEFECT_ macro removes one rule. check.sh shows that a property then fails. */
+   Each WITHOUT_ macro removes the rule that it names, which the C++ asserts under the same name.
+   check.sh shows that a property then fails. */
 
 #define MACHINES (2 + SPARES)
 #define NOBODY 7
@@ -105,7 +106,7 @@ inline Land() {
 /* The primary's swaps. */
 
 #define IsPrimary (self.role == PRIMARY)
-#ifdef DEFECT_ADMIT_FORMER_HOLDER
+#ifdef WITHOUT_OnlyTheHolderIsAdmitted
 #define MayAdmit (IsPrimary && self.gated_on != NOBODY && known.standby == NOBODY)
 #else
 #define MayAdmit (IsPrimary && known.standby == NOBODY && self.gated_on == Holder(known, 1 - self.side))
@@ -113,7 +114,7 @@ inline Land() {
 inline Admit() {
   draft.standby = self.gated_on;
   draft.standby_incarnation = self.gated_incarnation;
-#ifndef DEFECT_ADMIT_WHILE_OFFERED
+#ifndef WITHOUT_AdmissionWithdrawsTheOffer
   draft.vacant = false;
 #endif
   self.admitting = true
@@ -122,7 +123,7 @@ inline Admit() {
 /* It drops the standby, if there is one, in the same swap. */
 #define MayOffer (IsPrimary && !known.vacant)
 inline Offer() {
-#ifndef DEFECT_OFFER_STANDBYS_SIDE
+#ifndef WITHOUT_StandbysSideIsNotOffered
   draft.standby = NOBODY;
   draft.standby_incarnation = 0;
 #endif
@@ -161,12 +162,12 @@ inline StartAfresh() {
 
 /* A spare's swaps. Its claim on the other pair is won or lost unseen, like any swap. */
 
-#ifdef DEFECT_CLAIM_TWO_AT_ONCE
+#ifdef WITHOUT_SpareClaimsOneSideAtATime
 #define IsFree (self.role == IDLE)
 #else
 #define IsFree (self.role == IDLE && !self.claiming_other)
 #endif
-#ifdef DEFECT_CLAIM_WITHOUT_OFFER
+#ifdef WITHOUT_SpareClaimsOnlyWhatIsOffered
 #define MayClaim (IsFree && known.standby == NOBODY)
 #else
 #define MayClaim (IsFree && known.vacant)
@@ -206,7 +207,7 @@ inline Learn(revision) {
      :: Holds(known, me) -> self.role = JOINING; self.side = (known.holder1 == me)
      :: else
      fi
-#ifndef DEFECT_KEEP_SIDE
+#ifndef WITHOUT_DisplacedNodeLeavesItsRole
   :: self.role != IDLE && Holder(known, self.side) != me -> Forget(); self.role = IDLE; self.side = 0
 #endif
   :: else ->

@@ -23,14 +23,14 @@ inline DraftNewEpoch() {
 
 /* A store that is not trusted has forgotten whether the mate took over, so only the mate can say that it did not. */
 #define MateAgrees (stray_sent[1 - me] == self.seen && (MateCannotPromote || stray_sender[1 - me] == self.gated_on))
-#ifdef DEFECT_RESTORE_ON_OLD_PROMISE
+#ifdef WITHOUT_RestoreNeedsBothNodes
 #define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || HoldsPromise))
 #else
 #define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || MateAgrees))
 #endif
 
 /* This also ends a promise, and voids the journal. */
-#ifdef DEFECT_ADMIT_BEFORE_GATING
+#ifdef WITHOUT_AdmissionFollowsGating
 #define MayAdmit (MayRewrite && mate.role == FOLLOWER)
 #define admitted mate.incarnation
 #else
@@ -61,14 +61,14 @@ inline SwitchOver() {
   self.admitting = true
 }
 
-#ifdef DEFECT_BREAK_PROMISE
+#ifdef WITHOUT_PromiseIsKept
 #define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate)
 #else
 #define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && self.promised != edition)
 #endif
 inline TakeOver() {
   DraftNewEpoch();
-#ifdef DEFECT_PROMOTE_WITHOUT_SWAP
+#ifdef WITHOUT_PrimaryIsNamedInTheRecord
   self.role = PRIMARY;
 #endif
 }
@@ -89,7 +89,7 @@ inline Knock() {
   history[latest].knocked = true
 }
 
-#ifdef DEFECT_RESUME_FROM_ANY_JOURNAL
+#ifdef WITHOUT_OnlyTheNamedJournalIsResumed
 #define HasNamedJournal (disk[me].lineage == known.lineage)
 #else
 #define HasNamedJournal (disk[me].journal == known.journal)

@@ -22,6 +22,7 @@ class Mutant:
     right: str
     wrong: str
     tests: list
+    rule: str = ""  # the named assertion by which each of them must fail
 
     def fits(self):
         return (_ROOT / self.file).is_file() and (_ROOT / self.file).read_text().count(self.right) == 1
@@ -53,9 +54,15 @@ class Copy:
         right = path.read_text()
         path.write_text(right.replace(mutant.right, mutant.wrong))
         try:
-            return [test for test in mutant.tests if self.passes(test)]
+            return [test for test in mutant.tests if not self._catches(test, mutant)]
         finally:
             path.write_text(right)
+
+    def _catches(self, test, mutant):
+        start = self._log.stat().st_size
+        if self.passes(test):
+            return False
+        return not mutant.rule or f"broken invariant: {mutant.rule}\n".encode() in self._log.read_bytes()[start:]
 
     def _update(self, name):
         source, copy = _ROOT / name, self._tree / name

@@ -14,6 +14,8 @@ constexpr int kDraggingFraction = 10;
 
 void JournalDuty::Step(const std::optional<JournalProgress>& journal, bool has_standby) {
   if (named_id() != id_) OnVoided();
+  // A journal that was needed during a rest is named, so it goes on when a standby returns.
+  if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
   const Disk before = std::exchange(disk_, Judge(journal, has_standby));
   if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
   context_.log.Write(

@@ -254,6 +254,15 @@ TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups)
   EXPECT_NE(world_.store.record->journal.id, journal);
 }
 
+TEST_F(Pair, JournalThatStoodInDuringTheDisksRestGoesOnWhenTheStandbyReturns) {
+  a_->config.journal_always = true;
+  Flip(a_->disk_full, 5ms);
+  ASSERT_EQ(a_->membership.primary()->journal(), std::nullopt);
+  Flip(b_->running, 50ms);
+  ASSERT_EQ(RoleOf(b_), Role::kStandby);
+  EXPECT_EQ(a_->membership.primary()->journal(), world_.store.record->journal.id);
+}
+
 TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatAddsFiftyMillisecondsToEveryRoundTrip) {
   a_->config.journal_always = true;
   const uint64_t journal = world_.store.record->journal.id;

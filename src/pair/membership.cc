@@ -197,7 +197,7 @@ void Membership::BecomeCatchingUp(role::CatchingUp state) {
 void Membership::BecomeStandby(LogFaults faults) {
   BeginRole();
   term_ = *record();
-  state_.emplace<role::Standby>(faults);
+  state_.emplace<role::Standby>(role::Standby{faults});
 }
 
 void Membership::BecomePrimary() {

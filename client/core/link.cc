@@ -59,10 +59,11 @@ Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
   const Duration interval = std::clamp(role_.ping_interval, frame::kPingInterval,
                                        std::max<Duration>(frame::kPingInterval, options_.patience / 4));
   // Among requests too, so that the gateway can tell how long those have waited.
-  if (announced_ != instance || now >= pinged_at_ + interval) {
+  if (announced_ != instance || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
+    echoed_ = role_.stamp;
     announced_ = instance;
     pinged_at_ = now;
-    AppendRecord(output_, frame::Ping{instance, now});
+    AppendRecord(output_, frame::Ping{instance, now, echoed_});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);

@@ -52,6 +52,7 @@ class Link {
   Instant dial_at_ = kLongAgo;
   Instant last_heard_ = kLongAgo;
   Instant pinged_at_ = kLongAgo;
+  Instant echoed_ = kLongAgo;
   Instant last_flush_ = kLongAgo;
   mailbox::InstanceId announced_;
   uint64_t generation_ = 0;

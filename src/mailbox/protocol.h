@@ -40,9 +40,10 @@ struct Hello {
 
 struct Ping {
   static constexpr uint8_t kType = 2;
-  InstanceId instance;  // or the worker
-  Instant sent_at;      // by the library's clock
-  static void Fields(auto& self, auto&& visit) { visit(self.instance, Appended(self.sent_at)); }
+  InstanceId instance;          // or the worker
+  Instant sent_at;              // by the library's clock
+  std::optional<Instant> echo;  // the latest Role's stamp; an older library sends none
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, Appended(self.sent_at), Appended(self.echo)); }
 };
 
 struct Attach {
@@ -179,9 +180,11 @@ struct Role {
   std::optional<Lineage> former;  // the lineage that this one replaced
   SpoolListing spools;
   Duration ping_interval = kPingInterval;
+  Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval));
+    visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
+          Appended(self.stamp));
   }
 };
 

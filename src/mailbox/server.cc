@@ -97,6 +97,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  [&](const frame::Ping& ping) {
                    if (!attachment && !connection.candidacy) connection.instance = ping.instance;
                    connection.delay.OnStamp(connection.last_heard, ping.sent_at);
+                   OnEcho(connection, ping);
                    return Outcome();
                  },
                  [&](const frame::Credit& credit) {
@@ -118,6 +119,12 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
       *decoded);
 }
 
+// Of a library that echoes nothing, we can tell only that we hear it.
+void Server::OnEcho(const Connection& connection, const frame::Ping& ping) {
+  const Instant asked_at = ping.echo.value_or(connection.last_heard);
+  if (asked_at <= connection.last_heard) proven_at_ = std::max(proven_at_, asked_at);
+}
+
 std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello& hello) {
   if (hello.magic != frame::kMagic) return Refusal{Fault::kMalformed, "this is not the application protocol"};
   if (hello.version != frame::kVersion) {
@@ -135,6 +142,7 @@ std::optional<Refusal> Server::Greet(Connection& connection, const frame::Hello&
   }
   connection.application = hello.application;
   connection.greeted = true;
+  connection.greeted_at = connection.last_heard;
   const uint32_t hash = Crc32c(AsBytes(hello.application));
   connection.application_bits = uint64_t{1} << hash % 32 | uint64_t{1} << (32 + hash / 32 % 32);
   connection.frames.set_max_record_size(frame::kMaxSize);
@@ -292,10 +300,16 @@ void Server::Announce(const Connection& connection) {
   frame::Role role{.term = term_,
                    .serving = service_.has_value(),
                    .spools = spools_.List(connection.application),
-                   .ping_interval = succession_.ping_interval()};
+                   .ping_interval = succession_.ping_interval(),
+                   .stamp = std::max(asked_at_, connection.greeted_at)};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   outbox_.SendNow(connection.id, Encode(role));
+}
+
+void Server::AskAll(Instant now) {
+  asked_at_ = now;
+  AnnounceToAll();
 }
 
 void Server::AnnounceToAll() {
@@ -303,13 +317,12 @@ void Server::AnnounceToAll() {
 }
 
 Instant Server::Flush(Instant now) {
-  if (now >= next_announcement_) {
-    next_announcement_ = now + frame::kRoleInterval;
-    AnnounceToAll();
+  if (now >= asked_at_ + frame::kRoleInterval) {
+    AskAll(now);
     if (service_) FreeReplicatedCommits();
   }
   if (connections_.empty()) return kNever;
-  Instant deadline = next_announcement_;
+  Instant deadline = asked_at_ + frame::kRoleInterval;
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
       if (!mailbox.position().seats.empty())
@@ -353,14 +366,6 @@ uint64_t Server::HeardSince(Instant since) const {
     if (connection->last_heard >= since) bits |= connection->application_bits;
   }
   return bits;
-}
-
-Instant Server::last_heard() const {
-  Instant last = kLongAgo;
-  for (const auto& [id, connection] : connections_) {
-    if (connection->greeted) last = std::max(last, connection->last_heard);
-  }
-  return last;
 }
 
 std::vector<ApplicationStatus> Server::Describe() const {

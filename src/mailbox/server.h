@@ -51,13 +51,17 @@ class Server {
   std::vector<ApplicationStatus> Describe() const;
   // The applications that have been heard since then, as a Bloom filter that two nodes can compare.
   uint64_t HeardSince(Instant since) const;
-  Instant last_heard() const;  // any of them
+  // Tests the way to every application and back.
+  void AskAll(Instant now);
+  // When the latest Role was sent that any of them has answered.
+  Instant proven_at() const { return proven_at_; }
 
  private:
   std::optional<frame::Refusal> Handle(Connection& connection, const RawRecord& record);
   std::optional<frame::Refusal> Greet(Connection& connection, const frame::Hello& hello);
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
+  void OnEcho(const Connection& connection, const frame::Ping& ping);
   void OnLineageEnded(const Connection& connection, const frame::LineageEnded& ended);
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
@@ -84,7 +88,8 @@ class Server {
   std::optional<Service> service_;
   uint32_t term_ = 1;
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
-  Instant next_announcement_ = kLongAgo;
+  Instant asked_at_ = kLongAgo;
+  Instant proven_at_ = kLongAgo;
   Succession succession_;
   WorkerTimeout worker_timeout_;
   bool saw_later_state_ = false;

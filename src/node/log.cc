@@ -8,7 +8,6 @@ namespace hitless::node {
 void Log::Record(const sctp::Fact& fact) {
   NoteFact();
   for (Follower* follower : followers_) follower->Add(fact);
-  revealed_.Note(replica_.associations, fact, latest_.value);
   HITLESS_ASSERT(replica_.associations.Apply(fact));
 }
 
@@ -20,7 +19,6 @@ void Log::Record(const mailbox::Fact& fact) {
 }
 
 void Log::OnReleased(replication::LogIndex index) {
-  revealed_.RevealThrough(index.value);
   while (HasUnreplicatedCommitThrough(index)) unreplicated_commits_.pop_front();
 }
 

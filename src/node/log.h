@@ -5,7 +5,6 @@
 
 #include "node/replica.h"
 #include "replication/position.h"
-#include "sctp/revealed_states.h"
 
 namespace hitless::node {
 
@@ -32,7 +31,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
   bool HasUnreplicatedCommitThrough(replication::LogIndex index) const {
     return !unreplicated_commits_.empty() && unreplicated_commits_.front() <= index;
   }
-  const sctp::RevealedStates& revealed() const { return revealed_; }
 
   // Stands for the state that the log began with, so that even output which follows no fact waits for a new follower.
   static constexpr replication::LogIndex kInherited{1};
@@ -44,7 +42,6 @@ class Log final : public sctp::Recorder, public mailbox::Recorder {
 
   Replica& replica_;
   std::vector<Follower*> followers_;
-  sctp::RevealedStates revealed_;
   std::deque<replication::LogIndex> unreplicated_commits_;
   replication::LogIndex latest_ = kInherited;
   bool turn_has_facts_ = false;

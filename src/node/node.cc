@@ -165,8 +165,7 @@ Instant Node::Turn(Instant now) {
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
-  self_test_.SetFed(standby() && standby()->fed());
-  self_test_.Step(replica_->associations, primary() ? &primary()->revealed() : nullptr, WantsInput(), WantsRequests());
+  self_test_.Step(replica_->associations, WantsInput(), WantsRequests());
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);

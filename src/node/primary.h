@@ -55,7 +55,6 @@ class Primary final : private sctp::PacketSink {
   Epoch epoch() const { return term_.epoch; }
   replication::LogIndex latest() const { return log_.latest(); }
   replication::LogIndex Committed() const;
-  const sctp::RevealedStates& revealed() const { return log_.revealed(); }
   sctp::Engine& engine() { return *engine_; }
   Journal* journal() { return journal_ ? &*journal_ : nullptr; }
 

@@ -11,19 +11,27 @@ constexpr Duration kReportFlawsAfter = 100ms;
 }  // namespace
 
 void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram) {
+  prober_.NoteCaller(datagram);
   if (const auto asked_at = prober_.Answered(store, datagram)) context_.hearing.OnAnswer(*asked_at);
 }
 
-void SelfTest::Step(const sctp::Store& store, const sctp::RevealedStates* revealed, bool reads_packets,
-                    bool reads_requests) {
+void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
-  const bool has_peers = prober_.HasAnyoneToAsk(store, {revealed});
-  if (!std::exchange(has_peers_, has_peers) && has_peers) context_.hearing.ProbeNow();
+  const bool has_established = prober_.Survey(store);
+  if (!std::exchange(has_established_, has_established) && has_established) context_.hearing.ProbeNow();
   FollowRecord();
-  tests_peers() ? TestPeers(store, revealed) : context_.hearing.Suspend();
+  CallWitnesses();
+  tests_peers() ? TestPeers(store) : context_.hearing.Suspend();
   TestApplications();
   Report();
+}
+
+void SelfTest::CallWitnesses() {
+  const Instant called_at = context_.membership.witnesses().called_at();
+  if (std::exchange(witnesses_called_at_, called_at) == called_at) return;
+  context_.hearing.ProbeNow();
+  server_.AskAll(context_.watch.now());
 }
 
 bool SelfTest::IsPaired() const {
@@ -47,14 +55,7 @@ bool SelfTest::CanProbe() const {
   return context_.steering.Holds(context_.config.pair.side) && context_.membership.fence() > context_.watch.now();
 }
 
-// What a standby has had from its primary is committed, unless a journal must have it too, or the standby has promised
-// never to serve it.
-bool SelfTest::HoldsOnlyCommittedFacts() const {
-  return paired_as_ == pair::Role::kStandby && fed_ && !context_.config.pair.journal_always &&
-         !context_.membership.has_promised();
-}
-
-void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* revealed) {
+void SelfTest::TestPeers(const sctp::Store& store) {
   pair::Hearing& hearing = context_.hearing;
   const pair::Stance& mate = context_.mate.stance();
   const bool can_probe = CanProbe();
@@ -63,8 +64,6 @@ void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* r
 
   const uint64_t packets_sent = context_.counters.sctp.packets_sent;
   hearing.OnTraffic(packets_sent - std::exchange(packets_sent_, packets_sent));
-  const Instant called_at = context_.membership.witnesses().called_at();
-  if (std::exchange(witnesses_called_at_, called_at) != called_at) hearing.ProbeNow();
   if (!std::exchange(could_probe_, can_probe) && can_probe) hearing.ProbeNow();
   // With adoption, the primary must find out which of the two has lost the segment.
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) hearing.ProbeNow();
@@ -72,11 +71,8 @@ void SelfTest::TestPeers(const sctp::Store& store, const sctp::RevealedStates* r
 
   const size_t peers = hearing.Poll(mate_fitness(), context_.mate.allowance());
   if (peers == 0) return;
-  const bool in_doubt = context_.membership.witnesses().in_doubt();
-  const sctp::ProbeTerms terms{.revealed = revealed,
-                               .last_resort = in_doubt && !has_peers_,
-                               .finish_handshakes = in_doubt && HoldsOnlyCommittedFacts()};
-  const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), terms);
+  const bool insist = context_.membership.witnesses().in_doubt() || hearing.long_overdue();
+  const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), insist);
   if (probes.empty()) return hearing.OnNobodyToAsk();
   if (!can_probe) return;  // They count as unanswered.
   for (const sctp::Datagram& probe : probes) context_.environment.SendPacket(probe);
@@ -111,15 +107,13 @@ void SelfTest::Report() {
 pair::Testimony SelfTest::testimony() const {
   const pair::Hearing& hearing = context_.hearing;
   const bool holds_address = context_.steering.Holds(context_.config.pair.side);
-  const bool asks_peers = tests_peers() && (holds_address || !has_peers_);
+  const bool asks_peers = tests_peers() && holds_address && prober_.knows_a_peer();
   return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
           .peers_proven_at = hearing.proven_at(),
-          .has_peers = has_peers_,
           .holds_address = holds_address,
           .can_probe = CanProbe(),
           .reads_applications = tests_applications(),
-          .applications = audience_.heard(),
-          .application_heard_at = server_.last_heard()};
+          .application_proven_at = server_.proven_at()};
 }
 
 pair::Fitness SelfTest::fitness() const {

@@ -11,15 +11,12 @@ namespace hitless::node {
 // finds with what the mate does. Probes take the way that traffic would: the same sockets, address and fence.
 class SelfTest {
  public:
-  SelfTest(Context& context, const mailbox::Server& server)
+  SelfTest(Context& context, mailbox::Server& server)
       : context_(context), server_(server), prober_(context.config.sctp, context.environment) {}
 
   void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
-  // Whether the store has had a batch of the present epoch from the primary. Until then it may hold more than that
-  // does.
-  void SetFed(bool fed) { fed_ = fed; }
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
-  void Step(const sctp::Store& store, const sctp::RevealedStates* revealed, bool reads_packets, bool reads_requests);
+  void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
 
   pair::Testimony testimony() const;
   pair::Fitness fitness() const;
@@ -31,12 +28,12 @@ class SelfTest {
 
  private:
   void FollowRecord();
-  void TestPeers(const sctp::Store& store, const sctp::RevealedStates* revealed);
+  void CallWitnesses();
+  void TestPeers(const sctp::Store& store);
   void TestApplications();
   void Report();
   bool IsPaired() const;
   bool CanProbe() const;
-  bool HoldsOnlyCommittedFacts() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.overload.lagging; }
   bool tests_applications() const {
     return reads_requests_ && context_.overload.behind < context_.config.pair.application_silence() / 2;
@@ -44,16 +41,15 @@ class SelfTest {
   pair::Fitness mate_fitness() const;
 
   Context& context_;
-  const mailbox::Server& server_;
+  mailbox::Server& server_;
   sctp::Prober prober_;
   pair::Audience audience_{context_.watch};
 
   std::optional<pair::Role> paired_as_;
   bool reads_packets_ = true;
   bool reads_requests_ = true;
-  bool fed_ = false;
   bool could_probe_ = false;
-  bool has_peers_ = false;
+  bool has_established_ = false;
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;
   uint64_t packets_sent_ = 0;

@@ -29,14 +29,12 @@ struct JournalProgress {
 
 // What the node has lately heard of the world beyond its mate.
 struct Testimony {
-  Duration peers_answer_in = Duration::max();  // if a probe were sent now
+  Duration peers_answer_in = Duration::max();  // if a probe were sent now; the most if there is nobody to ask
   Instant peers_proven_at = kLongAgo;          // when the latest probe that has been answered was sent
-  bool has_peers = true;                       // that would answer a probe
   bool holds_address = true;
   bool can_probe = true;  // It has that, and a lease.
   bool reads_applications = false;
-  ApplicationSet applications = 0;
-  Instant application_heard_at = kLongAgo;
+  Instant application_proven_at = kLongAgo;  // when the latest question that one has answered was sent
 };
 
 struct Progress {

@@ -3,18 +3,18 @@
 namespace hitless::pair {
 namespace {
 
-// In units of Config::suspect_after, from when a node first wants to act. Without the peers every association would
-// end, so a primary that lacks them must let even a standby go first that hears its plea and lacks the application.
+// In units of Config::suspect_after, from when a node first wants to act. The better the evidence that the fault is
+// this machine's, the longer it waits. Each step leaves room for a plea to reach the mate and be acted on.
 constexpr int kPleadAfter = 1;
+// There may be no application, or it may be about to connect.
 constexpr int kHandicapWithoutApplication = 2;
+// The peers can be asked only while the lease lasts, and just then one may restart or lose the probe.
 constexpr int kHandicapWithoutPeers = 5;
-// With nobody to ask, a node goes after a mate that a peer has answered, and before one that is not answered. Only one
-// of the two may know of an association that has just opened or closed.
-constexpr int kHandicapWithNobodyToAsk = 2;
-static_assert(kPleadAfter < kHandicapWithNobodyToAsk);
-static_assert(kHandicapWithNobodyToAsk + kHandicapWithoutApplication < kHandicapWithoutPeers);
+// An application that was answering has the whole wait in which to answer again.
+constexpr int kHandicapForLostApplication = 8;
 static_assert(kPleadAfter < kHandicapWithoutApplication);
 static_assert(kPleadAfter + kHandicapWithoutApplication < kHandicapWithoutPeers);
+static_assert(kPleadAfter + kHandicapWithoutPeers < kHandicapForLostApplication);
 
 }  // namespace
 
@@ -29,8 +29,7 @@ void Witnesses::Step(bool accusing, const Testimony& testimony) {
   if (doubt_ == Doubt::kNone && context_.watch.now() - context_.mate.since_round_trip() > called_at_) {
     first_called_at_.reset();
   }
-  if (testimony.application_heard_at >= called_at_) awaits_application_ = false;
-  has_peers_ = testimony.has_peers;
+  if (testimony.application_proven_at >= called_at_) awaits_application_ = false;
   holds_address_ = testimony.holds_address;
   if (!accusing) return accusing_since_.reset();
   if (!accusing_since_) {
@@ -67,21 +66,18 @@ void Witnesses::Call(const Testimony& testimony) {
   if (!first_called_at_) first_called_at_ = called_at_;
   question_ = context_.arbiter.AskNow();
   // An answer that cannot come in time is not worth a wait.
-  const Fitness& mate = context_.mate.stance().fitness;
   awaits_peers_ = testimony.peers_answer_in < kHandicapWithoutPeers * context_.config.suspect_after / 2;
-  awaits_application_ = testimony.reads_applications && (testimony.applications | mate.applications) != 0;
+  awaits_application_ = testimony.reads_applications;
+  had_application_ = testimony.application_proven_at >= *first_called_at_ - context_.config.application_silence();
 }
 
 Duration Witnesses::handicap() const {
   if (context_.mate.has_died()) return 0s;  // Nobody fitter is left to go first.
-  const Stance& mate = context_.mate.stance();
   // With adoption a standby gives up its address when the link fails, so it may be unable to show that it is better.
-  const int if_unanswered = holds_address_ || !mate.lacks_peers ? kHandicapWithoutPeers : 0;
-  const int for_peers = !awaits_peers_ ? 0 : has_peers_ ? if_unanswered : kHandicapWithNobodyToAsk;
-  // Pings show only that we hear an application. If the mate hears one, and not us on that network, we are mute there.
-  const bool mute_on_management = context_.mate.alive() && mate.fitness.applications != 0 &&
-                                  mate.hears[Index(Network::kLink)] && !mate.hears[Index(Network::kManagement)];
-  const int for_application = awaits_application_ || mute_on_management ? kHandicapWithoutApplication : 0;
+  const bool excused = !holds_address_ && context_.mate.stance().lacks_peers;
+  const int for_peers = awaits_peers_ && !excused ? kHandicapWithoutPeers : 0;
+  const int if_unanswered = had_application_ ? kHandicapForLostApplication : kHandicapWithoutApplication;
+  const int for_application = awaits_application_ ? if_unanswered : 0;
   return (for_peers + for_application) * context_.config.suspect_after;
 }
 

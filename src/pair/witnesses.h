@@ -12,8 +12,8 @@ namespace hitless::pair {
 //
 //   - The arbiter must have answered. A node that cannot hear it could win the swap and never learn so, and then nobody
 //     would serve. There is no way round this one.
-//   - A peer and an application should have been heard. A node that lacks them waits a little, which lets a mate that
-//     has them go first.
+//   - A peer and an application should have answered. A node that lacks them waits a little, which lets a mate that
+//     has them go first. Both are asked in a way that a sound machine always gets an answer to, so it never waits.
 //
 // Two nodes that are in touch need no peer and no application as witnesses, since they do not race.
 class Witnesses {
@@ -32,8 +32,8 @@ class Witnesses {
   bool in_doubt() const { return doubt_ != Doubt::kNone; }
   // They are so slow to answer that the mate had better act, if it can.
   bool fail_us() const;
-  bool lacks_peers() const { return awaits_peers_ && has_peers_; }
-  // When they were called. The node should then probe the peers.
+  bool lacks_peers() const { return awaits_peers_; }
+  // When they were called. The node should then ask the peers and the applications.
   Instant called_at() const { return called_at_; }
   Instant deadline() const;
 
@@ -53,10 +53,10 @@ class Witnesses {
   std::optional<Instant> first_called_at_;  // until the two are in touch again
   Arbiter::Question question_;
   bool awaits_peers_ = false;
-  bool has_peers_ = true;
   bool holds_address_ = true;
   bool awaits_application_ = false;
   std::optional<AwakeTime> accusing_since_;
+  bool had_application_ = false;  // until this trouble began
 };
 
 }  // namespace hitless::pair

@@ -12,12 +12,17 @@ namespace {
 
 constexpr Epoch kEpochOfProbes{};  // No engine has it, so none takes the answer for its own.
 constexpr size_t kMostDraws = 64;
+constexpr size_t kQuestionsRemembered = 8;
+constexpr size_t kMostAcquaintances = 8;
 
 // A peer that is further into a shutdown may forget the association before the probe arrives, and would abort it.
-bool MayBeProbed(const Tcb& tcb, const ProbeTerms& terms) {
-  if (terms.last_resort) return tcb.is_up();
-  const State state = terms.revealed ? terms.revealed->Of(tcb) : tcb.state;
-  return state == State::kEstablished || state == State::kShutdownPending;
+bool TakesHeartbeats(const Tcb& tcb) {
+  return tcb.state == State::kEstablished || tcb.state == State::kShutdownPending;
+}
+
+bool SeemsToBeShutdownComplete(ByteView packet) {
+  return packet.size() > wire::CommonHeader::kSize &&
+         wire::ChunkType{packet[wire::CommonHeader::kSize]} == wire::ChunkType::kShutdownComplete;
 }
 
 // Every packet passes through here, so this looks no further than the control chunks, which come first.
@@ -33,25 +38,55 @@ bool SeemsToHoldHeartbeatAck(ByteView packet) {
 
 }  // namespace
 
-bool Prober::HasAnyoneToAsk(const Store& store, const ProbeTerms& terms) {
+bool Prober::Survey(const Store& store) {
   const TcbTable& table = store.table();
+  for (size_t place = 0; place < std::min(table.size(), kMostAcquaintances / 2); ++place) {
+    const Tcb& tcb = table.At(place);
+    has_had_association_ |= tcb.is_up();
+    Acquaintance& known = Meet(NameOfPeer(tcb));
+    if (known.state >= tcb.state) continue;
+    known.port = tcb.identity.peer_port;
+    known.dscp = tcb.group.dscp;
+    known.routes = RoutesToProbe(config_, config_.side, tcb);
+    known.state = tcb.state;
+  }
   for (size_t place = 0; place < std::min(table.size(), kMostDraws); ++place) {
-    if (MayBeProbed(table.At(place), terms)) return true;
+    if (TakesHeartbeats(table.At(place))) return true;
   }
   return table.size() > kMostDraws;
 }
 
+void Prober::NoteCaller(const Datagram& datagram) {
+  if (has_had_association_ || !IsUnicast(datagram.route.remote) || Find(datagram.route.remote)) return;
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  if (!packet || !packet->chunks.Find(wire::ChunkType::kInit) || !wire::HasValidChecksum(datagram.packet)) return;
+  Acquaintance& caller = Meet(datagram.route.remote);
+  caller.port = packet->header.source_port;
+  caller.routes = {datagram.route};
+}
+
+Prober::Acquaintance* Prober::Find(const IpAddress& peer) {
+  const auto found = std::ranges::find(acquaintances_, peer, &Acquaintance::peer);
+  return found == acquaintances_.end() ? nullptr : &*found;
+}
+
+Prober::Acquaintance& Prober::Meet(const IpAddress& peer) {
+  if (Acquaintance* const known = Find(peer)) return *known;
+  if (acquaintances_.size() == kMostAcquaintances) acquaintances_.erase(acquaintances_.begin());
+  return acquaintances_.emplace_back(Acquaintance{peer});
+}
+
 // One association each of different peers. Those that are known to use our address come first.
-std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers, const ProbeTerms& terms) {
+std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers) {
   std::vector<const Tcb*> acquainted;
   std::vector<const Tcb*> others;
   const uint64_t start = table.size() > 0 ? random_.Next() : 0;
   for (size_t draw = 0; draw < std::min(table.size(), kMostDraws) && acquainted.size() < peers; ++draw) {
     const Tcb& tcb = table.At((table.size() > kMostDraws ? random_.Next() : start / 2 + draw) % table.size());
-    const IpAddress& peer = tcb.addresses.list.front().ip;
-    if (!MayBeProbed(tcb, terms) || RoutesToProbe(config_, config_.side, tcb).empty()) continue;
+    const IpAddress& peer = NameOfPeer(tcb);
+    if (!TakesHeartbeats(tcb) || RoutesToProbe(config_, config_.side, tcb).empty()) continue;
     std::vector<const Tcb*>& drawn = tcb.steering.HasReached(config_.side) ? acquainted : others;
-    const auto has_that_peer = [&](const Tcb* other) { return other->addresses.list.front().ip == peer; };
+    const auto has_that_peer = [&](const Tcb* other) { return NameOfPeer(*other) == peer; };
     if (absl::c_none_of(drawn, has_that_peer)) drawn.push_back(&tcb);
   }
   acquainted.insert(acquainted.end(), others.begin(), others.end());
@@ -59,24 +94,55 @@ std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers, const 
   return acquainted;
 }
 
-std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant now, const ProbeTerms& terms) {
+std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant now, bool insist) {
   packets_.clear();
   probes_.clear();
-  for (const Tcb* tcb : Draw(store.table(), peers, terms)) {
+  const std::vector<const Tcb*> drawn = Draw(store.table(), peers);
+  for (const Tcb* tcb : drawn) {
     for (const Route& route : RoutesToProbe(config_, config_.side, *tcb)) {
       PacketBuilder packet(*tcb, packets_.emplace_back());
-      if (terms.finish_handshakes && HasCarriedNothing(*tcb)) {
-        packet.WriterFor(wire::ChunkType::kCookieAck).PutChunk(wire::ChunkType::kCookieAck, {});
-      }
       HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now}.WriteChunk(
           packet.WriterFor(wire::ChunkType::kHeartbeat), store.secret(), tcb->identity);
       probes_.push_back({.route = route, .packet = packet.Seal(), .dscp = tcb->group.dscp});
     }
   }
+  if (insist) AskStatelessly(store, drawn, peers, now);
   return probes_;
 }
 
-std::optional<Instant> Prober::Answered(const Store& store, const Datagram& datagram) const {
+// It spares the peers that have shown that their association is established, and all of them if there are enough.
+void Prober::AskStatelessly(const Store& store, const std::vector<const Tcb*>& drawn, size_t peers, Instant now) {
+  const auto is_established = [&](const Acquaintance& known) {
+    const Tcb* const answered = store.table().Find(known.answered_on);
+    const auto shows_it = [&](const Tcb* tcb) { return NameOfPeer(*tcb) == known.peer && !HasCarriedNothing(*tcb); };
+    return (answered && TakesHeartbeats(*answered)) || absl::c_any_of(drawn, shows_it);
+  };
+  const auto has_carried = [](const Tcb* tcb) { return !HasCarriedNothing(*tcb); };
+  if (drawn.size() == peers && (absl::c_any_of(drawn, has_carried) || absl::c_any_of(acquaintances_, is_established))) {
+    return;
+  }
+  const VerificationTag tag{static_cast<uint32_t>(random_.Next()) | 1};
+  questions_.push_back({tag, now});
+  if (questions_.size() > kQuestionsRemembered) questions_.pop_front();
+  for (const Acquaintance& known : acquaintances_) {
+    if (is_established(known)) continue;
+    Bytes& packet = packets_.emplace_back();
+    wire::BeginPacket(packet, {kStatelessPort, known.port, tag}).PutChunk(wire::ChunkType::kShutdownAck);
+    const ByteView sealed = wire::SealPacket(packet);
+    for (const Route& route : known.routes) probes_.push_back({.route = route, .packet = sealed, .dscp = known.dscp});
+  }
+}
+
+std::optional<Instant> Prober::AnsweredStatelessly(const Datagram& datagram) const {
+  const auto packet = wire::Packet::Parse(datagram.packet);
+  if (!packet || packet->header.destination_port != kStatelessPort) return std::nullopt;
+  const auto question = std::ranges::find(questions_, packet->header.tag, &Question::tag);
+  if (question == questions_.end() || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
+  return question->asked_at;
+}
+
+std::optional<Instant> Prober::Answered(const Store& store, const Datagram& datagram) {
+  if (SeemsToBeShutdownComplete(datagram.packet)) return AnsweredStatelessly(datagram);
   if (!SeemsToHoldHeartbeatAck(datagram.packet)) return std::nullopt;
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet) return std::nullopt;
@@ -86,6 +152,7 @@ std::optional<Instant> Prober::Answered(const Store& store, const Datagram& data
   const auto info = HeartbeatInfo::Read(*answer, store.secret(), tcb->identity);
   // With shadowing, the answers to the mate's probes reach us too.
   if (!info || info->epoch != kEpochOfProbes || SideOf(config_, info->local) != config_.side) return std::nullopt;
+  if (Acquaintance* const known = Find(NameOfPeer(*tcb))) known->answered_on = tcb->id;
   return info->sent_at;
 }
 

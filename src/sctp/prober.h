@@ -1,38 +1,68 @@
 #pragma once
 
+#include <deque>
+
 #include "base/random.h"
-#include "sctp/revealed_states.h"
-#include "sctp/types/packet_sink.h"
+#include "sctp/state/store.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::sctp {
 
-struct ProbeTerms {
-  const RevealedStates* revealed = nullptr;  // of a primary
-  // Ask even a peer that may be opening or closing, and so may not answer.
-  bool last_resort = false;
-  // Put a COOKIE ACK before the probe of a peer that may be waiting for one. All that the store has must be committed.
-  bool finish_handshakes = false;
-};
+inline const IpAddress& NameOfPeer(const Tcb& tcb) { return tcb.addresses.list.front().ip; }
 
 // Tests the way from this machine to the peers and back, with HEARTBEATs of its own (RFC 9260, 8.3).
 //
 // It only reads the store, so a standby can use it. A probe changes nothing at the peer and counts against no path, so
 // it need not wait for a commit: the test goes on while the link is down.
+//
+// A peer that is opening or closing an association may ignore a HEARTBEAT, and the store does not show how far it has
+// got. So there is also a *stateless probe*: a SHUTDOWN ACK from a port that has no association, to which any endpoint
+// in any state replies with a SHUTDOWN COMPLETE (RFC 9260, 8.4).
 class Prober {
  public:
+  static constexpr uint16_t kStatelessPort = 9;  // "discard"
+
   Prober(const Config& config, Random& random) : config_(config), random_(random) {}
 
-  static bool HasAnyoneToAsk(const Store& store, const ProbeTerms& terms);
-  // Makes a probe for each address of up to `peers` peers, drawn at random. They last until the next call.
-  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now, const ProbeTerms& terms = {});
+  // In every turn, so that a peer is remembered when its association has gone. Returns whether any is established.
+  bool Survey(const Store& store);
+  bool knows_a_peer() const { return !acquaintances_.empty(); }
+
+  // Until there has been an association, one who begins a handshake will do for a peer.
+  void NoteCaller(const Datagram& datagram);
+
+  // Makes a probe for each address of up to `peers` peers, drawn at random. They last until the next call. With
+  // `insist`, stateless ones are added if too few peers are known to have an association established.
+  std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now, bool insist = false);
   // When the probe was sent that this packet answers, if it answers one of this machine's.
-  std::optional<Instant> Answered(const Store& store, const Datagram& datagram) const;
+  std::optional<Instant> Answered(const Store& store, const Datagram& datagram);
 
  private:
-  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers, const ProbeTerms& terms);
+  // A peer that a stateless probe can go to, even when its associations have ended.
+  struct Acquaintance {
+    IpAddress peer;
+    uint16_t port = 0;
+    uint8_t dscp = 0;
+    absl::InlinedVector<Route, 2> routes;
+    std::optional<State> state;  // of the association that those were taken from
+    AssociationId answered_on;
+  };
+  struct Question {
+    VerificationTag tag;
+    Instant asked_at;
+  };
+
+  Acquaintance* Find(const IpAddress& peer);
+  Acquaintance& Meet(const IpAddress& peer);
+  std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers);
+  void AskStatelessly(const Store& store, const std::vector<const Tcb*>& drawn, size_t peers, Instant now);
+  std::optional<Instant> AnsweredStatelessly(const Datagram& datagram) const;
 
   const Config& config_;
   Random& random_;
+  std::vector<Acquaintance> acquaintances_;  // a few, the oldest first
+  bool has_had_association_ = false;
+  std::deque<Question> questions_;  // the latest stateless ones
   std::vector<Bytes> packets_;
   std::vector<Datagram> probes_;
 };

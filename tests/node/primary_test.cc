@@ -59,41 +59,6 @@ TEST(Primary, LogWaitsInTheFeedWhileTheConnectionIsFullAndThenFollowsInOrder) {
   EXPECT_EQ(pair.node(Side::kB).status().associations, 1);
 }
 
-TEST(Primary, DoesNotProbeAPeerWhoseCookieAckAwaitsItsCommit) {
-  fuzz::SmallPair pair;
-  pair.Form();
-  const Counters& counters = pair.node(Side::kA).counters();
-  pair.connection_backlog = 16 * kMiB;
-  pair.Open(Side::kA);
-  pair.RunFor(100ms);
-  EXPECT_EQ(counters.probes_sent, 0);
-  pair.connection_backlog = 0;
-  pair.RunFor(100ms);
-  EXPECT_GT(counters.probes_sent, 0);
-}
-
-TEST(Primary, ProbesAPeerUntilTheShutdownAckHasLeft) {
-  fuzz::SmallPair pair;
-  pair.Form();
-  const Counters& counters = pair.node(Side::kA).counters();
-  const uint32_t tag = pair.Open(Side::kA).value();
-  pair.RunFor(50ms);  // This peer never answers, so an inquiry has begun.
-  pair.connection_backlog = 16 * kMiB;
-  const uint32_t cumulative = pair.initial_tsn() - 1;
-  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdown, 0, sim::Writer{}.U32(cumulative).bytes});
-  const auto probes_in = [&](Duration length) {
-    const uint64_t before = counters.probes_sent;
-    pair.RunFor(length);
-    return counters.probes_sent - before;
-  };
-  pair.RunFor(10ms);
-  ASSERT_EQ(pair.node(Side::kA).Describe({}, 1).at(0).state, sctp::State::kShutdownAckSent);
-  EXPECT_GT(probes_in(50ms), 0);
-  pair.connection_backlog = 0;
-  pair.RunFor(50ms);
-  EXPECT_EQ(probes_in(50ms), 0);
-}
-
 TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
   constexpr uint32_t kMessages = 500;
   fuzz::SmallPair pair;

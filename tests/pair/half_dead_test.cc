@@ -51,20 +51,31 @@ TEST_F(Pair, OfTwoNodesThatLoseEachOtherTheOneWithPeersWins) {
   EXPECT_EQ(world_.store.record->primary, b_->membership.self());
 }
 
-TEST_F(Pair, PrimaryWithNobodyToAskLetsAStandbyGoFirstThatIsAnswered) {
-  a_->peers_answer = a_->has_peers = false;
-  b_->peers_answer = true;
-  b_->heard = false;
-  Run(200ms);
-  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
-}
-
 TEST_F(Pair, PrimaryWithNobodyToAskGoesBeforeAStandbyThatIsNotAnswered) {
-  a_->peers_answer = a_->has_peers = false;
   b_->peers_answer = false;
   a_->heard = false;
   Run(200ms);
   EXPECT_EQ(world_.store.record->primary, a_->membership.self());
+}
+
+TEST_F(Pair, NodeThatHasJustLostItsApplicationGoesAfterOneThatMissedAPeersAnswer) {
+  a_->peers_answer = true;
+  b_->peers_answer = false;
+  a_->application_answers_until = world_.now;
+  b_->application_answers_until = kNever;
+  b_->heard = false;
+  Run(300ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(Pair, NodeThatNeverHadAnApplicationGoesBeforeOneWithoutPeers) {
+  a_->peers_answer = false;
+  b_->peers_answer = true;
+  a_->application_answers_until = kNever;
+  b_->application_answers_until = kLongAgo;
+  b_->heard = false;
+  Run(300ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
 }
 
 TEST_F(Pair, PeersAnswerStandsWhenTheTroubleGrowsAndTheNodeCanAskNoMore) {

@@ -54,7 +54,7 @@ struct Machine {
   bool swaps_reach_arbiter = true;  // or else only its reads do
   bool hears_arbiter = true;
   std::optional<bool> peers_answer;  // if it has any
-  bool has_peers = true;
+  std::optional<Instant> application_answers_until;
   std::optional<Instant> probes_until;  // after that it has no lease, or no address
   bool disk_full = false;
   Duration disk_delay{};
@@ -112,10 +112,13 @@ class Pair : public testing::Test {
     progress.proven_stale = self.proven_stale;
     if (self.peers_answer) {
       progress.testimony = {.peers_answer_in = 1ms, .peers_proven_at = *self.peers_answer ? world_.now : kLongAgo};
-      progress.testimony.has_peers = self.has_peers;
       progress.testimony.can_probe = !self.probes_until;
       progress.testimony.peers_proven_at =
           std::min(progress.testimony.peers_proven_at, self.probes_until.value_or(kNever));
+    }
+    if (self.application_answers_until) {
+      progress.testimony.reads_applications = true;
+      progress.testimony.application_proven_at = std::min(world_.now, *self.application_answers_until);
     }
     progress.linked = progress.follower.has_value();
     if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {

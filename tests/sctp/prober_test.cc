@@ -10,11 +10,17 @@ class Probes : public EngineTest, Random {
   uint64_t Next() override { return generator_(); }
 
   // Sends them from the standby, and returns how many the peers got.
-  size_t Ask(size_t peers, const ProbeTerms& terms = {}) {
+  size_t Ask(size_t peers, bool insist = false) {
     standby_config = gateway.config;
     standby_config.side = Other(gateway.config.side);
     peer.Take();
-    for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now(), terms)) {
+    prober.Survey(gateway.standby_store());
+    stateless.clear();
+    for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now(), insist)) {
+      if (const auto header = wire::CommonHeader::Read(probe.packet); header.source_port == Prober::kStatelessPort) {
+        stateless.push_back(header);
+        continue;
+      }
       gateway.sent.push_back({probe.route, Bytes(probe.packet.begin(), probe.packet.end())});
     }
     return peer.Take(kHeartbeat).size();
@@ -23,10 +29,19 @@ class Probes : public EngineTest, Random {
     const ByteView info = peer.Last(kHeartbeat).value();
     return peer.Build(peer.gateway_tag, peer.Sack(0) + peer.Plain(kHeartbeatAck, {info.begin(), info.end()}));
   }
-  std::optional<Instant> Judge(const Bytes& packet) const {
+  std::optional<Instant> Judge(const Bytes& packet) {
     return prober.Answered(gateway.standby_store(), {peer.route, packet});
   }
 
+  static Bytes ShutdownComplete(const wire::CommonHeader& asked) {
+    Bytes packet;
+    wire::BeginPacket(packet, {asked.destination_port, asked.source_port, asked.tag})
+        .PutChunk(kShutdownComplete, {}, wire::kTagReflected);
+    wire::SealPacket(packet);
+    return packet;
+  }
+
+  std::vector<wire::CommonHeader> stateless;
   Config standby_config;
   Prober prober{standby_config, *this};
 
@@ -51,13 +66,27 @@ TEST_P(Probes, GoToDifferentPeersFromOurOwnAddress) {
   EXPECT_EQ(peers.size(), 3u);
 }
 
-TEST_P(Probes, FinishAHandshakeThatMayBeOpenIfAskedTo) {
+TEST_P(Probes, AreStatelessOnlyUntilAPeerIsKnownToHaveItsAssociation) {
   Connect();
-  ASSERT_EQ(Ask(1, {.finish_handshakes = true}), 1u);
-  EXPECT_EQ(wire::Packet::Parse(peer.taken.at(0).bytes)->chunks.front().type(), kCookieAck);
-  peer.Send(peer.Data(1, "x"));
-  ASSERT_EQ(Ask(1, {.finish_handshakes = true}), 1u);
-  EXPECT_EQ(wire::Packet::Parse(peer.taken.at(0).bytes)->chunks.front().type(), kHeartbeat);
+  Ask(1);
+  EXPECT_TRUE(stateless.empty());
+  Ask(1, /*insist=*/true);
+  EXPECT_EQ(stateless.size(), 1u);
+  Judge(Answer());
+  Ask(1, /*insist=*/true);
+  EXPECT_TRUE(stateless.empty());
+}
+
+TEST_P(Probes, StatelessOneGoesToAPeerWhoseAssociationHasEndedAndCountsOnlyWithItsTag) {
+  Connect();
+  Ask(1);
+  peer.Send(peer.Plain(kAbort));
+  EXPECT_EQ(Ask(1, /*insist=*/true), 0u);
+  ASSERT_EQ(stateless.size(), 1u);
+  EXPECT_EQ(stateless[0].destination_port, peer.port);
+  EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), gateway.now());
+  stateless[0].tag.value ^= 2;
+  EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), std::nullopt);
 }
 
 TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
@@ -69,7 +98,6 @@ TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {
   EXPECT_EQ(Ask(1), 1u);
   peer.Send(peer.Sack(1));
   EXPECT_EQ(Ask(1), 0u);
-  EXPECT_EQ(Ask(1, {.last_resort = true}), 1u);
 }
 
 TEST_P(Probes, AnswerCountsOnlyUnalteredAndForTheMachineThatAsked) {

@@ -227,21 +227,10 @@ void Faults::CutAsNumbered(uint64_t number) {
   if (number % 2 == 1) machine = &site_.MateOf(*machine);
   number /= 2;
   const Duration length = dice_.Percent(75) ? dice_.Between(3s, 6s) : DrawLength();
-  std::array<bool, kWires> cut{};
   for (const Wire wire : kMachinesWires) {
     const uint64_t ways = std::exchange(number, number / 4) % 4;
-    cut[Index(wire)] = ways != 0;
     if (ways != 0) CutWire(wire, machine->place, ways & 1, ways & 2, length);
   }
-  // If the link fails as well, one node must go on alone. Before the application has found both of them, neither can
-  // know which of the two it will reach.
-  const auto is_found = [](const Machine* each) {
-    return each->gateway()->status().applications.front().connections > 0;
-  };
-  const bool blind = !std::all_of(site_.machines.begin(), site_.machines.end(), is_found);
-  const bool only_arbiter_decides =
-      cut[Index(Wire::kLink)] && cut[Index(Wire::kManagement)] && !cut[Index(Wire::kArbiter)];
-  if (blind && only_arbiter_decides) MendAfter(length, site_.StopClock());
 }
 
 void Faults::CutWire(Wire wire, Place place, bool inbound, bool outbound, Duration length) {

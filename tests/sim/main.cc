@@ -41,7 +41,7 @@ int Survey(const Arguments& arguments) {
   uint64_t failed = 0;
   Duration simulated{};
   Duration worst_stall{};
-  uint64_t digest = 0;  // a sum, because the seeds finish in any order
+  uint64_t digest = 0;                                            // a sum, because the seeds finish in any order
   std::map<std::string, std::pair<uint64_t, uint64_t>> coverage;  // runs, and times in all
   const auto tally = [&](uint64_t seed, Outcome outcome) {
     if (arguments.twice && Simulate(seed, arguments.options).fingerprint != outcome.fingerprint) {
@@ -82,10 +82,11 @@ int Survey(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   using namespace hitless::sim;
-  const std::map<std::string, Class> classes{
-      {"single", Class::kSingle},     {"noisy", Class::kNoisy},   {"multiple", Class::kMultiple},
-      {"rollback", Class::kRollback}, {"hitch", Class::kHitch},   {"rejoin", Class::kRejoin},
-      {"cuts", Class::kCuts},         {"spares", Class::kSpares}, {"workers", Class::kWorkers}};
+  const std::map<std::string, Class> classes{{"single", Class::kSingle},     {"noisy", Class::kNoisy},
+                                             {"multiple", Class::kMultiple}, {"rollback", Class::kRollback},
+                                             {"hitch", Class::kHitch},       {"rejoin", Class::kRejoin},
+                                             {"cuts", Class::kCuts},         {"splits", Class::kSplits},
+                                             {"spares", Class::kSpares},     {"workers", Class::kWorkers}};
   const std::map<std::string, Defect> defects{{"sack-before-commit", Defect::kSackBeforeCommit},
                                               {"data-before-commit", Defect::kDataBeforeCommit},
                                               {"promotion-without-swap", Defect::kPromotionWithoutSwap},

@@ -45,6 +45,7 @@ void Peer::OnPacket(const IpAddress& from, ByteView bytes) {
 void Peer::Dispatch(const IpAddress& from, const Packet& packet) {
   if (packet.Has(ChunkType::kInit)) return OnInit(from, packet);
   if (packet.Has(ChunkType::kCookieEcho)) OnCookieEcho(packet);
+  if (association_ && packet.source_port != association_->terms().gateway_port) return OnOutOfTheBlue(from, packet);
   if (handshake_) OnHandshakePacket(from, packet);
   if (association_) {
     if (Verifies(packet, association_->terms())) association_->OnPacket(from, packet);

@@ -181,6 +181,16 @@ Plan DrawCuts(Dice& dice) {
   return plan;
 }
 
+// The link fails and the arbiter does not, so the nodes race. The few associations are often opening or closing.
+Plan DrawSplits(Dice& dice) {
+  Plan plan = DrawCuts(dice);
+  if (plan.peers.size() > 2) return DrawSplits(dice);
+  plan.between_upsets = dice.OneOf({100ms, 300ms});
+  const uint64_t machine_and_peers = dice.Below(2) + 2 * (dice.Percent(40) ? 0 : dice.Between(1, 3));
+  plan.cuts = machine_and_peers + 8 * dice.Between(1, 3) + 32 * dice.Below(4);
+  return plan;
+}
+
 Plan DrawSpares(Dice& dice) {
   Plan plan = Plan::Draw(dice, dice.OneOf({Class::kSingle, Class::kMultiple, Class::kMultiple}));
   pair::Config& pair = plan.config.pair;
@@ -205,6 +215,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kHitch) return DrawHitches(dice);
   if (kind == Class::kRejoin) return DrawRejoins(dice);
   if (kind == Class::kCuts) return DrawCuts(dice);
+  if (kind == Class::kSplits) return DrawSplits(dice);
   if (kind == Class::kSpares) return DrawSpares(dice);
   if (kind == Class::kWorkers) return DrawWorkers(dice);
   Plan plan;

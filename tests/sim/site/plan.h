@@ -15,6 +15,7 @@ enum class Class : uint8_t {
   kHitch,     // drawn as kSingle, with the log held up as by TCP's timeout just before each fault; only on request
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
+  kSplits,    // drawn as kCuts, where only witnesses can tell the sound node, amid churn; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
 };

@@ -17,6 +17,9 @@ class Journal {
     context.environment.RemoveJournal(context.first_segment, context.next_segment);
   }
 
+  // For a node that may have to begin a journal in a hurry.
+  static void Prepare(Context& context) { context.environment.PrepareJournal(context.next_segment); }
+
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);

@@ -52,6 +52,7 @@ void Node::ChangeRole(Role former) {
       break;
     case Role::kStandby:
       if (former == Role::kPrimary) BecomeStandby();
+      Journal::Prepare(context_);
       break;
     case Role::kPrimary:
       BecomePrimary(former);

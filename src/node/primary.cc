@@ -35,14 +35,16 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 
-sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, bool from_journal) {
+sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const Standby::Legacy& legacy, bool from_journal) {
   using enum pair::Reason;
   const bool inherits_nothing = reason == kFirstStart || reason == kAfresh;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kAfresh,
           .from_journal = from_journal,
-          .shadowed = config.shadowing && !from_journal};
+          .missed_no_packets = (config.shadowing && !from_journal) || (reason == kSwitchover && legacy.session),
+          // One that gives way may have been sending into the void for long.
+          .doubtful_after = reason == kGaveWay ? 0 : legacy.doubtful_after};
 }
 
 }  // namespace
@@ -73,7 +75,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_.config.pair, journal_after.has_value()));
+                  StartupFor(term_.reason, context_.config.pair, legacy, journal_after.has_value()));
 }
 
 mailbox::Service Primary::service() {

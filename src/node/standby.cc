@@ -14,6 +14,8 @@ using pair::Network;
 // A packet that reached us this long before the primary last said that it keeps up is taken to be in the log.
 constexpr Duration kTailMargin = 40ms;
 constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
+// From when we have a batch until the primary has sent its output. What takes longer is found by the sweep.
+constexpr Duration kOutputLag = 5ms;
 
 // So that one stranger takes no more than about 25 Mbit/s of the link.
 constexpr Duration kStrangersByte = 30ns;
@@ -173,6 +175,8 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
 bool Standby::Apply(const link::Facts& batch) {
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
+  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(),
+                    kOutputLag + context_.mate.distance());
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
   if (!replica_.Apply(batch.facts, replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_)) {
@@ -234,7 +238,7 @@ Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
   // Each of these would draw a SACK ahead of the packets that matter. If the peer lacks that SACK, the sweep sends it.
   tail_.DropIf([&](const sctp::Datagram& datagram) { return sctp::IsStale(replica_.associations, datagram); });
-  return {std::move(tail_), session_};
+  return {std::move(tail_), session_, last_batches_.touch_count()};
 }
 
 }  // namespace hitless::node

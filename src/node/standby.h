@@ -3,6 +3,7 @@
 #include "node/context.h"
 #include "node/fair_queue.h"
 #include "node/inventory.h"
+#include "node/last_batches.h"
 #include "node/overhearing.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
@@ -36,6 +37,7 @@ class Standby {
   struct Legacy {
     PacketQueue packets;
     std::optional<Session> session;
+    uint64_t doubtful_after = 0;  // see sctp::Startup
   };
   Legacy Promote();
 
@@ -72,6 +74,7 @@ class Standby {
   bool empty_;
   replication::Position applied_;
   replication::Position acknowledged_;
+  LastBatches last_batches_;
 
   PacketQueue tail_;
   PacketQueue missed_;  // DATA that came while the link was down

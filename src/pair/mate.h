@@ -46,6 +46,8 @@ class Mate {
   // To be added to every limit on how long something may take to cross the network.
   Duration allowance() const { return allowance_.At(watch_.now()); }
   // How long a lease should be, if we grant one.
+  // The round trip to it, where that is long enough to matter.
+  Duration distance() const { return distance_.lease_margin(); }
   Duration lease_to_grant() const { return config_.suspect_after + distance_.lease_margin(); }
   bool IsAliveAs(Incarnation incarnation) const { return alive() && stance().member.incarnation == incarnation; }
   // It has been heard under another name, so whatever `incarnation` held in memory is gone.

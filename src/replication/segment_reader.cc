@@ -44,11 +44,13 @@ void SegmentReader::KeepAftermath(ByteView bytes) {
 // The flaw may be in a length, so this looks for a later entry at every offset. Unsynced writes can reach the disk in
 // any order, so an intact entry proves nothing by itself; what it says about the durable position does.
 SegmentReader::Ending SegmentReader::ending() const {
-  // A crash can leave a file longer than what reached the disk, and the rest reads as zeros.
-  if (std::all_of(aftermath_.begin(), aftermath_.end(), [](uint8_t byte) { return byte == 0; })) return Ending::kClean;
+  // A segment that was prepared ends in zeros. So may one that a crash has left longer than what reached the disk.
+  const auto last_written = std::find_if(aftermath_.rbegin(), aftermath_.rend(), [](uint8_t byte) { return byte != 0; });
+  if (last_written == aftermath_.rend()) return Ending::kClean;
+  const auto zeros = static_cast<size_t>(last_written - aftermath_.rbegin());
 
   const Position last_good = position_.value_or(Position{});
-  for (ByteView rest = aftermath_; !rest.empty(); rest = rest.subspan(1)) {
+  for (ByteView rest = aftermath_; rest.size() > zeros; rest = rest.subspan(1)) {
     ByteView candidate = rest;
     const auto raw = TakeRecord(candidate);
     const auto batch = raw ? DecodeRecordAs<JournalBatch>(*raw) : std::nullopt;

@@ -40,6 +40,7 @@ class SmallPair::Host final : public node::Environment {
   size_t Backlog(ConnectionId) override { return pair_.connection_backlog; }
   transport::Quality Measure(ConnectionId) override { return {}; }
   void Dispose(std::shared_ptr<void>) override {}
+  void PrepareJournal(uint64_t) override {}
   void RemoveJournal(uint64_t first, uint64_t end) override {
     journal.erase(journal.lower_bound(first), journal.lower_bound(end));
   }

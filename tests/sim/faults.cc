@@ -37,7 +37,9 @@ void Faults::Inject() {
   const Fault fault = repertoire_[dice_.Below(repertoire_.size())];
   Machine* primary = site_.primary();
   Machine& machine = primary && dice_.Percent(40) ? *primary : *site_.machines[dice_.Below(site_.machines.size())];
-  if (!machine.disk.files().empty() && dice_.Percent(50)) backups_[Index(machine.place)] = machine.disk.files();
+  const auto is_written = [](const auto& entry) { return !entry.second.bytes.empty(); };
+  const bool has_journal = std::ranges::any_of(machine.disk.files(), is_written);
+  if (has_journal && dice_.Percent(50)) backups_[Index(machine.place)] = machine.disk.files();
   (this->*fault)(machine);
 }
 

@@ -63,6 +63,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void Close(ConnectionId connection) override { connections_.Close(connection); }
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void PrepareJournal(uint64_t segment) override { journal_.Prepare(segment); }
   void RemoveJournal(uint64_t first, uint64_t end) override { journal_.Remove(first, end); }
   void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }
   void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }

@@ -60,8 +60,10 @@ void Journal::Perform(const Appending& appending) {
   if (current_ != appending.segment) {
     Sync();
     current_ = appending.segment;
-    segments_.insert(appending.segment);
-    absl::StatusOr<SegmentFile> created = SegmentFile::Create(SegmentPath(folder_, appending.segment));
+    absl::StatusOr<SegmentFile> created =
+        IsPrepared(*current_) ? prepared_->Open() : SegmentFile::Create(SegmentPath(folder_, *current_));
+    prepared_.reset();
+    segments_.insert(*current_);
     if (!created.ok()) return Fail(created.status());
     file_ = *std::move(created);
   }
@@ -71,12 +73,25 @@ void Journal::Perform(const Appending& appending) {
   unsynced_tickets_.push_back(appending.ticket);
 }
 
+void Journal::Perform(const Preparing& preparing) {
+  if (segments_.lower_bound(preparing.segment) != segments_.end() || IsInMemory(folder_)) return;
+  segments_.insert(preparing.segment);
+  prepared_.emplace(SegmentPath(folder_, preparing.segment));
+  writer_.Push(Growing{});
+}
+
+// It goes to the back of the queue after each piece, so that an append can end it.
+void Journal::Perform(Growing) {
+  if (prepared_ && !stopping_ && prepared_->Grow()) writer_.Push(Growing{});
+}
+
 // Oldest first, so that what a crash leaves has no hole.
 void Journal::Perform(const Removing& removing) {
   Sync();
   auto segment = segments_.lower_bound(removing.first);
   for (; segment != segments_.end() && *segment < removing.end; segment = segments_.erase(segment)) {
     if (current_ == *segment) file_.reset();
+    if (IsPrepared(*segment)) prepared_.reset();
     remover_.Push(SegmentPath(folder_, *segment));
   }
 }

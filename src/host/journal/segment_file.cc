@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include "host/system/errors.h"
 
@@ -53,10 +55,23 @@ absl::Status ReadSegment(const std::filesystem::path& path, const std::function<
   return synced;
 }
 
+bool IsInMemory(const std::filesystem::path& folder) {
+  struct statfs system;
+  return statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
+}
+
 absl::StatusOr<SegmentFile> SegmentFile::Create(const std::filesystem::path& path) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.valid()) return SystemError("create " + path.string());
   return SegmentFile(std::move(file), path);
+}
+
+absl::StatusOr<SegmentFile> SegmentFile::OpenPrepared(const std::filesystem::path& path) {
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.valid()) return SystemError("open " + path.string());
+  SegmentFile opened(std::move(file), path);
+  opened.name_is_durable_ = true;
+  return opened;
 }
 
 absl::Status SegmentFile::Append(ByteView bytes) {

@@ -17,11 +17,16 @@ absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& fol
 // Hands over the file in pieces, at least one, even if it fails. The error is DataLoss if some of it was not read.
 absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView piece)>& take);
 
+// Whether a sync there costs nothing, and every byte costs memory.
+bool IsInMemory(const std::filesystem::path& folder);
+
 // A segment that is being written. After any failure it must be given up: the kernel may have thrown away what it
 // could not write, and would let the next sync succeed.
 class SegmentFile {
  public:
   static absl::StatusOr<SegmentFile> Create(const std::filesystem::path& path);
+  // One that exists, with its name durable and nothing but zeros in it. Appends overwrite those.
+  static absl::StatusOr<SegmentFile> OpenPrepared(const std::filesystem::path& path);
 
   absl::Status Append(ByteView bytes);
   // Makes all appends durable, and the file's name with them.

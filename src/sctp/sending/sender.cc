@@ -37,7 +37,9 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t b
     return Obstacle::kNone;  // RFC 9260, 7.2.4: one packet, whatever the windows say.
   }
   if (outstanding_.flight() == 0) return Obstacle::kNone;  // RFC 9260, 6.1 A: one chunk may always probe.
-  if (position_unknown_ || size > PeerRoom()) return Obstacle::kPeer;
+  // With all of the peer's SACKs in hand, it can have little of what we take for lost. Asking would cost a round trip.
+  const bool awaits_position = position_unknown_ && !context_.startup.missed_no_packets;
+  if (awaits_position || size > PeerRoom()) return Obstacle::kPeer;
   if (outstanding_.flight(index) + size > paths_.destinations()[index].congestion.size()) return Obstacle::kCongestion;
   return burst + size > kMaxBurstPackets * packet_size ? Obstacle::kBurst : Obstacle::kNone;
 }

@@ -104,6 +104,10 @@ std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
   return ids;
 }
 
+size_t TcbTable::CountTouchedAfter(uint64_t touch_count) const {
+  return static_cast<size_t>(std::ranges::count_if(touches_, [&](auto touch) { return touch.count > touch_count; }));
+}
+
 void TcbTable::Index(const Tcb& tcb) {
   by_key_[tcb.identity.key()] = &tcb;
   for (const PeerAddress& address : tcb.addresses.list) {

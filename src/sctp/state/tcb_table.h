@@ -53,6 +53,8 @@ class TcbTable {
   // Finds it and notes that it is carrying traffic, so that a successor knows whom to attend to first.
   Tcb* Touch(AssociationId id);
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
+  uint64_t touch_count() const { return touch_count_; }
+  size_t CountTouchedAfter(uint64_t touch_count) const;
 
  private:
   struct Slot {

@@ -4,13 +4,15 @@ namespace hitless::sctp {
 namespace {
 
 constexpr size_t kBusyAssociations = 4096;
+constexpr size_t kDoubtfulPerStep = 256;
 constexpr size_t kBusyPerStep = 128;
-// The full pace takes most of what a machine can send, and delays the backlog. A successor that has heard every packet
-// need only hurry with those whose last messages may have died with the predecessor.
-constexpr size_t kUrgentIfShadowed = 256;
-constexpr size_t kUnhurriedPerStep = 32;
 constexpr size_t kQuietPerStep = 64;
 constexpr Duration kStep = 1ms;
+
+// The full pace takes most of what a machine can send. If no peer is waiting for the sweep, the messages that have
+// piled up go first, and the sweep then takes only what traffic can spare.
+constexpr Duration kLeftToBacklog = 15ms;
+constexpr size_t kUnhurriedPerStep = 32;
 
 }  // namespace
 
@@ -18,31 +20,58 @@ TakeoverSweep::TakeoverSweep(Context& context, Roster& roster, Initiator& initia
     : context_(context),
       roster_(roster),
       initiator_(initiator),
-      busiest_last_(context.store.table().MostRecentlyTouched(kBusyAssociations)),
+      busiest_first_(context.store.table().MostRecentlyTouched(kBusyAssociations)),
+      doubtful_(context.startup.missed_no_packets
+                    ? std::min(context.store.table().CountTouchedAfter(context.startup.doubtful_after), kBusyAssociations)
+                    : 0),
       first_own_(context.store.next_id()),
-      next_step_(context.now) {
-  std::reverse(busiest_last_.begin(), busiest_last_.end());
-}
+      next_step_(context.now) {}
 
 Instant TakeoverSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
   next_step_ = context_.now + kStep;
-  const TcbTable& table = context_.store.table();
-  if (!busiest_last_.empty()) {
-    const bool urgent = !context_.startup.shadowed || busy_visited_ < kUrgentIfShadowed;
-    const size_t goal = busy_visited_ + (urgent ? kBusyPerStep : kUnhurriedPerStep);
-    for (; busy_visited_ < goal && !busiest_last_.empty(); ++busy_visited_, busiest_last_.pop_back()) {
-      if (const Tcb* const tcb = table.Find(busiest_last_.back())) Visit(*tcb, Association::kRepeatsIfBusy);
-    }
-    return next_step_;
+  if (doubtful_visited_ < doubtful_) {
+    VisitDoubtful();
+  } else if (context_.startup.missed_no_packets && context_.now < context_.started + kLeftToBacklog) {
+    next_step_ = context_.started + kLeftToBacklog;
+  } else if (busy_visited_ < busiest_first_.size()) {
+    VisitBusy();
+  } else {
+    VisitQuiet();
   }
+  return next_step_;
+}
+
+void TakeoverSweep::VisitDoubtful() {
+  for (size_t visits = 0; visits < kDoubtfulPerStep && doubtful_visited_ < doubtful_; ++doubtful_visited_) {
+    const Tcb* const tcb = context_.store.table().Find(busiest_first_[doubtful_visited_]);
+    if (!tcb || tcb->outbound.all_acknowledged()) continue;
+    Visit(*tcb, Association::kRepeatsIfBusy);
+    ++visits;
+  }
+}
+
+// One that traffic has woken meanwhile has spoken already.
+void TakeoverSweep::VisitBusy() {
+  const size_t most = context_.startup.missed_no_packets ? kUnhurriedPerStep : kBusyPerStep;
+  for (size_t visits = 0; visits < most && busy_visited_ < busiest_first_.size(); ++busy_visited_) {
+    const Tcb* const tcb = context_.store.table().Find(busiest_first_[busy_visited_]);
+    if (!tcb || roster_.Find(tcb->id)) continue;
+    Visit(*tcb, Association::kRepeatsIfBusy);
+    ++visits;
+  }
+}
+
+void TakeoverSweep::VisitQuiet() {
   for (size_t visits = 0; visits < kQuietPerStep; ++visits) {
-    const Tcb* const tcb = table.After(walked_);
-    if (!tcb || tcb->id >= first_own_) return next_step_ = kNever;
+    const Tcb* const tcb = context_.store.table().After(walked_);
+    if (!tcb || tcb->id >= first_own_) {
+      next_step_ = kNever;
+      return;
+    }
     walked_ = tcb->id;
     Visit(*tcb, Association::kRepeatsIfQuiet);
   }
-  return next_step_;
 }
 
 void TakeoverSweep::Visit(const Tcb& tcb, uint8_t repeats) {

@@ -5,7 +5,11 @@
 namespace hitless::sctp {
 
 // Visits every inherited association once, so that each peer hears from the successor without having to ask.
-// Those that carried traffic last come first, and the pace keeps it from flooding the peers or the network.
+// The pace keeps it from flooding the peers or the network, and there are three rounds:
+//
+// 1. the doubtful ones, whose last DATA may have died with the predecessor;
+// 2. those that carried traffic last;
+// 3. all the others.
 class TakeoverSweep {
  public:
   TakeoverSweep(Context& context, Roster& roster, Initiator& initiator);
@@ -14,12 +18,17 @@ class TakeoverSweep {
   Instant Step();
 
  private:
+  void VisitDoubtful();
+  void VisitBusy();
+  void VisitQuiet();
   void Visit(const Tcb& tcb, uint8_t repeats);
 
   Context& context_;
   Roster& roster_;
   Initiator& initiator_;
-  std::vector<AssociationId> busiest_last_;
+  const std::vector<AssociationId> busiest_first_;
+  const size_t doubtful_;  // at the front of those
+  size_t doubtful_visited_ = 0;
   size_t busy_visited_ = 0;
   AssociationId walked_;
   const AssociationId first_own_;

@@ -11,8 +11,11 @@ struct Startup {
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
   bool from_journal = false;
-  // This machine has heard what the peers sent to its predecessor.
-  bool shadowed = false;
+  // We get every packet that the peers have sent and that the store does not show: by shadowing, or from a predecessor
+  // that lives. So we know where each peer stands, and no peer waits to hear from us.
+  bool missed_no_packets = false;
+  // The predecessor may not have sent what it logged after this TcbTable::touch_count.
+  uint64_t doubtful_after = 0;
 };
 
 }  // namespace hitless::sctp

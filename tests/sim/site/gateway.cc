@@ -29,7 +29,9 @@ Gateway::Gateway(Machine& machine)
 void Gateway::Recover() {
   machine_.disk.SyncAll();
   for (const auto& [segment, file] : machine_.disk.files()) {
-    ByteView rest = file.bytes;
+    Bytes whole = file.bytes;
+    whole.resize(whole.size() + file.zeros_at_end(), 0);
+    ByteView rest = whole;
     do {
       const size_t size = std::min(rest.size(), run_.dice.Spread(16, 256 * kKiB));
       node_->Recover(segment, rest.first(size));
@@ -364,6 +366,10 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
 
 void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
   Do(Effect::kJournal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
+}
+
+void Gateway::PrepareJournal(uint64_t segment) {
+  Do(Effect::kJournal, [=, this] { machine_.disk.Prepare(segment); });
 }
 
 void Gateway::RemoveJournal(uint64_t first_segment, uint64_t end_segment) {

@@ -86,6 +86,7 @@ class Gateway final : public Program, private node::Environment {
   void Close(ConnectionId connection) override;
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void PrepareJournal(uint64_t segment) override;
   void RemoveJournal(uint64_t first_segment, uint64_t end_segment) override;
   void OrderSpool(spool::Order order) override;
   void Dispose(std::shared_ptr<void>) override {}

@@ -6,6 +6,8 @@ void Disk::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
   Queue({.segment = segment, .bytes = Bytes(bytes.begin(), bytes.end()), .ticket = ticket});
 }
 
+void Disk::Prepare(uint64_t segment) { Queue({.segment = segment, .preparation = true}); }
+
 void Disk::Remove(uint64_t first_segment, uint64_t end_segment) {
   run_.Trace("disk", "is to remove the journal's segments from {} to before {}", first_segment, end_segment);
   Queue({.segment = first_segment, .removal = true, .end_segment = end_segment});
@@ -39,6 +41,10 @@ void Disk::Complete(const Operation& operation) {
     files_.erase(files_.lower_bound(operation.segment), files_.lower_bound(operation.end_segment));
     return;
   }
+  if (operation.preparation) {
+    if (!full_) files_.try_emplace(operation.segment, File{.prepared = run_.dice.Between(0, 64 * kKiB)});
+    return;
+  }
   File& file = files_[operation.segment];
   if (file.failed) return;
   if (full_) {
@@ -56,7 +62,7 @@ void Disk::Write(File& file, ByteView bytes, size_t count) { hitless::Append(fil
 void Disk::OnProcessDied() {
   ++processes_died_;
   for (const Operation& operation : queue_) {
-    if (operation.removal || full_ || run_.dice.Percent(30)) break;
+    if (operation.removal || operation.preparation || full_ || run_.dice.Percent(30)) break;
     File& file = files_[operation.segment];
     if (file.failed) continue;
     const bool torn = run_.dice.Percent(30);

@@ -15,6 +15,9 @@ class Disk {
     Bytes bytes;
     size_t synced = 0;
     bool failed = false;
+    size_t prepared = 0;  // so many zeros were there before the first append
+
+    size_t zeros_at_end() const { return prepared - std::min(prepared, bytes.size()); }
   };
   using Files = std::map<uint64_t, File>;  // by segment
 
@@ -26,6 +29,7 @@ class Disk {
   Disk(Run& run, Writer writer) : run_(run), writer_(std::move(writer)) {}
 
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
+  void Prepare(uint64_t segment);
   void Remove(uint64_t first_segment, uint64_t end_segment);
   const Files& files() const { return files_; }
   bool IsBeingRemoved(uint64_t segment) const;
@@ -53,6 +57,7 @@ class Disk {
     uint64_t ticket = 0;
     bool removal = false;
     uint64_t end_segment = 0;  // of a removal
+    bool preparation = false;
   };
 
   void Queue(Operation operation);

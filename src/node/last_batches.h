@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+
+#include "base/time.h"
+
+namespace hitless::node {
+
+// Where the last few milliseconds of the log begin. A primary that fails takes their output with it: that was still in
+// its gate, or on its way to the kernel.
+class LastBatches {
+ public:
+  // Before a batch is applied. Its output leaves within `output_lag`, if the primary lives.
+  void Add(AwakeTime now, uint64_t touch_count, Duration output_lag) {
+    batches_.push_back({now, touch_count});
+    while (batches_.front().arrived_at < now - output_lag) batches_.pop_front();
+  }
+
+  // What sctp::TcbTable::touch_count was before them.
+  uint64_t touch_count() const { return batches_.empty() ? 0 : batches_.front().touch_count; }
+
+ private:
+  struct Batch {
+    AwakeTime arrived_at;
+    uint64_t touch_count;
+  };
+
+  std::deque<Batch> batches_;
+};
+
+}  // namespace hitless::node

@@ -28,6 +28,7 @@ absl::StatusOr<std::unique_ptr<DeathWatch>> DeathWatch::Start(const Config& conf
   watch->watcher_ = fork();
   if (watch->watcher_ < 0) return SystemError("start the death watch");
   if (watch->watcher_ == 0) watch->Wait(config.realtime_priority);
+  UnshareMemory();
   return watch;
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kPrefetchAhead = 4;
 constexpr size_t kRollCallStep = 1024;
+// An owner that resumes is only told what it may free, and the backlog of a takeover should not wait for that.
+constexpr size_t kResumingRollCallStep = 64;
 constexpr size_t kSetAsideStep = frame::kMaxUncommitted / 8;
 constexpr size_t kLooksPerTurn = 32768;  // a worker passes over the deliveries of the others
 constexpr size_t kOutputPerTurn = kMiB;
@@ -73,7 +75,8 @@ Instant Attachment::Report(Instant now, Bytes& out) {
 
 // An association that closes during the walk moves from SCTP's store to the mailbox's closing ones, and keeps its id.
 bool Attachment::StepRollCall(Bytes& out) {
-  for (size_t step = 0; step < kRollCallStep && out.size() < kOutputPerTurn; ++step) {
+  const size_t steps = resuming_ ? kResumingRollCallStep : kRollCallStep;
+  for (size_t step = 0; step < steps && out.size() < kOutputPerTurn; ++step) {
     const std::optional<AssociationId> live = service_.associations.NextAfter(*roll_call_after_);
     const Down* closing = resuming_ ? nullptr : mailbox_.NextClosingAfter(*roll_call_after_);
     if (closing && (!live || closing->info.id < *live)) {

@@ -18,6 +18,7 @@ class LastBatches {
 
   // What sctp::TcbTable::touch_count was before them.
   uint64_t touch_count() const { return batches_.empty() ? 0 : batches_.front().touch_count; }
+  AwakeTime ended_at() const { return batches_.empty() ? kNeverAwake : batches_.back().arrived_at; }
 
  private:
   struct Batch {

@@ -159,7 +159,8 @@ Instant Node::Turn(Instant now) {
   Instant deadline = Flush();
   for (Role former = role(); context_.membership.Step(GatherProgress()); former = role()) {
     ChangeRole(former);
-    deadline = Flush();
+    // A successor's first turn only tells the applications. Their answers are then on the way while it replays.
+    deadline = former == Role::kStandby && primary() ? now : Flush();
   }
   if (standby() && replica_->whole) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();

@@ -19,11 +19,13 @@ class PacketQueue {
 
   // Returns how many packets it dropped to make room.
   size_t Push(AwakeTime awake, const sctp::Datagram& datagram, sctp::Arrival arrival) {
-    entries_.push_back({awake, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
-    bytes_ += Cost(entries_.back());
-    size_t dropped = 0;
-    for (; bytes_ > kLimit; ++dropped) Pop();
-    return dropped;
+    return Push({awake, arrival, datagram.route, Bytes(datagram.packet.begin(), datagram.packet.end())});
+  }
+
+  void MoveFrontTo(PacketQueue& other) {
+    bytes_ -= Cost(entries_.front());
+    other.Push(std::move(entries_.front()));
+    entries_.pop_front();
   }
 
   void Pop() {
@@ -37,7 +39,7 @@ class PacketQueue {
 
   void DropIf(auto&& is_unwanted) {
     std::erase_if(entries_, [&](const Entry& entry) {
-      const bool unwanted = is_unwanted(sctp::Datagram{entry.route, entry.packet});
+      const bool unwanted = is_unwanted(entry);
       if (unwanted) bytes_ -= Cost(entry);
       return unwanted;
     });
@@ -61,6 +63,13 @@ class PacketQueue {
   static constexpr size_t kLimit = 32 * kMiB;
 
   static size_t Cost(const Entry& entry) { return sizeof entry + entry.packet.size(); }
+
+  size_t Push(Entry entry) {
+    bytes_ += Cost(entries_.emplace_back(std::move(entry)));
+    size_t dropped = 0;
+    for (; bytes_ > kLimit; ++dropped) Pop();
+    return dropped;
+  }
 
   std::deque<Entry> entries_;
   size_t bytes_ = 0;

@@ -28,7 +28,7 @@ constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 constexpr size_t kJournalBacklogLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
 
-// Few, so that after a takeover the first commits do not wait for the whole replay.
+// By so many the queue shrinks. Few, so that after a takeover the first commits do not wait for the whole replay.
 constexpr int kQueuedPacketsPerTurn = 256;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
@@ -99,6 +99,7 @@ void Primary::OnPacket(const sctp::Datagram& datagram) {
 void Primary::Receive(const sctp::Datagram& datagram, sctp::Arrival arrival) {
   received_at_ = context_.watch.awake();
   if (queued_.empty() && wants_input()) return shares_.Offer(context_.watch.now(), datagram, arrival);
+  ++queued_this_turn_;
   context_.counters.packets_shed += queued_.Push(context_.watch.awake(), datagram, arrival);
 }
 
@@ -182,7 +183,7 @@ Instant Primary::ProcessQueued() {
   took_queued_ = false;
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
   const uint64_t& processed = context_.counters.sctp.packets_received;
-  const uint64_t enough = processed + kQueuedPacketsPerTurn;
+  const uint64_t enough = processed + kQueuedPacketsPerTurn + std::exchange(queued_this_turn_, 0);
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (processed >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
     if (count % sctp::kLookAhead == 0) engine_->Expect(queued_.Upcoming());

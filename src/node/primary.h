@@ -101,6 +101,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex released_;
   std::optional<sctp::Engine> engine_;
   PacketQueue queued_;  // while nobody's packets can be taken
+  size_t queued_this_turn_ = 0;
   FairQueue shares_{log_.replica().associations, context_.counters, context_.environment,
                     std::bind_front(&Primary::Process, this)};
   Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them

@@ -14,8 +14,10 @@ using pair::Network;
 // A packet that reached us this long before the primary last said that it keeps up is taken to be in the log.
 constexpr Duration kTailMargin = 40ms;
 constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
-// From when we have a batch until the primary has sent its output. What takes longer is found by the sweep.
-constexpr Duration kOutputLag = 5ms;
+// Of a primary that keeps up. If it is further behind, a takeover only takes longer.
+constexpr Duration kUsualLag = 5ms;
+// We may read a packet this much later than the batch that has its facts.
+constexpr Duration kReadingSkew = 1ms;
 
 // So that one stranger takes no more than about 25 Mbit/s of the link.
 constexpr Duration kStrangersByte = 30ns;
@@ -100,13 +102,15 @@ void Standby::Forward(const link::Emit& emit) {
 
 void Standby::TrimTail() {
   const AwakeTime awake = context_.watch.awake();
-  if (!linked() || !context_.mate.stance().keeps_up) return tail_.DropBefore(awake - kLongestTail);
+  tail_.Sift(awake - UsualLag());
+  if (!linked() || !context_.mate.stance().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
   const bool shadowing = context_.config.pair.shadowing;
-  for (; !tail_.empty() && tail_.front().arrived_at < awake - context_.mate.silence() - kTailMargin; tail_.Pop()) {
-    const sctp::Datagram datagram{tail_.front().route, tail_.front().packet};
+  tail_.Expire(awake - context_.mate.silence() - kTailMargin, [&](const sctp::Datagram& datagram) {
     if (shadowing && sctp::HasNewData(replica_.associations, datagram)) Relay(datagram, /*answered=*/false);
-  }
+  });
 }
+
+Duration Standby::UsualLag() const { return kUsualLag + context_.mate.distance(); }
 
 // A peer mostly sends such DATA again by itself. But usrsctp waits two seconds if its INIT was repeated, and aborts a
 // close that takes that long. Once we are in sync, the replica shows what the primary still lacks.
@@ -120,10 +124,6 @@ bool Standby::RelayMissed() {
     ++context_.counters.packets_relayed;
   }
   return !missed_.empty();
-}
-
-void Standby::Keep(const sctp::Datagram& datagram) {
-  tail_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
 }
 
 bool Standby::linked() const {
@@ -176,7 +176,7 @@ bool Standby::Apply(const link::Facts& batch) {
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
   last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(),
-                    kOutputLag + context_.mate.distance());
+                    UsualLag());
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
   if (!replica_.Apply(batch.facts, replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_)) {
@@ -236,9 +236,7 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
-  // Each of these would draw a SACK ahead of the packets that matter. If the peer lacks that SACK, the sweep sends it.
-  tail_.DropIf([&](const sctp::Datagram& datagram) { return sctp::IsStale(replica_.associations, datagram); });
-  return {std::move(tail_), session_, last_batches_.touch_count()};
+  return {tail_.Take(std::min(last_batches_.ended_at(), context_.watch.awake()) + kReadingSkew), session_, last_batches_.touch_count()};
 }
 
 }  // namespace hitless::node

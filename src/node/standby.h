@@ -7,6 +7,7 @@
 #include "node/overhearing.h"
 #include "node/packet_queue.h"
 #include "node/replica.h"
+#include "node/tail.h"
 
 namespace hitless::node {
 
@@ -50,7 +51,9 @@ class Standby {
   void TrimTail();
   // Returns whether there are more to relay at once.
   bool RelayMissed();
-  void Keep(const sctp::Datagram& datagram);
+  void Keep(const sctp::Datagram& datagram) { tail_.Keep(context_.watch.awake(), datagram); }
+  // From a packet's arrival until we have its facts, or from those until the primary has sent their output.
+  Duration UsualLag() const;
   // Returns whether there is more to send at once.
   bool SendHoldings();
   void TendSession();
@@ -76,7 +79,7 @@ class Standby {
   replication::Position acknowledged_;
   LastBatches last_batches_;
 
-  PacketQueue tail_;
+  Tail tail_{replica_.associations};
   PacketQueue missed_;  // DATA that came while the link was down
   Overhearing overhearing_;
   FairQueue shares_;

@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
+#include <array>
+
+#include "base/bytes.h"
 #include "host/system/secure_random.h"
 
 namespace hitless::host::arbiter {
@@ -15,6 +18,21 @@ sqlite3* OpenFile(const std::filesystem::path& file) {
   sqlite3* database = nullptr;
   sqlite3_open(file.c_str(), &database);
   return database;
+}
+
+// SQLite overwrites its log once that has reached its full size. Until then each commit makes the file longer, and its
+// sync waits for the file system's own log too. Zeros are no valid frames, so they change nothing else.
+void PadWriteAheadLog(sqlite3* database) {
+  constexpr sqlite3_int64 kFullSize = 4200 * kKiB;  // a little over the 1,000 pages of wal_autocheckpoint
+  sqlite3_file* log = nullptr;
+  sqlite3_int64 size = 0;
+  sqlite3_file_control(database, "main", SQLITE_FCNTL_JOURNAL_POINTER, &log);
+  if (!log || !log->pMethods || log->pMethods->xFileSize(log, &size) != SQLITE_OK) return;
+  const std::array<char, 64 * kKiB> zeros{};
+  while (size < kFullSize && log->pMethods->xWrite(log, zeros.data(), zeros.size(), size) == SQLITE_OK) {
+    size += zeros.size();
+  }
+  log->pMethods->xSync(log, SQLITE_SYNC_NORMAL);
 }
 
 std::string_view AdviceFor(int error) {
@@ -40,6 +58,7 @@ EmbeddedDatabase::EmbeddedDatabase(const std::filesystem::path& folder, bool new
     identity_ = RandomNumber() | 1;
     Execute("INSERT INTO identity VALUES (?)", {identity_});
   }
+  if (Commit().ok()) PadWriteAheadLog(database_.get());
 }
 
 Stored EmbeddedDatabase::Read(const std::string& pair) {

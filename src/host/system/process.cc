@@ -7,9 +7,12 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
+#include <cinttypes>
 #include <csignal>
+#include <fstream>
 #include <span>
 #include <thread>
+#include <vector>
 
 #include "base/assert.h"
 #include "host/system/clock.h"
@@ -61,6 +64,21 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
 }
 
 void FavourThreads() { setpriority(PRIO_PROCESS, 0, -10); }
+
+void UnshareMemory() {
+  const auto page = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    uintptr_t begin = 0, end = 0;
+    if (line.find(" rw-p ") == std::string::npos || sscanf(line.c_str(), "%" SCNxPTR "-%" SCNxPTR, &begin, &end) != 2) continue;
+    std::vector<unsigned char> resident((end - begin) / page);
+    char* const pages = reinterpret_cast<char*>(begin);
+    if (mincore(pages, end - begin, resident.data()) != 0) continue;
+    for (size_t index = 0; index < resident.size(); ++index) {
+      if (resident[index] & 1) madvise(pages + index * page, page, MADV_POPULATE_WRITE);
+    }
+  }
+}
 
 void PinCode() {
   dl_iterate_phdr(

@@ -26,4 +26,8 @@ void FavourThreads();
 // must not wait for the disk to bring it back.
 void PinCode();
 
+// After a fork, the first write to each page interrupts every core that runs one of our threads. This does those writes
+// now. Many buffers would otherwise have theirs in the middle of a takeover.
+void UnshareMemory();
+
 }  // namespace hitless::host

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "node/packet_queue.h"
+#include "sctp/standby.h"
+
+namespace hitless::node {
+
+// The peers' latest packets, which a standby keeps in case the primary never logs them.
+//
+// Nearly all of them are in the log a moment later, and are thrown away then. So a takeover finds only those that it
+// must replay. Each of the others would also draw a SACK ahead of the packets that matter.
+class Tail {
+ public:
+  explicit Tail(const sctp::Store& store) : store_(store) {}
+
+  void Keep(AwakeTime awake, const sctp::Datagram& datagram) { fresh_.Push(awake, datagram, sctp::Arrival::kReplayed); }
+
+  // Compares those that arrived before `time` with the store, once.
+  void Sift(AwakeTime time) {
+    while (!fresh_.empty() && fresh_.front().arrived_at < time) {
+      IsLogged(fresh_.front()) ? fresh_.Pop() : fresh_.MoveFrontTo(unlogged_);
+    }
+  }
+
+  // Of those that have been sifted.
+  void Expire(AwakeTime time, auto&& on_expired) {
+    for (; !unlogged_.empty() && unlogged_.front().arrived_at < time; unlogged_.Pop()) {
+      on_expired(sctp::Datagram{unlogged_.front().route, unlogged_.front().packet});
+    }
+  }
+
+  // Those that arrived after `log_ended_at` are not worth a look.
+  PacketQueue Take(AwakeTime log_ended_at) {
+    while (!fresh_.empty()) fresh_.MoveFrontTo(unlogged_);
+    unlogged_.DropIf([&](const PacketQueue::Entry& entry) { return entry.arrived_at <= log_ended_at && IsLogged(entry); });
+    return std::move(unlogged_);
+  }
+
+ private:
+  bool IsLogged(const PacketQueue::Entry& entry) const { return sctp::IsStale(store_, {entry.route, entry.packet}); }
+
+  const sctp::Store& store_;
+  PacketQueue unlogged_;  // when they were sifted
+  PacketQueue fresh_;     // all later than those
+};
+
+}  // namespace hitless::node

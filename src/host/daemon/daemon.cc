@@ -57,7 +57,6 @@ absl::Status Daemon::Run(int signals) {
     if (loop_.Dispatch(input_per_turn, [this] { gateway_.Turn(); })) loaded_at = woke;
     deadline = gateway_.Turn();
     ReportRole(ToString(gateway_.node().role()));
-    if (gateway_.node().role() == node::Role::kStandby) heap_reserve_.Tend(woke);
     NoteOwnershipOnce();
     if (gateway_.node().side_is_taken()) return RefuseSide();
     duty_cycle_->EndTurn(due, woke);

@@ -6,7 +6,6 @@
 #include "host/daemon/gateway.h"
 #include "host/log.h"
 #include "host/loop/duty_cycle.h"
-#include "host/system/heap_reserve.h"
 
 namespace hitless::host {
 
@@ -62,7 +61,6 @@ class Daemon {
   EventLoop loop_;
   Gateway gateway_;
   std::optional<DutyCycle> duty_cycle_;
-  HeapReserve heap_reserve_;
   Instant stop_at_ = kNever;                // at the latest
   Instant relieved_at_ = kNever;            // while stopping: since when we have not been primary
   std::optional<std::string> maintenance_;  // its reason

@@ -20,9 +20,14 @@ Association::Association(Context& context, const Tcb& tcb)
       closer_(context, tcb, paths_),
       probation_(tcb.probation.inbound ? std::make_unique<InboundProbation>() : nullptr) {}
 
-void Association::Resume(uint8_t repeats) {
-  repeats_left_ = repeats + 1;
+void Association::Resume(Wakening wakening) {
+  const bool in_backlog = wakening == Wakening::kByTraffic && context_.startup.missed_no_packets;
+  const bool is_quiet = in_backlog ? sender_.outstanding().size() == 0 : wakening == Wakening::kSweptAsQuiet;
+  repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
+  if (!in_backlog || !takes_data()) return;
+  // These SACKs would be half of the packets of a takeover. They are spread out, and still come well within any RTO.
+  receiver_.PostponeSack(context_.started + Startup::kLeftToBacklog + 1ms * (tcb_.id.value % 20));
 }
 
 void Association::RepeatResumption() {

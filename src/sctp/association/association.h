@@ -16,11 +16,9 @@ class Association {
   Association(const Association&) = delete;
   Association& operator=(const Association&) = delete;
 
-  // For one that the peer may know from before our time: say where we stand without being asked, now and `repeats`
-  // times later.
-  void Resume(uint8_t repeats);
-  static constexpr uint8_t kRepeatsIfBusy = 2;
-  static constexpr uint8_t kRepeatsIfQuiet = 1;
+  // For one that the peer may know from before our time: say where we stand without being asked, and repeat that later.
+  enum class Wakening : uint8_t { kByTraffic, kSweptAsBusy, kSweptAsQuiet };
+  void Resume(Wakening wakening);
 
   // The packet's verification tag is right.
   Outcome OnPacket(const Incoming& incoming);

@@ -49,12 +49,12 @@ const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   return tcb;
 }
 
-Association& Roster::Attend(const Tcb& tcb, uint8_t repeats_if_resumed) {
+Association& Roster::Attend(const Tcb& tcb, Association::Wakening wakening) {
   Entry* entry = entries_.Find(tcb.id);
   if (!entry) {
     entry = &Add(tcb);
     ++context_.counters.associations_resumed;
-    entry->association.Resume(repeats_if_resumed);
+    entry->association.Resume(wakening);
   }
   Enqueue(*entry);
   return entry->association;

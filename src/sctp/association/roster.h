@@ -18,7 +18,7 @@ class Roster {
   // No cookie that could open it is younger than `cookie_stamp`.
   const Tcb& Establish(Image image, CookieStamp cookie_stamp);
   // Returns the association, resuming it if need be, and flushes it at the end of this turn.
-  Association& Attend(const Tcb& tcb, uint8_t repeats_if_resumed = Association::kRepeatsIfBusy);
+  Association& Attend(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
   const Association* Find(AssociationId id) const;
   // Ends an association, up or not. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);

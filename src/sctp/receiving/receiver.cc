@@ -87,7 +87,8 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
     ++context_.counters.neglected_holes;
     sack_due_ = true;
   }
-  if (sack_due_ && !data_follows && IsSackRoutine() && delay_.Holds(context_.now, bytes_since_sack_)) return;
+  const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
+  if (sack_due_ && !data_follows && may_wait && delay_.Holds(context_.now, bytes_since_sack_)) return;
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
 }
 
@@ -112,8 +113,11 @@ void Receiver::WriteSack(Bundler& bundler) {
 
 // It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.
 bool Receiver::IsSackRoutine() const {
-  return !peer_waits_ && bytes_since_sack_ > 0 && bytes_since_sack_ < tcb_.max_fragment_size() &&
-         tcb_.inbound.received.ranges().empty() && !window_.narrow() && tcb_.state == State::kEstablished;
+  return !peer_waits_ && bytes_since_sack_ > 0 && bytes_since_sack_ < tcb_.max_fragment_size() && LetsPeerGoOn();
+}
+
+bool Receiver::LetsPeerGoOn() const {
+  return tcb_.inbound.received.ranges().empty() && !window_.narrow() && tcb_.state == State::kEstablished;
 }
 
 }  // namespace hitless::sctp

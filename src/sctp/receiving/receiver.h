@@ -22,6 +22,8 @@ class Receiver {
   void OnPacketEnd(Bundler& bundler);
 
   void RequestSack() { sack_due_ = peer_waits_ = true; }
+  // Until `time`, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
+  void PostponeSack(Instant time) { delay_.Postpone(time); }
   bool window_update_due() const { return window_.DeservesUpdate(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
@@ -40,6 +42,7 @@ class Receiver {
   Outcome Take(Tsn tsn, const wire::Data& data);
   void WriteSack(Bundler& bundler);
   bool IsSackRoutine() const;
+  bool LetsPeerGoOn() const;  // without a SACK
 
   Context& context_;
   const Tcb& tcb_;

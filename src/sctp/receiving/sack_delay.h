@@ -23,7 +23,16 @@ class SackDelay {
     if (deadline_ == kNever) deadline_ = usual_gap_ < kBusyGap ? now + kDelay : now;
     return now < deadline_ && bytes < kMostBytes;
   }
-  void OnSackSent() { deadline_ = kNever; }
+  // The next SACK is to wait until `time`, whatever this peer's habits.
+  void Postpone(Instant time) {
+    deadline_ = time;
+    postponed_ = true;
+  }
+  bool postponed() const { return postponed_; }
+  void OnSackSent() {
+    deadline_ = kNever;
+    postponed_ = false;
+  }
   Instant deadline() const { return deadline_; }
 
  private:
@@ -35,6 +44,7 @@ class SackDelay {
   Instant last_packet_at_ = kLongAgo;
   Duration usual_gap_ = kLongestGap;
   Instant deadline_ = kNever;
+  bool postponed_ = false;
 };
 
 }  // namespace hitless::sctp

@@ -96,7 +96,8 @@ void Snapshot::EnsureImage(AssociationId id) {
 }
 
 void Snapshot::RestateImage(const Tcb& tcb) {
-  out_.Record(ImageRestated{tcb.ToImage()});
+  tcb.CopyTo(std::get<ImageRestated>(restated_image_).image);
+  out_.Record(restated_image_);
   if (tcb.held.empty() && tcb.outbound.sends().empty()) return;
   owed_[tcb.id] = {.sends_before = tcb.outbound.position().next, .held = {Tsn{}, tcb.inbound.received.highest()}};
 }

@@ -52,6 +52,7 @@ class Snapshot {
   absl::btree_set<AssociationId> restated_early_;  // ahead of the walk
   absl::btree_map<AssociationId, Owed> owed_;
   std::vector<std::pair<AssociationId, Tsn>> new_fragments_;
+  Fact restated_image_ = ImageRestated{};  // used again and again, which saves a takeover thousands of allocations
 };
 
 }  // namespace hitless::sctp

@@ -56,6 +56,13 @@ struct Tcb : Control {
         outbound(image.outbound, max_fragment_size()) {}
 
   Image ToImage() const { return {*this, inbound, outbound.position(), probation}; }
+  // The same, into memory that `image` has already.
+  void CopyTo(Image& image) const {
+    image.control = *this;
+    image.inbound = inbound;
+    image.outbound = outbound.position();
+    image.probation = probation;
+  }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
   Probation probation;

@@ -11,7 +11,7 @@ constexpr Duration kStep = 1ms;
 
 // The full pace takes most of what a machine can send. If no peer is waiting for the sweep, the messages that have
 // piled up go first, and the sweep then takes only what traffic can spare.
-constexpr Duration kLeftToBacklog = 15ms;
+constexpr size_t kBesideBacklogPerStep = 8;
 constexpr size_t kUnhurriedPerStep = 32;
 
 }  // namespace
@@ -30,14 +30,13 @@ TakeoverSweep::TakeoverSweep(Context& context, Roster& roster, Initiator& initia
 Instant TakeoverSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
   next_step_ = context_.now + kStep;
-  if (doubtful_visited_ < doubtful_) {
-    VisitDoubtful();
-  } else if (context_.startup.missed_no_packets && context_.now < context_.started + kLeftToBacklog) {
-    next_step_ = context_.started + kLeftToBacklog;
-  } else if (busy_visited_ < busiest_first_.size()) {
-    VisitBusy();
+  VisitDoubtful();
+  const bool hurries = !context_.startup.missed_no_packets;
+  const bool yields = !hurries && context_.now < context_.started + 2 * Startup::kLeftToBacklog;
+  if (busy_visited_ < busiest_first_.size()) {
+    VisitBusy(yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep);
   } else {
-    VisitQuiet();
+    VisitQuiet(yields ? kBesideBacklogPerStep : kQuietPerStep);
   }
   return next_step_;
 }
@@ -46,37 +45,36 @@ void TakeoverSweep::VisitDoubtful() {
   for (size_t visits = 0; visits < kDoubtfulPerStep && doubtful_visited_ < doubtful_; ++doubtful_visited_) {
     const Tcb* const tcb = context_.store.table().Find(busiest_first_[doubtful_visited_]);
     if (!tcb || tcb->outbound.all_acknowledged()) continue;
-    Visit(*tcb, Association::kRepeatsIfBusy);
+    Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
   }
 }
 
 // One that traffic has woken meanwhile has spoken already.
-void TakeoverSweep::VisitBusy() {
-  const size_t most = context_.startup.missed_no_packets ? kUnhurriedPerStep : kBusyPerStep;
+void TakeoverSweep::VisitBusy(size_t most) {
   for (size_t visits = 0; visits < most && busy_visited_ < busiest_first_.size(); ++busy_visited_) {
     const Tcb* const tcb = context_.store.table().Find(busiest_first_[busy_visited_]);
     if (!tcb || roster_.Find(tcb->id)) continue;
-    Visit(*tcb, Association::kRepeatsIfBusy);
+    Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
   }
 }
 
-void TakeoverSweep::VisitQuiet() {
-  for (size_t visits = 0; visits < kQuietPerStep; ++visits) {
+void TakeoverSweep::VisitQuiet(size_t most) {
+  for (size_t visits = 0; visits < most; ++visits) {
     const Tcb* const tcb = context_.store.table().After(walked_);
     if (!tcb || tcb->id >= first_own_) {
       next_step_ = kNever;
       return;
     }
     walked_ = tcb->id;
-    Visit(*tcb, Association::kRepeatsIfQuiet);
+    Visit(*tcb, Association::Wakening::kSweptAsQuiet);
   }
 }
 
-void TakeoverSweep::Visit(const Tcb& tcb, uint8_t repeats) {
+void TakeoverSweep::Visit(const Tcb& tcb, Association::Wakening wakening) {
   if (tcb.is_up()) {
-    roster_.Attend(tcb, repeats);
+    roster_.Attend(tcb, wakening);
   } else {
     initiator_.Resume(tcb);
   }

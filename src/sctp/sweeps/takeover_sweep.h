@@ -19,9 +19,9 @@ class TakeoverSweep {
 
  private:
   void VisitDoubtful();
-  void VisitBusy();
-  void VisitQuiet();
-  void Visit(const Tcb& tcb, uint8_t repeats);
+  void VisitBusy(size_t most);
+  void VisitQuiet(size_t most);
+  void Visit(const Tcb& tcb, Association::Wakening wakening);
 
   Context& context_;
   Roster& roster_;

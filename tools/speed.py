@@ -11,6 +11,7 @@ Run it on two builds in turn to compare them. It needs about 24 cores. A trial i
     idle        2,000 associations and 20 messages a second
     steady=N    the traffic of `surge` at N thousand messages a second in all, from lean peers
     struck=N    the same with shadowing, through a power cut
+    crowd=N     `many-associations` with N thousand that all dial at once, and an early power cut; also with `,shadowing`
 """
 
 import argparse
@@ -24,8 +25,9 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "drill"))
 from hitless_drill.subjects.configuration import toml_text  # noqa: E402
 
-PATIENCE_S = 25
+PATIENCE_S = 45
 WITNESSES = 6
+OF_WORKLOAD = ("ip", "shadowing")  # The other variants are options of the drill.
 RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
 
 
@@ -41,6 +43,16 @@ def shadowed(actions):
     return {"duration_s": faults[-1]["at_s"] + 2, "peers": peers, "network": {"shadowing": True}, "fault": faults}
 
 
+def crowd(associations, shadowing):
+    return {
+        "duration_s": 7,
+        "peers": {"count": 100, "associations": associations, "profile": "quick"},
+        "traffic": {"idle_share": 0.5},
+        "network": {"shadowing": shadowing},
+        "fault": [{"at_s": 3, "do": "power-off", "target": "primary", "for_s": 3}],
+    }
+
+
 def workload_of(kind, thousands, variants):
     if kind == "faults":
         return shadowed(["power-off"] * 10 + ["kill"] * 3 + ["switchover"] * 3)
@@ -48,6 +60,8 @@ def workload_of(kind, thousands, variants):
         return {"duration_s": 5, "traffic": rates(40_000 if "baseline" in variants else 60_000)}
     if kind == "idle":
         return {"duration_s": 5, "traffic": rates(20)}
+    if kind == "crowd":
+        return crowd(1000 * int(thousands), "shadowing" in variants)
     traffic = rates(1000 * int(thousands)) | {"sizes": [[64, 0.4], [250, 0.5], [1000, 0.1]], "skew": 0.8}
     return {"steady": {"duration_s": 5}, "struck": shadowed(["power-off"])}[kind] | {
         "traffic": traffic | {"bursts": RAMP}
@@ -76,8 +90,8 @@ def play(trial, options, folder):
     file, report = folder / f"{kind}.toml", folder / "report.json"
     file.write_text(toml_text(workload))
     command = ["timeout", workload["duration_s"] + PATIENCE_S, options.drill, file, "--json", report]
-    command += ["--cores", 4, "--seed", options.seed, *(f"--{each}" for each in variants if each != "ip")]
-    command += ["--lean", WITNESSES] if thousands else []
+    command += ["--cores", 4, "--seed", options.seed, *(f"--{each}" for each in variants if each not in OF_WORKLOAD)]
+    command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
     ended = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     judged = json.loads(report.read_text()) if report.exists() else {}

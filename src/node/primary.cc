@@ -35,7 +35,8 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 
-sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const Standby::Legacy& legacy, bool from_journal) {
+sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const Standby::Legacy& legacy,
+                         bool from_journal) {
   using enum pair::Reason;
   const bool inherits_nothing = reason == kFirstStart || reason == kAfresh;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,

@@ -175,8 +175,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
 bool Standby::Apply(const link::Facts& batch) {
   if (batch.epoch != term_.epoch || batch.position != applied_.next() || handed_over_) return false;
   empty_ = false;
-  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(),
-                    UsualLag());
+  last_batches_.Add(context_.watch.awake(), replica_.associations.table().touch_count(), UsualLag());
   replica_.lineage = term_.lineage;
   replica_.epoch = term_.epoch;
   if (!replica_.Apply(batch.facts, replica_.whole || !inventory_.done() ? EarlierCopies{} : earlier_)) {
@@ -236,7 +235,8 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
-  return {tail_.Take(std::min(last_batches_.ended_at(), context_.watch.awake()) + kReadingSkew), session_, last_batches_.touch_count()};
+  return {tail_.Take(std::min(last_batches_.ended_at(), context_.watch.awake()) + kReadingSkew), session_,
+          last_batches_.touch_count()};
 }
 
 }  // namespace hitless::node

@@ -32,7 +32,8 @@ class Tail {
   // Those that arrived after `log_ended_at` are not worth a look.
   PacketQueue Take(AwakeTime log_ended_at) {
     while (!fresh_.empty()) fresh_.MoveFrontTo(unlogged_);
-    unlogged_.DropIf([&](const PacketQueue::Entry& entry) { return entry.arrived_at <= log_ended_at && IsLogged(entry); });
+    unlogged_.DropIf(
+        [&](const PacketQueue::Entry& entry) { return entry.arrived_at <= log_ended_at && IsLogged(entry); });
     return std::move(unlogged_);
   }
 

@@ -45,7 +45,8 @@ void SegmentReader::KeepAftermath(ByteView bytes) {
 // any order, so an intact entry proves nothing by itself; what it says about the durable position does.
 SegmentReader::Ending SegmentReader::ending() const {
   // A segment that was prepared ends in zeros. So may one that a crash has left longer than what reached the disk.
-  const auto last_written = std::find_if(aftermath_.rbegin(), aftermath_.rend(), [](uint8_t byte) { return byte != 0; });
+  const auto last_written =
+      std::find_if(aftermath_.rbegin(), aftermath_.rend(), [](uint8_t byte) { return byte != 0; });
   if (last_written == aftermath_.rend()) return Ending::kClean;
   const auto zeros = static_cast<size_t>(last_written - aftermath_.rbegin());
 

@@ -80,9 +80,30 @@ TEST_F(JournalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
   EXPECT_EQ(Live(), (Contents{{3, "cd"}}));
 }
 
+TEST_F(JournalTest, PreparedSegmentIsWrittenFromItsStartEvenIfSomebodyHasRemovedIt) {
+  if (IsInMemory(folder_.path())) GTEST_SKIP() << "Nothing is prepared in memory.";
+  Live([&](Journal& journal) {
+    for (const uint64_t segment : {1, 2}) {
+      const std::filesystem::path path = SegmentPath(folder_.path(), segment);
+      journal.Prepare(segment);
+      for (std::error_code absent; std::filesystem::file_size(path, absent) == 0 || absent;) std::this_thread::yield();
+      if (segment == 2) std::filesystem::remove(path);
+      journal.Append(segment, AsBytes("ab"), segment);
+    }
+  });
+  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
+  const Contents found = Live();
+  EXPECT_GT(found.at(1).size(), 2u);
+  EXPECT_EQ(found.at(1), "ab" + std::string(found.at(1).size() - 2, 0));
+  EXPECT_EQ(found.at(2), "ab");
+}
+
 TEST_F(JournalTest, ExistingSegmentIsNeverOverwritten) {
   Live([](Journal& journal) { journal.Append(1, AsBytes("old"), 1); });
-  Live([](Journal& journal) { journal.Append(1, AsBytes("new"), 2); });
+  Live([](Journal& journal) {
+    journal.Prepare(1);
+    journal.Append(1, AsBytes("new"), 2);
+  });
   EXPECT_EQ(failed_, std::vector<uint64_t>{1});
   EXPECT_EQ(Live(), (Contents{{1, "old"}}));
 }

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "sctp/standby.h"
 #include "support/engine_test.h"
 
@@ -6,9 +8,9 @@ namespace {
 
 class Takeover : public ::testing::Test, protected GatewayAndPeer {
  protected:
-  void TakeOver() {
+  void TakeOver(const Startup& startup = {}) {
     peer.Take();
-    gateway.HandOver();
+    gateway.HandOver(startup);
     gateway.Flush();
   }
 };
@@ -168,6 +170,49 @@ TEST_F(Takeover, SweepIsPacedAndBeginsWithTheBusy) {
   EXPECT_EQ(wire::Packet::Parse(gateway.sent.at(0).bytes)->header.destination_port, 501);
   gateway.Advance(10ms);
   EXPECT_EQ(gateway.sent.size(), 1000u);
+}
+
+TEST_F(Takeover, SuccessorThatMissedNoPacketsNeedNotAskWhereThePeerStands) {
+  Connect();
+  Send(2);
+  TakeOver({.missed_no_packets = true});
+  Send(1);
+  EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
+}
+
+TEST_F(Takeover, DoubtfulDataIsResentAtOnceAndEveryOtherPeerHearsFromUsLater) {
+  for (peer.port = 1; peer.port <= 1000; ++peer.port) Connect();
+  const auto send_to = [&](size_t first, size_t end) {
+    for (size_t index = first; index < end; ++index) gateway.Send(inbox().ups[index].id, Text("x"));
+    gateway.Flush();
+  };
+  send_to(0, 500);
+  const uint64_t doubtful_after = gateway.store().table().touch_count();
+  send_to(500, 700);
+  TakeOver({.missed_no_packets = true, .doubtful_after = doubtful_after});
+  std::set<uint16_t> ports;
+  const auto note_ports = [&] {
+    for (const SentPacket& sent : gateway.sent) ports.insert(wire::Packet::Parse(sent.bytes)->header.destination_port);
+  };
+  note_ports();
+  EXPECT_EQ(std::distance(ports.lower_bound(501), ports.upper_bound(700)), 200);
+  EXPECT_LT(ports.size(), 220u);
+  gateway.Advance(60ms);
+  note_ports();
+  EXPECT_EQ(ports.size(), 1000u);
+}
+
+TEST_F(Takeover, SackForAReplayedMessageLetsTheBacklogGoFirstUnlessThePeerHasSentMuch) {
+  Connect();
+  peer.Send(peer.Data(1, "logged"));
+  for (const uint32_t tsn : {2, 3}) {
+    peer.Take();
+    gateway.HandOver({.missed_no_packets = true, .doubtful_after = UINT64_MAX});
+    peer.Send(peer.Data(tsn, std::string(tsn == 2 ? 10 : 1200, 'x')), Arrival::kReplayed);
+    EXPECT_EQ(peer.Take(kSack), tsn == 2 ? Lines{} : Lines{"SACK 3"});
+    gateway.Advance(40ms);
+    EXPECT_EQ(peer.Take(kSack), tsn == 2 ? Lines{"SACK 2"} : Lines{});
+  }
 }
 
 TEST_F(Takeover, ReplayedTailOfAWholeLifeIsHarmless) {

@@ -70,7 +70,8 @@ void UnshareMemory() {
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     uintptr_t begin = 0, end = 0;
-    if (line.find(" rw-p ") == std::string::npos || sscanf(line.c_str(), "%" SCNxPTR "-%" SCNxPTR, &begin, &end) != 2) continue;
+    if (line.find(" rw-p ") == std::string::npos || sscanf(line.c_str(), "%" SCNxPTR "-%" SCNxPTR, &begin, &end) != 2)
+      continue;
     std::vector<unsigned char> resident((end - begin) / page);
     char* const pages = reinterpret_cast<char*>(begin);
     if (mincore(pages, end - begin, resident.data()) != 0) continue;

@@ -123,7 +123,7 @@ bool Initiator::OnCookieAck(const Tcb& echoed) {
     return false;
   }
   // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
-  if (MayHaveRestartedPeer(tcb)) roster_.Attend(tcb).Resume(Association::kRepeatsIfBusy);
+  if (MayHaveRestartedPeer(tcb)) roster_.Attend(tcb).Resume(Association::Wakening::kSweptAsBusy);
   return true;
 }
 

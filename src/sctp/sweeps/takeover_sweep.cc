@@ -21,9 +21,10 @@ TakeoverSweep::TakeoverSweep(Context& context, Roster& roster, Initiator& initia
       roster_(roster),
       initiator_(initiator),
       busiest_first_(context.store.table().MostRecentlyTouched(kBusyAssociations)),
-      doubtful_(context.startup.missed_no_packets
-                    ? std::min(context.store.table().CountTouchedAfter(context.startup.doubtful_after), kBusyAssociations)
-                    : 0),
+      doubtful_(
+          context.startup.missed_no_packets
+              ? std::min(context.store.table().CountTouchedAfter(context.startup.doubtful_after), kBusyAssociations)
+              : 0),
       first_own_(context.store.next_id()),
       next_step_(context.now) {}
 

@@ -151,6 +151,7 @@ class Machine final : node::Environment {
   void AppendJournal(uint64_t, ByteView, uint64_t ticket) override {
     news_.push_back([this, ticket](Instant now) { node_.OnJournalSynced(now, ticket); });
   }
+  void PrepareJournal(uint64_t) override {}
   void RemoveJournal(uint64_t, uint64_t) override {}
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}

@@ -121,8 +121,8 @@ void Node::OnApplicationOpened(ConnectionId id, std::string application) {
 
 void Node::OnApplicationBytes(Instant now, ConnectionId id, ByteView bytes) {
   context_.watch.Advance(now);
-  if (primary()) primary()->OnRequestsRead(bytes.size());
   server_.OnBytes(now, id, bytes);
+  if (primary()) primary()->OnRequestsRead(bytes.size());
 }
 
 void Node::OnApplicationClosed(ConnectionId id) { server_.OnClosed(id); }
@@ -156,6 +156,7 @@ Instant Node::Turn(Instant now) {
   if (standby() && replica_->whole && !kept_.empty()) FreeReplacedCopies();
 
   context_.requests_wait = server_.RequestsWait();
+  const Instant load_deadline = context_.load.BeginTurn(now);
   Instant deadline = Flush();
   for (Role former = role(); context_.membership.Step(GatherProgress()); former = role()) {
     ChangeRole(former);
@@ -172,7 +173,7 @@ Instant Node::Turn(Instant now) {
   if (server_.Deliver()) deadline = std::min(deadline, now);
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
-  return std::min({deadline, context_.mate.deadline(), context_.membership.deadline()});
+  return std::min({deadline, load_deadline, context_.mate.deadline(), context_.membership.deadline()});
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
@@ -226,9 +227,11 @@ void Node::SpeakToMateAndArbiter() {
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
 }
 
-bool Node::WantsInput() const { return !primary() || primary()->wants_input() || primary()->owes_host_a_turn(); }
+bool Node::WantsInput() const {
+  return pace().reads_input && (!primary() || primary()->wants_input() || primary()->owes_host_a_turn());
+}
 
-bool Node::WantsRequests() const { return !primary() || primary()->wants_requests(); }
+bool Node::WantsRequests() const { return pace().requests != Pace::Requests::kOneReadNowAndThen; }
 
 std::optional<std::string> Node::Switchover(Instant now, bool force) {
   context_.watch.Advance(now);

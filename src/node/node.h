@@ -60,7 +60,9 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   // While this is false, it reads only a little of each application's bytes, now and then.
   bool WantsRequests() const;
   // It holds until the next call, and the host keeps turning meanwhile.
-  void SetOverload(Overload overload) { context_.overload = overload; }
+  void OnHostLoad(const HostLoad& load) { context_.load.OnHostLoad(load); }
+  // As of the last turn.
+  const Pace& pace() const { return context_.load.pace(); }
 
   // Returns the reason if it would not be hitless. Otherwise status() will soon show the next epoch.
   // With `force`, a standby that is in sync will do, whether or not it could serve.

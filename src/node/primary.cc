@@ -24,10 +24,6 @@ constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 // spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
-// Input waits in the kernel while this much is uncommitted. For the mate, see BackPressure.
-constexpr size_t kJournalBacklogLimit = 8 * kMiB;
-constexpr size_t kGateLimit = 32 * kMiB;
-
 // By so many the queue shrinks. Few, so that after a takeover the first commits do not wait for the whole replay.
 constexpr int kQueuedPacketsPerTurn = 256;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
@@ -111,6 +107,7 @@ Duration Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const sctp::Evidence evidence = engine_->OnPacket(context_.watch.now(), datagram, arrival);
   if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.hearing.OnPacket();
   assembled_this_turn_ += held - std::min(held, store.held_bytes());
+  ReportLoad();
   return engine_->work() - work_before;
 }
 
@@ -130,7 +127,10 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
     return true;
   }
   const auto* acknowledgement = std::get_if<link::Acknowledgement>(&message);
-  return acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
+  const bool sound =
+      acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
+  ReportLoad();
+  return sound;
 }
 
 void Primary::ReceiveRelayed() {
@@ -180,6 +180,7 @@ void Primary::Dismiss(ConnectionId id, std::string reason) {
 }
 
 Instant Primary::ProcessQueued() {
+  ReportLoad();
   ReceiveRelayed();
   took_queued_ = false;
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
@@ -201,9 +202,8 @@ Instant Primary::FlushEngine() {
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), MateServes());
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
-  if (context_.overload.backlogged) return kNever;
-  // With the gate shut for this long, timers would only add retransmissions of what has not left.
-  return gate_.bytes() < 2 * kGateLimit ? engine_->Flush(context_.watch.now(), context_.overload.behind) : kNever;
+  const Pace& pace = context_.load.pace();
+  return pace.runs_engine ? engine_->Flush(context_.watch.now(), pace.linger) : kNever;
 }
 
 Instant Primary::EndTurn() {
@@ -216,10 +216,11 @@ Instant Primary::EndTurn() {
   if (mate_) mate_->EndTurn(mate_gates());
   if (journal_) journal_->EndTurn();
   const bool released = Release();
+  ReportLoad();
 
   const bool more = (released && gate_.CanRelease(Committed())) || (mate_ && mate_->follower().wants_turn()) ||
                     (journal_ && journal_->follower().wants_turn()) || (!queued_.empty() && wants_input());
-  const Instant deferred_due = shares_.EndTurn(context_.watch.now(), IsCongested());
+  const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
   return more ? context_.watch.now() : wants_input() ? deferred_due : kNever;
 }
 
@@ -336,17 +337,11 @@ bool Primary::keeps_up() const {
   return queued_.empty() && wants_input() && context_.watch.AwakeSince(received_at_) < kRecently;
 }
 
-bool Primary::IsBackedUp() const {
-  if (mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog())) return true;
-  const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
-  return for_journal >= kJournalBacklogLimit || gate_.bytes() >= kGateLimit;
-}
-
-// A peer that causes more than its share is slowed well before everybody's input has to wait.
-bool Primary::IsCongested() const {
-  if (mate_gates() && mate_->back_pressure().HoldsRequests(mate_->backlog())) return true;
-  const size_t for_journal = journal_ ? journal_->follower().feed().backlog() : 0;
-  return context_.overload.backlogged || for_journal >= kJournalBacklogLimit / 8;
+void Primary::ReportLoad() {
+  context_.load.OnCommitLoad({.link_half_full = mate_gates() && mate_->back_pressure().HoldsRequests(mate_->backlog()),
+                              .link_full = mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog()),
+                              .journal_bytes = journal_ ? journal_->follower().feed().backlog() : 0,
+                              .gate_bytes = gate_.bytes()});
 }
 
 bool Primary::HasSpentTurn() const { return assembled_this_turn_ >= kAssembledPerTurn; }

@@ -20,13 +20,16 @@ class Primary final : private sctp::PacketSink {
   Primary(Context& context, Replica& replica, Standby::Legacy legacy,
           std::optional<replication::Position> journal_after);
   Primary(const Primary&) = delete;
+  ~Primary() override { context_.load.OnCommitLoad({}); }
 
   mailbox::Service service();
   replication::OutputGate& gate() { return gate_; }
 
   void OnPacket(const sctp::Datagram& datagram);
+  // After they have been carried out.
   void OnRequestsRead(size_t bytes) {
     if (mate_) mate_->back_pressure().OnRequestsRead(bytes);
+    ReportLoad();
   }
   // Returns false for a message that breaks the protocol.
   bool OnLinkMessage(ConnectionId id, const link::Message& message);
@@ -40,8 +43,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<Session> HandOver();
 
   pair::Progress progress() const;
-  bool wants_input() const { return !IsBackedUp() && !HasSpentTurn(); }
-  bool wants_requests() const { return !mate_gates() || !mate_->back_pressure().HoldsRequests(mate_->backlog()); }
+  bool wants_input() const { return context_.load.pace().processes_packets && !HasSpentTurn(); }
   // Queued packets take each bit of room as it opens. So after they have had some, the host's input gets a turn even if
   // none is left, or a flood of relayed packets would keep the applications from ever being read.
   bool owes_host_a_turn() const { return took_queued_; }
@@ -65,10 +67,8 @@ class Primary final : private sctp::PacketSink {
   void Receive(const sctp::Datagram& datagram, sctp::Arrival arrival);
   // Returns the work that it took.
   Duration Process(const sctp::Datagram& datagram, sctp::Arrival arrival);
-  // What the loop makes is queueing up on its way to the peers or to a follower.
-  bool IsCongested() const;
-  // Too much waits to be committed or released. It lasts until a follower has caught up.
-  bool IsBackedUp() const;
+  // Whenever what waits to be committed may have changed. The link's backlog grows with each fact.
+  void ReportLoad();
   bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;

@@ -34,9 +34,9 @@ class SelfTest {
   void Report();
   bool IsPaired() const;
   bool CanProbe() const;
-  bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.overload.lagging; }
+  bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.host().lagging; }
   bool tests_applications() const {
-    return reads_requests_ && context_.overload.behind < context_.config.pair.application_silence() / 2;
+    return reads_requests_ && context_.load.input_wait() < context_.config.pair.application_silence() / 2;
   }
   pair::Fitness mate_fitness() const;
 

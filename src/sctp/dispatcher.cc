@@ -35,7 +35,7 @@ bool QuotesInit(ByteView packet, VerificationTag initiate_tag) {
 void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   ++context_.counters.packets_received;
   context_.work += work::kPacket + work::kByte * datagram.packet.size();
-  if (!wire::HasValidChecksum(datagram.packet)) {
+  if (!datagram.checksum_verified && !wire::HasValidChecksum(datagram.packet)) {
     ++context_.counters.bad_checksums;
     return context_.Complain("bad_checksum", "a packet with a wrong checksum", datagram.route);
   }

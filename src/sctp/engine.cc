@@ -96,11 +96,11 @@ void Engine::OnWindowOpened(AssociationId id) {
   if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());
 }
 
-Instant Engine::Flush(Instant now, Duration behind) {
+Instant Engine::Flush(Instant now, Duration linger) {
   parts_->context.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
   const Instant sweeps = std::min({parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step()});
-  const Instant associations = parts_->roster.Flush(behind);
+  const Instant associations = parts_->roster.Flush(linger);
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));

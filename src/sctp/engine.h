@@ -45,8 +45,8 @@ class Engine {
   void OnWindowOpened(AssociationId id);
 
   // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
-  // `behind` is how long input waits to be taken. Output may then linger for as long, to share packets.
-  Instant Flush(Instant now, Duration behind = {});
+  // An association's output waits for `linger`, so that more of it shares a packet.
+  Instant Flush(Instant now, Duration linger = {});
 
   // The listeners and dials in the Config have changed. Associations that are open stay as they are.
   void Reconfigure(Instant now);

@@ -7,7 +7,8 @@
 namespace hitless::sctp {
 
 std::optional<Evidence> Examine(const Store& store, const Datagram& datagram) {
-  if (!wire::HasValidChecksum(datagram.packet) || !wire::Packet::Parse(datagram.packet)) return std::nullopt;
+  const bool intact = datagram.checksum_verified || wire::HasValidChecksum(datagram.packet);
+  if (!intact || !wire::Packet::Parse(datagram.packet)) return std::nullopt;
   const Tcb* const tcb = AddresseeOf(store, datagram);
   return tcb && tcb->is_up() ? Evidence::kPeer : Evidence::kNone;
 }

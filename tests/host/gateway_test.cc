@@ -33,7 +33,7 @@ TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
   config.arbiter.endpoints = {Address(7).ToString() + ":7413"};
   Gateway gateway(config, loop_, log_);
   ASSERT_EQ(gateway.Start(), absl::OkStatus());
-  const FrozenThread frozen("send");
+  const FrozenThread frozen("packets");
   const sctp::Route route{Address(5), Address(6), Ports().sctp_udp};
   for (int count = 0; count < 50; ++count) gateway.peers().Send({route, Bytes(100)}, 0);
   EXPECT_TRUE(RunUntil([&] { return gateway.Turn(), log_.Has("stands still"); }));

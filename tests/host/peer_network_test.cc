@@ -34,6 +34,7 @@ class PeerNetworkTest : public LoopbackPair, public testing::WithParamInterface<
   PeerNetwork a_{GetParam(), loop_, log_, nullptr};
   PeerNetwork b_{GetParam(), loop_, log_, [this](std::span<const sctp::Datagram> datagrams) {
                    for (const sctp::Datagram& datagram : datagrams) {
+                     EXPECT_FALSE(datagram.checksum_verified) << "none of these has a checksum";
                      last_route_ = datagram.route;
                      received_.emplace_back(datagram.packet.begin(), datagram.packet.end());
                    }
@@ -75,31 +76,36 @@ TEST_P(PeerNetworkTest, PacketLeavesWithItsDscpAndHopLimit) {
 
 TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesItBack) {
   std::vector<Bytes> sent;
+  std::mt19937 random(3);
   for (const Instant end = Now() + 200ms; Now() < end;) {
     for (int i = 0; i < 150; ++i) {
       sent.push_back(PacketOf(1, sent.size(), 24 + sent.size() % 7 / 3 * 100));
       a_.Send({a_to_b_, sent.back()}, 0);
     }
-    while (!Flushed()) continue;
-    ASSERT_TRUE(RunUntil([&] { return received_.size() == sent.size(); }));
-    std::this_thread::sleep_for(3ms);
+    const auto arrived = [&] {
+      b_.SetPace({.offloads_receiving = random() % 2 == 0});
+      std::this_thread::sleep_for(random() % 300 * 1us);
+      return Flushed() && received_.size() == sent.size();
+    };
+    ASSERT_TRUE(RunUntil(arrived));
   }
-  std::this_thread::sleep_for(500ms);
-  EXPECT_FALSE(b_.Hangs(Now())) << "A socket that the loop has yet to take back is no longer the helper's business.";
+  b_.SetPace({});
+  std::this_thread::sleep_for(250ms);
+  EXPECT_FALSE(b_.Hangs(Now())) << "A socket that the loop has taken back is no longer the helper's business.";
   EXPECT_TRUE(received_ == sent);
 }
 
 TEST_P(PeerNetworkTest, TrainsOfMixedSizesArriveAsTheyWereSentAndInEachAssociationsOrder) {
   std::mt19937 random(7);
   std::vector<Bytes> sent;
-  const Instant start = Now();  // Time stands still, so that the load is heavy on any machine.
+  a_.SetPace({.heavy = true});
   for (size_t number = 0; number < 20'000; ++number) {
     constexpr std::array<size_t, 5> kSizes = {28, 28, 280, 1472, 3000};
     sent.push_back(PacketOf(random() % 12, number, kSizes[random() % kSizes.size()]));
     a_.Send({a_to_b_, sent.back()}, 0);
     if (number % 100 != 99) continue;
     const auto arrived = [&] {
-      a_.sender().Flush(start);
+      Flushed();
       return received_.size() == sent.size();
     };
     ASSERT_TRUE(RunUntil(arrived));
@@ -128,6 +134,17 @@ TEST_P(PeerNetworkTest, PacketInNoHurryWaitsOnlyForABusyPeerAndNotForLong) {
   EXPECT_EQ(sender.backlog(), 0);
   EXPECT_EQ(sender.Flush(send(4ms, true)), kNever);
   EXPECT_TRUE(RunUntil([&] { return received_.size() == 5; }));
+}
+
+TEST_P(PeerNetworkTest, BacklogForOnePeerDoesNotHoldUpAnother) {
+  SendQueue queue;
+  const FileDescriptor socket = BindSocket({Address(5), 0}, SOCK_DGRAM, IPPROTO_UDP).value();
+  const Bytes packet = PacketOf(1, 0);
+  for (int count = 0; count < 5000; ++count) queue.Add({{{Address(5), Address(4), 9}, packet}, socket.get()});
+  queue.Add({{a_to_b_, packet}, socket.get()});
+  queue.Submit();
+  while (queue.backlog() > 4800) queue.Serve(false, [] { return false; });
+  EXPECT_TRUE(RunUntil([&] { return received_.size() == 1; }));
 }
 
 TEST_P(PeerNetworkTest, PacketThatTheKernelRefusesHoldsUpNoOther) {
@@ -161,9 +178,10 @@ TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
 
 TEST_P(PeerNetworkTest, HangsWhileAPeersLaneIsNotServedAndNoLonger) {
   const Instant start = Now();
-  PacketList packets;
-  packets.Add({{-1, 0, {Address(6), 1}}, Bytes(16)});
-  a_.sender().pool().Submit(0, packets);  // and nobody is woken
+  a_.Send({a_to_b_, Bytes(16)}, 0);
+  PacketThreads& threads = a_.sender().threads();
+  for (unsigned number = 0; number < threads.queue_count(); ++number)
+    threads.queue(number).Submit();  // Nobody is woken.
   EXPECT_FALSE(a_.Hangs(start));
   EXPECT_FALSE(a_.Hangs(start + 100ms));
   EXPECT_TRUE(a_.Hangs(start + 200ms));
@@ -175,12 +193,12 @@ TEST_P(PeerNetworkTest, HangsWhileAPeersLaneIsNotServedAndNoLonger) {
 TEST_P(PeerNetworkTest, PacketsWaitWhileALapsedLeaseMayYetBeRenewedAndAreThrownAwayIfItIsNot) {
   for (const size_t count : {1, 50}) {  // The loop sends a few itself.
     const Instant lapsed = Now();
-    a_.sender().pool().set_fence(lapsed);
+    a_.sender().threads().set_fence(lapsed);
     for (size_t number = 0; number < count; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
     ASSERT_TRUE(RunUntil([&] { return Flushed(); }));
     EXPECT_GE(Now() - lapsed, 100ms);
   }
-  a_.sender().pool().set_fence(kNever);
+  a_.sender().threads().set_fence(kNever);
   a_.Send({a_to_b_, PacketOf(2, 0)}, 0);
   ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
   EXPECT_TRUE(received_.front() == PacketOf(2, 0));

@@ -62,13 +62,14 @@ TEST_P(FenceTest, NoPacketIsLostToABriefLapseWhicheverThreadSendsIt) {
   Send(at_a_, kA, kPeer, a->mark());
   ASSERT_EQ(Count(at_peer_, 1), 1) << "or the rest would wait out the lapse for the peer's MAC address";
   for (const unsigned helpers : {0, 2}) {
-    PacketSender sender(helpers, log_);
+    PacketSender sender(helpers, log_, nullptr);
     const auto set_fence = [&](Instant deadline) {
       a->SetFence(deadline);
-      sender.pool().set_fence(deadline);
+      sender.threads().set_fence(deadline);
       sender.Flush(Now());
     };
-    for (int i = 0; i < kPackets; ++i) sender.Queue({{from.get(), a->mark(), peer}, AsBytes("packet")}, false);
+    for (int i = 0; i < kPackets; ++i)
+      sender.Queue({{{source.address(), peer.address(), kPort}, AsBytes("packet")}, from.get(), a->mark()});
     set_fence(Now());
     std::this_thread::sleep_for(10ms);
     set_fence(kNever);

@@ -25,7 +25,7 @@ class NarrowPath : public Site {
     absl::StatusOr<PeerSocket> socket;
     std::thread([&] {
       machine.Enter();
-      socket = PeerSocket::Open(*IpAddress::Parse(address), transport, kUdpPort, log_);
+      socket = PeerSocket::Open(*IpAddress::Parse(address), transport, kUdpPort, /*senders=*/1, log_);
     }).join();
     return std::move(socket).value();
   }
@@ -36,7 +36,7 @@ class NarrowPath : public Site {
     const Bytes packet(1452);
     ReceiveSpace space;
     return Eventually([&] {
-      sendto(sender.descriptor(), packet.data(), packet.size(), 0, destination.raw(), destination.size());
+      sendto(sender.sender(0), packet.data(), packet.size(), 0, destination.raw(), destination.size());
       return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) > 0;
     });
   }
@@ -53,9 +53,10 @@ TEST_P(NarrowPath, TrainThatDoesNotFitTheInterfaceGoesPacketByPacket) {
   const auto udp = sctp::Transport::kUdp;
   const PeerSocket sender = Open(a_, Address(kA), udp), receiver = Open(far_, Beyond(2), udp);
   ASSERT_TRUE(Eventually([&] {
-    PacketList train;
-    for (int i = 0; i < 3; ++i)
-      train.Add({{sender.descriptor(), 0, {*IpAddress::Parse(Beyond(2)), kUdpPort}}, Bytes(1452)});
+    const Bytes content(1452);
+    const OutgoingPacket packet = {{{.remote = *IpAddress::Parse(Beyond(2)), .remote_udp_port = kUdpPort}, content},
+                                   sender.sender(0)};
+    const std::array train = {&packet, &packet, &packet};
     EXPECT_EQ(SendSome(train, /*in_trains=*/true, /*too_late=*/[] { return false; }).lost, 0);
     ReceiveSpace space;
     return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) >= 3;

@@ -21,10 +21,10 @@ TEST_P(Sending, MessagesAreBundledBehindTheSackAndConfirmed) {
   EXPECT_EQ(gateway.store().outbound_bytes(), 0u);
 }
 
-TEST_P(Sending, OutputLingersToSharePacketsWhileInputIsBehindButNotForLong) {
+TEST_P(Sending, OutputLingersToSharePacketsForAsLongAsItIsTold) {
   Connect();
   MaybeHandOver();
-  gateway.behind = 10s;
+  gateway.linger = 25ms;
   peer.Send(peer.Data(1, "ping"));
   gateway.Advance(10ms);
   Send(1);
@@ -36,7 +36,7 @@ TEST_P(Sending, OutputLingersToSharePacketsWhileInputIsBehindButNotForLong) {
   EXPECT_EQ(peer.taken.size(), 1u);
 
   Send(1);
-  gateway.behind = 0s;
+  gateway.linger = 0s;
   gateway.Flush();
   EXPECT_EQ(peer.Take(), Lines{"DATA 3"});
 }

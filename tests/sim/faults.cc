@@ -331,11 +331,14 @@ void Faults::Overload(Machine& machine) {
   Gateway* gateway = machine.gateway();
   if (!gateway) return;
   Announce("host behind with its sending, and then with its input", &machine);
-  gateway->SetOverload({.backlogged = true});
   const Duration length = dice_.Spread(1ms, 300ms);
-  MendAfter(length, [this, gateway, length] {
-    gateway->SetOverload({.behind = length});
-    MendAfter(4 * length, [gateway] { gateway->SetOverload({}); });
+  // From where the engine is first paused to where nothing at all is taken or made, and from no traffic to a flood.
+  const size_t unsent = 1024 << length.count() % 5;
+  const uint64_t packets = length.count() / 5 % 2 * 1'000'000;
+  gateway->SetHostLoad({.packets_received = packets, .unsent_packets = unsent});
+  MendAfter(length, [this, gateway, length, packets] {
+    gateway->SetHostLoad({.packets_received = packets, .packets_wait = length});
+    MendAfter(4 * length, [gateway, packets] { gateway->SetHostLoad({.packets_received = packets}); });
   });
 }
 

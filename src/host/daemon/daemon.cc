@@ -15,9 +15,6 @@
 namespace hitless::host {
 namespace {
 
-// Peers' packets and applications' bytes are taken at most this often. Each round of them wakes the mate, an
-// application and a helper, which costs as much as ten messages do. What comes after a quiet spell does not wait.
-constexpr Duration kGatherFor = 500us;
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
 constexpr Duration kInputPerTurn = 2000us;
 // Within the 10 s that the service manager gives us.
@@ -51,7 +48,7 @@ absl::Status Daemon::Run(int signals) {
   Instant loaded_at = kLongAgo;
   for (Instant deadline = gateway_.Turn(); !MayStop(Now());) {
     const Instant due = std::min(deadline, stop_at_);
-    Wait(due, loaded_at + kGatherFor);
+    Wait(due, loaded_at + gateway_.node().pace().gather);  // What comes after a quiet spell does not wait.
     const Instant woke = Now();
     // What the standby has just acknowledged should not wait behind more load.
     if (loop_.Dispatch(input_per_turn, [this] { gateway_.Turn(); })) loaded_at = woke;

@@ -9,16 +9,6 @@ namespace {
 constexpr Duration kHeartbeatSlack = 1ms;
 constexpr int kMaxHeartbeatRounds = 3;
 
-// With this many packets waiting to be sent, the engine makes no more. What it has to say meanwhile shares packets, so
-// the busier the machine, the cheaper a message. Input goes on: unread SACKs would only cause retransmissions.
-constexpr size_t kPauseEngineAt = 1024;
-// Only a flood of packets that are answered at once gets this far.
-constexpr size_t kPauseInputAt = 8192;
-constexpr Duration kLongestEnginePause = 20ms;
-// Whatever packets wait is added to the peers' round trip. Past their timeout, the busiest lose their congestion
-// windows and then bear the whole overload, for seconds. An application's sends share a wait evenly.
-constexpr Duration kApplicationsYieldAfter = 20ms;
-constexpr Duration kBacklogPoll = 200us;
 constexpr Duration kHelperPoll = 1ms;
 
 }  // namespace
@@ -106,17 +96,23 @@ Instant Gateway::Turn() {
 }
 
 Instant Gateway::RunNode(Instant now) {
-  const bool backlogged = PausesEngine(now);
-  // The link carries the packets that the standby relays.
-  const Duration packets_behind = std::max(peers_.Behind(now), connections_.Behind(Party::kMate, now));
-  connections_.set_applications_yield(packets_behind >= kApplicationsYieldAfter);
-  node_.SetOverload({.lagging = peers_.Lags(now) || heed() != Urgency::kLoad,
-                     .backlogged = backlogged,
-                     .behind = std::max(packets_behind, connections_.Behind(Party::kApplication, now))});
+  node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);
   if (config_.spares) side_addresses_.SetTenure(node_.tenure(), now);
-  return backlogged || peers_.sender().backlog() >= kPauseInputAt ? std::min(deadline, Now() + kBacklogPoll) : deadline;
+  peers_.SetPace(node_.pace());
+  connections_.set_applications_yield(node_.pace().requests != node::Pace::Requests::kAll);
+  return deadline;
+}
+
+node::HostLoad Gateway::MeasureLoad(Instant now) {
+  return {.packets_received = peers_.packets_received(),
+          .packets_sent = peers_.sender().packets_queued(),
+          .unsent_packets = peers_.sender().backlog(),
+          // The link carries the packets that the standby relays.
+          .packets_wait = std::max(peers_.Behind(now), connections_.Behind(Party::kMate, now)),
+          .requests_wait = connections_.Behind(Party::kApplication, now),
+          .lagging = peers_.Lags(now)};
 }
 
 // Heartbeats must prove that packets are getting out, so the node stands still with its helper. To the mate that is a
@@ -129,19 +125,7 @@ bool Gateway::WaitsForHungHelper(Instant now) {
   return helper_hangs_;
 }
 
-bool Gateway::PausesEngine(Instant now) {
-  const size_t backlog = peers_.sender().backlog();
-  // A flood may keep the backlog up for ever, and live associations must get their share even then.
-  const bool starved = now - engine_ran_at_ > kLongestEnginePause && backlog < 2 * kPauseInputAt;
-  if (backlog >= kPauseEngineAt && !starved) return true;
-  engine_ran_at_ = now;
-  return false;
-}
-
-Urgency Gateway::heed() const {
-  if (helper_hangs_) return Urgency::kControl;
-  return node_.WantsInput() && peers_.sender().backlog() < kPauseInputAt ? Urgency::kLoad : Urgency::kControl;
-}
+Urgency Gateway::heed() const { return !helper_hangs_ && node_.WantsInput() ? Urgency::kLoad : Urgency::kControl; }
 
 // Returns a moment by which every heartbeat, but for the last millisecond's, has been handed over. The process may be
 // held up at any instruction, and the node must not take what waits in a socket for its mate's silence.
@@ -157,7 +141,7 @@ Instant Gateway::HearMateUntilNow() {
 
 void Gateway::SetFence(Instant deadline) {
   kernel_->SetFence(deadline);
-  peers_.sender().pool().set_fence(deadline);
+  peers_.sender().threads().set_fence(deadline);
 }
 
 void Gateway::Write(Severity severity, std::string_view event, std::string_view message) {

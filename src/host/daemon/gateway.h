@@ -47,7 +47,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
   Instant RunNode(Instant now);
-  bool PausesEngine(Instant now);
+  node::HostLoad MeasureLoad(Instant now);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
   uint64_t Next() override { return random_.Next(); }
@@ -84,7 +84,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Connections connections_;
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   Instant heard_until_ = kLongAgo;
-  Instant engine_ran_at_ = kLongAgo;
   bool helper_hangs_ = false;
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;

@@ -4,53 +4,51 @@
 
 #include "host/loop/arrears.h"
 #include "host/loop/event_loop.h"
+#include "host/packets/packet_batch.h"
 #include "host/packets/peer_socket.h"
-#include "host/packets/send_pool.h"
-#include "host/system/worker.h"
 
 namespace hitless::host {
 
 // Brings the packets of one socket's established associations to the loop, in order.
 //
-// Usually the loop reads the socket itself. When packets pour in, that takes a sixth of its time, so it lends the
-// socket to a helper, which hands them over in bundles and gives the socket back once they thin out. Between reads
-// the helper lends a hand with sending.
+// Usually the loop reads the socket itself. When packets pour in, that would take a sixth of its time, so the packet
+// threads read it, and hand over batches that the loop parses where they lie.
 class Intake {
  public:
   // All of these must outlive it.
-  Intake(const PeerSocket& socket, bool may_lend, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler,
-         SendPool& senders);
-  ~Intake() { stopping_ = true; }
+  Intake(const PeerSocket& socket, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler);
 
-  // kNever unless the socket is lent.
-  Instant helper_read_at() const { return helper_read_at_; }
+  void SetOffloaded(bool offloaded);
+  // For any other thread. Returns whether more may be waiting.
+  bool ReadForLoop(ReceiveSpace& space);
+
+  // When another thread last looked at the socket; kNever unless that is their task.
+  Instant helper_read_at() const { return socket_watch_ ? kNever : helper_read_at_.load(); }
   const Arrears& arrears() const { return arrears_; }
 
  private:
-  struct Loan {};
+  using Batch = SpareBatches<sctp::Datagram>::Batch;
 
-  void WatchSocket();
   void ReadSocket();
-  void ReadBundles();
-  void Borrow();
-  void Pause();
-  size_t BundleSome(ReceiveSpace& space);
+  void ReadBatches();
+  void HandOver(std::span<const sctp::Datagram> datagrams);
 
   const PeerSocket& socket_;
   EventLoop& loop_;
   ReceiveSpace& space_;
   const PacketHandler& handler_;
-  SendPool& senders_;
-  std::optional<Watch> socket_watch_;  // none while the socket is lent
+  std::optional<Watch> socket_watch_;  // none while offloaded
   Arrears arrears_;
+  std::vector<Batch> arrived_;
+  std::deque<Batch> taken_;
 
-  Channel<Bytes> bundles_;  // of encoded datagrams; an empty one gives the socket back
-  Watch bundles_watch_;
-  std::deque<Bytes> taken_;
-  std::atomic<size_t> unread_bytes_ = 0;
-  std::atomic<Instant> helper_read_at_ = kNever;
-  std::atomic<bool> stopping_ = false;
-  std::optional<Worker<Loan>> helper_;
+  alignas(kCacheLine) std::atomic<bool> claimed_ = false;  // Some thread is reading the socket.
+  std::atomic<bool> drained_ = false;                      // by the last helper that read it
+  std::atomic<Instant> helper_read_at_ = kLongAgo;
+  std::atomic<size_t> unread_bytes_ = 0;  // the room of the batches that the loop has yet to finish
+  SpareBatches<sctp::Datagram> spares_;
+  Channel<Batch> batches_;
+  Watch batches_watch_;
 };
 
 }  // namespace hitless::host

@@ -5,14 +5,9 @@
 #include <bit>
 #include <cstring>
 
-#include "host/system/clock.h"
-
 namespace hitless::host {
 namespace {
 
-constexpr Duration kSendingPerTurn = 1ms;
-constexpr unsigned kLanesWorthHandingOver = 4;
-constexpr size_t kPacketsWorthHandingOver = 32;
 constexpr size_t kMaxBacklog = 256 * 1024;
 
 // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that.
@@ -22,72 +17,69 @@ constexpr size_t kMostWaiting = 12;
 
 }  // namespace
 
-void PacketSender::Queue(const OutgoingPacket& packet, bool may_wait) {
-  if (backlog() >= kMaxBacklog) return Note({.lost = 1, .error = ENOBUFS});
-  const unsigned number = LaneOf(packet.envelope.destination.address());
-  PacketList& packets = lanes_[number].packets;
-  packets.Add(packet);
+void PacketSender::Queue(const OutgoingPacket& packet) {
+  const sctp::Datagram& datagram = packet.datagram;
+  if (most_backlog_ >= kMaxBacklog) return Note({.lost = 1, .error = ENOBUFS});
+  ++most_backlog_;
   ++queued_;
-  ++unsubmitted_;
-  filled_ |= LaneSet{1} << number;
-  if (!may_wait || packets.size() >= kMostWaiting) hurried_ |= LaneSet{1} << number;
+  const unsigned number = LaneOf(datagram.route.remote);
+  const LaneSet bit = LaneSet{1} << number;
+  if (datagram.may_wait && !heavy_ && !(hurried_ & bit) && lanes_[number].waiting.size() < kMostWaiting) {
+    lanes_[number].waiting.push_back(packet);
+    Append(lanes_[number].bytes, datagram.packet);
+    with_waiting_ |= bit;
+    return;
+  }
+  if (with_waiting_ & bit) StopWaiting(number);
+  hurried_ |= bit;
+  threads_.queue(QueueOf(number)).Add(packet);
+}
+
+void PacketSender::StopWaiting(unsigned number) {
+  Lane& lane = lanes_[number];
+  ByteView bytes = lane.bytes;
+  for (OutgoingPacket& packet : lane.waiting) {
+    ByteView& content = packet.datagram.packet;
+    content = bytes.first(content.size());
+    bytes = bytes.subspan(content.size());
+    threads_.queue(QueueOf(number)).Add(packet);
+  }
+  lane.waiting.clear();
+  lane.bytes.clear();
+  lane.due = kNever;
+  with_waiting_ &= ~(LaneSet{1} << number);
 }
 
 Instant PacketSender::Flush(Instant now) {
-  WeighLoad(now);
-  const Instant deadline = SubmitWhatIsDue(now);
-  const bool few =
-      pool_.lanes_unserved() < kLanesWorthHandingOver && pool_.backlog() < kPacketsWorthHandingOver && pool_.asleep();
-  if (few || !pool_.has_threads()) {
-    for (const Instant until = Now() + kSendingPerTurn; pool_.ServeOne();) {
-      if (Now() >= until) return now;
-    }
-  } else {
-    pool_.WakeOneIfNeeded();
-  }
-  return deadline;
+  const Instant deadline = StopWaitsThatAreOver(now);
+  for (unsigned number = 0; number < threads_.queue_count(); ++number) threads_.queue(number).Submit();
+  const bool done = threads_.Dispatch();
+  most_backlog_ = backlog();
+  return done ? deadline : now;
 }
 
-// Trains save nothing at the rated load, and they puzzle whoever watches with tcpdump. They are for twice that and
-// more.
-void PacketSender::WeighLoad(Instant now) {
-  constexpr Duration kPeriod = 150ms;
-  constexpr uint64_t kHeavy = 15'000;
-  const bool heavy = queued_ - queued_by_then_ >= kHeavy;
-  if (!heavy && now < weighed_since_ + kPeriod) return;
-  pool_.set_in_trains(heavy);
-  weighed_since_ = now;
-  queued_by_then_ = queued_;
-}
-
-Instant PacketSender::SubmitWhatIsDue(Instant now) {
+Instant PacketSender::StopWaitsThatAreOver(Instant now) {
+  for (; hurried_ != 0; hurried_ &= hurried_ - 1) lanes_[std::countr_zero(hurried_)].hurried_at = now;
   Instant deadline = kNever;
-  for (LaneSet left = filled_; left != 0; left &= left - 1) {
+  for (LaneSet left = with_waiting_; left != 0; left &= left - 1) {
     const auto number = static_cast<unsigned>(std::countr_zero(left));
     Lane& lane = lanes_[number];
-    const bool hurried = (hurried_ >> number & 1) != 0;
-    if (hurried) lane.hurried_at = now;
     if (lane.due == kNever) lane.due = now - lane.hurried_at < kBusyWithin ? now + kLongestWait : now;
-    if (hurried || lane.due <= now) {
-      unsubmitted_ -= lane.packets.size();
-      pool_.Submit(number, lane.packets);
-      filled_ &= ~(LaneSet{1} << number);
-      lane.due = kNever;
-    }
+    if (lane.due <= now) StopWaiting(number);
     // Under load a turn comes before this, and none need be made for it.
     if (lane.due != kNever) deadline = std::min(deadline, lane.due + 1ms);
   }
-  hurried_ = 0;
   return deadline;
 }
 
 void PacketSender::Note(const SendOutcome& outcome) {
-  if (outcome.lost == 0) return;
   // With two networks that is how we learn which of our addresses reach a peer. A path that worked is reported as down.
-  if (outcome.error == ENETUNREACH) return;
-  lost_ += outcome.lost;
-  log_.Write(Severity::kWarning, "packet_not_sent",
-             fmt::format("The kernel refused a packet to a peer: {}.", std::strerror(outcome.error)));
+  if (outcome.lost > 0 && outcome.error != ENETUNREACH) {
+    lost_ += outcome.lost;
+    log_.Write(Severity::kWarning, "packet_not_sent",
+               fmt::format("The kernel refused a packet to a peer: {}.", std::strerror(outcome.error)));
+  }
+  taken_ += outcome.taken;
 }
 
 }  // namespace hitless::host

@@ -1,51 +1,55 @@
 #pragma once
 
 #include "base/event_log.h"
-#include "base/time.h"
-#include "host/packets/send_pool.h"
+#include "host/packets/packet_threads.h"
 
 namespace hitless::host {
 
-// Sends the packets of each turn. That costs the kernel several times what making them cost us, so all but a few at a
-// time go to helper threads, if there are any.
+// The loop's end of sending: it puts each packet in its peer's send queue.
 //
 // Most of the cost is for the first packet to a peer, and those that follow it at once cost much less. So a packet
 // that is in no hurry waits a moment for another to the same peer, if that peer is busy enough for one to be likely.
 class PacketSender {
  public:
-  PacketSender(unsigned helpers, EventLog& log)
-      : log_(log), pool_(helpers, [this](const SendOutcome& outcome) { Note(outcome); }) {}
+  PacketSender(unsigned threads, EventLog& log, PacketThreads::Receive receive)
+      : log_(log), threads_(threads, std::bind_front(&PacketSender::Note, this), std::move(receive)) {}
 
-  void Queue(const OutgoingPacket& packet, bool may_wait);
+  // Each queue should have sockets of its own.
+  unsigned QueueFor(const IpAddress& peer) const { return QueueOf(LaneOf(peer)); }
+  void Queue(const OutgoingPacket& packet);
   // Works for a millisecond at most, and returns when to be called again.
   Instant Flush(Instant now);
-  SendPool& pool() { return pool_; }
+  // Under heavy load every peer has company for its packets anyway, and they go in trains.
+  void set_heavy(bool heavy) { threads_.set_in_trains(heavy_ = heavy); }
+  PacketThreads& threads() { return threads_; }
 
-  size_t backlog() const { return pool_.backlog() + unsubmitted_; }
+  size_t backlog() const { return queued_ - taken_; }
   uint64_t packets_queued() const { return queued_; }
   uint64_t packets_lost() const { return lost_; }
 
  private:
   struct Lane {
-    PacketList packets;
+    std::vector<OutgoingPacket> waiting;  // Their bytes follow each other in `bytes`.
+    Bytes bytes;
     Instant hurried_at = kLongAgo;
     Instant due = kNever;
   };
 
-  void WeighLoad(Instant now);
-  Instant SubmitWhatIsDue(Instant now);
+  void StopWaiting(unsigned lane);
+  Instant StopWaitsThatAreOver(Instant now);
   void Note(const SendOutcome& outcome);
+  unsigned QueueOf(unsigned lane) const { return lane % threads_.queue_count(); }
 
   EventLog& log_;
+  bool heavy_ = false;
   uint64_t queued_ = 0;
-  std::atomic<uint64_t> lost_ = 0;
-  Instant weighed_since_ = kLongAgo;
-  uint64_t queued_by_then_ = 0;
+  size_t most_backlog_ = 0;  // without a look at what the other threads have done since the last turn
   std::array<Lane, kLanes> lanes_;
-  LaneSet filled_ = 0;
-  LaneSet hurried_ = 0;
-  size_t unsubmitted_ = 0;
-  SendPool pool_;
+  LaneSet with_waiting_ = 0;
+  LaneSet hurried_ = 0;  // in this turn
+  alignas(kCacheLine) std::atomic<uint64_t> taken_ = 0;
+  std::atomic<uint64_t> lost_ = 0;
+  PacketThreads threads_;
 };
 
 }  // namespace hitless::host

@@ -5,18 +5,14 @@
 namespace hitless::host {
 namespace {
 
-// What a queue of handshakes gets of the loop. They are answered at once, so while sending is behind they are rationed,
-// or they would have all of it.
-struct Share {
-  int percent_of_turn;
-  size_t rationed_at_backlog;
-};
-
-// A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. The INIT's
-// wait counts double, so in an avalanche the INITs go first.
-constexpr Share kInitsShare = {40, 2048};
-constexpr Share kCookiesShare = {10, 512};
+// Of a turn. A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies.
+// The INIT's wait counts double, so in an avalanche the INITs go first.
+constexpr int kInitsPercent = 40;
+constexpr int kCookiesPercent = 10;
 constexpr Duration kRationEvery = 4ms;
+
+// One shard is the loop, and from four on one is left to the thread that serves the link and the applications.
+unsigned PacketThreadsFor(unsigned shards) { return shards < 4 ? shards - 1 : shards - 2; }
 
 // Raw sockets need a privilege, so they are opened only if they are wanted.
 bool UsesBareIp(const sctp::Config& config) {
@@ -32,13 +28,12 @@ PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, Packet
                          std::function<void(const sctp::Datagram&)> on_protocol_unreachable)
     : loop_(loop),
       log_(log),
-      has_receiver_(shards > 2),
       handler_([this, handler = std::move(handler)](std::span<const sctp::Datagram> datagrams) {
         received_ += datagrams.size();
         handler(datagrams);
       }),
       on_protocol_unreachable_(std::move(on_protocol_unreachable)),
-      sender_(shards - 1 - has_receiver_, log) {}
+      sender_(PacketThreadsFor(shards), log, std::bind_front(&PeerNetwork::ReadForLoop, this)) {}
 
 absl::Status PeerNetwork::Open(const Config& config) {
   const sctp::Config& sctp = config.node.sctp;
@@ -55,10 +50,12 @@ absl::Status PeerNetwork::Open(const Config& config) {
 
 absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
   if (Find(local, transport)) return absl::OkStatus();
-  absl::StatusOr<PeerSocket> socket = PeerSocket::Open(local, transport, udp_port, log_);
+  absl::StatusOr<PeerSocket> socket =
+      PeerSocket::Open(local, transport, udp_port, sender_.threads().queue_count(), log_);
   if (!socket.ok()) return socket.status();
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
-  intakes_.emplace_back(opened, has_receiver_, loop_, space_, handler_, sender_.pool());
+  intakes_.at(intake_count_) = std::make_unique<Intake>(opened, loop_, space_, handler_);
+  ++intake_count_;
   for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
     handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
                                     [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
@@ -71,33 +68,40 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
 }
 
 void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue) {
-  const Share& share = queue == PeerSocket::Queue::kInits ? kInitsShare : kCookiesShare;
+  const bool inits = queue == PeerSocket::Queue::kInits;
+  const bool rationed = inits ? pace_.rations_inits : pace_.rations_cookies;
   Instant& served_at = served_at_[static_cast<size_t>(queue)];
-  const auto rationed = [&] { return sender_.backlog() >= share.rationed_at_backlog; };
   const Instant now = Now();
-  if (rationed() && now < served_at + kRationEvery) return;
+  if (rationed && now < served_at + kRationEvery) return;
   served_at = now;
   size_t count = 0;
   do {
     count = socket.Receive(queue, space_, handler_);
-  } while (count == ReceiveSpace::kSlots && !rationed() && loop_.has_time(share.percent_of_turn));
+  } while (count == ReceiveSpace::kSlots && !rationed && loop_.has_time(inits ? kInitsPercent : kCookiesPercent));
 }
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
-    const uint16_t port = datagram.route.transport == sctp::Transport::kUdp ? datagram.route.remote_udp_port : 0;
-    sender_.Queue({{socket->sender_for(LaneOf(datagram.route.remote)),
-                    mark,
-                    {datagram.route.remote, port},
-                    datagram.dscp,
-                    datagram.hop_limit},
-                   datagram.packet},
-                  datagram.may_wait);
+    sender_.Queue({datagram, socket->sender(sender_.QueueFor(datagram.route.remote)), mark});
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +
                    " over an association's transport; do both machines have the same configuration?");
   }
+}
+
+void PeerNetwork::SetPace(const node::Pace& pace) {
+  pace_ = pace;
+  sender_.set_heavy(pace.heavy);
+  const bool offloads = pace.offloads_receiving && sender_.threads().has_threads();
+  for (const auto& intake : intakes()) intake->SetOffloaded(offloads);
+  sender_.threads().SetReceiving(offloads);
+}
+
+bool PeerNetwork::ReadForLoop(ReceiveSpace& space) {
+  bool more = false;
+  for (const auto& intake : intakes()) more |= intake->ReadForLoop(space);
+  return more;
 }
 
 bool PeerNetwork::Lags(Instant now) {
@@ -111,26 +115,20 @@ bool PeerNetwork::Lags(Instant now) {
 
 Duration PeerNetwork::Behind(Instant now) const {
   Duration longest{};
-  for (const Intake& intake : intakes_) longest = std::max(longest, intake.arrears().wait(now));
+  for (const auto& intake : intakes()) longest = std::max(longest, intake->arrears().wait(now));
   return longest;
 }
 
 bool PeerNetwork::Hangs(Instant now) {
   constexpr Duration kHang = 200ms;
   if (now < progress_at_ + kHang) return false;
-  const SendPool::Progress progress = sender_.pool().progress();
-  for (size_t lane = 0; lane < progress.size(); ++lane) {
-    if (progress[lane] && progress[lane] == progress_[lane]) return true;
-  }
-  if (HasHelperNotReadSince(now - kHang)) return true;
-  progress_ = progress;
+  if (HasHelperNotReadSince(now - kHang) || sender_.threads().HasStuckQueue()) return true;
   progress_at_ = now;
   return false;
 }
 
 bool PeerNetwork::HasHelperNotReadSince(Instant time) const {
-  return std::any_of(intakes_.begin(), intakes_.end(),
-                     [&](const Intake& each) { return each.helper_read_at() < time; });
+  return std::ranges::any_of(intakes(), [&](const auto& each) { return each->helper_read_at() < time; });
 }
 
 const PeerSocket* PeerNetwork::Find(const IpAddress& local, sctp::Transport transport) const {

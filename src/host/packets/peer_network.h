@@ -3,9 +3,11 @@
 #include <deque>
 
 #include "host/config/config.h"
+#include "host/kernel/fence_state.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/intake.h"
 #include "host/packets/packet_sender.h"
+#include "node/load_controller.h"
 
 namespace hitless::host {
 
@@ -20,6 +22,8 @@ class PeerNetwork {
   absl::Status Open(const Config& config);
 
   void Send(const sctp::Datagram& datagram, uint32_t mark);
+  // Carries out its part of the pace, until the next call.
+  void SetPace(const node::Pace& pace);
   // Whether packets are waiting in this process, either way, as when a helper thread gets no core. Call it every turn.
   bool Lags(Instant now);
   // How long the packets of established associations wait for the loop.
@@ -32,6 +36,10 @@ class PeerNetwork {
   uint64_t packets_received() const { return received_; }
 
  private:
+  static constexpr size_t kMostSockets = 2 * kFenceAddresses;  // with both transports
+
+  bool ReadForLoop(ReceiveSpace& space);
+  std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
   bool HasHelperNotReadSince(Instant time) const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
@@ -39,21 +47,22 @@ class PeerNetwork {
 
   EventLoop& loop_;
   EventLog& log_;
-  const bool has_receiver_;  // a thread of its own for each busy socket; the other shards but the loop send
   PacketHandler handler_;
   const std::function<void(const sctp::Datagram&)> on_protocol_unreachable_;
   ReceiveSpace space_;
   uint64_t received_ = 0;
   std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
   std::deque<PeerSocket> sockets_;
-  PacketSender sender_;
-  std::deque<Intake> intakes_;
+  // A reload may add one while the packet threads go through the others.
+  std::array<std::unique_ptr<Intake>, kMostSockets> intakes_;
+  std::atomic<size_t> intake_count_ = 0;
+  node::Pace pace_;
   std::deque<Watch> handshake_watches_;
   std::deque<Watch> error_watches_;
   uint64_t marked_ = 0;  // so many packets had been queued
   Instant marked_at_;
-  SendPool::Progress progress_;
   Instant progress_at_;
+  PacketSender sender_;  // last, since its threads use the rest
 };
 
 }  // namespace hitless::host

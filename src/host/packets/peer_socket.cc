@@ -95,19 +95,20 @@ size_t ReceiveSpace::Fill(int socket) {
 }
 
 absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                            EventLog& log) {
+                                            unsigned senders, EventLog& log) {
   PeerSocket socket(local, transport);
   absl::Status status;
   for (const Queue queue : kQueues) {
     if (status.ok()) status = socket.Bind(queue, udp_port);
   }
   if (status.ok()) status = socket.Sort();
+  while (status.ok() && socket.senders_.size() < senders) status = socket.AddSender(udp_port);
   if (status.ok() && transport == sctp::Transport::kIp) status = socket.HeedIcmp();
   if (!status.ok()) return status;
 
   bool roomy = true;
+  for (const FileDescriptor& sender : socket.senders_) roomy &= PrepareToSend(sender.get(), local.family());
   for (const Queue queue : kQueues) {
-    roomy &= PrepareToSend(socket.descriptor(queue), local.family());
     const int size = queue == Queue::kEstablished ? kReceiveBuffer : kHandshakeBuffer;
     roomy &= GrowBuffer(socket.descriptor(queue), SO_RCVBUFFORCE, SO_RCVBUF, size);
   }
@@ -120,13 +121,16 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
   return socket;
 }
 
+absl::StatusOr<FileDescriptor> PeerSocket::NewSocket(uint16_t udp_port, bool shares_port) const {
+  return transport_ == sctp::Transport::kUdp ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, shares_port)
+                                             : BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+}
+
 absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {
   // The first shares the port only once it has it, so that it fails if another process is there already.
   const bool shares = queue != Queue::kEstablished;
   if (shares) SetOption(descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
-  absl::StatusOr<FileDescriptor> socket = transport_ == sctp::Transport::kUdp
-                                              ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, shares)
-                                              : BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  absl::StatusOr<FileDescriptor> socket = NewSocket(udp_port, shares);
   if (socket.ok()) sockets_[static_cast<size_t>(queue)] = std::move(*socket);
   return socket.status();
 }
@@ -146,10 +150,25 @@ absl::Status PeerSocket::Sort() {
   return attached ? absl::OkStatus() : SystemError("attach a filter to the socket of " + local_.ToString());
 }
 
+// The sorter never names a UDP socket that came after the queues. The kernel copies each packet for every raw socket
+// before it asks that socket's filter, unless the socket is connected to another address than the packet's source.
+absl::Status PeerSocket::AddSender(uint16_t udp_port) {
+  absl::StatusOr<FileDescriptor> socket = NewSocket(udp_port, /*shares_port=*/true);
+  if (!socket.ok()) return socket.status();
+  const int sender = senders_.emplace_back(*std::move(socket)).get();
+  if (transport_ == sctp::Transport::kUdp) return absl::OkStatus();
+  PrepareToSend(sender, local_.family());
+  const SocketAddress nobody(*IpAddress::Parse(local_.family() == Family::kIpv4 ? "127.0.0.1" : "::1"), 0);
+  std::ignore = connect(sender, nobody.raw(), nobody.size());  // Without a loopback interface it only costs time.
+  return AttachSorter(sender, SO_ATTACH_FILTER, false, {})
+             ? absl::OkStatus()
+             : SystemError("attach a filter to the socket of " + local_.ToString());
+}
+
 // For Protocol Unreachable (RFC 9260, 10). And IPv6 routers do not fragment, so the kernel must learn of a narrow path
 // (RFC 8201), which for raw sockets it does only if one asks for errors. A socket apart asks, which takes no packets.
 absl::Status PeerSocket::HeedIcmp() {
-  absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  absl::StatusOr<FileDescriptor> socket = NewSocket(0, false);
   if (!socket.ok()) return socket.status();
   error_taker_ = std::move(*socket);
   const bool asks = AttachSorter(error_taker_.get(), SO_ATTACH_FILTER, false, {}) &&

@@ -42,7 +42,7 @@ class PeerSocket {
   static constexpr std::array kQueues = {Queue::kEstablished, Queue::kInits, Queue::kCookies};
 
   static absl::StatusOr<PeerSocket> Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port,
-                                         EventLog& log);
+                                         unsigned senders, EventLog& log);
 
   // Hands over what has arrived, as much as fits the space, and returns the number of packets.
   size_t Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const;
@@ -55,19 +55,23 @@ class PeerSocket {
     return local == local_ && transport == transport_;
   }
   int descriptor(Queue queue = Queue::kEstablished) const { return sockets_[static_cast<size_t>(queue)].get(); }
-  // A raw socket is locked while it sends, so threads that serve neighbouring lanes must not share one.
-  int sender_for(unsigned lane) const { return sockets_[lane % sockets_.size()].get(); }
+  // Each of these only sends, for one thread at a time. A raw socket is locked while it sends. And a socket that the
+  // loop watches would take the loop's lock for every packet that has left.
+  int sender(unsigned number) const { return senders_[number].get(); }
 
  private:
   PeerSocket(const IpAddress& local, sctp::Transport transport) : local_(local), transport_(transport) {}
 
+  absl::StatusOr<FileDescriptor> NewSocket(uint16_t udp_port, bool shares_port) const;
   absl::Status Bind(Queue queue, uint16_t udp_port);
   absl::Status Sort();
+  absl::Status AddSender(uint16_t udp_port);
   absl::Status HeedIcmp();
   sctp::Datagram Unwrap(const SocketAddress& sender, ByteView content) const;
   bool has_ip_header() const { return transport_ == sctp::Transport::kIp && local_.family() == Family::kIpv4; }
 
   std::array<FileDescriptor, kQueues.size()> sockets_;  // by Queue
+  std::vector<FileDescriptor> senders_;
   FileDescriptor error_taker_;
   IpAddress local_;
   sctp::Transport transport_;

@@ -7,14 +7,16 @@
 #include <cstring>
 #include <tuple>
 
+#include "base/assert.h"
+#include "host/system/socket.h"
+
 namespace hitless::host {
 namespace {
 
-constexpr size_t kMaxPacketsAtOnce = 40;
 // So a train stays within one UDP datagram, and passes an ordinary network's MTU.
 constexpr size_t kLargestInTrain = 1472;
 
-using Packets = std::span<const OutgoingPacket>;
+using Packets = std::span<const OutgoingPacket* const>;
 
 // The ports (RFC 9260, 3.1). Not the tag as well: a new association's INIT must not overtake the old one's last words.
 uint32_t AssociationOf(ByteView packet) {
@@ -23,40 +25,17 @@ uint32_t AssociationOf(ByteView packet) {
   return ports;
 }
 
-// Returns the first packets that share a socket. If `sorted`: each association's first, from large to small, then each
-// one's second.
-Packets Marshal(const PacketList& list, bool sorted, std::span<OutgoingPacket, kMaxPacketsAtOnce> space) {
-  struct Place {
-    uint32_t association;
-    size_t round;
-    size_t size;
-    size_t index;
-  };
-  std::array<Place, kMaxPacketsAtOnce> places;
-  size_t count = 0;
-  for (; count < std::min(list.size(), space.size()); ++count) {
-    const OutgoingPacket packet = list[count];
-    if (packet.envelope.socket != list[0].envelope.socket) break;
-    Place& place = places[count] = {AssociationOf(packet.content), 0, packet.content.size(), count};
-    for (size_t earlier = 0; earlier < count; ++earlier) {
-      place.round += places[earlier].association == place.association;
-    }
-  }
-  std::sort(places.begin(), places.begin() + (sorted ? count : 0), [](const Place& a, const Place& b) {
-    return std::tie(a.round, b.size, a.index) < std::tie(b.round, a.size, b.index);
-  });
-  for (size_t i = 0; i < count; ++i) space[i] = list[places[i].index];
-  return space.first(count);
+bool GoTheSameWay(const OutgoingPacket& a, const OutgoingPacket& b) {
+  return a.datagram.route == b.datagram.route && a.mark == b.mark && a.datagram.dscp == b.datagram.dscp &&
+         a.datagram.hop_limit == b.datagram.hop_limit;
 }
 
 size_t LengthOfTrain(Packets packets) {
-  const OutgoingPacket& first = packets.front();
-  const size_t size = first.content.size();
-  const bool is_udp = first.envelope.destination.port() != 0;
-  if (!is_udp || size > kLargestInTrain) return 1;
+  const auto size_of = [&](size_t index) { return packets[index]->datagram.packet.size(); };
+  if (packets[0]->datagram.route.transport != sctp::Transport::kUdp || size_of(0) > kLargestInTrain) return 1;
   size_t length = 1;
-  while (length < packets.size() && packets[length].envelope == first.envelope &&
-         packets[length - 1].content.size() == size && packets[length].content.size() <= size) {
+  while (length < packets.size() && size_of(length - 1) == size_of(0) && size_of(length) <= size_of(0) &&
+         GoTheSameWay(*packets[length], *packets[0])) {
     ++length;
   }
   return length;
@@ -65,15 +44,17 @@ size_t LengthOfTrain(Packets packets) {
 // What a train's message header points to, but for the packets.
 class Waybill {
  public:
-  msghdr Describe(const Envelope& envelope, std::span<iovec> packets) {
-    destination_ = envelope.destination;
+  msghdr Describe(const OutgoingPacket& first, std::span<iovec> packets) {
+    const sctp::Datagram& envelope = first.datagram;
+    const sctp::Route& route = envelope.route;
+    destination_ = {route.remote, route.transport == sctp::Transport::kUdp ? route.remote_udp_port : uint16_t{0}};
     msghdr header = {.msg_name = destination_.raw(),
                      .msg_namelen = destination_.size(),
                      .msg_iov = packets.data(),
                      .msg_iovlen = packets.size(),
                      .msg_control = control_.data()};
-    if (envelope.mark != 0) Add(header, SOL_SOCKET, SO_MARK, envelope.mark);
-    const bool ipv4 = destination_.address().family() == Family::kIpv4;
+    if (first.mark != 0) Add(header, SOL_SOCKET, SO_MARK, first.mark);
+    const bool ipv4 = destination_.family() == AF_INET;
     const int ip = ipv4 ? SOL_IP : SOL_IPV6;
     if (envelope.dscp != 0) Add(header, ip, ipv4 ? IP_TOS : IPV6_TCLASS, envelope.dscp << 2);
     if (envelope.hop_limit != 0) Add(header, ip, ipv4 ? IP_TTL : IPV6_HOPLIMIT, int{envelope.hop_limit});
@@ -99,16 +80,17 @@ size_t HandToKernel(Packets packets, bool in_trains, const std::function<bool()>
   std::array<Waybill, kMaxPacketsAtOnce> waybills;
   std::array<mmsghdr, kMaxPacketsAtOnce> headers;
   for (size_t i = 0; i < packets.size(); ++i) {
-    contents[i] = {const_cast<uint8_t*>(packets[i].content.data()), packets[i].content.size()};
+    const ByteView content = packets[i]->datagram.packet;
+    contents[i] = {const_cast<uint8_t*>(content.data()), content.size()};
   }
   unsigned trains = 0;
   for (size_t at = 0; at < packets.size(); ++trains) {
     const size_t length = in_trains ? LengthOfTrain(packets.subspan(at)) : 1;
-    headers[trains].msg_hdr = waybills[trains].Describe(packets[at].envelope, std::span(contents).subspan(at, length));
+    headers[trains].msg_hdr = waybills[trains].Describe(*packets[at], std::span(contents).subspan(at, length));
     at += length;
   }
   if (too_late()) return packets.size();
-  const int sent = sendmmsg(packets.front().envelope.socket, headers.data(), trains, 0);
+  const int sent = sendmmsg(packets.front()->socket, headers.data(), trains, 0);
   size_t taken = 0;
   for (int i = 0; i < sent; ++i) taken += headers[i].msg_hdr.msg_iovlen;
   return taken;
@@ -116,9 +98,33 @@ size_t HandToKernel(Packets packets, bool in_trains, const std::function<bool()>
 
 }  // namespace
 
-SendOutcome SendSome(PacketList& packets, bool in_trains, const std::function<bool()>& too_late) {
-  std::array<OutgoingPacket, kMaxPacketsAtOnce> space;
-  Packets left = Marshal(packets, in_trains, space);
+void SortForTrains(std::span<const OutgoingPacket*> packets) {
+  struct Place {
+    uint32_t association;
+    uint32_t round;
+    size_t size;
+    size_t index;
+    const OutgoingPacket* packet;
+  };
+  std::array<Place, kMaxPacketsAtOnce> places;
+  HITLESS_ASSERT(packets.size() <= places.size());
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const ByteView content = packets[index]->datagram.packet;
+    Place& place = places[index] = {AssociationOf(content), 0, content.size(), index, packets[index]};
+    for (size_t earlier = 0; earlier < index; ++earlier) {
+      place.round += places[earlier].association == place.association;
+    }
+  }
+  std::sort(places.begin(), places.begin() + packets.size(), [](const Place& a, const Place& b) {
+    return std::tie(a.round, b.size, a.index) < std::tie(b.round, a.size, b.index);
+  });
+  for (size_t index = 0; index < packets.size(); ++index) packets[index] = places[index].packet;
+}
+
+SendOutcome SendSome(Packets packets, bool in_trains, const std::function<bool()>& too_late) {
+  size_t count = 0;
+  while (count < std::min(packets.size(), kMaxPacketsAtOnce) && packets[count]->socket == packets[0]->socket) ++count;
+  Packets left = packets.first(count);
   SendOutcome outcome{.taken = left.size()};
   // A train is refused on a narrow path, where its packets need fragmenting, and by some cards.
   while (!left.empty()) {
@@ -130,7 +136,6 @@ SendOutcome SendSome(PacketList& packets, bool in_trains, const std::function<bo
     }
     left = left.subspan(taken);
   }
-  packets.DropFront(outcome.taken);
   return outcome;
 }
 

@@ -2,9 +2,15 @@
 
 #include <functional>
 
-#include "host/packets/packet_list.h"
+#include "sctp/types/datagram.h"
 
 namespace hitless::host {
+
+struct OutgoingPacket {
+  sctp::Datagram datagram;
+  int socket = -1;
+  uint32_t mark = 0;  // SO_MARK; zero for none
+};
 
 struct SendOutcome {
   size_t taken = 0;
@@ -12,14 +18,20 @@ struct SendOutcome {
   int error = 0;    // why
 };
 
-// Takes a few dozen packets off the front of the list, and sends them. It never waits: a packet that the kernel refuses
-// is lost, as it could be anywhere on its way.
+inline constexpr size_t kMaxPacketsAtOnce = 40;
+
+// Sorts up to kMaxPacketsAtOnce packets for one peer so that they make long trains: each association's first, from
+// large to small, then each one's second. So none passes another of its own association.
+void SortForTrains(std::span<const OutgoingPacket*> packets);
+
+// Sends the first of these, as many as one system call takes. It never waits: a packet that the kernel refuses is lost,
+// as it could be anywhere on its way.
 //
 // With `in_trains`, UDP packets for one peer go through the kernel together, as a train that the card or the kernel
-// cuts up at the last moment (UDP_SEGMENT). All of a train's packets but the last must be of one size, so packets are
-// sorted by size, though never past another of their own association.
+// cuts up at the last moment (UDP_SEGMENT). All of a train's packets but the last must be of one size.
 //
 // They are thrown away if `too_late` says so. It is asked at the last moment, as a process may be frozen anywhere.
-SendOutcome SendSome(PacketList& packets, bool in_trains, const std::function<bool()>& too_late);
+SendOutcome SendSome(std::span<const OutgoingPacket* const> packets, bool in_trains,
+                     const std::function<bool()>& too_late);
 
 }  // namespace hitless::host

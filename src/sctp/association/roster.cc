@@ -12,11 +12,6 @@ constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;
 
-// An overloaded engine makes fewer, fuller packets, which costs it and the peers less for each message. So the further
-// behind it falls, the faster it gets. The limit stays well under any peer's timeout.
-constexpr Duration kLingerIfBehind = 8ms;
-constexpr Duration kLongestLinger = 25ms;
-
 AbortCause CauseOf(const Ending& ending) {
   if (!ending.peers_cause) return {};
   const ByteView all = ending.peers_cause->information;
@@ -129,14 +124,13 @@ void Roster::EnqueueDue() {
   }
 }
 
-Instant Roster::Flush(Duration behind) {
+Instant Roster::Flush(Duration linger) {
   EnqueueDue();
   const Counters& counters = context_.counters;
   const uint64_t packet_limit = counters.packets_sent + kPacketsPerTurn;
   const uint64_t messages_before = counters.messages_received;
   size_t sends_returned = 0;
   bool closed = false;
-  const Duration linger = behind < kLingerIfBehind ? Duration{} : std::min(behind, kLongestLinger);
   const size_t queued = std::min(queue_.size(), kAssociationsPerTurn);
   for (size_t done = 0; done < queued && counters.packets_sent < packet_limit && sends_returned < kSendsReturnedPerTurn;
        ++done) {

@@ -27,7 +27,7 @@ class Roster {
   void Expect(std::span<const AssociationId> ids) const;
 
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
-  Instant Flush(Duration behind);
+  Instant Flush(Duration linger);
 
  private:
   struct Entry {

@@ -23,7 +23,8 @@ struct Datagram {
   // Only a routine SACK: nobody is held up if it waits a few milliseconds for company. The link does not carry this.
   bool may_wait = false;
   uint8_t dscp = 0;
-  uint8_t hop_limit = 0;  // zero for the host's own. The link does not carry this either.
+  uint8_t hop_limit = 0;           // zero for the host's own. The link does not carry this either.
+  bool checksum_verified = false;  // by the thread that received it; nor this
 
   static void Fields(auto& self, auto&& visit) { visit(self.route, self.packet, self.dscp); }
 };

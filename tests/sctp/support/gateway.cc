@@ -99,7 +99,7 @@ void Gateway::Send(AssociationId id, Message message) {
 
 void Gateway::Flush() {
   constexpr int kTurnsOfALivelock = 10'000;
-  for (int turns = 0; (deadline_ = engine_->Flush(now_, behind)) <= now_; ++turns)
+  for (int turns = 0; (deadline_ = engine_->Flush(now_, linger)) <= now_; ++turns)
     HITLESS_ASSERT(turns < kTurnsOfALivelock);
   std::move(gated_.begin(), gated_.end(), std::back_inserter(sent));
   gated_.clear();

@@ -94,7 +94,7 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
 
   Config config;
   Counters counters;
-  Duration behind{};  // with its input
+  Duration linger{};
   std::vector<SentPacket> sent;
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;

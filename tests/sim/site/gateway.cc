@@ -144,8 +144,8 @@ void Gateway::OnJournalFailed(uint64_t segment) {
   Post(Source::kDisk, [this, segment] { node_->OnJournalFailed(machine_.now(), segment, "No space left on device"); });
 }
 
-void Gateway::SetOverload(node::Overload overload) {
-  Post(Source::kOperator, [this, overload] { node_->SetOverload(overload); });
+void Gateway::SetHostLoad(node::HostLoad load) {
+  Post(Source::kOperator, [this, load] { node_->OnHostLoad(load); });
 }
 
 void Gateway::AskForSwitchover() {

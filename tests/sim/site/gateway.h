@@ -25,7 +25,7 @@ class Gateway final : public Program, private node::Environment {
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
   void AskForSwitchover();
   void AskForHandBack();
-  void SetOverload(node::Overload overload);
+  void SetHostLoad(node::HostLoad load);
   void ResetConnections(Wire wire);
   // A pause of the loop alone: the host's sentinels go on repeating its last heartbeats.
   void HoldUpLoop();

@@ -1,0 +1,136 @@
+#include "host/packets/packet_threads.h"
+
+#include <bit>
+
+#include "host/kernel/lapse.h"
+#include "host/system/clock.h"
+
+namespace hitless::host {
+namespace {
+
+// So that a thread that has finished one finds another that nobody is serving.
+constexpr unsigned kQueuesPerThread = 2;
+// A packet costs from 1 to 20 µs, by the card and the peer. So work is measured in time, and not counted.
+constexpr Duration kWorthWakingFor = 100us;
+constexpr Duration kWorkPerThread = 250us;
+constexpr Duration kCallersLongestWork = 1ms;
+// Between reads. A thread that waited on the sockets instead would have to be woken for every packet.
+constexpr Duration kNap = 150us;
+
+constexpr uint64_t Bit(unsigned number) { return uint64_t{1} << number; }
+
+}  // namespace
+
+PacketThreads::PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive)
+    : on_sent_(std::move(on_sent)),
+      receive_(std::move(receive)),
+      queues_(std::max(1u, kQueuesPerThread * threads)),
+      served_at_last_look_(queues_.size()),
+      threads_(threads) {
+  for (unsigned number = 0; number < threads; ++number) {
+    threads_[number].thread = std::thread([this, number] { Run(number); });
+    pthread_setname_np(threads_[number].thread.native_handle(), "packets");
+  }
+}
+
+PacketThreads::~PacketThreads() {
+  stopping_ = true;
+  for (Thread& each : threads_) each.wake.Release();
+  for (Thread& each : threads_) each.thread.join();
+}
+
+size_t PacketThreads::backlog() const {
+  size_t packets = 0;
+  for (const SendQueue& queue : queues_) packets += queue.backlog();
+  return packets;
+}
+
+bool PacketThreads::Dispatch() {
+  if (has_threads() && (awake_ != 0 || UnclaimedWork() > kWorthWakingFor)) return WakeOneIfNeeded(), true;
+  for (const Instant until = Now() + kCallersLongestWork; SendSome(callers_next_queue_);) {
+    if (Now() >= until) return false;
+  }
+  return true;
+}
+
+void PacketThreads::SetReceiving(bool receiving) {
+  if (receiving_ == receiving) return;
+  receiving_ = receiving;
+  if (receiving && (awake_.fetch_or(Bit(0)) & Bit(0)) == 0) threads_[0].wake.Release();
+}
+
+bool PacketThreads::HasStuckQueue() {
+  for (size_t number = 0; number < queues_.size(); ++number) {
+    if (queues_[number].backlog() > 0 && queues_[number].times_served() == served_at_last_look_[number]) return true;
+  }
+  for (size_t number = 0; number < queues_.size(); ++number) {
+    const uint64_t served = queues_[number].times_served();
+    served_at_last_look_[number] = queues_[number].backlog() > 0 ? std::optional(served) : std::nullopt;
+  }
+  return false;
+}
+
+void PacketThreads::Run(unsigned number) {
+  ReceiveSpace space;
+  Semaphore& wake = threads_[number].wake;
+  for (wake.Acquire(); !stopping_; wake.Acquire()) {
+    Work(number, space);
+    awake_ &= ~Bit(number);
+    WakeOneIfNeeded();  // for work that came while this thread still counted as awake
+  }
+}
+
+void PacketThreads::Work(unsigned number, ReceiveSpace& space) {
+  for (unsigned next_queue = number * kQueuesPerThread; !stopping_;) {
+    WakeOneIfNeeded();
+    const bool more_to_read = receiving_ && receive_(space);
+    if (SendSome(next_queue) || more_to_read) continue;
+    if (number != 0 || !receiving_) return;
+    std::this_thread::sleep_for(kNap);
+  }
+}
+
+// One system call, for the next queue that needs one.
+bool PacketThreads::SendSome(unsigned& next_queue) {
+  for (size_t tries = IsLeaseInDoubt() ? 0 : queues_.size(); tries > 0; --tries) {
+    SendQueue& queue = queues_[next_queue++ % queues_.size()];
+    if (queue.backlog() == 0) continue;
+    const Instant began_at = Now();
+    const std::optional<SendOutcome> outcome = queue.Serve(in_trains_, [this] { return IsLeaseLost(); });
+    if (!outcome) continue;
+    on_sent_(*outcome);
+    // The limit is for a thread that was preempted.
+    const Duration cost = cost_of_packet_, took = (Now() - began_at) / std::max<ssize_t>(outcome->taken, 1);
+    cost_of_packet_.store(cost + (std::clamp<Duration>(took, 100ns, 4 * cost) - cost) / 16, std::memory_order_relaxed);
+    return true;
+  }
+  return false;
+}
+
+// Always the first that sleeps, whose caches are the warmest.
+void PacketThreads::WakeOneIfNeeded() {
+  uint64_t awake = awake_;
+  const auto sleeper = static_cast<unsigned>(std::countr_one(awake));
+  if (sleeper >= threads_.size()) return;
+  const bool needed = (sleeper == 0 && receiving_) || UnclaimedWork() > std::popcount(awake) * kWorkPerThread;
+  // If the set has just changed, whoever changed it will look for work after this.
+  if (needed && awake_.compare_exchange_strong(awake, awake | Bit(sleeper))) threads_[sleeper].wake.Release();
+}
+
+Duration PacketThreads::UnclaimedWork() const {
+  ssize_t packets = 0;
+  for (const SendQueue& queue : queues_) packets += queue.is_being_served() ? 0 : queue.backlog();
+  return packets == 0 || IsLeaseInDoubt() ? Duration{} : packets * cost_of_packet_.load();
+}
+
+// A loop that is a few milliseconds late lets its lease lapse, and the fence would drop what is being sent. That is no
+// ordinary loss: usrsctp whose INIT ACK, or first HEARTBEAT ACK, went missing is slow at a failover long afterwards.
+bool PacketThreads::IsLeaseInDoubt() const {
+  const Instant now = Now(), fence = fence_;
+  return now + kernel::kLeaseMargin >= fence && now - kernel::kBriefLapse < fence;
+}
+
+// The kernel's fence would drop them, but a host need not have one.
+bool PacketThreads::IsLeaseLost() const { return Now() - kernel::kBriefLapse >= fence_.load(); }
+
+}  // namespace hitless::host

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <thread>
+
+#include "host/packets/peer_socket.h"
+#include "host/packets/send_queue.h"
+#include "host/system/semaphore.h"
+
+namespace hitless::host {
+
+// The threads that make the system calls for the peers' packets, which cost several times what the protocol does.
+//
+// All are alike. Each serves any send queue that no other is serving, so a few busy peers do not leave one thread with
+// most of the work, and under heavy load each reads the sockets between its sends. Waking a thread costs as much as
+// sending a few packets, so the loop wakes at most one, and that one calls for help if it needs it.
+class PacketThreads {
+ public:
+  // Reads what has arrived, and returns whether more may be waiting.
+  using Receive = std::function<bool(ReceiveSpace&)>;
+
+  // Both functions are called on whichever thread does the work.
+  PacketThreads(unsigned threads, std::function<void(const SendOutcome&)> on_sent, Receive receive);
+  ~PacketThreads();
+
+  unsigned queue_count() const { return static_cast<unsigned>(queues_.size()); }
+  SendQueue& queue(unsigned number) { return queues_[number]; }
+  size_t backlog() const;
+
+  // Has what was submitted sent: by the caller if that is quicker than waking a thread. The caller works for a
+  // millisecond at most, and must call again at once if this returns false.
+  bool Dispatch();
+
+  // When the kernel will begin to drop our packets, unless the lease is renewed first. Around that time they are kept
+  // back, and then wait for Dispatch again. After more than a brief lapse they are thrown away.
+  void set_fence(Instant deadline) { fence_ = deadline; }
+  void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
+  // While they read the sockets, the first thread only naps.
+  void SetReceiving(bool receiving);
+  bool has_threads() const { return !threads_.empty(); }
+
+  // Whether some queue has had packets, and has sent none, since the last call that returned false.
+  bool HasStuckQueue();
+
+ private:
+  struct Thread {
+    Semaphore wake;
+    std::thread thread;
+  };
+
+  void Run(unsigned number);
+  void Work(unsigned number, ReceiveSpace& space);
+  bool SendSome(unsigned& next_queue);
+  void WakeOneIfNeeded();
+  Duration UnclaimedWork() const;
+  bool IsLeaseInDoubt() const;
+  bool IsLeaseLost() const;
+
+  const std::function<void(const SendOutcome&)> on_sent_;
+  const Receive receive_;
+  std::deque<SendQueue> queues_;
+  std::vector<std::optional<uint64_t>> served_at_last_look_;
+  unsigned callers_next_queue_ = 0;
+  std::atomic<Instant> fence_ = kNever;
+  std::atomic<bool> in_trains_ = false;
+  std::atomic<bool> receiving_ = false;
+  std::atomic<bool> stopping_ = false;
+  alignas(kCacheLine) std::atomic<uint64_t> awake_ = 0;  // a bit for each thread that is, or is about to be
+  std::atomic<Duration> cost_of_packet_{10us};           // of late
+  std::deque<Thread> threads_;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,91 @@
+#include "host/packets/send_queue.h"
+
+#include <bit>
+
+namespace hitless::host {
+namespace {
+
+// Enough that the busiest peer keeps up, though it is served only once in a round.
+constexpr size_t kPacketsPerLaneInRound = 3 * kMaxPacketsAtOnce;
+
+}  // namespace
+
+void SendQueue::Add(const OutgoingPacket& packet) {
+  const ByteView content = packet.datagram.packet;
+  if (open_.empty() || !open_.back()->HasRoom(content.size())) open_.push_back(spares_.Take(content.size()));
+  PacketBatch<OutgoingPacket>& batch = *open_.back();
+  batch.entries.emplace_back(packet).datagram.packet = batch.Keep(content);
+  ++open_packets_;
+}
+
+void SendQueue::Submit() {
+  if (open_.empty()) return;
+  const std::lock_guard lock(mutex_);
+  std::move(open_.begin(), open_.end(), std::back_inserter(submitted_));
+  open_.clear();
+  backlog_ += std::exchange(open_packets_, 0);
+}
+
+std::optional<SendOutcome> SendQueue::Serve(bool in_trains, const std::function<bool()>& too_late) {
+  if (backlog_ == 0 || claimed_.exchange(true)) return std::nullopt;
+  if (round_.empty()) {
+    SortIntoLanes();
+    PlanRound(in_trains);
+  }
+  const SendOutcome outcome = SendSome(std::span(round_).subspan(sent_of_round_), in_trains, too_late);
+  if ((sent_of_round_ += outcome.taken) == round_.size()) {
+    round_.clear();
+    sent_of_round_ = 0;
+    FreeSentBatches();
+  }
+  ++served_;
+  backlog_ -= outcome.taken;
+  claimed_ = false;
+  return outcome;
+}
+
+void SendQueue::SortIntoLanes() {
+  {
+    const std::lock_guard lock(mutex_);
+    arrived_.swap(submitted_);
+  }
+  for (Batch& batch : arrived_) {
+    for (const OutgoingPacket& packet : batch->entries) {
+      const unsigned number = LaneOf(packet.datagram.route.remote);
+      lanes_[number].packets.push_back(&packet);
+      lanes_[number].batches.push_back(first_batch_ + batches_.size());
+      filled_ |= LaneSet{1} << number;
+    }
+    batches_.push_back(std::move(batch));
+  }
+  arrived_.clear();
+}
+
+void SendQueue::PlanRound(bool in_trains) {
+  for (LaneSet left = filled_; left != 0; left &= left - 1) {
+    const int number = std::countr_zero(left);
+    Lane& lane = lanes_[number];
+    const size_t count = std::min(lane.packets.size(), kPacketsPerLaneInRound);
+    round_.insert(round_.end(), lane.packets.begin(), lane.packets.begin() + count);
+    lane.packets.erase(lane.packets.begin(), lane.packets.begin() + count);
+    lane.batches.erase(lane.batches.begin(), lane.batches.begin() + count);
+    if (lane.packets.empty()) filled_ &= ~(LaneSet{1} << number);
+
+    for (std::span unsorted = std::span(round_).last(count); in_trains && !unsorted.empty();) {
+      const std::span some = unsorted.first(std::min(unsorted.size(), kMaxPacketsAtOnce));
+      SortForTrains(some);
+      unsorted = unsorted.subspan(some.size());
+    }
+  }
+}
+
+// Between rounds only the lanes point into the batches, and each lane's first packet is its oldest.
+void SendQueue::FreeSentBatches() {
+  uint64_t first_needed = first_batch_ + batches_.size();
+  for (LaneSet left = filled_; left != 0; left &= left - 1) {
+    first_needed = std::min(first_needed, lanes_[std::countr_zero(left)].batches.front());
+  }
+  for (; first_batch_ < first_needed; ++first_batch_, batches_.pop_front()) spares_.Give(std::move(batches_.front()));
+}
+
+}  // namespace hitless::host

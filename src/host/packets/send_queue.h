@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <numeric>
+
+#include "base/time.h"
+#include "host/packets/packet_batch.h"
+#include "host/packets/trains.h"
+
+namespace hitless::host {
+
+inline constexpr unsigned kLanes = 64;
+using LaneSet = uint64_t;
+
+// Neighbouring addresses never share one.
+inline unsigned LaneOf(const IpAddress& peer) {
+  return std::accumulate(peer.octets.begin(), peer.octets.end(), 0u) % kLanes;
+}
+
+// The packets for some of the peers, between the loop and the kernel. It has sockets of its own, and any one thread at
+// a time may serve it.
+//
+// The loop only appends to a batch. Whoever serves the queue sorts the packets into lanes, by peer, and goes round
+// those, so that each peer's packets leave together and in order, and a backlog for one peer holds up no other for
+// long.
+class SendQueue {
+ public:
+  // For the loop. Add copies the packet, and Submit lets the other threads see all that were added.
+  void Add(const OutgoingPacket& packet);
+  void Submit();
+
+  // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
+  std::optional<SendOutcome> Serve(bool in_trains, const std::function<bool()>& too_late);
+
+  size_t backlog() const { return backlog_; }  // submitted
+  bool is_being_served() const { return claimed_; }
+  uint64_t times_served() const { return served_; }
+
+ private:
+  using Batch = SpareBatches<OutgoingPacket>::Batch;
+
+  struct Lane {
+    std::deque<const OutgoingPacket*> packets;
+    std::deque<uint64_t> batches;  // the number of each packet's
+  };
+
+  void SortIntoLanes();
+  void PlanRound(bool in_trains);
+  void FreeSentBatches();
+
+  // The loop's.
+  std::vector<Batch> open_;
+  size_t open_packets_ = 0;
+
+  alignas(kCacheLine) Mutex mutex_;
+  std::vector<Batch> submitted_;
+  SpareBatches<OutgoingPacket> spares_;
+  std::atomic<size_t> backlog_ = 0;
+  std::atomic<uint64_t> served_ = 0;
+  std::atomic<bool> claimed_ = false;
+
+  // The claimant's.
+  alignas(kCacheLine) std::vector<Batch> arrived_;
+  std::deque<Batch> batches_;  // that the lanes or the round point into
+  uint64_t first_batch_ = 0;   // its number
+  std::array<Lane, kLanes> lanes_;
+  LaneSet filled_ = 0;
+  std::vector<const OutgoingPacket*> round_;
+  size_t sent_of_round_ = 0;
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,87 @@
+#include "node/load_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hitless::node {
+namespace {
+
+// By the rate of packets. The rated load is 45,000 a second each way.
+constexpr Duration kSampleEvery = 5ms;
+constexpr Duration kSmoothOver = 100ms;
+constexpr double kHeavyRate = 90'000;
+constexpr double kRateOfFullLinger = 2 * kHeavyRate;
+// Each round of input wakes the mate, an application and a packet thread, which costs as much as ten messages do.
+constexpr Duration kLightGather = 500us;
+constexpr Duration kHeavyGather = 500us;
+constexpr Duration kLingerAtHighRates = 3000us;
+
+// By how long input waits. The further behind the loop falls, the faster it gets. The limit stays well under any peer's
+// timeout. Past that timeout the busiest peers lose their congestion windows, and then bear the whole overload.
+constexpr Duration kLingerIfInputWaits = 8ms;
+constexpr Duration kRequestsYieldIfPacketsWait = 20ms;
+constexpr Duration kLongestLinger = 25ms;
+
+// By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending. A peer takes
+// a slow handshake for the path's round trip, and the INIT's wait counts double, so INITs are rationed last.
+constexpr size_t kRationCookiesAt = 512;
+// Input goes on: unread SACKs would only cause retransmissions.
+constexpr size_t kPauseEngineAt = 1024;
+constexpr size_t kRationInitsAt = 2048;
+// Only a flood of packets that are answered at once gets this far.
+constexpr size_t kPauseInputAt = 8192;
+// A flood may keep the backlog up for ever, and live associations must get their share even then.
+constexpr Duration kLongestEnginePause = 20ms;
+constexpr size_t kStopEngineAt = 2 * kPauseInputAt;
+constexpr Duration kLookAtBacklogEvery = 200us;
+
+// By what waits to be committed.
+constexpr size_t kJournalLimit = 8 * kMiB;
+constexpr size_t kGateLimit = 32 * kMiB;
+
+}  // namespace
+
+Instant LoadController::BeginTurn(Instant now) {
+  MeasureRate(now);
+  pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
+  const bool sending_is_behind = host_.unsent_packets >= kPauseEngineAt;
+  engine_is_owed_a_turn_ = now - engine_ran_at_ > kLongestEnginePause && host_.unsent_packets < kStopEngineAt;
+  if (!sending_is_behind || engine_is_owed_a_turn_) engine_ran_at_ = now;
+  Decide();
+  return sending_is_behind ? now + kLookAtBacklogEvery : kNever;
+}
+
+void LoadController::MeasureRate(Instant now) {
+  if (now - sampled_at_ < kSampleEvery) return;
+  const double passed_ms = Milliseconds(now - std::exchange(sampled_at_, now));
+  const double received = host_.packets_received - std::exchange(received_by_then_, host_.packets_received);
+  const double sent = host_.packets_sent - std::exchange(sent_by_then_, host_.packets_sent);
+  if (1000 * received / passed_ms >= kHeavyRate) burst_at_ = now;
+  rate_ += (1000 * std::max(received, sent) / passed_ms - rate_) * passed_ms / (passed_ms + Milliseconds(kSmoothOver));
+}
+
+void LoadController::Decide() {
+  pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
+  pace_.gather = pace_.heavy ? kHeavyGather : kLightGather;
+  const double excess = std::clamp((rate_ - kHeavyRate) / (kRateOfFullLinger - kHeavyRate), 0.0, 1.0);
+  pace_.linger = input_wait() >= kLingerIfInputWaits
+                     ? std::min(input_wait(), kLongestLinger)
+                     : std::chrono::duration_cast<Duration>(excess * kLingerAtHighRates);
+
+  using enum Pace::Requests;
+  pace_.requests = commit_.link_half_full                              ? kOneReadNowAndThen
+                   : host_.packets_wait >= kRequestsYieldIfPacketsWait ? kOneReadInTurn
+                                                                       : kAll;
+
+  const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
+  pace_.congested = pauses_engine || commit_.link_half_full || commit_.journal_bytes >= kJournalLimit / 8;
+  pace_.rations_cookies = host_.unsent_packets >= kRationCookiesAt;
+  pace_.rations_inits = host_.unsent_packets >= kRationInitsAt;
+  // With the gate shut for this long, timers would only add retransmissions of what has not left.
+  pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
+  pace_.processes_packets =
+      !commit_.link_full && commit_.journal_bytes < kJournalLimit && commit_.gate_bytes < kGateLimit;
+  pace_.reads_input = host_.unsent_packets < kPauseInputAt;
+}
+
+}  // namespace hitless::node

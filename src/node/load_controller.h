@@ -1,0 +1,86 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace hitless::node {
+
+// What the host measures.
+struct HostLoad {
+  uint64_t packets_received = 0;  // so far
+  uint64_t packets_sent = 0;
+  size_t unsent_packets = 0;
+  Duration packets_wait{};   // for the loop, those that the standby relays included
+  Duration requests_wait{};  // for the loop
+  bool lagging = false;      // The peers' packets lie unread, or ours unsent. So their silence means nothing.
+};
+
+// What waits to be committed, on a primary.
+struct CommitLoad {
+  // The link's backlog is past half of its limit, or past the limit, which replication::BackPressure sets by its rate.
+  bool link_half_full = false;
+  bool link_full = false;
+  size_t journal_bytes = 0;
+  size_t gate_bytes = 0;
+
+  friend bool operator==(const CommitLoad&, const CommitLoad&) = default;
+};
+
+// What the node and its host do about the load, in the order in which they come to do it as the load grows.
+struct Pace {
+  enum class Requests { kAll, kOneReadInTurn, kOneReadNowAndThen };
+
+  Duration gather{};                // The host takes packets and requests at most this often.
+  bool offloads_receiving = false;  // Other threads read the peers' packets.
+  bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.
+  Duration linger{};                // An association's output waits so long, to share packets.
+  Requests requests = Requests::kAll;
+  bool congested = false;  // A peer that causes more than its share of work is held to it.
+  bool rations_cookies = false;
+  bool runs_engine = true;  // Otherwise it makes no packets but those that answer others at once.
+  bool rations_inits = false;
+  bool processes_packets = true;  // Otherwise those that have been read wait in the node.
+  bool reads_input = true;        // Otherwise packets and requests wait in the kernel.
+};
+
+// Decides who waits when there is too much to do; see journal/load-controller.md. The host and the primary only
+// measure, and carry out the Pace.
+//
+// First, work is made cheaper: messages share packets, and packets share system calls. Then applications wait, as they
+// share a wait evenly and have no timers. Peers wait last, because whatever they wait is added to their round trip.
+class LoadController {
+ public:
+  // It holds until the next call.
+  void OnHostLoad(const HostLoad& load) { host_ = load; }
+  void OnCommitLoad(const CommitLoad& load) {
+    if (load == commit_) return;
+    commit_ = load;
+    Decide();
+  }
+  // Returns when to be called again. Nothing tells the node when the host has caught up with its sending.
+  Instant BeginTurn(Instant now);
+
+  const Pace& pace() const { return pace_; }
+  const HostLoad& host() const { return host_; }
+  Duration input_wait() const { return std::max(host_.packets_wait, host_.requests_wait); }
+
+ private:
+  void MeasureRate(Instant now);
+  void Decide();
+
+  HostLoad host_;
+  CommitLoad commit_;
+  Pace pace_;
+
+  Instant sampled_at_ = kLongAgo;
+  uint64_t received_by_then_ = 0;
+  uint64_t sent_by_then_ = 0;
+  double rate_ = 0;  // packets a second in the busier direction, smoothed
+  Instant burst_at_ = kLongAgo;
+  Instant engine_ran_at_ = kLongAgo;
+  bool engine_is_owed_a_turn_ = false;
+};
+
+}  // namespace hitless::node

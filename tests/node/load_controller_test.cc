@@ -1,0 +1,84 @@
+#include "node/load_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace hitless::node {
+namespace {
+
+class Load : public testing::Test {
+ protected:
+  // Takes a turn in every millisecond, and returns in how many of them the engine ran.
+  int Run(Duration length, uint64_t packets_per_ms = 0) {
+    int engine_turns = 0;
+    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+      host_.packets_received += packets_per_ms;
+      controller_.OnHostLoad(host_);
+      deadline_ = controller_.BeginTurn(now_);
+      engine_turns += pace_.runs_engine;
+    }
+    return engine_turns;
+  }
+
+  Instant now_ = Instant() + 1h;
+  Instant deadline_;
+  HostLoad host_;
+  LoadController controller_;
+  const Pace& pace_ = controller_.pace();
+};
+
+TEST_F(Load, AtTheRatedLoadNobodyWaits) {
+  EXPECT_EQ(Run(1s, 45), 1000);
+  EXPECT_FALSE(pace_.heavy || pace_.offloads_receiving || pace_.congested);
+  EXPECT_EQ(pace_.linger, 0s);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+  EXPECT_EQ(deadline_, kNever);
+}
+
+TEST_F(Load, ABurstIsReadByOtherThreadsAtOnceButOnlyALastingRateMakesOutputLinger) {
+  Run(1s, 45);
+  Run(10ms, 300);
+  EXPECT_TRUE(pace_.offloads_receiving);
+  EXPECT_EQ(pace_.linger, 0s);
+  Run(1s, 300);
+  EXPECT_TRUE(pace_.heavy);
+  EXPECT_GT(pace_.linger, 0s);
+  EXPECT_LT(pace_.linger, 5ms);
+  Run(1s, 45);
+  EXPECT_FALSE(pace_.heavy || pace_.offloads_receiving);
+  EXPECT_EQ(pace_.linger, 0s);
+}
+
+TEST_F(Load, OutputLingersWhileInputIsBehindButNotForLong) {
+  host_.requests_wait = 12ms;
+  Run(1ms);
+  EXPECT_EQ(pace_.linger, 12ms);
+  host_.requests_wait = 10s;
+  Run(1ms);
+  EXPECT_EQ(pace_.linger, 25ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kAll);
+}
+
+TEST_F(Load, ApplicationsWaitBeforePeersDo) {
+  host_.packets_wait = 30ms;
+  Run(1ms);
+  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadInTurn);
+  controller_.OnCommitLoad({.link_half_full = true});
+  EXPECT_EQ(pace_.requests, Pace::Requests::kOneReadNowAndThen);
+  EXPECT_TRUE(pace_.congested && pace_.processes_packets);
+  controller_.OnCommitLoad({.link_half_full = true, .link_full = true});
+  EXPECT_FALSE(pace_.processes_packets);
+}
+
+TEST_F(Load, ABacklogOfOutputPausesTheEngineBeforeTheInputAndDoesNotStarveIt) {
+  Run(1ms);
+  host_.unsent_packets = 4000;
+  EXPECT_EQ(Run(210ms), 10);
+  EXPECT_TRUE(pace_.reads_input && pace_.rations_inits && pace_.rations_cookies);
+  EXPECT_LE(deadline_, now_);
+  host_.unsent_packets = 100'000;
+  EXPECT_EQ(Run(210ms), 0);
+  EXPECT_FALSE(pace_.reads_input);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -12,20 +12,27 @@ static_assert(kMaxAssociationCheckpointSize == mailbox::kMaxAssociationCheckpoin
 static_assert(kMaxCheckpointSize == mailbox::kMaxCheckpointSize && kMaxSendsInCommit == frame::kMaxSendsInCommit &&
               kMaxUncommittedEvents == frame::kMaxUncommitted);
 
-inline frame::Outgoing ToFrame(const Outgoing& outgoing) {
-  return {AssociationId{outgoing.association},
-          outgoing.context,
-          {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
-}
+// Encodes as a frame::Outgoing does, straight from the caller's bytes.
+struct Borrowed {
+  const Outgoing* outgoing = nullptr;
+  static void Fields(const Borrowed& self, auto&& visit) {
+    const auto& [association, payload, stream, payload_protocol, unordered, context] = *self.outgoing;
+    visit(association, context, stream, unordered, payload_protocol, payload);
+  }
+};
 
 inline MessageName NameOf(const Lineage& lineage, uint64_t tags, sctp::Extent tsns) {
   return {lineage.number(), static_cast<uint32_t>(tags >> 32), static_cast<uint32_t>(tags), tsns.first.value};
 }
 
-inline Message ToMessage(AssociationId id, const sctp::Message& message, const MessageName& name = {}) {
-  const ByteView payload = message.payload.view();
-  return {id.value, {payload.begin(), payload.end()}, message.stream, message.payload_protocol, message.unordered,
-          name};
+// `room` is an empty buffer to reuse.
+inline Message ToMessage(AssociationId id, const sctp::Message& message, const MessageName& name = {}, Bytes room = {}) {
+  Append(room, message.payload.view());
+  return {id.value, std::move(room), message.stream, message.payload_protocol, message.unordered, name};
+}
+
+inline Message ToMessage(AssociationId id, const Outgoing& send) {
+  return {id.value, {send.payload.begin(), send.payload.end()}, send.stream, send.payload_protocol, send.unordered};
 }
 
 inline Up ToUp(const sctp::AssociationInfo& info) {

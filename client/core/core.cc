@@ -216,8 +216,8 @@ Result Core::WriteOff(std::span<const Progress> progress, std::span<const Outgoi
                       std::optional<ByteView> checkpoint) {
   if (checkpoint) (losses_.end() - inbox_.losses_waiting())->checkpoint.assign(checkpoint->begin(), checkpoint->end());
   for (const Outgoing& outgoing : sends) {
-    const frame::Outgoing send = ToFrame(outgoing);
-    inbox_.PushOwn({SendFailed{ToMessage(send.association, send.message), send.context, SendOutcome::kNeverSent}});
+    Message message = ToMessage(AssociationId{outgoing.association}, outgoing);
+    inbox_.PushOwn({SendFailed{std::move(message), outgoing.context, SendOutcome::kNeverSent}});
   }
   const Result result = Issue();
   if (inbox_.tally()) inbox_.tally()->Consume(result.ticket, progress);

@@ -24,6 +24,7 @@ class Core {
   Instant Flush(Instant now);
 
   void Receive(std::vector<Event>& events, size_t limit);  // appends
+  void Recycle(std::span<Event> events) { inbox_.Recycle(events); }
   bool readable() const;
 
   Result Send(const Outgoing& message);

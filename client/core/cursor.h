@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "core/fifo.h"
 #include "core/inbox.h"
 #include "mailbox/names.h"
 
@@ -56,8 +55,8 @@ class Cursor {
   DeliveryNumber received_;
   DeliveryNumber taken_;
   DeliveryNumber committed_;
-  std::deque<Mark> waiting_;
-  std::deque<Mark> uncommitted_;  // the gateway lets no more than frame::kMaxUncommitted build up
+  Fifo<Mark> waiting_;
+  Fifo<Mark> uncommitted_;  // the gateway lets no more than frame::kMaxUncommitted build up
   size_t waiting_bytes_ = 0;
 };
 

@@ -6,6 +6,8 @@ namespace hitless::client {
 namespace {
 
 constexpr size_t kMaxRefusals = 16;
+constexpr size_t kMostSpareBuffers = 2048;
+constexpr size_t kLargestSpareBuffer = 2048;
 
 }  // namespace
 
@@ -78,6 +80,22 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   }
 }
 
+void Inbox::Recycle(std::span<Event> events) {
+  for (Event& event : events) {
+    Message* const message = std::get_if<Message>(&event.what);
+    const size_t room = message ? message->payload.capacity() : 0;
+    if (room == 0 || room > kLargestSpareBuffer || spare_room_.size() == kMostSpareBuffers) continue;
+    spare_room_.emplace_back(std::move(message->payload)).clear();
+  }
+}
+
+std::vector<uint8_t> Inbox::TakeRoom() {
+  if (spare_room_.empty()) return {};
+  std::vector<uint8_t> room = std::move(spare_room_.back());
+  spare_room_.pop_back();
+  return room;
+}
+
 void Inbox::NoteTaken(const Entry& entry) {
   taken_ = entry.place;
   if (const auto* resumed = entry.event.As<Resumed>()) {
@@ -102,7 +120,7 @@ void Inbox::Commit(Place through) {
 }
 
 void Inbox::Depose() {
-  std::erase_if(entries_, [](const Entry& entry) { return !entry.own; });
+  entries_.EraseIf([](const Entry& entry) { return !entry.own; });
   writable_.clear();
   // While a Lost waits, the application has not heard of the ownership that ends here.
   if (losses_waiting_ > 0 || !std::exchange(owner_, false)) return;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/strong.h"
+#include "core/fifo.h"
 #include "core/tally.h"
 
 namespace hitless::client {
@@ -34,6 +35,9 @@ class Inbox {
   void NoteWrittenOff(Ticket ticket);
 
   void Take(std::vector<Event>& events, size_t limit);
+  // Keeps the buffers of messages that the application has done with, so that a steady load allocates nothing.
+  void Recycle(std::span<Event> events);
+  std::vector<uint8_t> TakeRoom();
   void Commit(Place through);
   void Depose();
 
@@ -68,14 +72,15 @@ class Inbox {
   void NoteTaken(const Entry& entry);
 
   bool report_acceptance_;
-  std::deque<Entry> entries_;
+  Fifo<Entry> entries_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
   std::deque<Reachability> reachability_;
   std::optional<Spooled> spooled_;
-  std::deque<Uncommitted> uncommitted_;  // taken
+  Fifo<Uncommitted> uncommitted_;  // taken
   std::optional<Tally> tally_;           // in place of those
   NameSet had_;
+  std::vector<std::vector<uint8_t>> spare_room_;
   size_t losses_waiting_ = 0;
   Place pushed_;
   Place taken_;

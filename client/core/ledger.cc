@@ -1,11 +1,6 @@
 #include "core/ledger.h"
 
 namespace hitless::client {
-namespace {
-
-size_t ChargeOf(const sctp::Send& send) { return sctp::Charge(send.message.payload.size()); }
-
-}  // namespace
 
 Status Ledger::Admit(const Outgoing& outgoing) {
   const auto found = entries_.find(AssociationId{outgoing.association});
@@ -45,10 +40,10 @@ void Ledger::OnUp(const sctp::AssociationInfo& info) {
   entry.buffer = info.send_buffer;
 }
 
-void Ledger::OnSend(RequestNumber number, const frame::Outgoing& outgoing) {
-  Entry& entry = entries_[outgoing.association];
-  const size_t charge =
-      ChargeOf(entry.unconfirmed.emplace_back(sctp::Send{number, outgoing.context, outgoing.message}));
+void Ledger::OnSend(RequestNumber number, const Outgoing& outgoing) {
+  Entry& entry = entries_[AssociationId{outgoing.association}];
+  entry.unconfirmed.Add(number, outgoing);
+  const size_t charge = sctp::Charge(outgoing.payload.size());
   entry.queued += charge;
   queued_ += charge;
 }
@@ -59,15 +54,12 @@ void Ledger::OnConfirmed(AssociationId id, RequestNumber through) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  size_t charge = 0;
   if (through >= entry.last_inherited) {
     entry.last_inherited = {};
-    charge = std::exchange(entry.inherited, 0);
+    entry.inherited = 0;
   }
-  for (; !entry.unconfirmed.empty() && entry.unconfirmed.front().number <= through; entry.unconfirmed.pop_front()) {
-    charge += ChargeOf(entry.unconfirmed.front());
-  }
-  Release(id, entry, charge);
+  entry.unconfirmed.RemoveThrough(through);
+  Recount(id, entry);
 }
 
 void Ledger::OnSendFailed(const mailbox::SendFailed& failed) {
@@ -77,12 +69,8 @@ void Ledger::OnSendFailed(const mailbox::SendFailed& failed) {
   const RequestNumber number = failed.send.number;
   if (number <= entry.last_inherited) entry.last_failed = number;
 
-  const auto send = std::partition_point(entry.unconfirmed.begin(), entry.unconfirmed.end(),
-                                         [&](const sctp::Send& earlier) { return earlier.number < number; });
-  if (send != entry.unconfirmed.end() && send->number == number) {
-    Release(failed.association, entry, ChargeOf(*send));
-    entry.unconfirmed.erase(send);
-  }
+  entry.unconfirmed.Remove(number);
+  Recount(failed.association, entry);
   if (entry.state == State::kEnded && entry.unconfirmed.empty()) entries_.erase(found);
 }
 
@@ -96,9 +84,10 @@ void Ledger::OnDown(const mailbox::Down& down) {
   if (entry.unconfirmed.empty()) entries_.erase(found);
 }
 
-void Ledger::Release(AssociationId id, Entry& entry, size_t charge) {
-  entry.queued -= charge;
-  queued_ -= charge;
+void Ledger::Recount(AssociationId id, Entry& entry) {
+  queued_ -= entry.queued;
+  entry.queued = entry.inherited + entry.unconfirmed.charge();
+  queued_ += entry.queued;
   const bool has_room = entry.queued < entry.buffer || entry.state == State::kEnded;
   if (has_room && std::exchange(entry.refused, false)) inbox_.NoteWritable(id.value);
 }
@@ -110,9 +99,9 @@ void Ledger::ReportAllFailed() {
 
   for (const AssociationId id : ids) {
     Entry& entry = entries_[id];
-    for (const sctp::Send& send : std::exchange(entry.unconfirmed, {})) {
-      inbox_.PushOwn({SendFailed{ToMessage(id, send.message), send.context, SendOutcome::kUnknown}});
-    }
+    std::exchange(entry.unconfirmed, {}).ForEach([&](const Outgoing& send) {
+      inbox_.PushOwn({SendFailed{ToMessage(id, send), send.context, SendOutcome::kUnknown}});
+    });
     if (IsUp(id)) {
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,
                            /*sends_may_be_missing=*/entry.last_failed < entry.last_inherited}});

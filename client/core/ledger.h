@@ -4,6 +4,7 @@
 
 #include "core/convert.h"
 #include "core/inbox.h"
+#include "core/unconfirmed_sends.h"
 
 namespace hitless::client {
 
@@ -21,7 +22,7 @@ class Ledger {
 
   void OnInherited(const frame::Inherited& inherited);
   void OnUp(const sctp::AssociationInfo& info);
-  void OnSend(RequestNumber number, const frame::Outgoing& outgoing);
+  void OnSend(RequestNumber number, const Outgoing& outgoing);
   void OnClosing(AssociationId id);
   void OnConfirmed(AssociationId id, RequestNumber through);
   void OnSendFailed(const mailbox::SendFailed& failed);
@@ -44,14 +45,15 @@ class Ledger {
     uint64_t tags = 0;
     size_t buffer = 0;
     size_t queued = 0;  // in units of sctp::Charge, with the inherited
-    std::deque<sctp::Send> unconfirmed;
+    UnconfirmedSends unconfirmed;
     // An earlier instance's sends, of which only the extent is known.
     size_t inherited = 0;
     RequestNumber last_inherited;
     RequestNumber last_failed;
   };
 
-  void Release(AssociationId id, Entry& entry, size_t charge);
+  // After some of its sends have gone.
+  void Recount(AssociationId id, Entry& entry);
 
   Inbox& inbox_;
   absl::flat_hash_map<AssociationId, Entry> entries_;

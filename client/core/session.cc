@@ -189,7 +189,7 @@ Session::Verdict Session::OnDelivery(const frame::Delivered<Content>& delivery, 
 
 Event Session::ToEvent(const mailbox::Received& received) {
   const MessageName name = NameOf(lineage_, ledger_.TagsOf(received.association), received.tsns);
-  return {ToMessage(received.association, received.message, name)};
+  return {ToMessage(received.association, received.message, name, inbox_.TakeRoom())};
 }
 
 Event Session::ToEvent(const mailbox::Up& up) {
@@ -221,21 +221,21 @@ Status Session::HasRoom(bool for_sends) {
 
 void Session::Send(Ticket ticket, const Outgoing& outgoing) {
   last_request_ = last_request_.next();
-  const frame::Send send{last_request_, ToFrame(outgoing)};
-  ledger_.OnSend(send.number, send.outgoing);
-  backlog_.Add(send, {last_request_, ticket});
+  ledger_.OnSend(last_request_, outgoing);
+  backlog_.Add(frame::SendOf<Borrowed>{last_request_, {&outgoing}}, {last_request_, ticket});
 }
 
 void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
                      std::optional<Tally::Step> step) {
   cursor_.Follow(inbox_);
-  frame::Commit commit{.first = last_request_.next(), .through = step ? step->through : cursor_.taken()};
+  frame::CommitOf<Borrowed> commit{.first = last_request_.next(), .through = step ? step->through : cursor_.taken()};
   if (step) commit.selection = std::move(step->selection);
   if (checkpoint) commit.checkpoint = checkpoint_ = Bytes(checkpoint->begin(), checkpoint->end());
   commit.sends.reserve(sends.size());
   for (const Outgoing& outgoing : sends) {
     last_request_ = last_request_.next();
-    ledger_.OnSend(last_request_, commit.sends.emplace_back(ToFrame(outgoing)));
+    ledger_.OnSend(last_request_, outgoing);
+    commit.sends.push_back({&outgoing});
   }
   last_request_ = last_request_.next();
   backlog_.Add(commit, {last_request_, ticket, through});

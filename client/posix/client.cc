@@ -23,7 +23,7 @@ constexpr Duration kBurst = 50us;
 // A caller that has just received this many events is busy, and will be back soon. For a while the library's thread
 // then only reads and decrypts, and Receive decodes. So each message, and the state that it touches, stays on one core.
 constexpr size_t kBusyBatch = 48;
-constexpr Duration kCallerDecodesFor = 2ms;
+constexpr Duration kCallerDecodesFor = 5ms;
 
 Instant Now() { return Instant(SteadyClock::now().time_since_epoch()); }
 
@@ -63,9 +63,10 @@ class ThreadedClient : public Client {
   }
 
   bool Receive(std::vector<Event>& events, Duration timeout, size_t limit) override {
-    events.clear();
     const auto deadline = After(timeout);
-    for (std::unique_lock lock(mutex_);;) {
+    std::unique_lock lock(mutex_);
+    core_.Recycle(events);
+    for (events.clear();;) {
       const bool decodes = left_to_caller_;
       if (decodes) Decode();
       core_.Receive(events, std::max<size_t>(limit, 1));

@@ -83,15 +83,18 @@ struct Outgoing {
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.context, self.message); }
 };
 
-struct Send {
+template <typename Outgoing>
+struct SendOf {
   static constexpr uint8_t kType = 6;
   RequestNumber number;
   Outgoing outgoing;
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.outgoing); }
 };
+using Send = SendOf<Outgoing>;
 
 // Its sends take the numbers from `first` on, and the commit itself the next.
-struct Commit {
+template <typename Outgoing>
+struct CommitOf {
   static constexpr uint8_t kType = 7;
   RequestNumber first;
   DeliveryNumber through;
@@ -103,6 +106,7 @@ struct Commit {
     visit(self.first, self.through, self.checkpoint, self.sends, self.selection);
   }
 };
+using Commit = CommitOf<Outgoing>;
 
 struct Close {
   static constexpr uint8_t kType = 8;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "base/names.h"
+#include "core/fifo.h"
+#include "hitless/types.h"
+
+namespace hitless::client {
+
+// One association's sends that its peer has not confirmed, end to end in the order of their numbers. They are read
+// again only if the gateway loses its state.
+class UnconfirmedSends {
+ public:
+  void Add(RequestNumber number, const Outgoing& outgoing);
+  void RemoveThrough(RequestNumber through);
+  void Remove(RequestNumber number);
+  // Leaves out the association.
+  void ForEach(absl::FunctionRef<void(const Outgoing&)> visit);
+
+  size_t charge() const { return charge_; }  // in units of sctp::Charge
+  bool empty() const { return charge_ == 0; }
+
+ private:
+  struct Header {
+    RequestNumber number;
+    uint64_t context;
+    uint32_t size;
+    uint32_t payload_protocol;
+    uint16_t stream;
+    bool unordered;
+    bool removed;
+  };
+
+  Header HeaderAt(size_t offset);
+
+  Fifo<uint8_t> bytes_;  // each header is followed by its payload
+  size_t charge_ = 0;
+  RequestNumber last_;
+  size_t last_removed_at_ = 0;  // Sends fail in order, so the next search goes on from here.
+};
+
+}  // namespace hitless::client

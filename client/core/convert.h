@@ -12,14 +12,10 @@ static_assert(kMaxAssociationCheckpointSize == mailbox::kMaxAssociationCheckpoin
 static_assert(kMaxCheckpointSize == mailbox::kMaxCheckpointSize && kMaxSendsInCommit == frame::kMaxSendsInCommit &&
               kMaxUncommittedEvents == frame::kMaxUncommitted);
 
-// Encodes as a frame::Outgoing does, straight from the caller's bytes.
-struct Borrowed {
-  const Outgoing* outgoing = nullptr;
-  static void Fields(const Borrowed& self, auto&& visit) {
-    const auto& [association, payload, stream, payload_protocol, unordered, context] = *self.outgoing;
-    visit(association, context, stream, unordered, payload_protocol, payload);
-  }
-};
+inline frame::Outgoing ToFrame(const Outgoing& outgoing) {
+  const auto& [association, payload, stream, payload_protocol, unordered, context] = outgoing;
+  return {AssociationId{association}, context, payload, payload_protocol, stream, unordered};
+}
 
 inline MessageName NameOf(const Lineage& lineage, uint64_t tags, sctp::Extent tsns) {
   return {lineage.number(), static_cast<uint32_t>(tags >> 32), static_cast<uint32_t>(tags), tsns.first.value};

@@ -222,20 +222,20 @@ Status Session::HasRoom(bool for_sends) {
 void Session::Send(Ticket ticket, const Outgoing& outgoing) {
   last_request_ = last_request_.next();
   ledger_.OnSend(last_request_, outgoing);
-  backlog_.Add(frame::SendOf<Borrowed>{last_request_, {&outgoing}}, {last_request_, ticket});
+  backlog_.Add(frame::Send{last_request_, ToFrame(outgoing)}, {last_request_, ticket});
 }
 
 void Session::Commit(Ticket ticket, Place through, std::span<const Outgoing> sends, std::optional<ByteView> checkpoint,
                      std::optional<Tally::Step> step) {
   cursor_.Follow(inbox_);
-  frame::CommitOf<Borrowed> commit{.first = last_request_.next(), .through = step ? step->through : cursor_.taken()};
+  frame::Commit commit{.first = last_request_.next(), .through = step ? step->through : cursor_.taken()};
   if (step) commit.selection = std::move(step->selection);
   if (checkpoint) commit.checkpoint = checkpoint_ = Bytes(checkpoint->begin(), checkpoint->end());
   commit.sends.reserve(sends.size());
   for (const Outgoing& outgoing : sends) {
     last_request_ = last_request_.next();
     ledger_.OnSend(last_request_, outgoing);
-    commit.sends.push_back({&outgoing});
+    commit.sends.push_back(ToFrame(outgoing));
   }
   last_request_ = last_request_.next();
   backlog_.Add(commit, {last_request_, ticket, through});

@@ -62,13 +62,9 @@ class Payload {
     if (joined()) return static_cast<const JoinedBlock*>(block_)->pieces;
     return {this, block_ ? 1u : 0u};
   }
-  // These ask the cache for its size and count, and for as many of its bytes as most messages have.
+  // These ask the cache for its size and count, and for its bytes, of which the caller expects `size`.
   void Prefetch() const { __builtin_prefetch(block_); }
-  void PrefetchBytes() const {
-    for (size_t line = 0; line < 5; ++line) {
-      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(block_) + line * kCacheLine));
-    }
-  }
+  void PrefetchBytes(size_t size = 250) const { PrefetchLines(block_, size); }
 
   // What each piece takes beside its bytes.
   static constexpr size_t kHeaderSize = 12;
@@ -95,6 +91,13 @@ class Payload {
   std::span<uint8_t> Allocate(size_t size) {
     block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size)};
     return {block_->bytes(), size};
+  }
+  static void PrefetchLines(const Block* block, size_t size) {
+    constexpr size_t kMost = 1024;  // The processor follows a longer run by itself.
+    const auto start = reinterpret_cast<uintptr_t>(block);
+    for (uintptr_t line = start & -kCacheLine; line < start + sizeof(Block) + std::min(size, kMost); line += kCacheLine) {
+      __builtin_prefetch(reinterpret_cast<const void*>(line));
+    }
   }
   void TakeChecksum() const;
   Payload CopyTogether() const;

@@ -6,7 +6,7 @@
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kPrefetchAhead = 4;
+constexpr size_t kPrefetchAhead = 12;
 constexpr size_t kRollCallStep = 1024;
 // An owner that resumes is only told what it may free, and the backlog of a takeover should not wait for that.
 constexpr size_t kResumingRollCallStep = 64;
@@ -47,7 +47,7 @@ Instant Attachment::Flush(Instant now) {
   return deadline;
 }
 
-Instant Attachment::Report(Instant now, Bytes& out) {
+Instant Attachment::Report(Instant now, ByteBuffer& out) {
   if (roll_call_after_ && !StepRollCall(out)) roll_call_after_.reset();
   if (!welcomed_ && (resuming_ || !roll_call_after_)) Welcome(out);
   if (!welcomed_) return now;
@@ -74,7 +74,7 @@ Instant Attachment::Report(Instant now, Bytes& out) {
 }
 
 // An association that closes during the walk moves from SCTP's store to the mailbox's closing ones, and keeps its id.
-bool Attachment::StepRollCall(Bytes& out) {
+bool Attachment::StepRollCall(ByteBuffer& out) {
   const size_t steps = resuming_ ? kResumingRollCallStep : kRollCallStep;
   for (size_t step = 0; step < steps && out.size() < kOutputPerTurn; ++step) {
     const std::optional<AssociationId> live = service_.associations.NextAfter(*roll_call_after_);
@@ -97,7 +97,7 @@ bool Attachment::StepRollCall(Bytes& out) {
   return true;
 }
 
-void Attachment::Mention(AssociationId id, Bytes& out) {
+void Attachment::Mention(AssociationId id, ByteBuffer& out) {
   const sctp::Store::Sending sending = service_.associations.SendingOf(id).value();
   if (sending.application != application_ || !share_.Has(id)) return;
   if (resuming_) {
@@ -112,7 +112,7 @@ void Attachment::Mention(AssociationId id, Bytes& out) {
                                      .checkpoint = mailbox_.CheckpointOf(id)});
 }
 
-void Attachment::Welcome(Bytes& out) {
+void Attachment::Welcome(ByteBuffer& out) {
   const Position& position = mailbox_.position();
   welcomed_ = true;
   accepted_ = position.LastRequestOf(share_);

@@ -40,10 +40,10 @@ class Attachment {
     DeliveryNumber through;
   };
 
-  bool StepRollCall(Bytes& out);
-  void Mention(AssociationId id, Bytes& out);
-  void Welcome(Bytes& out);
-  Instant Report(Instant now, Bytes& out);
+  bool StepRollCall(ByteBuffer& out);
+  void Mention(AssociationId id, ByteBuffer& out);
+  void Welcome(ByteBuffer& out);
+  Instant Report(Instant now, ByteBuffer& out);
   void PassOthersBacklog();
   bool OfferMore();
   void DeliverNext();
@@ -75,7 +75,7 @@ class Attachment {
   std::optional<frame::Verify> to_verify_;
   std::vector<frame::Confirmed> confirmed_;
   Instant last_output_ = kLongAgo;
-  Bytes output_;
+  ByteBuffer output_;
 };
 
 }  // namespace hitless::mailbox

@@ -78,17 +78,14 @@ using Notice = std::variant<Up, SendFailed, Down, Answered, PathChanged>;
 // A message or a notice. Millions may wait, nearly all of them messages, so a notice is kept out of line.
 //
 // It carries its own size and checksum. A node that rejoins walks over all of them, and to look at each one's payload
-// for those would take three times as long.
+// for those would take three times as long. Nothing else needs the checksum, so it is taken when first asked for.
 class Delivery {
  public:
   explicit Delivery(Received received)
-      : size_(received.message.payload.size()), checksum_(ChecksumOf(Received::kKind, received)) {
-    Pack(received.message.payload);
-    content_ = std::move(received);
+      : content_(std::move(received)), size_(this->received()->message.payload.size()) {
+    Pack(std::get<Received>(content_).message.payload);
   }
-  explicit Delivery(Notice notice)
-      : size_(sizeof notice),
-        checksum_(std::visit([](const auto& content) { return ChecksumOf(content.kKind, content); }, notice)) {
+  explicit Delivery(Notice notice) : size_(sizeof notice) {
     if (auto* const failed = std::get_if<SendFailed>(&notice)) {
       size_ = failed->send.message.payload.size();
       Pack(failed->send.message.payload);
@@ -97,11 +94,15 @@ class Delivery {
   }
 
   size_t charge() const { return sctp::Charge(size_); }  // what it takes of receive memory
-  uint32_t checksum() const { return checksum_; }
   void PrefetchBytes() const {
-    if (received()) received()->message.payload.PrefetchBytes();
+    if (received()) received()->message.payload.PrefetchBytes(size_);
   }
   void Visit(auto&& visitor) const { received() ? visitor(*received()) : std::visit(visitor, notice()); }
+  uint32_t checksum() const {
+    if (!has_checksum_) Visit([&](const auto& content) { checksum_ = ChecksumOf(content.kKind, content); });
+    has_checksum_ = true;
+    return checksum_;
+  }
 
   // Zero if it concerns none.
   AssociationId association() const {
@@ -129,8 +130,9 @@ class Delivery {
   const Notice& notice() const { return *std::get<std::unique_ptr<const Notice>>(content_); }
 
   [[no_unique_address]] std::variant<Received, std::unique_ptr<const Notice>> content_;  // the rest is in its padding
-  uint32_t size_ : 24;
-  uint32_t checksum_;
+  uint32_t size_ : 23;
+  mutable uint32_t has_checksum_ : 1 = false;
+  mutable uint32_t checksum_ = 0;
 };
 static_assert(sizeof(Delivery) == 48);
 

@@ -8,6 +8,8 @@ namespace hitless::mailbox {
 namespace {
 
 constexpr size_t kLookAhead = 6;
+// Beyond this, checksums are taken while the bytes are in the cache. So a rejoin need never read more than this.
+constexpr size_t kLongBacklog = 16 * kMiB;
 
 // The association whose window a delivery takes up. A notice takes up none.
 AssociationId WindowOf(const Received& received) { return received.association; }
@@ -180,6 +182,7 @@ const Down* Mailbox::NextClosingAfter(AssociationId id) const {
 }
 
 void Mailbox::Enter(const Delivery& delivery) {
+  if (associations_->inbound_bytes() > kLongBacklog) delivery.checksum();
   delivery.Visit([&](const auto& content) {
     associations_->ChargeUnread(WindowOf(content), delivery.charge());
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },

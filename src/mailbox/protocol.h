@@ -76,25 +76,28 @@ struct Consumed {
   static void Fields(auto& self, auto&& visit) { visit(self.through); }
 };
 
+// The payload stays in the caller's buffer, or in the frame, until the send is queued.
 struct Outgoing {
   AssociationId association;
   uint64_t context = 0;
-  sctp::Message message;
-  static void Fields(auto& self, auto&& visit) { visit(self.association, self.context, self.message); }
+  ByteView payload;
+  uint32_t payload_protocol = 0;
+  uint16_t stream = 0;
+  bool unordered = false;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.association, self.context, self.stream, self.unordered, self.payload_protocol, self.payload);
+  }
 };
 
-template <typename Outgoing>
-struct SendOf {
+struct Send {
   static constexpr uint8_t kType = 6;
   RequestNumber number;
   Outgoing outgoing;
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.outgoing); }
 };
-using Send = SendOf<Outgoing>;
 
 // Its sends take the numbers from `first` on, and the commit itself the next.
-template <typename Outgoing>
-struct CommitOf {
+struct Commit {
   static constexpr uint8_t kType = 7;
   RequestNumber first;
   DeliveryNumber through;
@@ -106,7 +109,6 @@ struct CommitOf {
     visit(self.first, self.through, self.checkpoint, self.sends, self.selection);
   }
 };
-using Commit = CommitOf<Outgoing>;
 
 struct Close {
   static constexpr uint8_t kType = 8;

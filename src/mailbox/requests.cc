@@ -19,8 +19,8 @@ constexpr size_t kSendMemorySlack = 64 * kMiB;
 
 using Sending = std::optional<sctp::Store::Sending>;
 
-bool Takes(const Sending& sending, std::string_view application, const sctp::Message& message) {
-  return sending && sending->open && sending->application == application && message.stream < sending->streams;
+bool Takes(const Sending& sending, std::string_view application, const frame::Outgoing& outgoing) {
+  return sending && sending->open && sending->application == application && outgoing.stream < sending->streams;
 }
 
 Refusal NotInShare() { return {Fault::kMalformed, "a worker's request reaches beyond its share"}; }
@@ -143,12 +143,12 @@ Requests::Outcome Requests::CheckConsumed(DeliveryNumber through) const {
 
 Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   if (!share_.Has(outgoing.association)) return NotInShare();
-  const size_t size = outgoing.message.payload.size();
+  const size_t size = outgoing.payload.size();
   if (size == 0 || size > sctp::kMaxMessageSize) {
     return Refusal{Fault::kMalformed, fmt::format("a message of {} bytes cannot be sent", size)};
   }
   const Sending sending = service_.associations.SendingOf(outgoing.association);
-  const bool taken = Takes(sending, application_, outgoing.message);
+  const bool taken = Takes(sending, application_, outgoing);
   if (taken && !sending->on_probation && sending->queued >= kSendBufferSlack * sending->buffer) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
@@ -166,8 +166,8 @@ void Requests::Expect(std::span<const frame::Outgoing> sends) const {
 void Requests::Queue(const frame::Outgoing& outgoing) {
   last_ = last_.next();
   ++counters_.sends;
-  sctp::Send send{last_, outgoing.context, outgoing.message};
-  if (Takes(service_.associations.SendingOf(outgoing.association), application_, send.message)) {
+  sctp::Send send{last_, outgoing.context, {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
+  if (Takes(service_.associations.SendingOf(outgoing.association), application_, outgoing)) {
     service_.engine.Send(outgoing.association, std::move(send));
   } else {
     ++counters_.sends_returned;

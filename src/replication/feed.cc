@@ -9,7 +9,7 @@ const Batch* Feed::Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake) 
   sealed_ = sealed_.next();
   backlog_ += open_.size();
   pacer_.OnSent(snapshot_bytes);
-  Bytes facts = TakeContent(open_, spares_, unacknowledged_.size());
+  ByteBuffer facts = TakeContent(open_, spares_, unacknowledged_.size());
   return &unacknowledged_.emplace_back(Batch{sealed_, std::move(facts), lacks, awake, snapshot_bytes});
 }
 

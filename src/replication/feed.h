@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/byte_buffer.h"
 #include "base/spare_buffers.h"
 #include "base/time.h"
 #include "replication/pacer.h"
@@ -12,7 +13,7 @@ namespace hitless::replication {
 // The facts of one turn, which a follower applies all together or not at all.
 struct Batch {
   Position position;
-  Bytes facts;
+  ByteBuffer facts;
 
   LogIndex lacks;  // until it has this batch, the follower lacks this index and all later ones
   AwakeTime sealed_at;
@@ -26,7 +27,7 @@ class Feed {
   explicit Feed(Position after = {}) : sealed_(after), acknowledged_(after) {}
 
   // The encoded facts of the current turn, to append to.
-  Bytes& open() { return open_; }
+  ByteBuffer& open() { return open_; }
   ByteView open() const { return open_; }
   // Ends the turn. `snapshot_bytes` of it count against the pacer. Returns nothing if the turn added nothing.
   const Batch* Seal(LogIndex lacks, size_t snapshot_bytes, AwakeTime awake);
@@ -48,8 +49,8 @@ class Feed {
   size_t snapshot_allowance() const { return pacer_.allowance(); }
 
  private:
-  Bytes open_;
-  SpareBuffers spares_;
+  ByteBuffer open_;
+  Spares<ByteBuffer> spares_;
   std::deque<Batch> unacknowledged_;
   size_t backlog_ = 0;
   Position sealed_;

@@ -234,9 +234,9 @@ void SmallPair::Attach(Side side) {
   FromApplication(side, frame::Attach{.term = last_term_, .instance = {1}, .credit = 65536, .incumbent = true});
   frame::Commit commit{.first = {1}, .through = {1}, .checkpoint = Bytes(4)};
   for (const sctp::AssociationStatus& association : node.Describe({}, 1)) {
-    commit.sends.push_back({association.id, 0, {Payload(AsBytes("answer"))}});
+    commit.sends.push_back({association.id, 0, AsBytes("answer")});
   }
-  commit.sends.push_back({AssociationId{1}, 0, {Payload(AsBytes("to nobody"))}});
+  commit.sends.push_back({AssociationId{1}, 0, AsBytes("to nobody")});
   FromApplication(side, commit);
 }
 

@@ -27,7 +27,10 @@ class Refusals : public Site {
     EXPECT_THAT(Text(a().pipes[connection].to_client), ::testing::HasSubstr(reason));
   }
 
-  frame::Outgoing Outgoing(size_t size) const { return {id, 0, {Payload(Bytes(size, 'x'))}}; }
+  frame::Outgoing Outgoing(size_t size) const {
+    static const Bytes kFilling(kKiB, 'x');
+    return {id, 0, ByteView(kFilling).first(size)};
+  }
 
   AssociationId id = a().replica->Open("app", 100);
   ConnectionId connection = a().Accept();

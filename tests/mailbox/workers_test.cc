@@ -111,7 +111,7 @@ TEST_F(Workers, GatewayRefusesSuchACommitFromAnyLibrary) {
   const Share share = position.ShareOf({8});
   ASSERT_EQ(share.seats, 2);
   if (!share.Has(ids[0])) std::swap(ids[0], ids[1]);
-  const sctp::Message message{Payload(AsBytes("x"))};
+  const ByteView message = AsBytes("x");
   say(frame::Commit{.first = position.LastRequestOf(share).next(),
                     .sends = {{ids[0], 0, message}, {ids[1], 0, message}},
                     .selection = Selection{}});

@@ -42,7 +42,7 @@ TEST_P(PacerOnALink, FillsWhatLiveTrafficLeavesWithoutBuildingAQueue) {
       ASSERT_TRUE(feed.OnAcknowledged(feed.acknowledged().next(), now));
     }
     const size_t size = feed.snapshot_allowance();
-    feed.open().resize(1);  // Only the delay tells the pacer of live traffic.
+    Append(feed.open(), AsBytes("x"));  // Only the delay tells the pacer of live traffic.
     feed.Seal(LogIndex{1}, size, now);
     sent += size;
     link_free =
@@ -71,7 +71,7 @@ class PacerBesideLiveTraffic : public testing::Test {
         EXPECT_TRUE(feed_.OnAcknowledged(feed_.acknowledged().next(), now_));
       }
       const size_t size = feed_.snapshot_allowance();
-      feed_.open().resize(1);
+      Append(feed_.open(), AsBytes("x"));
       feed_.Seal(LogIndex{1}, size, now_);
       sent += size;
       link_free_ = std::max(link_free_, now_) + Duration(static_cast<int64_t>(1e9 * size / kRate + kLive * 500e3));

@@ -12,6 +12,8 @@ const char* malloc_conf =
     // merges all of them under a lock that the loop needs. The sizes that are not listed have slabs of 5 or 7 pages.
     "slab_sizes:32-512:6|768-768:6|1024-1024:6|1536-1536:6|2048-2048:6|3072-3072:6|4096-4096:6|"
     "6144-6144:6|8192-8192:6|12288-12288:6,"
+    // A turn frees and makes payloads by the thousand. The thread's cache keeps 32 slabs' worth of each size, not 2.
+    "tcache_nslots_small_max:2048,lg_tcache_nslots_mul:5,"
     // However large a free range has become, it is used before fresh memory is.
     "lg_extent_max_active_fit:64";
 

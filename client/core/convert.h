@@ -22,7 +22,8 @@ inline MessageName NameOf(const Lineage& lineage, uint64_t tags, sctp::Extent ts
 }
 
 // `room` is an empty buffer to reuse.
-inline Message ToMessage(AssociationId id, const sctp::Message& message, const MessageName& name = {}, Bytes room = {}) {
+inline Message ToMessage(AssociationId id, const sctp::Message& message, const MessageName& name = {},
+                         Bytes room = {}) {
   Append(room, message.payload.view());
   return {id.value, std::move(room), message.stream, message.payload_protocol, message.unordered, name};
 }

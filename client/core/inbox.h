@@ -78,7 +78,7 @@ class Inbox {
   std::deque<Reachability> reachability_;
   std::optional<Spooled> spooled_;
   Fifo<Uncommitted> uncommitted_;  // taken
-  std::optional<Tally> tally_;           // in place of those
+  std::optional<Tally> tally_;     // in place of those
   NameSet had_;
   std::vector<std::vector<uint8_t>> spare_room_;
   size_t losses_waiting_ = 0;

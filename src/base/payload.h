@@ -95,7 +95,8 @@ class Payload {
   static void PrefetchLines(const Block* block, size_t size) {
     constexpr size_t kMost = 1024;  // The processor follows a longer run by itself.
     const auto start = reinterpret_cast<uintptr_t>(block);
-    for (uintptr_t line = start & -kCacheLine; line < start + sizeof(Block) + std::min(size, kMost); line += kCacheLine) {
+    for (uintptr_t line = start & -kCacheLine; line < start + sizeof(Block) + std::min(size, kMost);
+         line += kCacheLine) {
       __builtin_prefetch(reinterpret_cast<const void*>(line));
     }
   }

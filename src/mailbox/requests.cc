@@ -166,7 +166,9 @@ void Requests::Expect(std::span<const frame::Outgoing> sends) const {
 void Requests::Queue(const frame::Outgoing& outgoing) {
   last_ = last_.next();
   ++counters_.sends;
-  sctp::Send send{last_, outgoing.context, {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
+  sctp::Send send{last_,
+                  outgoing.context,
+                  {Payload(outgoing.payload), outgoing.payload_protocol, outgoing.stream, outgoing.unordered}};
   if (Takes(service_.associations.SendingOf(outgoing.association), application_, outgoing)) {
     service_.engine.Send(outgoing.association, std::move(send));
   } else {

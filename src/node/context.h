@@ -24,6 +24,7 @@ struct Context {
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
   pair::Hearing hearing{watch};
+  pair::Coverage coverage;
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
   // Of the journal. Segments before the first are of an ended lineage, and stay until its spool is safe.

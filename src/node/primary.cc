@@ -313,7 +313,10 @@ bool Primary::MateServes() const {
   return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
 }
 
-bool Primary::IsMateCutOff() const { return context_.mate.stance().fitness.reach == pair::Reach::kCutOff; }
+bool Primary::IsMateCutOff() const {
+  const pair::Fitness& mate = context_.mate.stance().fitness;
+  return mate.reach == pair::Reach::kCutOff || mate.coverage.half_works;
+}
 
 bool Primary::IsOwn(const IpAddress& address) const {
   return sctp::SideOf(context_.config.sctp, address) == context_.config.pair.side;

@@ -12,7 +12,10 @@ constexpr Duration kReportFlawsAfter = 100ms;
 
 void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram) {
   prober_.NoteCaller(datagram);
-  if (const auto asked_at = prober_.Answered(store, datagram)) context_.hearing.OnAnswer(*asked_at);
+  const std::optional<sctp::Prober::Answer> answer = prober_.Answered(store, datagram);
+  if (!answer) return;
+  if (!answer->full_size) context_.hearing.OnAnswer(answer->asked_at);
+  routes_.OnAnswer(*answer);
 }
 
 void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_requests) {
@@ -23,6 +26,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   FollowRecord();
   CallWitnesses();
   tests_peers() ? TestPeers(store) : context_.hearing.Suspend();
+  tests_peers() && CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
   TestApplications();
   Report();
 }
@@ -46,6 +50,7 @@ void SelfTest::FollowRecord() {
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
   context_.hearing.Retest();
+  if (!role) routes_.Forget();
   if (former || role != pair::Role::kStandby) return;
   context_.hearing.Forget();
   audience_.Distrust();
@@ -119,7 +124,8 @@ pair::Testimony SelfTest::testimony() const {
 pair::Fitness SelfTest::fitness() const {
   pair::Fitness fitness{.applications = audience_.heard(),
                         .misses_application = audience_.misses_application(),
-                        .digests = context_.config.digests};
+                        .digests = context_.config.digests,
+                        .coverage = context_.coverage};
   context_.hearing.FillIn(fitness);
   return fitness;
 }

@@ -2,6 +2,7 @@
 
 #include "mailbox/server.h"
 #include "node/context.h"
+#include "node/route_monitor.h"
 #include "pair/audience.h"
 #include "sctp/prober.h"
 
@@ -43,6 +44,7 @@ class SelfTest {
   Context& context_;
   mailbox::Server& server_;
   sctp::Prober prober_;
+  RouteMonitor routes_{context_, prober_};
   pair::Audience audience_{context_.watch};
 
   std::optional<pair::Role> paired_as_;

@@ -56,12 +56,21 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   // It may have waited here for seconds. The peer would take that for the round trip, return to this path, and be as
   // slow to resend whatever it then loses on it. Without an answer it only asks again.
   if (context_.watch.has_just_woken() && sctp::IsLoneHeartbeat(datagram)) return;
+  if (evidence == sctp::Evidence::kPeer && ShouldDriveAway(datagram)) return;
   if (evidence == sctp::Evidence::kPeer) {
     context_.hearing.OnPacket();
     Keep(datagram);
   }
   shares_.Offer(context_.watch.now(), datagram,
                 evidence == sctp::Evidence::kPeer ? sctp::Arrival::kReplayed : sctp::Arrival::kDirect);
+}
+
+// A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
+// not. So a machine that half works plays dead, to those who have the primary's address to turn to.
+bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
+  if (!context_.coverage.half_works) return false;
+  const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
+  return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));
 }
 
 Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {

@@ -10,29 +10,41 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "the standby has other application keys than the primary",
     "the primary does not reach the peers",
     "an application does not reach the primary",
+    "the standby does not reach some peers, or some of their addresses, that the primary does",
+    "the primary does not reach some peers, or some of their addresses, that the standby does",
+    "the standby's way to the peers loses many packets, or the large ones",
+    "the primary's way to the peers loses many packets, or the large ones",
 };
 
 }  // namespace
 
 Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   const auto note = [this](Flaw flaw, bool found) { bits_[static_cast<size_t>(flaw)] = found; };
-  note(Flaw::kStandbyPeers, standby.reach == Reach::kCutOff || standby.reach == Reach::kUntested);
+  // Heavy loss now and then looks like a cut, so of each machine's three flaws towards the peers only one is noted.
+  const auto note_peers = [&](const Coverage& coverage, bool cut_off, Flaw loss, Flaw all, Flaw some) {
+    note(coverage.half_works ? loss : cut_off ? all : some, coverage.half_works || cut_off || coverage.misses_peers);
+  };
+  note_peers(standby.coverage, standby.reach == Reach::kCutOff || standby.reach == Reach::kUntested, Flaw::kStandbyLoss,
+             Flaw::kStandbyPeers, Flaw::kStandbySomePeers);
+  note_peers(primary.coverage, primary.reach == Reach::kCutOff, Flaw::kPrimaryLoss, Flaw::kPrimaryPeers,
+             Flaw::kPrimarySomePeers);
   note(Flaw::kStandbyApplication, standby.misses_application);
+  note(Flaw::kPrimaryApplication, primary.misses_application);
   note(Flaw::kListeners, standby.digests.listeners != primary.digests.listeners);
   note(Flaw::kKeys, standby.digests.keys != primary.digests.keys);
-  note(Flaw::kPrimaryPeers, primary.reach == Reach::kCutOff);
-  note(Flaw::kPrimaryApplication, primary.misses_application);
 }
 
 bool Flaws::disqualify_standby() const {
-  return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys);
+  return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys) ||
+         Has(Flaw::kStandbySomePeers) || Has(Flaw::kStandbyLoss);
 }
 
-// Without the peers every association ends, so any standby that reaches them is better. Without an application only
-// its messages wait, so the standby must lack nothing. Neither rule can send the role back again.
+// Without the peers every association ends, so any standby that reaches them is better. Without an application, or
+// with loss, messages only wait, so the standby must lack nothing. Neither rule can send the role back again. A primary
+// that misses only some peers sends to those through the standby.
 bool Flaws::call_for_giving_way() const {
   if (Has(Flaw::kPrimaryPeers)) return !Has(Flaw::kStandbyPeers);
-  return Has(Flaw::kPrimaryApplication) && !disqualify_standby();
+  return (Has(Flaw::kPrimaryApplication) || Has(Flaw::kPrimaryLoss)) && !disqualify_standby();
 }
 
 std::string Flaws::ToString() const {

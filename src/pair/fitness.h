@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <string>
 
+#include "pair/coverage.h"
+
 // Whether each machine could serve. Both nodes test themselves all the time, and tell each other what they find.
 namespace hitless::pair {
 
@@ -36,6 +38,7 @@ struct Fitness {
   ApplicationSet applications = 0;  // those that it hears
   bool misses_application = true;   // one that the mate hears
   Digests digests;
+  Coverage coverage;  // not among the Fields: an older version has none, so it travels last in the Stance
 
   friend bool operator==(const Fitness&, const Fitness&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -45,9 +48,21 @@ struct Fitness {
 };
 
 // Why a pair whose standby is in sync is not protected all the same.
-enum class Flaw : uint8_t { kStandbyPeers, kStandbyApplication, kListeners, kKeys, kPrimaryPeers, kPrimaryApplication };
-inline constexpr std::array kFlawNames = {"standby-peers", "standby-application", "listeners",
-                                          "keys",          "primary-peers",       "primary-application"};
+enum class Flaw : uint8_t {
+  kStandbyPeers,
+  kStandbyApplication,
+  kListeners,
+  kKeys,
+  kPrimaryPeers,
+  kPrimaryApplication,
+  kStandbySomePeers,
+  kPrimarySomePeers,
+  kStandbyLoss,
+  kPrimaryLoss,
+};
+inline constexpr std::array kFlawNames = {
+    "standby-peers",       "standby-application", "listeners",          "keys",         "primary-peers",
+    "primary-application", "standby-some-peers",  "primary-some-peers", "standby-loss", "primary-loss"};
 
 class Flaws {
  public:

@@ -38,6 +38,7 @@ class Hearing {
   Instant proven_at() const { return proven_at_; }
   Duration round_trip() const { return round_trip_; }
   bool just_answered() const;
+  bool inquiring() const { return phase_ == Phase::kInquiry; }
   // Several rounds in a row have had no answer.
   bool long_overdue() const { return phase_ == Phase::kInquiry && rounds_ >= 2; }
   Duration unanswered_for() const { return unanswered_since_ ? watch_.AwakeSince(*unanswered_since_) : 0s; }

@@ -58,7 +58,7 @@ struct Stance {
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
           self.arbiter_strayed, self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
-          self.allowance, self.log_avoids, self.in_maintenance);
+          self.allowance, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage));
   }
 };
 

@@ -15,11 +15,6 @@ constexpr size_t kMostDraws = 64;
 constexpr size_t kQuestionsRemembered = 8;
 constexpr size_t kMostAcquaintances = 8;
 
-// A peer that is further into a shutdown may forget the association before the probe arrives, and would abort it.
-bool TakesHeartbeats(const Tcb& tcb) {
-  return tcb.state == State::kEstablished || tcb.state == State::kShutdownPending;
-}
-
 bool SeemsToBeShutdownComplete(ByteView packet) {
   return packet.size() > wire::CommonHeader::kSize &&
          wire::ChunkType{packet[wire::CommonHeader::kSize]} == wire::ChunkType::kShutdownComplete;
@@ -100,14 +95,25 @@ std::span<const Datagram> Prober::Ask(const Store& store, size_t peers, Instant 
   const std::vector<const Tcb*> drawn = Draw(store.table(), peers);
   for (const Tcb* tcb : drawn) {
     for (const Route& route : RoutesToProbe(config_, config_.side, *tcb)) {
-      PacketBuilder packet(*tcb, packets_.emplace_back());
-      HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now}.WriteChunk(
-          packet.WriterFor(wire::ChunkType::kHeartbeat), store.secret(), tcb->identity);
-      probes_.push_back({.route = route, .packet = packet.Seal(), .dscp = tcb->group.dscp});
+      probes_.push_back(MakeHeartbeat(store, *tcb, route, now, /*full_size=*/false));
     }
   }
   if (insist) AskStatelessly(store, drawn, peers, now);
   return probes_;
+}
+
+Datagram Prober::AskAt(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size) {
+  packets_.clear();
+  return MakeHeartbeat(store, tcb, route, now, full_size);
+}
+
+Datagram Prober::MakeHeartbeat(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size) {
+  PacketBuilder packet(tcb, packets_.emplace_back());
+  wire::Writer& writer = packet.WriterFor(wire::ChunkType::kHeartbeat);
+  const size_t padding = full_size ? tcb.max_packet_size() - writer.size() - HeartbeatInfo::kChunkSize : 0;
+  HeartbeatInfo{kEpochOfProbes, route.local, route.remote, now, padding}.WriteChunk(writer, store.secret(),
+                                                                                    tcb.identity);
+  return {.route = route, .packet = packet.Seal(), .dscp = tcb.group.dscp};
 }
 
 // It spares the peers that have shown that their association is established, and all of them if there are enough.
@@ -133,15 +139,15 @@ void Prober::AskStatelessly(const Store& store, const std::vector<const Tcb*>& d
   }
 }
 
-std::optional<Instant> Prober::AnsweredStatelessly(const Datagram& datagram) const {
+std::optional<Prober::Answer> Prober::AnsweredStatelessly(const Datagram& datagram) const {
   const auto packet = wire::Packet::Parse(datagram.packet);
   if (!packet || packet->header.destination_port != kStatelessPort) return std::nullopt;
   const auto question = std::ranges::find(questions_, packet->header.tag, &Question::tag);
   if (question == questions_.end() || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
-  return question->asked_at;
+  return Answer{question->asked_at};
 }
 
-std::optional<Instant> Prober::Answered(const Store& store, const Datagram& datagram) {
+std::optional<Prober::Answer> Prober::Answered(const Store& store, const Datagram& datagram) {
   if (SeemsToBeShutdownComplete(datagram.packet)) return AnsweredStatelessly(datagram);
   if (!SeemsToHoldHeartbeatAck(datagram.packet)) return std::nullopt;
   const auto packet = wire::Packet::Parse(datagram.packet);
@@ -153,7 +159,7 @@ std::optional<Instant> Prober::Answered(const Store& store, const Datagram& data
   // With shadowing, the answers to the mate's probes reach us too.
   if (!info || info->epoch != kEpochOfProbes || SideOf(config_, info->local) != config_.side) return std::nullopt;
   if (Acquaintance* const known = Find(NameOfPeer(*tcb))) known->answered_on = tcb->id;
-  return info->sent_at;
+  return Answer{info->sent_at, NameOfPeer(*tcb), info->remote, info->padding > 0};
 }
 
 }  // namespace hitless::sctp

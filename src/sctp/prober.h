@@ -10,6 +10,11 @@ namespace hitless::sctp {
 
 inline const IpAddress& NameOfPeer(const Tcb& tcb) { return tcb.addresses.list.front().ip; }
 
+// A peer that is further into a shutdown may forget the association before the probe arrives, and would abort it.
+inline bool TakesHeartbeats(const Tcb& tcb) {
+  return tcb.state == State::kEstablished || tcb.state == State::kShutdownPending;
+}
+
 // Tests the way from this machine to the peers and back, with HEARTBEATs of its own (RFC 9260, 8.3).
 //
 // It only reads the store, so a standby can use it. A probe changes nothing at the peer and counts against no path, so
@@ -21,6 +26,13 @@ inline const IpAddress& NameOfPeer(const Tcb& tcb) { return tcb.addresses.list.f
 class Prober {
  public:
   static constexpr uint16_t kStatelessPort = 9;  // "discard"
+
+  struct Answer {
+    Instant asked_at;
+    IpAddress peer;     // its first address; none for a stateless probe
+    IpAddress address;  // that was asked
+    bool full_size = false;
+  };
 
   Prober(const Config& config, Random& random) : config_(config), random_(random) {}
 
@@ -34,8 +46,10 @@ class Prober {
   // Makes a probe for each address of up to `peers` peers, drawn at random. They last until the next call. With
   // `insist`, stateless ones are added if too few peers are known to have an association established.
   std::span<const Datagram> Ask(const Store& store, size_t peers, Instant now, bool insist = false);
-  // When the probe was sent that this packet answers, if it answers one of this machine's.
-  std::optional<Instant> Answered(const Store& store, const Datagram& datagram);
+  // Makes one probe, which lasts as long. A full-size one is as large as a packet of DATA can be, and so is its answer.
+  Datagram AskAt(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size);
+  // If the packet answers one of this machine's probes.
+  std::optional<Answer> Answered(const Store& store, const Datagram& datagram);
 
  private:
   // A peer that a stateless probe can go to, even when its associations have ended.
@@ -52,11 +66,12 @@ class Prober {
     Instant asked_at;
   };
 
+  Datagram MakeHeartbeat(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size);
   Acquaintance* Find(const IpAddress& peer);
   Acquaintance& Meet(const IpAddress& peer);
   std::vector<const Tcb*> Draw(const TcbTable& table, size_t peers);
   void AskStatelessly(const Store& store, const std::vector<const Tcb*>& drawn, size_t peers, Instant now);
-  std::optional<Instant> AnsweredStatelessly(const Datagram& datagram) const;
+  std::optional<Answer> AnsweredStatelessly(const Datagram& datagram) const;
 
   const Config& config_;
   Random& random_;

@@ -33,6 +33,10 @@ def test_a_standby_that_could_not_serve_is_reported_and_is_not_handed_the_traffi
         assert "does not reach the peers" in site.a.ask(command, expect=1)["error"]
     _mend(site)
 
+    _drop(site.b.host, "udp dport 9899 meta length > 1300")
+    _await_flaws(site, "standby-loss")
+    _mend(site)
+
     _drop(site.b.host, "tcp dport 7411")
     _await_flaws(site, "standby-application")
     _mend(site)
@@ -41,6 +45,14 @@ def test_a_standby_that_could_not_serve_is_reported_and_is_not_handed_the_traffi
     site.a.ask("reload")
     _await_flaws(site, "listeners")
     assert site.a.ask("switchover", "--force")["primary"] == "b"
+
+
+def test_a_primary_whose_port_loses_half_gives_way(site):
+    site.start_peer([2905])
+    site.await_associations(1)
+    _drop(site.a.host, "udp dport 9899 numgen inc mod 5 < 3")
+    eventually(lambda: site.b.status()["role"] == "primary")
+    _await_flaws(site, "standby-loss")
 
 
 def test_a_wrong_name_is_refused_or_leaves_nothing_behind(make_site):

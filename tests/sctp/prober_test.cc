@@ -30,7 +30,8 @@ class Probes : public EngineTest, Random {
     return peer.Build(peer.gateway_tag, peer.Sack(0) + peer.Plain(kHeartbeatAck, {info.begin(), info.end()}));
   }
   std::optional<Instant> Judge(const Bytes& packet) {
-    return prober.Answered(gateway.standby_store(), {peer.route, packet});
+    const auto answer = prober.Answered(gateway.standby_store(), {peer.route, packet});
+    return answer ? std::optional(answer->asked_at) : std::nullopt;
   }
 
   static Bytes ShutdownComplete(const wire::CommonHeader& asked) {
@@ -87,6 +88,18 @@ TEST_P(Probes, StatelessOneGoesToAPeerWhoseAssociationHasEndedAndCountsOnlyWithI
   EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), gateway.now());
   stateless[0].tag.value ^= 2;
   EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), std::nullopt);
+}
+
+TEST_P(Probes, FullSizeOneIsAsLargeAsAnyPacketAndItsAnswerIsToldApart) {
+  Connect();
+  Ask(1);
+  const Tcb& tcb = *gateway.standby_store().table().Find(id);
+  const Datagram probe = prober.AskAt(gateway.standby_store(), tcb, peer.taken.at(0).route, gateway.now(), true);
+  EXPECT_EQ(probe.packet.size(), tcb.max_packet_size());
+  EXPECT_FALSE(prober.Answered(gateway.standby_store(), {peer.route, Answer()}).value().full_size);
+  const ByteView info = wire::Packet::Parse(probe.packet)->chunks.Find(kHeartbeat)->value();
+  const Bytes answer = peer.Build(peer.gateway_tag, peer.Plain(kHeartbeatAck, {info.begin(), info.end()}));
+  EXPECT_TRUE(prober.Answered(gateway.standby_store(), {peer.route, answer}).value().full_size);
 }
 
 TEST_P(Probes, GoOnWhileAShutdownWaitsForDataAndNoLonger) {

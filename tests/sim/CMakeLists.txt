@@ -14,6 +14,8 @@ add_test(NAME sim.keeps_the_promises COMMAND hitless-sim --seeds 1000 --coverage
 add_test(NAME sim.notices_rollbacks COMMAND hitless-sim --class rollback --seeds 300)
 add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds 200)
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
+add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)
+add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")

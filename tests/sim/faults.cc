@@ -20,6 +20,7 @@ Faults::Faults(Site& site)
       &Faults::ResetArbiter, &Faults::HamperDisk, &Faults::KillApplication,  &Faults::Overload,   &Faults::HalfIsolate,
       &Faults::CutManagement};
   repertoire_.insert(repertoire_.end(), site.plan.signaling == Signaling::kOne ? 1 : 4, &Faults::CutPaths);
+  if (!single()) repertoire_.push_back(&Faults::ImpairPort);
   if (site.plan.rejoins) {
     repertoire_ = {&Faults::Pause,     &Faults::Pause,    &Faults::Pause,
                    &Faults::Pause,     &Faults::Isolate,  &Faults::Cut,
@@ -196,6 +197,47 @@ void Faults::CutPaths(Machine& machine) {
     run_.Trace("fault", "the cut of paths is mended");
     mend();
   });
+}
+
+Segment::Cut Faults::DrawImpairment(Machine& machine) {
+  Segment::Cut cut{.side = machine.side()};
+  const bool by_size = dice_.Percent(50);
+  by_size ? cut.spares_up_to = dice_.OneOf<size_t>({600, 1100}) : cut.spares_percent = 50;
+  if (dice_.Percent(40)) (dice_.Percent(50) ? cut.inbound : cut.outbound) = false;
+  Announce(by_size ? "port drops large packets" : "port loses half", &machine);
+  run_.Trace("fault", "inbound {}, outbound {}", cut.inbound, cut.outbound);
+  return cut;
+}
+
+void Faults::ImpairPort(Machine& machine) { MendLater(site_.segment.Begin(DrawImpairment(machine))); }
+
+void Faults::HalfCutPort() {
+  const auto is_established = [](const Peer& peer) { return peer.association() != nullptr; };
+  while (!std::ranges::all_of(site_.peers, is_established)) run_.Until(run_.now() + 100ms);
+  run_.Until(run_.now() + dice_.Between(500ms, 1500ms));
+  Machine& machine = *site_.machines[dice_.Below(2)];
+  Segment::Cut cut{.side = machine.side()};
+  if (dice_.Percent(70)) {
+    cut = DrawImpairment(machine);
+  } else if (site_.plan.signaling == Signaling::kTwo && dice_.Percent(50)) {
+    Announce("way onto one network cut", &machine);
+    cut.network = dice_.Below(kMostNetworks);
+  } else {
+    Announce("way to some peers cut", &machine);
+    cut.peers = {&site_.peers[dice_.Below(site_.peers.size())]};
+  }
+  const Instant began = run_.now(), ends = began + dice_.Between(6s, 8s);
+  MendAfter(ends - began, site_.segment.Begin(cut));
+  // Random loss shows only when it happens to strike a probe.
+  const Instant shows_by = cut.spares_percent > 0 ? ends : began + 2s;
+  for (bool shown = false; run_.now() < ends; run_.Until(run_.now() + 20ms)) {
+    const Machine* const primary = site_.primary();
+    const bool claims_protection = primary && primary->gateway()->status().is_protected;
+    run_.Require(!claims_protection || run_.now() < shows_by, "the pair says that it is protected, 2 s into the fault");
+    if (!claims_protection && !std::exchange(shown, true)) {
+      run_.Count(fmt::format("half-working port: shown within {} s", (run_.now() - began) / 1s + 1));
+    }
+  }
 }
 
 void Faults::Isolate(Machine& machine) {

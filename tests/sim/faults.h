@@ -18,6 +18,9 @@ class Faults {
   // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way
   // of doing that to the primary and to the standby.
   void CutAsNumbered(uint64_t number);
+  // Takes from one machine its large packets to and from the peers, or half of all, or some peers or a network. It lets
+  // time pass, and requires that the pair stops saying that it is protected.
+  void HalfCutPort();
   // For a pair that has just given up its standby with no fault to explain that.
   void StrikeLonePrimary();
   bool all_mended() const { return unmended_ == 0; }
@@ -31,6 +34,8 @@ class Faults {
   void HoldUpLoop(Machine& machine);
   void Cut(Machine& machine);
   void CutPaths(Machine& machine);
+  void ImpairPort(Machine& machine);
+  Segment::Cut DrawImpairment(Machine& machine);
   void Isolate(Machine& machine);
   void HalfIsolate(Machine& machine);
   void CutManagement(Machine& machine);

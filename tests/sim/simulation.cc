@@ -77,6 +77,8 @@ void InjectSingly(Site& site, Faults& faults) {
     AwaitProtection(site);
     if (DropsStandbyWithin(run, run.dice.Between(0ms, 700ms))) {
       faults.StrikeLonePrimary();  // Neither load nor loss is a failure, so this is still the first.
+    } else if (site.plan.half_cuts) {
+      faults.HalfCutPort();
     } else {
       if (site.plan.hitches) faults.HoldUpLog();
       site.plan.cuts ? faults.CutAsNumbered(*site.plan.cuts) : faults.Inject();

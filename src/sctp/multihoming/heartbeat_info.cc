@@ -22,6 +22,7 @@ void HeartbeatInfo::WriteChunk(wire::Writer& writer, const Secret& secret, const
   Encoder{info}(*this);
   Append(info, NonceOf(info, secret, identity));
   HITLESS_ASSERT(2 * wire::kTlvHeaderSize + info.size() == kChunkSize);
+  info.resize(info.size() + padding);
   writer.NestChunk(wire::ChunkType::kHeartbeat, 0,
                    [&] { writer.PutParameter(wire::ParameterType::kHeartbeatInfo, info); });
 }
@@ -34,9 +35,11 @@ std::optional<HeartbeatInfo> HeartbeatInfo::Read(const wire::Chunk& chunk, const
   HeartbeatInfo info;
   Decoder decoder(value);
   decoder(info);
-  if (!decoder.ok()) return std::nullopt;
-  const ByteView nonce = decoder.rest();
-  if (!DigestsMatch(NonceOf(value.first(value.size() - nonce.size()), secret, identity), nonce)) return std::nullopt;
+  if (!decoder.ok() || decoder.rest().size() < kNonceSize) return std::nullopt;
+  const ByteView nonce = decoder.rest().first(kNonceSize);
+  info.padding = decoder.rest().size() - kNonceSize;
+  if (!DigestsMatch(NonceOf(value.first(value.size() - decoder.rest().size()), secret, identity), nonce))
+    return std::nullopt;
   return info;
 }
 

@@ -12,8 +12,9 @@ struct HeartbeatInfo {
   IpAddress local;
   IpAddress remote;
   Instant sent_at;
+  size_t padding = 0;  // zeros after the nonce, which test the size that a path carries both ways
 
-  static constexpr size_t kChunkSize = 60;
+  static constexpr size_t kChunkSize = 60;  // without the padding
   void WriteChunk(wire::Writer& writer, const Secret& secret, const Identity& identity) const;
   // From a HEARTBEAT ACK, if it answers a heartbeat of this association.
   static std::optional<HeartbeatInfo> Read(const wire::Chunk& chunk, const Secret& secret, const Identity& identity);

@@ -51,6 +51,15 @@ absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const 
   return proven.empty() ? untried : proven;
 }
 
+absl::InlinedVector<Route, 2> RoutesThatShouldWork(const Config& config, Side side, const Control& control) {
+  absl::InlinedVector<Route, 2> routes;
+  for (const PathEnds& path : PathsOf(config, control)) {
+    if (path.side != side || !control.addresses.list[path.destination].confirmed) continue;
+    if (path.on_link || HasWorked(control, path)) routes.push_back(RouteOf(control, path));
+  }
+  return routes;
+}
+
 absl::InlinedVector<Route, 2> RoutesToProbe(const Config& config, Side side, const Control& control) {
   absl::InlinedVector<Route, 2> routes = RoutesFrom(config, side, control);
   absl::InlinedVector<Route, 2> unconfirmed;

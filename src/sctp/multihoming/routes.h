@@ -25,9 +25,12 @@ bool HasWorked(const Control& control, const PathEnds& path);
 // The ways from one machine to the peer's confirmed addresses: those that have ever worked, or else all.
 absl::InlinedVector<Route, 2> RoutesFrom(const Config& config, Side side, const Control& control);
 
-// The same, for finding out whether that machine reaches the peer at all. If none has ever worked, the one address that
-// it can reach may be unconfirmed as yet, so the likeliest way to such an address is added. Only a HEARTBEAT may take
-// that.
+// Those to confirmed addresses that have ever worked, or that stay within one subnet. There may be none.
+absl::InlinedVector<Route, 2> RoutesThatShouldWork(const Config& config, Side side, const Control& control);
+
+// As RoutesFrom, for finding out whether that machine reaches the peer at all. If none has ever worked, the one address
+// that it can reach may be unconfirmed as yet, so the likeliest way to such an address is added. Only a HEARTBEAT may
+// take that.
 absl::InlinedVector<Route, 2> RoutesToProbe(const Config& config, Side side, const Control& control);
 
 }  // namespace hitless::sctp

@@ -191,6 +191,13 @@ Plan DrawSplits(Dice& dice) {
   return plan;
 }
 
+Plan DrawPorts(Dice& dice) {
+  Plan plan = DrawCuts(dice);
+  plan.half_cuts = true;
+  plan.between_upsets = 0s;
+  return plan;
+}
+
 Plan DrawSpares(Dice& dice) {
   Plan plan = Plan::Draw(dice, dice.OneOf({Class::kSingle, Class::kMultiple, Class::kMultiple}));
   pair::Config& pair = plan.config.pair;
@@ -216,6 +223,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kRejoin) return DrawRejoins(dice);
   if (kind == Class::kCuts) return DrawCuts(dice);
   if (kind == Class::kSplits) return DrawSplits(dice);
+  if (kind == Class::kPorts) return DrawPorts(dice);
   if (kind == Class::kSpares) return DrawSpares(dice);
   if (kind == Class::kWorkers) return DrawWorkers(dice);
   Plan plan;

@@ -16,6 +16,7 @@ enum class Class : uint8_t {
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
   kSplits,    // drawn as kCuts, where only witnesses can tell the sound node, amid churn; only on request
+  kPorts,     // drawn as kCuts, with a port to the peers that half works; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
 };
@@ -46,6 +47,7 @@ struct Plan {
   bool rolls_back = false;
   bool hitches = false;
   bool rejoins = false;
+  bool half_cuts = false;
   std::optional<uint64_t> cuts;  // for Faults::CutAsNumbered
 };
 

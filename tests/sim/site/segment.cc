@@ -13,8 +13,10 @@ Action Segment::Begin(Cut cut) {
   return [this, place = cuts_.insert(cuts_.end(), std::move(cut))] { cuts_.erase(place); };
 }
 
-bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound) const {
+bool Segment::Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound, size_t size) const {
   const auto stops = [&](const Cut& cut) {
+    if (cut.spares_up_to > 0 && size <= cut.spares_up_to) return false;
+    if (cut.spares_percent > 0 && (!peer || run_.dice.Percent(cut.spares_percent))) return false;
     const auto is_named = [&](const Peer* each) { return peer && each->profile().port == peer->port; };
     return (inbound ? cut.inbound : cut.outbound) && cut.side.value_or(machine.side()) == machine.side() &&
            cut.network.value_or(network) == network && (cut.peers.empty() || std::ranges::any_of(cut.peers, is_named));
@@ -29,11 +31,12 @@ void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packe
   const size_t source = signaling_ == Signaling::kOne ? Index(addresses) % peer.addresses.size() : network;
   const sctp::Route route{to, peer.addresses[source], peer.over_udp ? kUdpPort : uint16_t{0},
                           peer.over_udp ? sctp::Transport::kUdp : sctp::Transport::kIp};
+  const Bytes bytes = packet.Build();
   const Machine* owner = Resolve(addresses, network);
   for (Machine* machine : machines_) {
     const bool shadowing = machine->config.pair.shadowing;
-    if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true)) continue;
-    fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=, bytes = packet.Build()] {
+    if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true, bytes.size())) continue;
+    fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=] {
       if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;
       machine->gateway()->OnPacket(route, bytes);
     });
@@ -54,7 +57,8 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
       over_udp == (route.transport == sctp::Transport::kUdp) && (!over_udp || route.remote_udp_port == kUdpPort),
       "a packet went by the wrong transport");
   // The kernel chooses the network by the destination, whatever the source.
-  if (!Passes(machine, NetworkOf(route.remote), &(*found)->profile(), /*inbound=*/false)) return;
+  if (!Passes(machine, NetworkOf(route.remote), &(*found)->profile(), /*inbound=*/false, datagram.packet.size()))
+    return;
   if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
   fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere},
                 [peer = *found, from = route.local, bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {

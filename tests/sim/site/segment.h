@@ -32,6 +32,9 @@ class Segment {
     std::vector<const Peer*> peers;
     bool inbound = true;
     bool outbound = true;
+    // One that only half cuts lets neighbour discovery through.
+    size_t spares_up_to = 0;  // bytes
+    unsigned spares_percent = 0;
   };
   // Returns what mends it.
   Action Begin(Cut cut);
@@ -44,7 +47,7 @@ class Segment {
 
   Side SideOf(const IpAddress& address) const;
   // Without a peer: whether the machine is on that network at all.
-  bool Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound) const;
+  bool Passes(const Machine& machine, size_t network, const PeerProfile* peer, bool inbound, size_t size = 0) const;
   bool Answers(const Machine& machine, Side addresses, size_t network) const;
   Machine* Resolve(Side addresses, size_t network);
   bool LosesFirst(const Packet& packet);

@@ -1,0 +1,172 @@
+#include "node/route_monitor.h"
+
+#include "sctp/multihoming/routes.h"
+
+namespace hitless::node {
+namespace {
+
+using pair::Health;
+
+constexpr Duration kBetweenSteps = 12ms;
+constexpr size_t kAssociationsPerStep = 64;
+constexpr int kPeersPerStep = 16;
+// Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
+constexpr size_t kMostPeers = 1024;
+
+const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id) {
+  const sctp::Tcb* const tcb = store.table().Find(id);
+  return tcb && sctp::TakesHeartbeats(*tcb) ? tcb : nullptr;
+}
+
+}  // namespace
+
+void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
+  if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
+  stepped_at_ = context_.watch.awake();
+  Discover(store.table());
+  int probed = 0;
+  for (auto& [name, peer] : peers_) {
+    if (!IsDue(peer, mate)) continue;
+    ProbeRound(store, peer, mate);
+    if (++probed == kPeersPerStep) break;
+  }
+  if (context_.hearing.inquiring()) trial_.Suspect();
+  if (trial_.Step(mate)) ProbeForTrial(store, mate);
+  Publish();
+}
+
+void RouteMonitor::Suspend() {
+  context_.coverage.testing = false;
+  trial_.Suspend();
+  if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
+  stepped_at_ = context_.watch.awake();
+  for (auto& [name, peer] : peers_) {
+    for (Address& address : peer.addresses) address.health.Excuse(context_.watch);
+  }
+}
+
+void RouteMonitor::Forget() {
+  peers_.clear();
+  trial_.Forget();
+  context_.coverage = {};
+  trial_.FillIn(context_.coverage);
+}
+
+// A peer's probes go to one association after another, because one of them may be dead at the peer.
+void RouteMonitor::Discover(const sctp::TcbTable& table) {
+  uint64_t coins = context_.environment.Next();
+  for (const size_t end = std::min(table.size(), next_place_ + kAssociationsPerStep); next_place_ < end; coins >>= 1) {
+    const sctp::Tcb& tcb = table.At(next_place_++);
+    if (!sctp::TakesHeartbeats(tcb)) continue;
+    const IpAddress& name = sctp::NameOfPeer(tcb);
+    auto found = peers_.find(name);
+    if (found == peers_.end())
+      found = peers_.emplace(name, Peer{{pair::Comparison::Subject::kPeer, name}, tcb.id}).first;
+    Peer& peer = found->second;
+    if (std::exchange(peer.seen_in_pass, pass_) != pass_ || (coins & 1) != 0) peer.association = tcb.id;
+    if (peers_.size() > kMostPeers) peers_.erase(std::prev(peers_.end()));
+  }
+  if (next_place_ < table.size()) return;
+  next_place_ = 0;
+  absl::erase_if(peers_, [&](const auto& entry) { return entry.second.seen_in_pass + 1 < pass_; });
+  ++pass_;
+}
+
+void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
+  const sctp::Config& config = context_.config.sctp;
+  const auto mates = sctp::RoutesThatShouldWork(config, Other(config.side), tcb);
+  const auto ours = sctp::RoutesThatShouldWork(config, config.side, tcb);
+  std::vector<Address> addresses;
+  for (const sctp::Route& route : ours.empty() ? sctp::RoutesToProbe(config, config.side, tcb) : ours) {
+    const auto is_there = [&](const Address& address) { return address.route.remote == route.remote; };
+    if (!ours.empty() && std::ranges::any_of(addresses, is_there)) continue;
+    const auto known = std::ranges::find_if(peer.addresses, is_there);
+    Address& address = addresses.emplace_back(known == peer.addresses.end() ? Address{route} : *known);
+    address.route = route;
+    address.mate_has_route = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
+  }
+  peer.addresses = std::move(addresses);
+}
+
+Health RouteMonitor::HealthOf(const Peer& peer) const {
+  Health best = peer.addresses.empty() ? Health::kSound : Health::kSilent;
+  for (const Address& address : peer.addresses) best = std::min(best, address.health.At(context_.watch));
+  return best;
+}
+
+bool RouteMonitor::IsDue(const Peer& peer, const pair::Coverage& mate) const {
+  const Duration since = context_.watch.AwakeSince(peer.probed_at);
+  return peer.comparison.IsDue(HealthOf(peer), mate, since) ||
+         std::ranges::any_of(peer.addresses, [&](const Address& address) {
+           return address.mate_has_route && address.comparison.IsDue(address.health.At(context_.watch), mate, since);
+         });
+}
+
+// Where a full-size probe has failed, a small one goes with the next, to tell whether the size is the reason.
+void RouteMonitor::ProbeRound(const sctp::Store& store, Peer& peer, const pair::Coverage& mate) {
+  const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
+  if (!tcb) return;
+  FollowRoutes(peer, *tcb);
+  peer.probed_at = context_.watch.awake();
+  peer.comparison.OnRound(HealthOf(peer), mate);
+  for (Address& address : peer.addresses) {
+    const Health health = address.health.At(context_.watch);
+    if (address.mate_has_route) address.comparison.OnRound(health, mate);
+    const bool is_news = !address.comparison.worse() && !address.comparison.fails_on_both(health, mate);
+    if (health != Health::kSound && is_news && !peer.comparison.worse()) trial_.Suspect();
+    Send(store, *tcb, address, /*full_size=*/true);
+    if (health != Health::kSound) Send(store, *tcb, address, /*full_size=*/false);
+  }
+}
+
+// Each peer in turn, but for those that are known not to answer.
+void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate) {
+  auto next = peers_.upper_bound(last_in_trial_);
+  for (size_t tries = 0; tries < peers_.size(); ++tries, ++next) {
+    if (next == peers_.end()) next = peers_.begin();
+    Peer& peer = next->second;
+    const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
+    if (!tcb || peer.addresses.empty()) continue;
+    Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
+    const Health health = address.health.At(context_.watch);
+    const pair::Comparison& comparison = address.mate_has_route ? address.comparison : peer.comparison;
+    if (health == Health::kSilent && (comparison.worse() || comparison.fails_on_both(health, mate))) continue;
+    last_in_trial_ = next->first;
+    trial_.OnSent(address.route.remote, address.health.timeout() + context_.mate.allowance());
+    return Send(store, *tcb, address, /*full_size=*/true);
+  }
+  trial_.Forget();
+}
+
+void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size) {
+  address.health.OnSent(context_.watch, context_.mate.allowance());
+  context_.environment.SendPacket(prober_.AskAt(store, tcb, address.route, context_.watch.now(), full_size));
+  ++context_.counters.probes_sent;
+}
+
+void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
+  const auto peer = peers_.find(answer.peer);
+  if (peer == peers_.end()) return;
+  trial_.OnAnswer(answer.address, answer.asked_at, answer.full_size);
+  for (Address& address : peer->second.addresses) {
+    if (address.route.remote == answer.address)
+      address.health.OnAnswer(context_.watch, answer.asked_at, answer.full_size);
+  }
+}
+
+void RouteMonitor::Publish() {
+  pair::Coverage coverage{.half_works = trial_.lossy(), .testing = true};
+  trial_.FillIn(coverage);
+  for (auto& [name, peer] : peers_) {
+    const Health health = HealthOf(peer);
+    // It may be the first sign that this machine has lost them all.
+    if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.hearing.ProbeNow();
+    peer.comparison.FillIn(health, coverage);
+    for (const Address& address : peer.addresses) {
+      if (address.mate_has_route) address.comparison.FillIn(address.health.At(context_.watch), coverage);
+    }
+  }
+  context_.coverage = coverage;
+}
+
+}  // namespace hitless::node

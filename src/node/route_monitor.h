@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "node/context.h"
+#include "pair/loss_trial.h"
+#include "pair/route_health.h"
+#include "sctp/prober.h"
+
+namespace hitless::node {
+
+// Sends every address of every peer a full-size probe each second, and keeps Context::coverage true. pair::Hearing is
+// much quicker, but notices only a machine that no peer answers at all.
+class RouteMonitor {
+ public:
+  RouteMonitor(Context& context, sctp::Prober& prober) : context_(context), prober_(prober) {}
+
+  void Step(const sctp::Store& store, const pair::Coverage& mate);
+  // In place of Step, while probes cannot leave or answers may lie unread. The verdicts stand.
+  void Suspend();
+  void Forget();
+  void OnAnswer(const sctp::Prober::Answer& answer);
+
+ private:
+  struct Address {
+    sctp::Route route;
+    bool mate_has_route = false;
+    pair::RouteHealth health;
+    pair::Comparison comparison{pair::Comparison::Subject::kAddress, route.remote};
+  };
+  struct Peer {
+    pair::Comparison comparison;
+    AssociationId association;  // any of its own will do
+    uint64_t seen_in_pass = 0;
+    AwakeTime probed_at = kLongAgoAwake;
+    bool silent = false;
+    std::vector<Address> addresses;
+  };
+
+  void Discover(const sctp::TcbTable& table);
+  void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
+  bool IsDue(const Peer& peer, const pair::Coverage& mate) const;
+  void ProbeRound(const sctp::Store& store, Peer& peer, const pair::Coverage& mate);
+  void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
+  void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
+  void Publish();
+  pair::Health HealthOf(const Peer& peer) const;
+
+  Context& context_;
+  sctp::Prober& prober_;
+  pair::LossTrial trial_{context_.watch};
+  absl::btree_map<IpAddress, Peer> peers_;  // by the first address
+  AwakeTime stepped_at_ = kLongAgoAwake;
+  size_t next_place_ = 0;  // in the table of associations
+  uint64_t pass_ = 0;
+  IpAddress last_in_trial_;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,95 @@
+#include "pair/loss_trial.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace hitless::pair {
+namespace {
+
+constexpr Duration kBetweenProbes = 12ms;
+constexpr Duration kBetweenProbesIfLossy = 2 * kBetweenProbes;
+constexpr Duration kRestIfBothLose = 1s;
+
+constexpr size_t kProbesInTrial = 32;
+constexpr size_t kAnswersToDismiss = 8;  // in a row, from the start
+constexpr size_t kLeastProbesThatCount = kProbesInTrial / 2;
+constexpr size_t kMostLostIfSound = 1;
+constexpr size_t kLeastRunsOfLoss = 4;  // One short outage is not loss.
+
+}  // namespace
+
+bool LossTrial::Step(const Coverage& mate) {
+  Settle();
+  if (trial_) Judge(mate);
+  if (!trial_ && (suspected_ || lossy_) && watch_.awake() >= rests_until_) {
+    trial_ = {.began_at = watch_.now(), .mate_answered = mate.answered, .mate_lost = mate.lost};
+  }
+  suspected_ = false;
+  const Duration pause = lossy_ || mate.half_works ? kBetweenProbesIfLossy : kBetweenProbes;
+  return (trial_ || mate.on_trial) && watch_.AwakeSince(sent_at_) >= pause;
+}
+
+void LossTrial::Forget() {
+  lossy_ = false;
+  trial_.reset();
+  Suspend();
+}
+
+void LossTrial::OnSent(const IpAddress& to, Duration timeout) {
+  sent_at_ = watch_.awake();
+  pending_.push_back({to, watch_.now(), watch_.awake() + timeout});
+}
+
+void LossTrial::OnAnswer(const IpAddress& from, Instant asked_at, bool full_size) {
+  if (trial_ && asked_at >= trial_->began_at) trial_->reached.insert(from);
+  for (Probe& probe : pending_) probe.answered |= full_size && probe.to == from && probe.sent_at == asked_at;
+}
+
+// In the order of sending, so that the answers do not get ahead of the losses.
+void LossTrial::Settle() {
+  for (; !pending_.empty(); pending_.pop_front()) {
+    const Probe& probe = pending_.front();
+    if (!probe.answered && watch_.awake() < probe.overdue_at) return;
+    ++(probe.answered ? answered_ : lost_);
+    if (trial_ && probe.sent_at >= trial_->began_at) trial_->probes.push_back(probe);
+  }
+}
+
+void LossTrial::Judge(const Coverage& mate) {
+  const std::vector<Probe>& probes = trial_->probes;
+  if (!lossy_ && probes.size() >= kAnswersToDismiss && std::ranges::all_of(probes, &Probe::answered)) {
+    return trial_.reset();
+  }
+  if (probes.size() < kProbesInTrial) return;
+
+  // An address that has not answered at all is cut off, which is another matter.
+  size_t counted = 0, lost = 0, runs = 0;
+  bool answered = true;
+  for (const Probe& probe : probes) {
+    if (!trial_->reached.contains(probe.to)) continue;
+    ++counted;
+    lost += !probe.answered;
+    runs += std::exchange(answered, probe.answered) && !probe.answered;
+  }
+  const uint32_t mate_answered = mate.answered - trial_->mate_answered, mate_lost = mate.lost - trial_->mate_lost;
+  const bool mate_is_sound = mate_answered >= kLeastProbesThatCount && mate_lost <= kMostLostIfSound;
+  const bool both_lose = mate_lost > kMostLostIfSound && 2 * mate_lost >= lost;
+  const bool conclusive = counted >= kLeastProbesThatCount;
+  if (both_lose || (conclusive && lost <= kMostLostIfSound)) {
+    lossy_ = false;
+  } else if (conclusive && mate_is_sound && 8 * lost >= 3 * counted && runs >= kLeastRunsOfLoss) {
+    lossy_ = true;
+  } else {
+    suspected_ = lost > kMostLostIfSound;
+  }
+  if (both_lose) rests_until_ = watch_.awake() + kRestIfBothLose;
+  trial_.reset();
+}
+
+void LossTrial::FillIn(Coverage& coverage) const {
+  coverage.on_trial = trial_.has_value();
+  coverage.answered = answered_;
+  coverage.lost = lost_;
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "pair/coverage.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// Finds out whether this machine loses many packets that its mate does not.
+//
+// A lost probe begins a trial, in which both nodes send a run of probes that are spread over the peers. Most trials end
+// after a few answers. The machine is lossy if it loses three in eight while the mate loses hardly any.
+class LossTrial {
+ public:
+  explicit LossTrial(const Watch& watch) : watch_(watch) {}
+
+  void Suspect() { suspected_ = true; }
+  // Returns whether a probe is due.
+  bool Step(const Coverage& mate);
+  // In place of Step, while answers may lie unread or probes unsent.
+  void Suspend() { pending_.clear(); }
+  void Forget();
+
+  void OnSent(const IpAddress& to, Duration timeout);
+  // To any probe, whether it was the trial's or not.
+  void OnAnswer(const IpAddress& from, Instant asked_at, bool full_size);
+
+  bool lossy() const { return lossy_; }
+  void FillIn(Coverage& coverage) const;
+
+ private:
+  struct Probe {
+    IpAddress to;
+    Instant sent_at;
+    AwakeTime overdue_at;
+    bool answered = false;
+  };
+  struct Trial {
+    Instant began_at;
+    uint32_t mate_answered = 0;  // as its counts stood then
+    uint32_t mate_lost = 0;
+    std::vector<Probe> probes;
+    absl::flat_hash_set<IpAddress> reached;
+  };
+
+  void Settle();
+  void Judge(const Coverage& mate);
+
+  const Watch& watch_;
+  bool lossy_ = false;
+  bool suspected_ = false;
+  std::optional<Trial> trial_;
+  std::deque<Probe> pending_;
+  AwakeTime sent_at_ = kLongAgoAwake;
+  AwakeTime rests_until_ = kLongAgoAwake;
+  uint32_t answered_ = 0;
+  uint32_t lost_ = 0;
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,83 @@
+#include "pair/route_health.h"
+
+#include "base/bytes.h"
+
+namespace hitless::pair {
+namespace {
+
+constexpr Duration kRoutinePause = 1s;
+constexpr Duration kPauseInDispute = 50ms;
+constexpr Duration kPauseOnceWorse = 250ms;
+constexpr int kRoundsToVerdict = 10;
+constexpr Duration kLeastTimeout = kPauseInDispute;
+constexpr Duration kSmallAnswerLasts = 4 * kPauseOnceWorse;
+static_assert(kRoutinePause + kLeastTimeout + kRoundsToVerdict * kPauseInDispute < 1600ms,
+              "the loss of protection is reported within 2 s, with time to spare");
+
+}  // namespace
+
+Duration RouteHealth::timeout() const { return kLeastTimeout + 2 * round_trip_; }
+
+void RouteHealth::OnSent(const Watch& watch, Duration allowance) {
+  if (overdue_at_) return;
+  overdue_at_ = watch.awake() + timeout() + allowance;
+  unanswered_since_ = watch.now();
+}
+
+void RouteHealth::OnAnswer(const Watch& watch, Instant asked_at, bool full_size) {
+  if (asked_at <= proven_at_ || asked_at > watch.now()) return;  // A peer may repeat an answer for ever.
+  round_trip_ = std::min<Duration>(watch.now() - asked_at, timeout());
+  if (full_size) {
+    proven_at_ = asked_at;
+    overdue_at_.reset();
+    small_answered_at_ = kLongAgoAwake;
+  } else if (overdue_at_ && asked_at > unanswered_since_) {
+    small_answered_at_ = watch.awake();
+  }
+}
+
+void RouteHealth::Excuse(const Watch& watch) {
+  if (overdue_at_ && watch.awake() < *overdue_at_) overdue_at_ = watch.awake() + timeout();
+}
+
+Health RouteHealth::At(const Watch& watch) const {
+  if (!overdue_at_ || watch.awake() < *overdue_at_) return Health::kSound;
+  return watch.AwakeSince(small_answered_at_) < kSmallAnswerLasts ? Health::kOnlySmall : Health::kSilent;
+}
+
+Comparison::Comparison(Subject subject, const IpAddress& address)
+    : key_(Crc32c(address.bytes(), static_cast<uint32_t>(subject))) {}
+
+Health Comparison::HealthOf(const Coverage& mate) const {
+  if (!mate.failing.MayHave(KeyOf(Health::kOnlySmall))) return Health::kSound;
+  return mate.failing.MayHave(KeyOf(Health::kSilent)) ? Health::kSilent : Health::kOnlySmall;
+}
+
+// The node that does better probes briskly too, so that it notices in time if the peer has failed.
+bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const {
+  const Health mates = mate.testing ? HealthOf(mate) : ours;
+  if (worse_) return since >= kPauseOnceWorse;
+  if (ours > mates) return since >= kPauseInDispute;
+  if (ours < mates && rounds_better_ < kRoundsToVerdict) return since >= 2 * kPauseInDispute;
+  return since >= kRoutinePause;
+}
+
+// One probe that the mate happens to lose does not undo a verdict.
+void Comparison::OnRound(Health ours, const Coverage& mate) {
+  if (ours == Health::kSound) rounds_worse_ = 0;
+  if (mate.testing) {
+    const Health mates = HealthOf(mate);
+    rounds_worse_ = std::clamp(rounds_worse_ + (ours > mates ? 1 : -kRoundsToVerdict / 3), 0, kRoundsToVerdict);
+    rounds_better_ = ours < mates ? std::min(rounds_better_ + 1, kRoundsToVerdict) : 0;
+  }
+  worse_ = rounds_worse_ >= (worse_ ? 1 : kRoundsToVerdict);
+}
+
+void Comparison::FillIn(Health ours, Coverage& coverage) const {
+  if (ours == Health::kSound) return;
+  coverage.failing.Add(KeyOf(Health::kOnlySmall));
+  if (ours == Health::kSilent) coverage.failing.Add(KeyOf(Health::kSilent));
+  if (worse_) (ours == Health::kSilent ? coverage.misses_peers : coverage.half_works) = true;
+}
+
+}  // namespace hitless::pair

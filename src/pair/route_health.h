@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/address.h"
+#include "pair/coverage.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+enum class Health : uint8_t { kSound, kOnlySmall, kSilent };  // from better to worse
+
+// What this machine's probes show of its way to one address of a peer.
+class RouteHealth {
+ public:
+  void OnSent(const Watch& watch, Duration allowance);
+  void OnAnswer(const Watch& watch, Instant asked_at, bool full_size);
+  // An answer that has yet to come may be lying unread.
+  void Excuse(const Watch& watch);
+
+  Health At(const Watch& watch) const;
+  Duration timeout() const;
+
+ private:
+  std::optional<AwakeTime> overdue_at_;  // of the first probe since a full-size one was answered
+  Instant proven_at_ = kLongAgo;         // when the latest one that has been answered was sent
+  Instant unanswered_since_ = kLongAgo;
+  AwakeTime small_answered_at_ = kLongAgoAwake;
+  Duration round_trip_{};
+};
+
+// Compares the two machines' health towards one thing, which is a peer or one of its addresses.
+//
+// The two notice a peer's failure, and its return, at different times. So a verdict takes many rounds of probes in
+// which this machine does worse.
+class Comparison {
+ public:
+  enum class Subject : uint8_t { kPeer, kAddress };
+
+  Comparison(Subject subject, const IpAddress& address);
+
+  // Whether it is time to probe, if the last round was `since` ago.
+  bool IsDue(Health ours, const Coverage& mate, Duration since) const;
+  void OnRound(Health ours, const Coverage& mate);
+  void FillIn(Health ours, Coverage& coverage) const;
+
+  bool fails_on_both(Health ours, const Coverage& mate) const {
+    return ours != Health::kSound && HealthOf(mate) != Health::kSound;
+  }
+  bool worse() const { return worse_; }
+
+ private:
+  uint32_t KeyOf(Health health) const { return key_ >> (health == Health::kSilent ? 16 : 0); }
+  Health HealthOf(const Coverage& mate) const;
+
+  uint32_t key_;
+  int rounds_worse_ = 0;
+  int rounds_better_ = 0;
+  bool worse_ = false;
+};
+
+}  // namespace hitless::pair

@@ -61,7 +61,7 @@ class Association {
   Outcome OnShutdownAck(Reading& reading);
   Outcome OnAsconf(const wire::Chunk& chunk, Reading& reading);
   void OnHeartbeat(const wire::Chunk& chunk, Reading& reading);
-  void OnHeartbeatAck(const wire::Chunk& chunk);
+  void OnHeartbeatAck(const wire::Chunk& chunk, const Reading& reading);
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);

@@ -52,7 +52,7 @@ Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
       OnHeartbeat(chunk, reading);
       break;
     case ChunkType::kHeartbeatAck:
-      OnHeartbeatAck(chunk);
+      OnHeartbeatAck(chunk, reading);
       break;
     case ChunkType::kAbort:
       return reflected ? Outcome() : Ending::Aborted(chunk, "the peer aborted it");
@@ -144,9 +144,9 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   if (path && path->errors > 0) paths_.Suspect(*path, Path::Suspicion::kWorthAsking);
 }
 
-void Association::OnHeartbeatAck(const wire::Chunk& chunk) {
+void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& reading) {
   context_.work += work::kSignature;
-  const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk);
+  const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk, reading.incoming.route.local);
   if (sent_at) sender_.OnPathAnswered();
   if (sent_at && probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
 }

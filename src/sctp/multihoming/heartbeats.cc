@@ -139,10 +139,12 @@ bool Heartbeats::SacksMayGoAstray() const {
   });
 }
 
-std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk) {
+std::optional<Instant> Heartbeats::OnAck(const wire::Chunk& chunk, const IpAddress& arrived_at) {
   const auto info = HeartbeatInfo::Read(chunk, context_.store.secret(), tcb_.identity);
   Path* const path = info ? paths_.Find(info->local, info->remote) : nullptr;
   if (!path || info->epoch != context_.epoch) return std::nullopt;
+  // If the mate could not take it, it has left from our own address. Then it does not prove the mate's.
+  if (arrived_at != info->local && !paths_.IsOwn(*path) && !HasWorked(tcb_, *path)) return std::nullopt;
 
   if (!RecordProof(*path)) return std::nullopt;
   path->heartbeat_lost_at = kNever;

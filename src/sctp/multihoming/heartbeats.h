@@ -14,7 +14,7 @@ class Heartbeats {
   void Flush(Bundler& bundler);
   Instant deadline() const;
   // Returns when the heartbeat was sent, if it is ours.
-  std::optional<Instant> OnAck(const wire::Chunk& chunk);
+  std::optional<Instant> OnAck(const wire::Chunk& chunk, const IpAddress& arrived_at);
 
   // Sends one on each way from that side's addresses. Nothing follows if they go unanswered.
   void Probe(Side from);

@@ -6,11 +6,6 @@
 #include <charconv>
 
 namespace hitless {
-namespace {
-
-constexpr std::array<uint8_t, 12> kMappedPrefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
-
-}  // namespace
 
 std::optional<IpAddress> IpAddress::Parse(std::string_view text) {
   const std::string terminated(text);
@@ -26,10 +21,6 @@ std::optional<IpAddress> IpAddress::FromBytes(ByteView bytes) {
   std::copy(kMappedPrefix.begin(), kMappedPrefix.end(), address.octets.begin());
   std::copy_backward(bytes.begin(), bytes.end(), address.octets.end());
   return address;
-}
-
-Family IpAddress::family() const {
-  return std::equal(kMappedPrefix.begin(), kMappedPrefix.end(), octets.begin()) ? Family::kIpv4 : Family::kIpv6;
 }
 
 ByteView IpAddress::bytes() const { return ByteView(octets).last(family() == Family::kIpv4 ? 4 : 16); }

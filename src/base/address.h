@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <compare>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,12 +16,16 @@ enum class Family : uint8_t { kIpv4, kIpv6 };
 
 // An IPv4 or IPv6 address. IPv4 is kept in its mapped form, ::ffff:a.b.c.d.
 struct IpAddress {
+  static constexpr std::array<uint8_t, 12> kMappedPrefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+
   std::array<uint8_t, 16> octets{};
 
   static std::optional<IpAddress> Parse(std::string_view text);
   static std::optional<IpAddress> FromBytes(ByteView bytes);  // 4 or 16, in network order
 
-  Family family() const;
+  Family family() const {
+    return std::memcmp(octets.data(), kMappedPrefix.data(), kMappedPrefix.size()) == 0 ? Family::kIpv4 : Family::kIpv6;
+  }
   ByteView bytes() const;  // 4 or 16, in network order
   std::string ToString() const;
 

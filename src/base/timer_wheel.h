@@ -42,6 +42,8 @@ class TimerWheel {
   std::optional<uint64_t> PopDue(Instant now);
   // When PopDue should next be called. It may find nothing then.
   Instant NextVisit() const;
+  // When a timer with that deadline fires.
+  Instant RoundUp(Instant deadline) const { return origin_ + (deadline - origin_ + kTick - 1ns) / kTick * kTick; }
 
  private:
   // A timer that is further off than one revolution waits in the last slot, and is set again from there.

@@ -11,8 +11,7 @@ constexpr uint8_t kFirstMailboxType = 64;
 
 template <typename Fact>
 bool DecodeAndApply(const RawRecord& raw, auto& store) {
-  const auto fact = DecodeRecord<Fact>(raw);
-  return fact && store.Apply(*fact);
+  return VisitRecord<Fact>(raw, [&](auto&& fact) { return store.Apply(std::move(fact)); });
 }
 
 // The facts of messages begin with their association's id. Whatever another begins with is merely a useless hint.

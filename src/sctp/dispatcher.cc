@@ -86,6 +86,7 @@ void Dispatcher::Dispatch(Incoming& incoming) {
 
   const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
   if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
+  if (roster_.TakePredicted(*tcb, incoming)) return;
   if (tcb->is_up()) return Deliver(*tcb, incoming);
   if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
   if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
@@ -126,7 +127,7 @@ void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(tcb, incoming);
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
-    if (const Outcome outcome = roster_.Attend(tcb).OnPacket(incoming)) return roster_.Close(tcb, *outcome);
+    if (const Outcome outcome = roster_.OnPacket(tcb, incoming)) return roster_.Close(tcb, *outcome);
   }
 }
 

@@ -37,22 +37,17 @@ Engine::~Engine() = default;
 
 void Engine::Expect(std::span<const Datagram> datagrams) const {
   const TcbTable& table = parts_->context.store.table();
-  absl::InlinedVector<uint64_t, kLookAhead> keys;
+  LookAhead<const Tcb> tcbs;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
     const Incoming incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)};
-    table.ExpectKey(keys.emplace_back(incoming.identity().key()));
+    const Tcb* const tcb = table.FindByKey(incoming.identity().key());
+    if (tcbs.Add(tcb)) tcb->PrefetchForPacket();
   }
-  absl::InlinedVector<const Tcb*, kLookAhead> found;
-  for (const uint64_t key : keys) {
-    if (const Tcb* const tcb = table.FindByKey(key)) __builtin_prefetch(&found.emplace_back(tcb)->id);
-  }
-  absl::InlinedVector<AssociationId, kLookAhead> ids;
-  for (const Tcb* tcb : found) ids.push_back(tcb->id);
-  Expect(ids);
+  parts_->roster.ExpectPackets(tcbs);
 }
 
-void Engine::Expect(std::span<const AssociationId> ids) const { parts_->roster.Expect(ids); }
+void Engine::Expect(std::span<const AssociationId> ids) const { parts_->roster.ExpectSends(ids); }
 
 Evidence Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
   parts_->context.now = now;
@@ -70,7 +65,7 @@ void Engine::Send(AssociationId id, sctp::Send send) {
   HITLESS_ASSERT(tcb != nullptr);
   ++parts_->context.counters.messages_sent;
   parts_->context.recorder.Record(SendQueued{id, std::move(send)});
-  parts_->roster.Attend(*tcb);
+  parts_->roster.OnSendQueued(*tcb);
 }
 
 Answer Engine::Take(const std::string& application, const Order& order) {
@@ -110,6 +105,7 @@ void Engine::LimitWindows(std::optional<size_t> bytes) { parts_->context.window_
 
 void Engine::Reconfigure(Instant now) {
   parts_->context.now = now;
+  ++parts_->context.changes;
   parts_->dialer.OnReconfigured();
   parts_->peer_sweep.Begin();
 }
@@ -128,6 +124,7 @@ void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;
   if (serves == (context.mate_serves_since != kNever)) return;
   context.now = now;
+  ++context.changes;
   context.mate_serves_since = serves ? now : kNever;
   if (serves) return parts_->invitation_sweep.Begin();
   context.mate_left_at = now;

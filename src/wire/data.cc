@@ -26,13 +26,16 @@ std::optional<Data> Data::Parse(const Chunk& chunk) {
 
 void Data::Write(Writer& writer) const {
   const uint8_t flags = ending * kEnding | beginning * kBeginning | unordered * kUnordered | immediate * kImmediate;
-  writer.NestChunk(ChunkType::kData, flags, [&] {
-    writer.Put32(tsn.value);
-    writer.Put16(stream);
-    writer.Put16(ssn.value);
-    writer.Put32(payload_protocol);
-    writer.Put(payload);
-  });
+  std::array<uint8_t, kHeaderSize> header{static_cast<uint8_t>(ChunkType::kData), flags};
+  HITLESS_ASSERT(kHeaderSize + payload.size() <= UINT16_MAX);
+  Store16(header, 2, kHeaderSize + payload.size());
+  Store32(header, 4, tsn.value);
+  Store16(header, 8, stream);
+  Store16(header, 10, ssn.value);
+  Store32(header, 12, payload_protocol);
+  writer.Pad();
+  writer.Put(header);
+  writer.Put(payload);
 }
 
 }  // namespace hitless::wire

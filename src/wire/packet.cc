@@ -29,13 +29,12 @@ bool HasValidChecksum(ByteView packet) {
 }
 
 Writer BeginPacket(Bytes& out, const CommonHeader& header) {
-  out.clear();
-  Writer writer(out);
-  writer.Put16(header.source_port);
-  writer.Put16(header.destination_port);
-  writer.Put32(header.tag.value);
-  writer.Put32(0);
-  return writer;
+  out.resize(CommonHeader::kSize);
+  Store16(out, 0, header.source_port);
+  Store16(out, 2, header.destination_port);
+  Store32(out, 4, header.tag.value);
+  Store32(out, kChecksumOffset, 0);
+  return Writer(out);
 }
 
 ByteView SealPacket(Bytes& packet) {

@@ -19,17 +19,20 @@ std::optional<Sack> Sack::Parse(const Chunk& chunk) {
 }
 
 void Sack::Write(Writer& writer) const {
-  writer.NestChunk(ChunkType::kSack, 0, [&] {
-    writer.Put32(cumulative.value);
-    writer.Put32(window);
-    writer.Put16(static_cast<uint16_t>(gaps.size()));
-    writer.Put16(static_cast<uint16_t>(duplicates.size()));
-    for (const GapBlock gap : gaps) {
-      writer.Put16(gap.start);
-      writer.Put16(gap.end);
-    }
-    for (const Tsn duplicate : duplicates) writer.Put32(duplicate.value);
-  });
+  std::array<uint8_t, kHeaderSize> header{static_cast<uint8_t>(ChunkType::kSack)};
+  HITLESS_ASSERT(size() <= UINT16_MAX);
+  Store16(header, 2, size());
+  Store32(header, 4, cumulative.value);
+  Store32(header, 8, window);
+  Store16(header, 12, gaps.size());
+  Store16(header, 14, duplicates.size());
+  writer.Pad();
+  writer.Put(header);
+  for (const GapBlock gap : gaps) {
+    writer.Put16(gap.start);
+    writer.Put16(gap.end);
+  }
+  for (const Tsn duplicate : duplicates) writer.Put32(duplicate.value);
 }
 
 std::optional<Shutdown> Shutdown::Parse(const Chunk& chunk) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 #include <optional>
 
 #include "base/bytes.h"
@@ -14,8 +15,24 @@ inline constexpr size_t kTlvHeaderSize = 4;
 constexpr size_t Padded(size_t size) { return (size + 3) & ~size_t{3}; }
 
 // The caller has checked that the bytes are there.
-inline uint16_t Load16(ByteView bytes, size_t at) { return static_cast<uint16_t>(bytes[at] << 8 | bytes[at + 1]); }
-inline uint32_t Load32(ByteView bytes, size_t at) { return uint32_t{Load16(bytes, at)} << 16 | Load16(bytes, at + 2); }
+inline uint16_t Load16(ByteView bytes, size_t at) {
+  uint16_t value;
+  std::memcpy(&value, bytes.data() + at, sizeof value);
+  return __builtin_bswap16(value);
+}
+inline uint32_t Load32(ByteView bytes, size_t at) {
+  uint32_t value;
+  std::memcpy(&value, bytes.data() + at, sizeof value);
+  return __builtin_bswap32(value);
+}
+inline void Store16(std::span<uint8_t> bytes, size_t at, uint16_t value) {
+  value = __builtin_bswap16(value);
+  std::memcpy(bytes.data() + at, &value, sizeof value);
+}
+inline void Store32(std::span<uint8_t> bytes, size_t at, uint32_t value) {
+  value = __builtin_bswap32(value);
+  std::memcpy(bytes.data() + at, &value, sizeof value);
+}
 
 struct Chunk {
   ByteView whole;  // with the header, without the padding

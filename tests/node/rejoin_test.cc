@@ -92,13 +92,13 @@ class Story {
   void Open() {
     const AssociationId id = replica->associations.next_id();
     const sctp::Tsn first = sctp::FirstLap({1});
-    const std::vector<sctp::Ssn> streams(1);
+    const sctp::SsnByStream streams(1);
     const sctp::Control control{
-        .id = id,
-        .state = sctp::State::kEstablished,
         .identity = {.local_port = 1, .peer_port = static_cast<uint16_t>(id.value), .local_tag = {1}, .peer_tag = {2}},
         .addresses = {.list = {{*IpAddress::Parse("192.0.2.10"), 9899, true}}},
         .local_addresses = {*IpAddress::Parse("192.0.2.1")},
+        .state = sctp::State::kEstablished,
+        .id = id,
         .application = id.value % 2 == 0 ? "even" : "odd"};
     log.Record(sctp::Opened{{control, {sctp::ReceivedTsns(first), streams}, {Previous(first), first, first, streams}}});
   }

@@ -72,6 +72,14 @@ void Association::ExpireTimers() {
 }
 
 Outcome Association::Flush() {
+  if (IsSteady() && sender_.deadline() > context_.now) return FlushSteady();
+  EndSteady();
+  Outcome outcome = FlushWithUpkeep();
+  CheckSteady();
+  return outcome;
+}
+
+Outcome Association::FlushWithUpkeep() {
   const bool resuming = repeat_at_ <= context_.now;
   if (resuming) RepeatResumption();
   if (steerer_.PollGreeting() && sends_heartbeats()) Probe(Other(context_.config.side));
@@ -99,8 +107,13 @@ Outcome Association::Flush() {
 
 Instant Association::deadline() const {
   if (more_to_send_) return context_.now;
-  return std::min({sender_.deadline(), closer_.deadline(), repeat_at_, takes_data() ? receiver_.deadline() : kNever,
-                   steers() ? steerer_.deadline() : kNever, sends_heartbeats() ? heartbeats_.deadline() : kNever});
+  return std::min({sender_.deadline(), takes_data() ? receiver_.deadline() : kNever,
+                   paths_.steady() ? upkeep_at_ : UpkeepDeadline()});
+}
+
+Instant Association::UpkeepDeadline() const {
+  return std::min({closer_.deadline(), repeat_at_, steers() ? steerer_.deadline() : kNever,
+                   sends_heartbeats() ? heartbeats_.deadline() : kNever});
 }
 
 }  // namespace hitless::sctp

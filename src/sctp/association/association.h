@@ -10,6 +10,10 @@
 namespace hitless::sctp {
 
 // The living half of an association that is up: everything that only the primary has, built around the TCB.
+//
+// Nearly all the time it is *steady*: established, on a sound path, with nothing going on but DATA and SACKs. Its
+// *upkeep* (heartbeats, steering, shutdown and resumption) then has nothing to do before a known time. So a steady
+// association skips that, and predicts its packets as TCP's header prediction does. See association_steady.cc.
 class Association {
  public:
   Association(Context& context, const Tcb& tcb);
@@ -22,6 +26,9 @@ class Association {
 
   // The packet's verification tag is right.
   Outcome OnPacket(const Incoming& incoming);
+  // A shorter way to the same result, for a packet that IsPredicted. Such a one has no news of any address.
+  bool IsPredicted(const Incoming& incoming) const;
+  Outcome OnPredictedPacket(const Incoming& incoming);
   void Shutdown() { closer_.Begin(); }
   void RepeatShutdownAck() { closer_.Remind(); }
   void Probe(Side from);
@@ -30,8 +37,16 @@ class Association {
 
   // Acts on the timers, and sends all that is due.
   Outcome Flush();
-  // When to flush again if nothing else happens.
+  // When to flush again if nothing else happens, but for a delayed SACK, whose time is kept apart.
   Instant deadline() const;
+  Instant sack_deadline() const { return takes_data() ? receiver_.sack_deadline() : kNever; }
+
+  // Has the next Flush do the upkeep, whether or not it seems due.
+  void EndSteady() { paths_.EndSteady(); }
+  // After a packet: whether Flush would do nothing before those two deadlines.
+  bool CanSkipFlush();
+  // Asks the cache for all of it that a steady association uses.
+  void Prefetch() const { PrefetchMembers(this, &heartbeats_); }
 
   const Tcb& tcb() const { return tcb_; }
   const Paths& paths() const { return paths_; }
@@ -52,6 +67,11 @@ class Association {
     bool stopped = false;
   };
 
+  // association_steady.cc
+  bool IsSteady() const;
+  void CheckSteady();
+  Outcome FlushSteady();
+
   // association_input.cc
   bool MayRead(wire::ChunkType type, Reading& reading);
   Outcome OnChunk(const wire::Chunk& chunk, Reading& reading);
@@ -70,6 +90,8 @@ class Association {
   Route ReplyRoute(const Reading& reading) const;
 
   // association.cc
+  Outcome FlushWithUpkeep();
+  Instant UpkeepDeadline() const;
   void RepeatResumption();
   void ExpireTimers();
   bool MayLackCookieAck(Side from) const;
@@ -85,6 +107,11 @@ class Association {
 
   Context& context_;
   const Tcb& tcb_;
+  Instant upkeep_at_ = kLongAgo;  // these three as of when it became steady
+  Instant steady_since_ = kLongAgo;
+  uint32_t changes_seen_ = 0;
+  bool more_to_send_ = false;
+  bool peer_has_spoken_ = false;  // other than by a COOKIE ECHO
   Paths paths_;
   Receiver receiver_;
   Sender sender_;
@@ -94,9 +121,7 @@ class Association {
   std::unique_ptr<InboundProbation> probation_;  // until its verdict
   Instant repeat_at_ = kNever;
   uint8_t repeats_left_ = 0;
-  bool more_to_send_ = false;
-  bool peer_has_spoken_ = false;  // other than by a COOKIE ECHO
-  bool peer_repeats_ = false;     // DATA, since our SHUTDOWN
+  bool peer_repeats_ = false;  // DATA, since our SHUTDOWN
 };
 
 }  // namespace hitless::sctp

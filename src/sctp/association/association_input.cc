@@ -42,6 +42,7 @@ bool Association::MayRead(ChunkType type, Reading& reading) {
 Outcome Association::OnChunk(const wire::Chunk& chunk, Reading& reading) {
   context_.work += work::kChunk;
   if (!MayRead(chunk.type(), reading)) return std::nullopt;
+  if (chunk.type() != ChunkType::kData && chunk.type() != ChunkType::kSack) EndSteady();
   const bool reflected = chunk.tag_reflected();  // Then our own tag is wrong (RFC 9260, 8.5.1).
   switch (chunk.type()) {
     case ChunkType::kData:

@@ -38,49 +38,84 @@ const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   context_.work += work::kOpeningOrClosing;
   context_.recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *context_.store.table().Find(id);
-  Enqueue(Add(tcb));
+  Enqueue(Add(tcb), id);
   ++context_.counters.associations_opened;
   context_.log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
   return tcb;
 }
 
-Association& Roster::Attend(const Tcb& tcb, Association::Wakening wakening) {
+Roster::Entry& Roster::Wake(const Tcb& tcb, Association::Wakening wakening) {
   Entry* entry = entries_.Find(tcb.id);
   if (!entry) {
     entry = &Add(tcb);
     ++context_.counters.associations_resumed;
     entry->association.Resume(wakening);
   }
-  Enqueue(*entry);
-  return entry->association;
+  Enqueue(*entry, tcb.id);
+  return *entry;
 }
+
+Association& Roster::Attend(const Tcb& tcb, Association::Wakening wakening) {
+  Association& association = Wake(tcb, wakening).association;
+  association.EndSteady();
+  return association;
+}
+
+Outcome Roster::OnPacket(const Tcb& tcb, const Incoming& incoming) { return Wake(tcb).association.OnPacket(incoming); }
+
+bool Roster::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
+  Entry* const entry = entries_.Find(tcb.id);
+  if (!entry || !entry->association.IsPredicted(incoming)) return false;
+  if (const Outcome outcome = entry->association.OnPredictedPacket(incoming)) {
+    Close(tcb, *outcome);
+  } else if (!entry->queued && entry->association.CanSkipFlush()) {
+    Schedule(*entry, /*lingering=*/false);
+  } else {
+    Enqueue(*entry, tcb.id);
+  }
+  return true;
+}
+
+void Roster::OnSendQueued(const Tcb& tcb) { Wake(tcb); }
 
 const Association* Roster::Find(AssociationId id) const {
   const Entry* const entry = entries_.Find(id);
   return entry ? &entry->association : nullptr;
 }
 
-void Roster::Expect(std::span<const AssociationId> ids) const {
-  absl::InlinedVector<const Entry*, kLookAhead> found;
-  for (const AssociationId id : ids) {
-    if (const Entry* const entry = entries_.Find(id)) Prefetch(*found.emplace_back(entry));
+void Roster::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
+  LookAhead<const Entry> entries;
+  for (const Tcb* tcb : tcbs) {
+    if (const Entry* const entry = entries_.Find(tcb->id); entries.Add(entry)) entry->Prefetch();
+    tcb->outbound.PrefetchEnds();
   }
-  context_.store.table().Expect(ids);
-  for (const Entry* entry : found) entry->association.sender().outstanding().Prefetch();
+  for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchOldestPayloads();
+  for (const Entry* entry : entries) entry->association.sender().outstanding().Prefetch();
+}
+
+void Roster::ExpectSends(std::span<const AssociationId> ids) const {
+  LookAhead<const Tcb> tcbs;
+  for (const AssociationId id : ids) {
+    if (const Tcb* const tcb = context_.store.table().Find(id); tcbs.Add(tcb)) tcb->PrefetchForPacket();
+    __builtin_prefetch(entries_.Find(id));
+  }
+  for (const Tcb* tcb : tcbs) tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
 }
 
 void Roster::ExpectQueued() const {
-  absl::InlinedVector<AssociationId, kLookAhead> ids;
-  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) ids.push_back(queue_[i].id);
-  Expect(ids);
-  for (const AssociationId id : ids) {
-    const Entry* const entry = entries_.Find(id);
-    if (entry) entry->association.sender().ExpectUnsent();
+  LookAhead<const Entry> entries;
+  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) {
+    if (const Entry* const entry = entries_.Find(queue_[i].id); entries.Add(entry)) entry->Prefetch();
+    if (const Tcb* const tcb = context_.store.table().Find(queue_[i].id)) tcb->PrefetchForPacket();
+  }
+  for (const Entry* entry : entries) {
+    entry->association.sender().outstanding().Prefetch();
+    entry->association.sender().ExpectUnsent();
   }
 }
 
-void Roster::Enqueue(Entry& entry) {
-  if (!std::exchange(entry.queued, true)) queue_.PushBack({entry.association.tcb().id, context_.now});
+void Roster::Enqueue(Entry& entry, AssociationId id) {
+  if (!std::exchange(entry.queued, true)) queue_.PushBack({id, context_.now});
 }
 
 void Roster::Close(const Tcb& tcb, const Ending& ending) {
@@ -120,12 +155,26 @@ void Roster::EnqueueDue() {
   for (size_t due = 0; due < kAssociationsPerTurn; ++due) {
     const auto owner = wheel_.PopDue(context_.now);
     if (!owner) break;
-    Enqueue(*entries_.Find({*owner}));
+    Enqueue(*entries_.Find({*owner}), {*owner});
   }
+}
+
+void Roster::EnqueueDelayedSacks() {
+  for (size_t due = 0; due < kAssociationsPerTurn && NextDelayedSack() <= context_.now; ++due) {
+    const AssociationId id = delayed_sacks_.PopFront().id;
+    Entry* const entry = entries_.Find(id);
+    if (entry && entry->sack_listed_for <= context_.now) Enqueue(*entry, id);
+  }
+}
+
+// Rounded up like the wheel's timers, so that those of one tick share a turn.
+Instant Roster::NextDelayedSack() const {
+  return delayed_sacks_.empty() ? kNever : wheel_.RoundUp(delayed_sacks_.front().due_at);
 }
 
 Instant Roster::Flush(Duration linger) {
   EnqueueDue();
+  EnqueueDelayedSacks();
   const Counters& counters = context_.counters;
   const uint64_t packet_limit = counters.packets_sent + kPacketsPerTurn;
   const uint64_t messages_before = counters.messages_received;
@@ -153,17 +202,22 @@ Instant Roster::Flush(Duration linger) {
   // The user was flushed before us, so whatever we have just told it needs another turn.
   const bool told_user = closed || counters.messages_received != messages_before;
   if (told_user) return context_.now;
-  return std::min(wheel_.NextVisit(), queue_.empty() ? kNever : queue_.front().since + linger);
+  return std::min({wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
 }
 
 // Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.
 void Roster::Schedule(Entry& entry, bool lingering) {
+  const AssociationId id = entry.association.tcb().id;
+  const Instant sack_at = entry.association.sack_deadline();
+  if (std::exchange(entry.sack_listed_for, sack_at) != sack_at && sack_at != kNever)
+    delayed_sacks_.PushBack({id, sack_at});
+
   const Instant deadline = entry.association.deadline();
   if (deadline <= context_.now && lingering) {
     entry.queued = true;
-    again_.push_back(entry.association.tcb().id);
+    again_.push_back(id);
   } else if (deadline <= context_.now) {
-    Enqueue(entry);
+    Enqueue(entry, id);
   } else if (deadline < entry.timer.deadline()) {
     wheel_.Set(entry.timer, deadline);
   }

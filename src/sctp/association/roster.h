@@ -19,32 +19,53 @@ class Roster {
   const Tcb& Establish(Image image, CookieStamp cookie_stamp);
   // Returns the association, resuming it if need be, and flushes it at the end of this turn.
   Association& Attend(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
+  // These two do the same, but a steady association may stay so.
+  Outcome OnPacket(const Tcb& tcb, const Incoming& incoming);
+  void OnSendQueued(const Tcb& tcb);
+  // Returns false, having done nothing, unless the association has predicted the packet.
+  bool TakePredicted(const Tcb& tcb, const Incoming& incoming);
   const Association* Find(AssociationId id) const;
   // Ends an association, up or not. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);
 
-  // Looks ahead over up to kLookAhead associations that are about to be needed, if they exist.
-  void Expect(std::span<const AssociationId> ids) const;
+  // These look ahead over up to kLookAhead associations that are about to be needed, if they exist.
+  void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
+  void ExpectSends(std::span<const AssociationId> ids) const;
 
   // Flushes those that were attended to or are due, up to a limit, and returns when to be called again.
   Instant Flush(Duration linger);
 
  private:
   struct Entry {
-    Entry(Context& context, const Tcb& tcb) : association(context, tcb), timer(tcb.id.value) {}
+    Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
 
-    Association association;
-    TimerWheel::Timer timer;
+    void Prefetch() const {
+      __builtin_prefetch(this);
+      association.Prefetch();
+    }
+
     bool queued = false;
+    Instant sack_listed_for = kNever;  // in `delayed_sacks_`
+    TimerWheel::Timer timer;
+    Association association;
   };
   struct Waiting {
     AssociationId id;
     Instant since;
   };
 
+  struct DelayedSack {
+    AssociationId id;
+    Instant due_at;
+  };
+  static constexpr size_t kKeptInQueues = 4096;
+
   Entry& Add(const Tcb& tcb);
-  void Enqueue(Entry& entry);
+  Entry& Wake(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
+  void Enqueue(Entry& entry, AssociationId id);
   void EnqueueDue();
+  void EnqueueDelayedSacks();
+  Instant NextDelayedSack() const;
   void ExpectQueued() const;
   void Schedule(Entry& entry, bool lingering);
   void Report(const Tcb& tcb, const Ending& ending);
@@ -53,7 +74,10 @@ class Roster {
   std::function<void(AssociationId)> on_closed_;
   TimerWheel wheel_;
   IdMap<Entry> entries_;
-  Ring<Waiting> queue_;
+  Ring<Waiting, kKeptInQueues> queue_;
+  // They all wait equally long, so a queue keeps them in order. Most leave early with DATA, and are skipped here. On
+  // the wheel each of those would cost several cache misses.
+  Ring<DelayedSack, kKeptInQueues> delayed_sacks_;
   std::vector<AssociationId> again_;  // had more to send than one turn allows, and so have no reason to linger
 };
 

@@ -14,11 +14,8 @@ template <typename T>
 class IdMap {
  public:
   T* Find(AssociationId id) const {
-    Shortcut& shortcut = ShortcutTo(id);
-    if (shortcut.id == id) return shortcut.object;
-    const std::unique_ptr<T>* const found = objects_.Find(id);
-    if (found) shortcut = {id, found->get()};
-    return found ? found->get() : nullptr;
+    const Shortcut& shortcut = ShortcutTo(id);
+    return shortcut.id == id ? shortcut.object : FindTheLongWay(id);
   }
 
   // It must not be there yet.
@@ -42,6 +39,11 @@ class IdMap {
     T* object = nullptr;
   };
 
+  [[gnu::noinline]] T* FindTheLongWay(AssociationId id) const {
+    const std::unique_ptr<T>* const found = objects_.Find(id);
+    if (found) ShortcutTo(id) = {id, found->get()};
+    return found ? found->get() : nullptr;
+  }
   Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
 
   SplitMap<AssociationId, std::unique_ptr<T>> objects_;

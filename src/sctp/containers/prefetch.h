@@ -9,11 +9,32 @@ namespace hitless::sctp {
 
 inline constexpr size_t kLookAhead = 32;
 
+// The objects that one step has found for the next.
 template <typename T>
-void Prefetch(const T& object) {
-  for (size_t offset = 0; offset < sizeof object; offset += kCacheLine) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
+class LookAhead {
+ public:
+  // Returns false, and does nothing, for none, for one more than fit, and for the same as the last.
+  bool Add(T* object) {
+    if (!object || size_ == kLookAhead || object == last_) return false;
+    objects_[size_++] = last_ = object;
+    return true;
   }
+  T* const* begin() const { return objects_; }
+  T* const* end() const { return objects_ + size_; }
+
+ private:
+  T* objects_[kLookAhead];
+  T* last_ = nullptr;
+  size_t size_ = 0;
+};
+
+// Asks the cache for the members of one object from `first` up to, and without, `end`.
+[[gnu::always_inline]] inline void PrefetchMembers(const void* first, const void* end) {
+  const char* const bytes = static_cast<const char*>(first);
+  const ptrdiff_t size = static_cast<const char*>(end) - bytes;
+#pragma GCC unroll 16
+  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLine) __builtin_prefetch(bytes + offset);
+  __builtin_prefetch(bytes + size - 1);
 }
 
 }  // namespace hitless::sctp

@@ -1,50 +1,58 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <memory>
 #include <utility>
-#include <vector>
 
 #include "base/assert.h"
 
 namespace hitless::sctp {
 
-// A double-ended queue. Unlike std::deque it allocates nothing until used and gives memory back as it drains, which
-// matters with two of them in each of 128,000 associations.
-template <typename T>
+// A double-ended queue. Unlike std::deque it allocates nothing until used and gives memory back as it drains, down to
+// `kKeptSlots`, which matters with two of them in each of 128,000 associations.
+template <typename T, size_t kKeptSlots = 16>
 class Ring {
  public:
+  Ring() = default;
+  Ring(Ring&& other) noexcept { *this = std::move(other); }
+  Ring& operator=(Ring&& other) noexcept {
+    slots_ = std::move(other.slots_);
+    capacity_ = std::exchange(other.capacity_, 0);
+    head_ = std::exchange(other.head_, 0);
+    size_ = std::exchange(other.size_, 0);
+    return *this;
+  }
+
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
 
-  T& operator[](size_t index) { return slots_[SlotOf(index)]; }
-  const T& operator[](size_t index) const { return slots_[SlotOf(index)]; }
+  T& operator[](size_t index) { return const_cast<T&>(std::as_const(*this)[index]); }
+  const T& operator[](size_t index) const {
+    HITLESS_ASSERT(index < size_);
+    return slots_[SlotOf(index)];
+  }
   const T& front() const { return (*this)[0]; }
   const T& back() const { return (*this)[size_ - 1]; }
 
-  void PrefetchEnds() const {
-    if (slots_.empty()) return;
-    for (const size_t index : {size_t{0}, size_t{1}, size_}) {
-      const size_t slot = head_ + index;
-      __builtin_prefetch(&slots_[slot < slots_.size() ? slot : slot - slots_.size()]);
-    }
-  }
+  // The index may be size(), for the slot that the next PushBack will take.
+  void Prefetch(size_t index) const { __builtin_prefetch(slots_.get() + SlotOf(index)); }
 
   void PushBack(T value) {
     MakeRoom();
-    ++size_;
-    (*this)[size_ - 1] = std::move(value);
+    slots_[SlotOf(size_++)] = std::move(value);
   }
 
   void PushFront(T value) {
     MakeRoom();
     ++size_;
-    head_ = (head_ == 0 ? slots_.size() : head_) - 1;
+    head_ = (head_ == 0 ? capacity_ : head_) - 1;
     slots_[head_] = std::move(value);
   }
 
   T PopFront() {
     T value = std::move((*this)[0]);
-    head_ = head_ + 1 == slots_.size() ? 0 : head_ + 1;
+    head_ = SlotOf(1);
     Shrink();
     return value;
   }
@@ -64,34 +72,35 @@ class Ring {
   }
 
  private:
-  static constexpr size_t kKeptSlots = 16;
-
   size_t SlotOf(size_t index) const {
-    HITLESS_ASSERT(index < size_);
     const size_t slot = head_ + index;
-    return slot < slots_.size() ? slot : slot - slots_.size();
+    return slot < capacity_ ? slot : slot - capacity_;
   }
 
   // Grows by a quarter, not by doubling: spare slots count against the memory that a full queue may take.
   void MakeRoom() {
-    if (size_ == slots_.size()) Resize(size_ + size_ / 4 + 2);
+    if (size_ == capacity_) Resize(size_ + size_ / 4 + 2);
   }
 
+  // An empty ring starts again at its first slot, so one that is mostly short stays within a cache line or two.
   void Shrink() {
-    --size_;
-    if (slots_.size() > kKeptSlots && size_ < slots_.size() / 4) Resize(slots_.size() / 2);
+    head_ = --size_ == 0 ? 0 : head_;
+    if (capacity_ > kKeptSlots && size_ < capacity_ / 4) Resize(capacity_ / 2);
   }
 
-  void Resize(size_t slot_count) {
-    std::vector<T> slots(slot_count);
+  [[gnu::noinline]] void Resize(size_t capacity) {
+    HITLESS_ASSERT(capacity <= UINT32_MAX);
+    auto slots = std::make_unique<T[]>(capacity);
     for (size_t i = 0; i < size_; ++i) slots[i] = std::move((*this)[i]);
     slots_ = std::move(slots);
+    capacity_ = capacity;
     head_ = 0;
   }
 
-  std::vector<T> slots_;
-  size_t head_ = 0;
-  size_t size_ = 0;
+  std::unique_ptr<T[]> slots_;
+  uint32_t capacity_ = 0;
+  uint32_t head_ = 0;
+  uint32_t size_ = 0;
 };
 
 }  // namespace hitless::sctp

@@ -61,13 +61,13 @@ void WriteProposal(wire::Writer& writer, const Context& context, const Proposal&
 
 Image Propose(const Proposal& proposal, const std::string& application, const PeerGroup& group) {
   const Tsn first = FirstLap(proposal.initial_tsn);
-  return {.control = {.identity = proposal.identity,
+  return {.control = {.group = group,
+                      .identity = proposal.identity,
                       .local_addresses = {proposal.addresses.begin(), proposal.addresses.end()},
                       .steering = {.serial = {proposal.initial_tsn.value}},  // RFC 5061, 5.1 A2
-                      .application = application,
-                      .group = group},
-          .inbound = {ReceivedTsns(FirstLap({})), std::vector<Ssn>(proposal.inbound_streams)},
-          .outbound = {Previous(first), first, first, std::vector<Ssn>(proposal.streams)}};
+                      .application = application},
+          .inbound = {ReceivedTsns(FirstLap({})), SsnByStream(proposal.inbound_streams)},
+          .outbound = {Previous(first), first, first, SsnByStream(proposal.streams)}};
 }
 
 void Accept(Image& image, const Context& context, const Offer& offer, uint16_t udp_port, const IpAddress& ours) {
@@ -96,6 +96,8 @@ void Accept(Image& image, const Context& context, const Offer& offer, uint16_t u
   image.inbound.received = ReceivedTsns(FirstLap(offer.initial_tsn));
   image.inbound.next_ssn.resize(std::min<size_t>(image.inbound.next_ssn.size(), offer.outbound_streams));
   image.outbound.next_ssn.resize(std::min<size_t>(image.outbound.next_ssn.size(), offer.inbound_streams));
+  image.inbound.next_ssn.shrink_to_fit();
+  image.outbound.next_ssn.shrink_to_fit();
 }
 
 }  // namespace hitless::sctp

@@ -25,6 +25,7 @@ Destination::Destination(const Tcb& tcb, const PeerAddress& peer)
       errors(peer.unreachable ? tcb.group.path_max_retransmissions + 1 : 0) {}
 
 bool Paths::FollowAddresses() {
+  EndSteady();
   const auto old_destinations = destinations_;
   const auto old_paths = paths_;
   destinations_.clear();
@@ -103,9 +104,21 @@ uint64_t Paths::RankOf(const Path& path) const {
   return rank;
 }
 
-const Path& Paths::Best() const {
+const Path& Paths::FindBest() const {
   if (RankOf(paths_.front()) == 0) return paths_.front();
   return *BestOf([](const Path&) { return true; });
+}
+
+void Paths::CheckSteady() {
+  EndSteady();
+  const Path& best = FindBest();
+  const auto is_idle_or_on_best = [&](const Destination& each) {
+    return each.retransmit_at == kNever || (&each == &DestinationOf(best) && each.data_from == best.local);
+  };
+  if (errors_ == 0 && IsOwn(best) && RankOf(best) == 0 && !tcb_.addresses.list[best.destination].unreachable &&
+      absl::c_all_of(destinations_, is_idle_or_on_best)) {
+    steady_best_ = &best - paths_.data();
+  }
 }
 
 void Paths::OnTimeout(Path& path) {
@@ -131,11 +144,13 @@ void Paths::OnHeartbeatLost(Path& path) {
 }
 
 void Paths::OnPeerSilent() {
+  EndSteady();
   ++errors_;
   silent_at_ = context_.now;
 }
 
 void Paths::CountAgainst(Path& path) {
+  EndSteady();
   if (!CountError(path.errors, tcb_.group.path_max_retransmissions) || NeedsProof(path)) return;
   ++context_.counters.path_failures;
   context_.log.Write(Severity::kWarning, "path_down", fmt::format("{} does not answer.", NameOf(path)));
@@ -159,6 +174,7 @@ void Paths::AskTheOthers(const Path& failed) {
 
 void Paths::Suspect(Path& path, Path::Suspicion suspicion) {
   if (!IsUsable(path) || !HasChoice() || path.doubted()) return;
+  EndSteady();
   if (context_.now - path.heartbeat_sent_at >= tcb_.group.rto_min) {
     path.suspicion = suspicion;
   } else if (suspicion == Path::Suspicion::kDoubted && path.heartbeat_lost_at != kNever) {
@@ -167,6 +183,8 @@ void Paths::Suspect(Path& path, Path::Suspicion suspicion) {
 }
 
 void Paths::OnAnswer(Path& path) {
+  if (steady() && &path == &Best()) return void(path.answered_at = context_.now);
+  EndSteady();
   if (path.errors > tcb_.group.path_max_retransmissions && !NeedsProof(path)) {
     context_.log.Write(Severity::kInfo, "path_up", fmt::format("{} answers again.", NameOf(path)));
   }

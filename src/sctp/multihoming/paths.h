@@ -78,7 +78,7 @@ class Paths {
   // Lower is better.
   uint64_t RankOf(const Path& path) const;
   // Where DATA goes now.
-  const Path& Best() const;
+  const Path& Best() const { return steady_best_ ? paths_[*steady_best_] : FindBest(); }
   Path& Best() { return const_cast<Path&>(std::as_const(*this).Best()); }
   const Path* BestOf(auto&& is_eligible) const {
     const Path* best = nullptr;
@@ -107,9 +107,16 @@ class Paths {
   uint32_t silences() const { return errors_; }
   bool peer_unreachable() const { return errors_ > tcb_.group.association_max_retransmissions; }
 
+  // The paths are steady if the best is our own and flawless, and carries all that is in flight. DATA and SACKs then
+  // change nothing about any of them. It lasts from CheckSteady until an error, a suspicion or EndSteady.
+  bool steady() const { return steady_best_.has_value(); }
+  void CheckSteady();
+  void EndSteady() { steady_best_.reset(); }
+
   std::vector<PathStatus> Describe() const;
 
  private:
+  const Path& FindBest() const;
   bool Works(const Path& path) const;
   void CountAgainst(Path& path);
   void CountAgainstDestination(size_t index);
@@ -122,7 +129,8 @@ class Paths {
   absl::InlinedVector<Destination, 1> destinations_;
   absl::InlinedVector<Path, 2> paths_;  // in the order of PathsOf
   uint32_t errors_ = 0;
-  Instant silent_at_ = kLongAgo;  // when they were last counted
+  std::optional<uint8_t> steady_best_;  // an index into `paths_`
+  Instant silent_at_ = kLongAgo;        // when they were last counted
 };
 
 }  // namespace hitless::sctp

@@ -34,6 +34,8 @@ bool ReplyPath::HasShortcut(const Paths& paths, Instant now) const {
 }
 
 const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
+  if (paths.steady() && !came_through_mate_ && came_.AreOf(paths.Best()) && !paths.Best().doubted())
+    return paths.Best();
   const bool through_mate = came_through_mate_ && !HasShortcut(paths, now);
   const auto rank = [&](const Path& path) {
     const bool elsewhere = path.destination != came_.destination;

@@ -13,6 +13,11 @@ namespace hitless::sctp {
 class ReplyPath {
  public:
   void OnData(Paths& paths, const Incoming& incoming, bool duplicate, Instant now);
+  // Whether OnData would learn nothing from new DATA in this packet. `source` is the index of the peer's address.
+  bool CameAsUsual(const Tcb& tcb, const Incoming& incoming, size_t source) const {
+    return came_.destination == source && came_.local < tcb.local_addresses.size() &&
+           tcb.local_addresses[came_.local] == incoming.route.local && came_through_mate_ == incoming.through_mate();
+  }
   const Path& Choose(const Paths& paths, Instant now) const;
   // The same, for a SACK that is about to be sent.
   const Path& Take(const Paths& paths, Instant now);

@@ -11,10 +11,7 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
 
   const bool its_turn = data.unordered || data.ssn == expected;
   if (its_turn && data.beginning && data.ending) {
-    ++context_.counters.messages_received;
-    context_.work += work::kMessage;
-    context_.recorder.Record(
-        MessageReceived{tcb_.id, tsn, {Payload(data.payload), data.payload_protocol, data.stream, data.unordered}});
+    AcceptMessage(tsn, data);
   } else {
     context_.recorder.Record(ChunkHeld{tcb_.id,
                                        tsn,
@@ -29,6 +26,13 @@ Outcome Reassembler::Accept(Tsn tsn, const wire::Data& data) {
   }
   if (!its_turn || data.unordered || tcb_.held.empty()) return std::nullopt;
   return DeliverWhatWaited(data.stream);
+}
+
+void Reassembler::AcceptMessage(Tsn tsn, const wire::Data& data) {
+  ++context_.counters.messages_received;
+  context_.work += work::kMessage;
+  context_.recorder.Record(
+      MessageReceived{tcb_.id, tsn, {Payload(data.payload), data.payload_protocol, data.stream, data.unordered}});
 }
 
 Outcome Reassembler::TryToAssemble(Tsn tsn) {

@@ -13,6 +13,8 @@ class Reassembler {
 
   // The chunk is new, there is room for it, and its stream exists.
   Outcome Accept(Tsn tsn, const wire::Data& data);
+  // The same for one that is a whole message, and whose turn has come.
+  void AcceptMessage(Tsn tsn, const wire::Data& data);
 
  private:
   // Delivers the message around a held chunk if it is complete.

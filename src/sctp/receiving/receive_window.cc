@@ -49,7 +49,7 @@ bool ReceiveWindow::IsAtCeiling(bool fills_hole) const {
 }
 
 bool ReceiveWindow::IsClogged() const {
-  return tcb_.held.bytes() >= Ceiling() || tcb_.held.chunks().size() >= kMaxHeldChunks;
+  return !tcb_.held.empty() && (tcb_.held.bytes() >= Ceiling() || tcb_.held.chunks().size() >= kMaxHeldChunks);
 }
 
 uint32_t ReceiveWindow::Advertise() {
@@ -64,6 +64,12 @@ uint32_t ReceiveWindow::Advertise() {
 bool ReceiveWindow::DeservesUpdate() const {
   const size_t doubled = std::max<size_t>(2 * size_t{advertised_}, kTypicalPacket);
   return narrow_ && !IsAtCeiling() && Room() >= std::min<size_t>(tcb_.group.receive_window / 2, doubled);
+}
+
+bool ReceiveWindow::SpendCredit(size_t size) {
+  if (size > credit_ || IsAtCeiling()) return false;
+  credit_ -= size;
+  return true;
 }
 
 bool ReceiveWindow::Admit(Tsn tsn, size_t size) {

@@ -19,6 +19,8 @@ class ReceiveWindow {
 
   // Whether to take a chunk that is new.
   bool Admit(Tsn tsn, size_t size);
+  // The same for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
+  bool SpendCredit(size_t size);
   // The peer has filled all that we will ever hold with chunks that make no message, so reading cannot help.
   bool IsClogged() const;
 

@@ -42,6 +42,20 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   return Take(tsn, data);
 }
 
+bool Receiver::TakeIfNextMessage(const wire::Data& data) {
+  const auto& [received, next_ssn] = tcb_.inbound;
+  const Tsn tsn = received.cumulative().next();
+  const bool is_next = data.tsn == Wrap(tsn) && received.ranges().empty() && tcb_.held.empty() &&
+                       data.stream < next_ssn.size() && (data.unordered || data.ssn == next_ssn[data.stream]);
+  if (!is_next || !data.beginning || !data.ending || !window_.SpendCredit(data.payload.size())) return false;
+  sack_due_ = true;
+  peer_waits_ |= data.immediate;
+  bytes_since_sack_ += data.payload.size();
+  context_.work += work::kChunkTaken;
+  Reassembler(context_, tcb_).AcceptMessage(tsn, data);
+  return true;
+}
+
 Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
   const ReceivedTsns& received = tcb_.inbound.received;
   if (received.CanAdd(tsn) && window_.Admit(tsn, data.payload.size())) {
@@ -87,10 +101,16 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
     ++context_.counters.neglected_holes;
     sack_due_ = true;
   }
-  const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
-  if (sack_due_ && !data_follows && may_wait && delay_.Holds(context_.now, bytes_since_sack_)) return;
+  if (sack_due_ && !data_follows && DelaysSack()) return;
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
 }
+
+bool Receiver::DelaysSack() {
+  const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
+  return may_wait && delay_.Holds(context_.now, bytes_since_sack_);
+}
+
+bool Receiver::CanSkipFlush() { return LetsPeerGoOn() && (!sack_due_ || DelaysSack()); }
 
 void Receiver::WriteSack(Bundler& bundler) {
   const ReceivedTsns& received = tcb_.inbound.received;

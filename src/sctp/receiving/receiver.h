@@ -18,6 +18,12 @@ class Receiver {
       : context_(context), tcb_(tcb), paths_(paths), window_(context, tcb) {}
 
   Outcome OnData(const wire::Data& data, const Incoming& incoming, Bundler& bundler);
+  // Does what OnData would for the usual chunk, a whole message that is next in every order. Returns false, having done
+  // nothing, for any other. It must have CameAsUsual.
+  bool TakeIfNextMessage(const wire::Data& data);
+  bool CameAsUsual(const Incoming& incoming, size_t source) const {
+    return reply_path_.CameAsUsual(tcb_, incoming, source);
+  }
   // After each packet that held DATA. Sends a SACK if the peer needs more of them than one a turn.
   void OnPacketEnd(Bundler& bundler);
 
@@ -31,7 +37,11 @@ class Receiver {
   void Flush(Bundler& bundler, bool data_follows);
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
   bool hides_gaps() const { return hole_watch_.hides_gaps(); }
-  Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.deadline()); }
+  // Whether Flush would do nothing before the deadlines, if no DATA followed.
+  bool CanSkipFlush();
+  Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.postponed() ? delay_.deadline() : kNever); }
+  // Of a SACK that has the usual delay.
+  Instant sack_deadline() const { return delay_.postponed() ? kNever : delay_.deadline(); }
 
  private:
   struct KeptProbe {
@@ -43,6 +53,7 @@ class Receiver {
   void WriteSack(Bundler& bundler);
   bool IsSackRoutine() const;
   bool LetsPeerGoOn() const;  // without a SACK
+  bool DelaysSack();
 
   Context& context_;
   const Tcb& tcb_;

@@ -10,27 +10,32 @@ static_assert(kMaxPeerAddresses <= 8, "Progress has one bit for each destination
 }  // namespace
 
 Outstanding::Outstanding(Tsn first, Tsn horizon) : first_(first), none_lost_before_(first) {
-  while (this->horizon() < horizon) AppendLost();
+  while (this->horizon() < horizon) {
+    chunks_.PushBack({});
+    Enter(chunks_.back());
+  }
 }
 
-void Outstanding::AppendLost() {
-  chunks_.PushBack({});
-  ++counts_[static_cast<size_t>(Status::kLost)];
+// These two keep the totals.
+void Outstanding::Enter(const Chunk& chunk) {
+  ++counts_[static_cast<size_t>(chunk.status)];
+  if (chunk.status != Status::kInFlight) return;
+  flight_[chunk.destination] += chunk.size;
+  total_flight_ += chunk.size;
+}
+
+void Outstanding::Leave(const Chunk& chunk) {
+  --counts_[static_cast<size_t>(chunk.status)];
+  if (chunk.status != Status::kInFlight) return;
+  flight_[chunk.destination] -= chunk.size;
+  total_flight_ -= chunk.size;
 }
 
 void Outstanding::SetStatus(size_t index, Status status) {
   Chunk& chunk = chunks_[index];
-  if (chunk.status == Status::kInFlight) {
-    flight_[chunk.destination] -= chunk.size;
-    total_flight_ -= chunk.size;
-  }
-  --counts_[static_cast<size_t>(chunk.status)];
+  Leave(chunk);
   chunk.status = status;
-  ++counts_[static_cast<size_t>(status)];
-  if (status == Status::kInFlight) {
-    flight_[chunk.destination] += chunk.size;
-    total_flight_ += chunk.size;
-  }
+  Enter(chunk);
   if (status == Status::kLost) none_lost_before_ = std::min(none_lost_before_, first_ + index);
 }
 
@@ -42,7 +47,11 @@ Tsn Outstanding::NextToSend() {
 }
 
 void Outstanding::OnSent(Tsn tsn, size_t size, size_t destination) {
-  if (tsn == horizon()) AppendLost();
+  if (tsn == horizon()) {
+    const Chunk sent{static_cast<uint16_t>(size), static_cast<uint8_t>(destination), Status::kInFlight};
+    Enter(sent);
+    return chunks_.PushBack(sent);
+  }
   Chunk& chunk = chunks_[tsn - first_];
   HITLESS_ASSERT(chunk.status == Status::kLost);
   chunk.size = static_cast<uint16_t>(size);
@@ -62,10 +71,12 @@ void Outstanding::Acknowledge(size_t index, Progress& progress) {
 Outstanding::Progress Outstanding::OnCumulativeAck(Tsn cumulative) {
   Progress progress;
   for (; first_ <= cumulative; first_ = first_.next()) {
-    if (chunks_.front().status == Status::kInFlight) progress.earliest_acknowledged |= 1 << chunks_.front().destination;
-    Acknowledge(0, progress);
-    chunks_.PopFront();
-    --counts_[static_cast<size_t>(Status::kGapAcknowledged)];
+    const Chunk chunk = chunks_.PopFront();
+    Leave(chunk);
+    if (chunk.status != Status::kGapAcknowledged) progress.highest = first_;
+    if (chunk.status != Status::kInFlight) continue;
+    progress.earliest_acknowledged |= 1 << chunk.destination;
+    progress.bytes[chunk.destination] += chunk.size;
   }
   return progress;
 }

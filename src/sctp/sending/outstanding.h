@@ -31,11 +31,12 @@ class Outstanding {
   size_t chunks_lost() const { return Count(Status::kLost); }
   bool has_lost() const { return Count(Status::kLost) != 0; }
   bool has_gaps() const { return Count(Status::kGapAcknowledged) != 0; }
+  bool all_in_flight() const { return chunks_in_flight() == size(); }
   bool IsAcknowledged(Tsn tsn) const {
     return tsn < first_ || chunks_[tsn - first_].status == Status::kGapAcknowledged;
   }
 
-  void Prefetch() const { chunks_.PrefetchEnds(); }
+  void Prefetch() const { chunks_.Prefetch(0); }
 
   // The earliest lost TSN, or else the horizon.
   Tsn NextToSend();
@@ -61,7 +62,8 @@ class Outstanding {
   };
 
   size_t Count(Status status) const { return counts_[static_cast<size_t>(status)]; }
-  void AppendLost();
+  void Enter(const Chunk& chunk);
+  void Leave(const Chunk& chunk);
   void SetStatus(size_t index, Status status);
   void Acknowledge(size_t index, Progress& progress);
   void CountMisses(size_t end, Progress& progress);

@@ -17,6 +17,7 @@ class Sender {
   Sender(Context& context, const Tcb& tcb, Paths& paths);
 
   Outcome OnSack(const wire::Sack& sack);
+  Outcome OnSackWithoutGaps(wire::Tsn cumulative, uint32_t window);
   // An acknowledgement that says nothing of gaps or the window: a SHUTDOWN, or a SACK too old to be believed in them.
   Outcome OnCumulativeAck(wire::Tsn cumulative);
 
@@ -25,6 +26,7 @@ class Sender {
   bool Flush(Bundler& bundler);
   Instant deadline() const;
   bool has_unsent() const { return outstanding_.horizon() != tcb_.outbound.position().next; }
+  bool has_sent_all() const { return !has_unsent() && !outstanding_.has_lost() && !tcb_.probation.outbound; }
   void ExpectUnsent() const {
     if (const QueuedSend* next = tcb_.outbound.SendAt(outstanding_.horizon()))
       next->send.message.payload.PrefetchBytes();

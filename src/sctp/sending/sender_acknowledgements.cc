@@ -12,6 +12,22 @@ bool Has(uint8_t destinations, size_t index) { return (destinations >> index & 1
 
 Outcome Sender::OnSack(const wire::Sack& sack) { return Acknowledge(sack.cumulative, &sack); }
 
+// Where nothing is amiss, only these steps of Acknowledge are left.
+Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {
+  const OutboundPosition& position = tcb_.outbound.position();
+  const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
+  const bool nothing_amiss = position.acknowledged < cumulative && cumulative < position.horizon &&
+                             outstanding_.all_in_flight() && !fast_recovery_until_ && !tcb_.probation.outbound &&
+                             !IsPeerWindowClosed() && window >= tcb_.max_fragment_size();
+  if (!nothing_amiss) return OnSack({.cumulative = wrapped, .window = window});
+  context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
+  peer_window_ = window;
+  refused_ = position_unknown_ = false;
+  paths_.OnPeerHeard();
+  OnProgress(outstanding_.OnCumulativeAck(cumulative));
+  return std::nullopt;
+}
+
 Outcome Sender::OnCumulativeAck(wire::Tsn cumulative) { return Acknowledge(cumulative, nullptr); }
 
 // RFC 9260, 6.2.1 D.

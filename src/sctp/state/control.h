@@ -114,24 +114,29 @@ struct PeerAsconf {
   static void Fields(auto& self, auto&& visit) { visit(self.serial, self.responses); }
 };
 
+// The fields are in the order of how often they are read, so that a message needs only the last few cache lines.
 struct Control {
-  AssociationId id;
-  State state = State::kCookieWait;
-  Identity identity;
-  PeerAddresses addresses;
-  absl::InlinedVector<IpAddress, 2> local_addresses;  // as we named them in the handshake, the one that it used first
-  Steering steering;
-  std::string application;
-  PeerGroup group;
-  Authentication authentication;
   PeerAsconf peer_asconf;
   uint32_t peer_window = 0;  // as the handshake gave it
   AssociationId restart_of;
   uint64_t connect_context = 0;  // zero unless an application ordered it, or the one that it restarts
   CookieStamp cookie_stamp;      // no cookie that could open it is younger
+  Duration opened_at{};          // in Unix time
+  Bytes peer_cookie;             // only in COOKIE-ECHOED
   Affiliation peer;
-  Duration opened_at{};  // in Unix time
-  Bytes peer_cookie;     // only in COOKIE-ECHOED
+
+  // For every packet.
+  PeerGroup group;
+  Authentication authentication;
+  Identity identity;
+  PeerAddresses addresses;
+  absl::InlinedVector<IpAddress, 2> local_addresses;  // as we named them in the handshake, the one that it used first
+  Steering steering;
+
+  // For every fact.
+  State state = State::kCookieWait;
+  AssociationId id;
+  std::string application;
 
   // Whether the application has been told of it.
   bool is_up() const { return state >= State::kEstablished; }

@@ -22,33 +22,37 @@ void ReassemblyQueue::Hold(Tsn tsn, const HeldChunk& chunk) {
   if (!chunks_.try_emplace(tsn, chunk).second) return;
   bytes_ += Charge(chunk.payload.size());
   if (bytes_ > kLongQueue) chunk.payload.PrepareForLongWait();
-  if (chunk.beginning && !chunk.unordered) ordered_beginnings_.try_emplace(SequenceKey(chunk.stream, chunk.ssn), tsn);
+  if (!index_) index_ = std::make_unique<Index>();
+  if (chunk.beginning && !chunk.unordered)
+    index_->ordered_beginnings.try_emplace(SequenceKey(chunk.stream, chunk.ssn), tsn);
   if (chunk.is_whole()) return;
   fragment_bytes_ += Charge(chunk.payload.size());
-  if (chunk.beginning) first_fragments_.insert(tsn);
-  if (chunk.ending) last_fragments_.insert(tsn);
+  if (chunk.beginning) index_->first_fragments.insert(tsn);
+  if (chunk.ending) index_->last_fragments.insert(tsn);
 }
 
 void ReassemblyQueue::Unindex(Tsn tsn, const HeldChunk& chunk) {
   bytes_ -= Charge(chunk.payload.size());
-  if (chunk.beginning && !chunk.unordered) ordered_beginnings_.erase(SequenceKey(chunk.stream, chunk.ssn));
+  if (chunk.beginning && !chunk.unordered) index_->ordered_beginnings.erase(SequenceKey(chunk.stream, chunk.ssn));
   if (chunk.is_whole()) return;
   fragment_bytes_ -= Charge(chunk.payload.size());
-  if (chunk.beginning) first_fragments_.erase(tsn);
-  if (chunk.ending) last_fragments_.erase(tsn);
+  if (chunk.beginning) index_->first_fragments.erase(tsn);
+  if (chunk.ending) index_->last_fragments.erase(tsn);
 }
 
 std::optional<Extent> ReassemblyQueue::ExtentAround(Tsn tsn) const {
   if (chunks_.at(tsn).is_whole()) return Extent{tsn, tsn};
-  const auto after_first = first_fragments_.upper_bound(tsn);
-  const auto last = last_fragments_.lower_bound(tsn);
-  if (after_first == first_fragments_.begin() || last == last_fragments_.end()) return std::nullopt;
+  if (!index_) return std::nullopt;
+  const auto after_first = index_->first_fragments.upper_bound(tsn);
+  const auto last = index_->last_fragments.lower_bound(tsn);
+  if (after_first == index_->first_fragments.begin() || last == index_->last_fragments.end()) return std::nullopt;
   return Extent{*std::prev(after_first), *last};
 }
 
 std::optional<Tsn> ReassemblyQueue::BeginningOf(uint16_t stream, Ssn ssn) const {
-  const auto found = ordered_beginnings_.find(SequenceKey(stream, ssn));
-  if (found == ordered_beginnings_.end()) return std::nullopt;
+  if (!index_) return std::nullopt;
+  const auto found = index_->ordered_beginnings.find(SequenceKey(stream, ssn));
+  if (found == index_->ordered_beginnings.end()) return std::nullopt;
   return found->second;
 }
 

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <memory>
+
 #include "sctp/types/tsn.h"
 #include "sctp/types/user.h"
 
@@ -47,7 +49,7 @@ class ReassemblyQueue {
   void GiveAway(Extent range);
 
   const Chunks& chunks() const { return chunks_; }
-  bool empty() const { return chunks_.empty(); }
+  bool empty() const { return bytes_ == 0; }
   // In Charge() units: of all chunks, and of those that are fragments.
   size_t bytes() const { return bytes_; }
   size_t fragment_bytes() const { return fragment_bytes_; }
@@ -55,18 +57,22 @@ class ReassemblyQueue {
   friend bool operator==(const ReassemblyQueue& a, const ReassemblyQueue& b) { return a.chunks_ == b.chunks_; }
 
  private:
+  struct Index {
+    absl::btree_set<Tsn> first_fragments;
+    absl::btree_set<Tsn> last_fragments;
+    absl::btree_map<uint32_t, Tsn> ordered_beginnings;
+  };
+
   static constexpr size_t kLongQueue = 32 * kKiB;
 
   static uint32_t SequenceKey(uint16_t stream, Ssn ssn) { return uint32_t{stream} << 16 | ssn.value; }
   void Erase(Chunks::iterator begin, Chunks::iterator end);
   void Unindex(Tsn tsn, const HeldChunk& chunk);
 
-  Chunks chunks_;
-  absl::btree_set<Tsn> first_fragments_;
-  absl::btree_set<Tsn> last_fragments_;
-  absl::btree_map<uint32_t, Tsn> ordered_beginnings_;
   size_t bytes_ = 0;
   size_t fragment_bytes_ = 0;
+  Chunks chunks_;
+  std::unique_ptr<Index> index_;  // from the first chunk on, which many associations never have
 };
 
 }  // namespace hitless::sctp

@@ -19,12 +19,6 @@ Tsn SendQueue::EndOf(const QueuedSend& queued) const {
   return queued.first_tsn + (size <= fragment_size_ ? 1 : (size + fragment_size_ - 1) / fragment_size_);
 }
 
-QueuedSend SendQueue::Fragmented(QueuedSend queued) const {
-  Payload& payload = queued.send.message.payload;
-  payload = payload.Cut(fragment_size_);
-  return queued;
-}
-
 bool SendQueue::Push(const Send& send) {
   if (!Fits(send.message)) return false;
   QueuedSend queued{.send = send, .first_tsn = position_.next};
@@ -36,7 +30,10 @@ bool SendQueue::Push(const Send& send) {
   position_.last_queued = send.number;
   bytes_ += Charge(send.message.payload.size());
   if (bytes_ > kLongQueue) send.message.payload.PrepareForLongWait();
-  sends_.PushBack(Fragmented(std::move(queued)));
+  if (send.message.payload.size() > fragment_size_ || send.message.payload.joined()) {
+    queued.send.message.payload = send.message.payload.Cut(fragment_size_);
+  }
+  sends_.PushBack(std::move(queued));
   return true;
 }
 
@@ -47,7 +44,8 @@ bool SendQueue::Restore(const QueuedSend& older) {
   if (EndOf(older) != oldest || oldest <= position_.acknowledged.next()) return false;
   bytes_ += Charge(older.send.message.payload.size());
   older.send.message.payload.PrepareForLongWait();
-  sends_.PushFront(Fragmented(older));
+  sends_.PushFront(older);
+  sends_[0].send.message.payload = older.send.message.payload.Cut(fragment_size_);
   return true;
 }
 

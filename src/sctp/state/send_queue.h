@@ -21,10 +21,10 @@ struct QueuedSend {
 };
 
 struct OutboundPosition {
-  Tsn acknowledged;           // cumulatively, by the peer
-  Tsn horizon;                // this TSN and those after it have never been sent; any before it may have been
-  Tsn next;                   // the first not bound to a send
-  std::vector<Ssn> next_ssn;  // by stream
+  Tsn acknowledged;  // cumulatively, by the peer
+  Tsn horizon;       // this TSN and those after it have never been sent; any before it may have been
+  Tsn next;          // the first not bound to a send
+  SsnByStream next_ssn;
   RequestNumber last_queued;
   RequestNumber last_confirmed;
 
@@ -57,6 +57,16 @@ class SendQueue {
   // The last send that would be confirmed if the peer acknowledged up to `cumulative`.
   RequestNumber LastConfirmedBy(Tsn cumulative) const;
 
+  // What an acknowledgement or a new send will touch, in two steps. A peer acknowledges every second chunk.
+  void PrefetchEnds() const {
+    for (const size_t index : {size_t{0}, size_t{1}, sends_.size()}) sends_.Prefetch(index);
+  }
+  void PrefetchOldestPayloads() const {
+    if (sends_.empty()) return;
+    sends_[0].send.message.payload.Prefetch();
+    sends_[sends_.size() > 1].send.message.payload.Prefetch();
+  }
+
   const OutboundPosition& position() const { return position_; }
   const Ring<QueuedSend>& sends() const { return sends_; }
   bool all_acknowledged() const { return position_.acknowledged.next() == position_.next; }
@@ -69,7 +79,6 @@ class SendQueue {
   static constexpr size_t kLongQueue = 32 * kKiB;
 
   bool Fits(const Message& message) const;
-  QueuedSend Fragmented(QueuedSend queued) const;
   Tsn EndOf(const QueuedSend& queued) const;
 
   OutboundPosition position_;

@@ -14,6 +14,8 @@ class Store {
 
   // Returns false, having changed nothing, for a fact that does not fit.
   [[nodiscard]] bool Apply(const Fact& fact);
+  // The same, for a caller that knows which kind it has.
+  [[nodiscard]] bool Apply(const auto& fact) { return On(fact); }
 
   // For a store that was recovered from a journal, before it has a follower.
   void PutOnProbation();

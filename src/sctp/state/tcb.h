@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "sctp/containers/prefetch.h"
 #include "sctp/state/accounts.h"
 #include "sctp/state/control.h"
 #include "sctp/state/reassembly_queue.h"
@@ -11,7 +12,7 @@ namespace hitless::sctp {
 
 struct InboundPosition {
   ReceivedTsns received;
-  std::vector<Ssn> next_ssn;  // by stream: the next to deliver
+  SsnByStream next_ssn;  // the next to deliver
 
   friend bool operator==(const InboundPosition&, const InboundPosition&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.received, self.next_ssn); }
@@ -65,12 +66,16 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
+  // These ask the cache for the fields that applying a message's fact reads, and for those that its packet does too.
+  void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
+  void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
+
   Probation probation;
   InboundPosition inbound;
-  ReassemblyQueue held;
   SendQueue outbound;
   Unread unread;
   AccountTie account;
+  ReassemblyQueue held;
 };
 
 // Neither side has had a message acknowledged, so the peer may not even have finished its handshake.

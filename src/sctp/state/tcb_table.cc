@@ -4,15 +4,9 @@
 
 namespace hitless::sctp {
 
-const Tcb* TcbTable::Find(AssociationId id) const {
-  const Slot* const slot = by_id_.Find(id);
-  return slot ? &slot->tcb : nullptr;
-}
-
-Tcb* TcbTable::Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
-
-const Tcb* TcbTable::FindByKey(uint64_t identity_key) const {
+const Tcb* TcbTable::FindAndRemember(uint64_t identity_key) const {
   const auto* const found = by_key_.Find(identity_key);
+  if (found) RecentPlaceOf(identity_key) = {identity_key, *found};
   return found ? *found : nullptr;
 }
 
@@ -33,20 +27,12 @@ const Tcb* TcbTable::After(AssociationId id) const {
 }
 
 void TcbTable::Expect(std::span<const AssociationId> ids) const {
-  absl::InlinedVector<const Slot*, kLookAhead> found;
+  LookAhead<const Tcb> tcbs;
   for (const AssociationId id : ids) {
-    if (const Slot* const slot = by_id_.Find(id)) Prefetch(*found.emplace_back(slot));
+    if (const Tcb* const tcb = Find(id); tcbs.Add(tcb)) tcb->PrefetchForFact();
   }
-  for (const Slot* slot : found) {
-    __builtin_prefetch(slot->tcb.inbound.next_ssn.data());
-    __builtin_prefetch(slot->tcb.outbound.position().next_ssn.data());
-    slot->tcb.outbound.sends().PrefetchEnds();
-  }
-  for (const Slot* slot : found) {
-    const Ring<QueuedSend>& sends = slot->tcb.outbound.sends();
-    // A peer acknowledges every second chunk.
-    for (size_t i = 0; i < std::min<size_t>(sends.size(), 2); ++i) sends[i].send.message.payload.Prefetch();
-  }
+  for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchEnds();
+  for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchOldestPayloads();
 }
 
 bool TcbTable::IsFree(AssociationId id, const Identity& identity, const PeerAddresses& addresses) const {
@@ -87,13 +73,6 @@ void TcbTable::Erase(AssociationId id) {
   by_id_.Erase(id);
 }
 
-Tcb* TcbTable::Touch(AssociationId id) {
-  Slot* const slot = by_id_.Find(id);
-  if (!slot) return nullptr;
-  touches_[slot->place].count = ++touch_count_;
-  return &slot->tcb;
-}
-
 std::vector<AssociationId> TcbTable::MostRecentlyTouched(size_t limit) const {
   std::vector<LastTouch> latest(std::min(limit, touches_.size()));
   std::partial_sort_copy(touches_.begin(), touches_.end(), latest.begin(), latest.end(),
@@ -118,6 +97,7 @@ void TcbTable::Index(const Tcb& tcb) {
 
 void TcbTable::Unindex(const Tcb& tcb) {
   by_key_.Erase(tcb.identity.key());
+  RecentPlaceOf(tcb.identity.key()) = {};
   for (const PeerAddress& address : tcb.addresses.list) {
     const PeerEndpoint endpoint = PeerEndpoint::Of(tcb.identity, address.ip);
     address.confirmed ? by_endpoint_.Erase(endpoint) : by_unconfirmed_.Erase({endpoint, tcb.identity.peer_tag.value});

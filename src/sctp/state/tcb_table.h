@@ -28,9 +28,16 @@ struct PeerEndpoint {
 // Owns the TCBs, each at a fixed address, and finds them in every way that is needed.
 class TcbTable {
  public:
-  const Tcb* Find(AssociationId id) const;
-  Tcb* Find(AssociationId id);
-  const Tcb* FindByKey(uint64_t identity_key) const;
+  const Tcb* Find(AssociationId id) const {
+    const Slot* const slot = by_id_.Find(id);
+    return slot ? &slot->tcb : nullptr;
+  }
+  Tcb* Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
+  // A packet is looked up ahead of its turn, for its share and for its reading. Only the first of those hashes its key.
+  const Tcb* FindByKey(uint64_t identity_key) const {
+    const RecentKey& recent = RecentPlaceOf(identity_key);
+    return recent.key == identity_key && recent.tcb ? recent.tcb : FindAndRemember(identity_key);
+  }
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint) const;
   // The same, or else one that has only named that endpoint, if its peer has this tag.
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint, VerificationTag peer_tag) const;
@@ -39,8 +46,7 @@ class TcbTable {
   size_t size() const { return ids_.size(); }
   // Each place below size() has one, in no order.
   const Tcb& At(size_t place) const { return *Find(touches_[place].id); }
-  // These ask the cache for what FindByKey will read, and for all that a message of those associations will need.
-  void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
+  // Asks the cache for all that the facts of messages will need, of up to kLookAhead associations.
   void Expect(std::span<const AssociationId> ids) const;
 
   // Whether association `id` could have this identity and these addresses without taking any from another.
@@ -51,7 +57,12 @@ class TcbTable {
   void Erase(AssociationId id);
 
   // Finds it and notes that it is carrying traffic, so that a successor knows whom to attend to first.
-  Tcb* Touch(AssociationId id);
+  Tcb* Touch(AssociationId id) {
+    Slot* const slot = by_id_.Find(id);
+    if (!slot) return nullptr;
+    touches_[slot->place].count = ++touch_count_;
+    return &slot->tcb;
+  }
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
   uint64_t touch_count() const { return touch_count_; }
   size_t CountTouchedAfter(uint64_t touch_count) const;
@@ -66,6 +77,14 @@ class TcbTable {
     AssociationId id;
   };
 
+  struct RecentKey {
+    uint64_t key = 0;
+    const Tcb* tcb = nullptr;
+  };
+
+  // By the low bits of our own tag, which is random.
+  RecentKey& RecentPlaceOf(uint64_t key) const { return recent_keys_[(key >> 32) % recent_keys_.size()]; }
+  const Tcb* FindAndRemember(uint64_t identity_key) const;
   void Index(const Tcb& tcb);
   void Unindex(const Tcb& tcb);
 
@@ -74,6 +93,7 @@ class TcbTable {
   uint64_t touch_count_ = 0;
   absl::btree_set<AssociationId> ids_;
   SplitMap<uint64_t, const Tcb*> by_key_;
+  mutable std::array<RecentKey, 8 * kLookAhead> recent_keys_;
   SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
   SplitMap<std::pair<PeerEndpoint, uint32_t>, const Tcb*> by_unconfirmed_;  // with the peer's tag
 };

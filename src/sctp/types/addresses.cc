@@ -69,8 +69,9 @@ bool IsWildcard(const IpAddress& address) {
 }
 
 bool IsUnicast(const IpAddress& address) {
-  const uint8_t first_octet = address.bytes()[0];
-  return !IsWildcard(address) && (address.family() == Family::kIpv4 ? first_octet < 224 : first_octet != 0xff);
+  const bool ipv4 = address.family() == Family::kIpv4;
+  const uint8_t first_octet = address.octets[ipv4 ? IpAddress::kMappedPrefix.size() : 0];
+  return first_octet == 0 ? !IsWildcard(address) : first_octet < (ipv4 ? 224 : 0xff);
 }
 
 bool IsInScope(const Config& config, const IpAddress& claimed, const IpAddress& source) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "wire/types.h"
 
 namespace hitless::sctp {
@@ -8,6 +10,9 @@ namespace hitless::sctp {
 using Tsn = Strong<struct UnwrappedTsnTag, uint64_t>;
 using wire::Ssn;
 using wire::VerificationTag;
+
+// With no more streams than most associations have, it needs no memory of its own.
+using SsnByStream = absl::InlinedVector<Ssn, 16>;
 
 // The consecutive TSNs of one message (RFC 9260, 6.9).
 struct Extent {

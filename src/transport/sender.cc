@@ -45,7 +45,9 @@ bool Sender::may_send() const {
 Instant Sender::ProbeAt() const {
   if (in_flight_ == 0) return kNever;
   const Duration timeout = round_trip_.smoothed() + 4 * round_trip_.variation() + kAcknowledgementDelay * 3 / 2;
-  return sent_at_ + (probes_ == 0 ? timeout : std::min(timeout * (1 << std::min(probes_, 4)), kSlowestProbe));
+  // A queue that has since drained may have left the estimate far too long, and a needless probe costs one datagram.
+  if (probes_ == 0) return sent_at_ + std::min(timeout, round_trip_.floor() + kSlowestProbe);
+  return sent_at_ + std::min(timeout * (1 << std::min(probes_, 4)), kSlowestProbe);
 }
 
 Instant Sender::deadline() const { return may_send() ? window_.paced_until() : ProbeAt(); }
@@ -58,7 +60,9 @@ std::optional<Sender::Transmission> Sender::Poll(Instant now, uint64_t number) {
   if (now < deadline()) return std::nullopt;
   if (!may_send()) {
     ++probes_;
-    return Transmit(now, Find(State::kInFlight), number);
+    const size_t oldest = Find(State::kInFlight);
+    segments_[oldest].sent.at = now;
+    return Transmit(now, oldest, number);
   }
   size_t index = sent_;
   if (lost_ > 0) {
@@ -71,7 +75,7 @@ std::optional<Sender::Transmission> Sender::Poll(Instant now, uint64_t number) {
     ++sent_;
   }
   in_flight_ += segments_[index].bytes.size();
-  window_.OnSent(now, segments_[index].bytes.size(), round_trip_);
+  segments_[index].sent = window_.OnSent(now, segments_[index].bytes.size(), in_flight_, round_trip_);
   return Transmit(now, index, number);
 }
 
@@ -84,7 +88,7 @@ Sender::Transmission Sender::Transmit(Instant now, size_t index, uint64_t number
   Segment& segment = segments_[index];
   segment.repeated = std::exchange(segment.state, State::kInFlight) != State::kUnsent;
   segment.datagram = number;
-  segment.sent_at = sent_at_ = now;
+  sent_at_ = now;
   tally_.Fade(now);
   tally_.bytes += sizeof(Header) + segment.bytes.size();
   ++tally_.segments;
@@ -109,7 +113,7 @@ void Sender::ReadBitmap(Instant now, const Acknowledgement& acknowledgement) {
     const bool overtaken = segment.datagram < acknowledgement.latest;
     if (index / 8 < bitmap.size() && (bitmap[index / 8] >> index % 8 & 1)) {
       OnArrived(now, segment, acknowledgement);
-    } else if (segment.state == State::kInFlight && overtaken && segment.sent_at < overdue) {
+    } else if (segment.state == State::kInFlight && overtaken && segment.sent.at < overdue) {
       OnLost(now, index, ++in_a_row);
       continue;
     } else if (!overtaken && !segment.repeated) {
@@ -121,7 +125,7 @@ void Sender::ReadBitmap(Instant now, const Acknowledgement& acknowledgement) {
 
 void Sender::OnArrived(Instant now, Segment& segment, const Acknowledgement& acknowledgement) {
   if (segment.state == State::kArrived) return;
-  const Duration took = now - segment.sent_at - acknowledgement.held;
+  const Duration took = now - segment.sent.at - acknowledgement.held;
   if (segment.datagram == acknowledgement.latest && took > 0s) round_trip_.Add(now, took);
 
   const bool only_late =
@@ -136,7 +140,7 @@ void Sender::OnArrived(Instant now, Segment& segment, const Acknowledgement& ack
   if (segment.state == State::kLost) {
     --lost_;
   } else {
-    window_.OnArrived(now, segment.bytes.size(), in_flight_, round_trip_);
+    window_.OnArrived(now, segment.sent, segment.bytes.size(), in_flight_, round_trip_);
     in_flight_ -= segment.bytes.size();
   }
   segment.state = State::kArrived;
@@ -145,7 +149,7 @@ void Sender::OnArrived(Instant now, Segment& segment, const Acknowledgement& ack
 
 void Sender::OnLost(Instant now, size_t index, size_t in_a_row) {
   Segment& segment = segments_[index];
-  window_.OnLost(now, segment.sent_at, in_a_row, round_trip_);
+  window_.OnLost(now, segment.sent, in_a_row, round_trip_);
   segment.state = State::kLost;
   segment.given_up = true;
   in_flight_ -= segment.bytes.size();

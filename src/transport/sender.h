@@ -53,7 +53,7 @@ class Sender {
     bool repeated = false;
     bool given_up = false;  // it has been taken for lost, and not merely sent again as a probe
     uint64_t datagram = 0;  // its latest
-    Instant sent_at;
+    Window::Sent sent;
   };
   // Sums that fade, so that each tells of the last few seconds.
   struct Tally {

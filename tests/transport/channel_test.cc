@@ -37,6 +37,26 @@ TEST_F(TwoEnds, LossyLinkOfOurOwnThatSuddenlyTakesLongerStillCarriesTheLog) {
   EXPECT_LT(P99(Run(2s, kRated)), 20ms);
 }
 
+TEST_F(TwoEnds, LinkThatSuddenlyLosesAThirdOfItsFramesStillCarriesTheLog) {
+  Run(200ms, kRated);
+  SetBothWays(1ms, 0.3);
+  EXPECT_LT(Run(1s, kRated).back(), 250ms);
+  EXPECT_LT(P99(Run(1s, kRated)), 20ms);
+}
+
+TEST_F(TwoEnds, QueueThatHasDrainedDoesNotDelayTheRepeatOfALostLastDatagram) {
+  out_.bytes_per_s = 1e6;
+  out_.queue = 250ms;
+  Run(100ms, 1e5);
+  Offer(200'000);
+  Run(300ms);
+  out_.cut = true;
+  Offer(100);
+  Run(kTurn);
+  out_.cut = false;
+  EXPECT_LT(Run(1s).at(0), 15ms);
+}
+
 TEST_F(TwoEnds, LostLastDatagramIsSentAgainWithinAFewMilliseconds) {
   Run(100ms, 1e5);
   Run(10ms);

@@ -14,14 +14,14 @@ class Congestion : public testing::Test {
     for (const Instant end = now_ + length; now_ < end; now_ += round_trip) {
       round_trip_.Add(now_, round_trip);
       for (size_t left = window.bytes() / kSegment; left > 0; --left) {
-        window.OnArrived(now_, kSegment, window.bytes(), round_trip_);
+        window.OnArrived(now_, {now_ - round_trip}, kSegment, window.bytes(), round_trip_);
       }
     }
   }
   // Returns the share of the window that is left.
   double Lose(Window& window, size_t in_a_row) {
     const double before = window.bytes();
-    for (size_t lost = 1; lost <= in_a_row; ++lost) window.OnLost(now_, now_ - 10ms, lost, round_trip_);
+    for (size_t lost = 1; lost <= in_a_row; ++lost) window.OnLost(now_, {now_ - 10ms}, lost, round_trip_);
     return window.bytes() / before;
   }
 
@@ -37,6 +37,12 @@ TEST_F(Congestion, LossCountsOnlyBehindAQueueOrInARunAndOnceInARoundTrip) {
   EXPECT_NEAR(Lose(ours_, 10), 0.7, 0.01);
   Use(ours_, 60ms, 15ms);
   EXPECT_NEAR(Lose(ours_, 1), 0.7, 0.01);
+}
+
+TEST_F(Congestion, LossesThatHaveShrunkTheWindowAreNotHeldAgainstTheSmallerOne) {
+  for (int lost = 0; lost < 100; ++lost) Lose(ours_, 1);
+  now_ += 20ms;
+  EXPECT_EQ(Lose(ours_, 1), 1);
 }
 
 TEST_F(Congestion, OneSampleThatIsTooShortIsNotTakenForTheFloor) {

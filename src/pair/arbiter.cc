@@ -35,6 +35,17 @@ void Arbiter::Restore(Record replacement) {
   if (stray_) Propose(*stray_, replacement);
 }
 
+void Arbiter::PostOffer() {
+  if (!stray_ || stray_->record || swap_ || unreachable_since_) return;
+  Record offer = *record();
+  offer.arbiter = Record::kOfNoStore;
+  offer.standby.reset();
+  offer.holders.vacant = true;
+  offer.knocked = false;
+  swap_ = Begin();
+  proposal_ = {swap_->id, *stray_, offer};
+}
+
 void Arbiter::Propose(const Reading& expected, Record replacement) {
   if (swap_ || watch_.now() < swap_failed_at_ + kHurriedPause) return;
   replacement.arbiter = expected.arbiter;
@@ -124,7 +135,7 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
       read_.reset();
       proposal_.reset();
     }
-    stray_ = reading;
+    if (std::exchange(stray_, reading) != reading) stray_changed_at_ = watch_.awake();
   }
 }
 

@@ -24,6 +24,8 @@ class Arbiter {
   void Knock();
   // The same for an arbiter that has strayed, once both nodes agree on what it should say.
   void Restore(Record replacement);
+  // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
+  void PostOffer();
   // Asks for a read sooner than the routine one.
   void ReadSoon() { hurry_ = true; }
   // Asks for a read at once. An answer to any request from now on answers the question.
@@ -53,6 +55,7 @@ class Arbiter {
 
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& stray() const { return stray_; }
+  Duration stray_unchanged_for() const { return stray_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
   bool lost() const { return unreachable_since_ || stray_; }
 
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
@@ -84,6 +87,7 @@ class Arbiter {
   Reading trusted_;
   bool hearsay_ = false;
   std::optional<Reading> stray_;
+  AwakeTime stray_changed_at_;
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

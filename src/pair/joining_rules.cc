@@ -21,8 +21,9 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
   if (arbiter.lost()) return false;
   const std::optional<Record>& record = arbiter.record();
   if (!record) {
-    // A journal shows that there has been a record, which a silent mate may still be acting on.
-    if (!mate.alive()) return joining_for >= (has_remains ? config.afresh_after : kCourtesy);
+    // A journal, or anything in the store, shows that there has been a record, which a silent mate may still act on.
+    const bool has_past = has_remains || arbiter.reading().revision != 0;
+    if (!mate.alive()) return joining_for >= (has_past ? config.afresh_after : kCourtesy);
     // A mate that knows of a record would have told us. So this is a first start, and A goes first.
     return config.side == Side::kA || joining_for >= kCourtesy;
   }

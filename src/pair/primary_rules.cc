@@ -48,6 +48,7 @@ void PrimaryRules::WriteRecord(const Progress& progress) {
   Record desired = Desired(progress);
   if (context_.arbiter.stray()) {
     if (MateStraysWithUs() && !cannot_restore()) context_.arbiter.Restore(desired);
+    if (!gating_mate() && vacancy_.IsForgotten()) context_.arbiter.PostOffer();
     return;
   }
   // Even the same record again settles an admission that may be on its way.

@@ -50,6 +50,11 @@ struct Record {
   // unheard, so `former` then names that lineage itself, and holds the count in place of a journal's mark.
   uint64_t restorations() const { return former && former->lineage == lineage ? former->journal.position : 0; }
   void CountRestoration() { former = {lineage, {kNoJournal, restorations() + 1}}; }
+
+  // In place of `arbiter`. It makes this a *posted offer*, which nodes take for no record, and only spares read.
+  static constexpr uint64_t kOfNoStore = 0;
+
+  bool is_posted_offer() const { return arbiter == kOfNoStore; }
   // The sequence number of what it says. A knock changes nothing, so a promise outlasts it.
   uint64_t edition() const { return sequence - knocked; }
   friend bool operator==(const Record&, const Record&) = default;

@@ -63,32 +63,20 @@ void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
     watched.awaited = 0;
     watched.sight = reply.reading ? Sight::kAnswered : Sight::kLost;
   }
-  if (!reply.reading || place_) return;
-  Learn(now, pair, *reply.reading);
-  ReturnIfForgotten(now, pair);
-}
-
-// A store that has lost the record offers no side, and a lone primary restores it only when it hears a mate. So the
-// other side's own machine goes back, as if there were no spares. A holder that lives has long since seen to it.
-void Spare::ReturnIfForgotten(Instant now, size_t pair) {
-  Watched& watched = watched_[pair];
-  if (const std::optional<Record>& record = watched.reading.record) {
-    watched.last_primary = record->primary.side;
-    watched.recorded_at = now;
-  } else if (watched.last_primary && !claim_ && now >= watched.recorded_at + 2 * watched.candidate.afresh_after) {
-    const Side side = Other(*watched.last_primary);
-    if (watched.candidate.names[Index(side)] == MachineName()) place_ = {pair, side};
-  }
+  if (reply.reading && !place_) Learn(now, pair, *reply.reading);
 }
 
 void Spare::Learn(Instant now, size_t pair, Reading reading) {
   Watched& watched = watched_[pair];
   const bool same_store = reading.arbiter == watched.reading.arbiter;
   if (same_store && reading.revision <= watched.reading.revision) return;
-  if (reading.record && reading.record->arbiter != reading.arbiter) reading.record.reset();  // a restored copy
+  const bool posted = reading.record && reading.record->is_posted_offer();
+  if (reading.record && reading.record->arbiter != reading.arbiter && !posted) reading.record.reset();  // restored
   watched.reading = reading;
   watched.changed_at = same_store ? now : kLongAgo;
-  if (claim_ && claim_->pair == pair) claim_.reset();
+  const auto claim = claim_ && claim_->pair == pair ? std::exchange(claim_, std::nullopt) : std::nullopt;
+  // A posted offer may be a restored one, so its names count only where this machine has just written its own.
+  if (posted && !(claim && claim->request.replacement == reading.record)) return;
   for (const Side side : kSides) {
     if (reading.record && reading.record->holders.of(side) == watched.candidate.names[Index(side)])
       place_ = {pair, side};

@@ -55,6 +55,14 @@ void Vacancy::Amend(Record& desired) const {
   }
 }
 
+// A holder that lives gives up on a silent primary after `afresh_after`, and has had as long again to write so. The
+// spare that takes the offer changes the store, so it has the same time before another is called.
+bool Vacancy::IsForgotten() const {
+  const Config& config = context_.config;
+  const Duration quiet = std::min(context_.mate.silence(), context_.arbiter.stray_unchanged_for());
+  return config.has_spares() && quiet >= std::max(2 * config.afresh_after, config.vacant_after);
+}
+
 std::optional<std::string> Vacancy::RequestHandBack() {
   if (holders().of(side()).empty()) return "no spare holds that side";
   if (context_.arbiter.lost()) return "the arbiter cannot be reached";

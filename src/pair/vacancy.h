@@ -15,6 +15,8 @@ class Vacancy {
   void Step();
   // `desired` is the record as it would be otherwise.
   void Amend(Record& desired) const;
+  // The arbiter has lost the record, and there is no mate to restore it with. Whichever spare comes will do for that.
+  bool IsForgotten() const;
 
   // Returns why not, if it cannot be done.
   std::optional<std::string> RequestHandBack();

@@ -443,6 +443,25 @@ TEST_F(Pair, LineageNeverTakesTheNameOfOneThatALostStoreKnew) {
   EXPECT_GT(world_.store.record->lineage.first_epoch, forgotten.first_epoch);
 }
 
+TEST_F(Pair, LonePrimaryCallsASpareThroughAnEmptiedArbiterAndRestoresItWithWhoeverComes) {
+  a_->config.vacant_after = 5s;
+  b_->running = false;
+  Run(100ms);
+  world_.store = {.arbiter = 2};
+  Run(2 * a_->config.afresh_after - 1s);
+  EXPECT_FALSE(world_.store.record);
+  Run(5s);
+  ASSERT_TRUE(world_.store.record);
+  EXPECT_TRUE(world_.store.record->is_posted_offer() && world_.store.record->holders.vacant);
+  EXPECT_TRUE(a_->arbiter.stray());
+
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(3s);
+  EXPECT_EQ(world_.store.record->arbiter, 2);
+  EXPECT_EQ(world_.store.record->epoch, Epoch{1});
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
 TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly) {
   b_->running = false;
   Run(100ms);

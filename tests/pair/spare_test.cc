@@ -27,7 +27,7 @@ class SpareSearch : public testing::Test {
   }
   void Renew(size_t pair) { ++arbiter_.at(pair).revision; }
 
-  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms, 15s};
+  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms};
   Spare spare_{{candidate_, candidate_}};
   std::array<Reading, 2> arbiter_ = {Offer(), Offer()};
   std::vector<size_t> claims_;
@@ -69,16 +69,18 @@ TEST_F(SpareSearch, GoesBackToASideThatIsItsAlready) {
   EXPECT_TRUE(claims_.empty());
 }
 
-TEST_F(SpareSearch, OnlyTheSidesOwnMachineGoesBackWhenTheRecordStaysLost) {
-  spare_ = Spare({candidate_, {{"spare", ""}, 1s, 250ms, 15s}});
-  arbiter_[1].record->holders = {{"", "rival"}};
-  Poll();
-  arbiter_.fill({kStore + 1});
-  for (int second = 1; second < 30; ++second) Poll();
+TEST_F(SpareSearch, TakesASideInAStoreThatHasLostTheRecordOnlyByClaimingAFreshOffer) {
+  arbiter_[0] = {kStore};
+  arbiter_[1].record = {.arbiter = Record::kOfNoStore, .holders = {{"", "spare"}, true}};
+  for (int second = 0; second < 60; ++second) Poll();
   EXPECT_FALSE(spare_.place());
+  EXPECT_TRUE(claims_.empty());
+  Renew(1);
   Poll();
   ASSERT_TRUE(spare_.place());
   EXPECT_EQ(std::pair(spare_.place()->pair, spare_.place()->side), std::pair(size_t{1}, Side::kB));
+  EXPECT_TRUE(arbiter_[1].record->is_posted_offer());
+  EXPECT_FALSE(arbiter_[1].record->holders.vacant);
 }
 
 TEST_F(SpareSearch, BelievesNothingOfARestoredRecord) {

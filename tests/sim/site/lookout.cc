@@ -7,8 +7,7 @@ Lookout::Lookout(Machine& machine)
       machine_(machine),
       spare_({{.names = {machine.NameAs(Side::kA), machine.NameAs(Side::kB)},
                .poll = machine.config.pair.arbiter_poll,
-               .timeout = machine.config.pair.arbiter_timeout,
-               .afresh_after = machine.config.pair.afresh_after}}) {
+               .timeout = machine.config.pair.arbiter_timeout}}) {
   run_.Trace(Name(machine.place), "is a spare");
   WakeSoon();
 }

@@ -43,6 +43,10 @@ void Arbiter::Serve(const pair::ArbiterRequest& request) {
   }
   const pair::Record& record = *request.replacement;
   history_.push_back({before.arbiter, before.revision + run_.dice.Between(1, 3), record});
+  if (record.is_posted_offer()) {
+    run_.Trace("arbiter", "an offer is {}", record.holders.vacant ? "posted" : "taken");
+    return run_.Count("arbiter: an offer was posted or taken");
+  }
   if (!before.record || before.record->epoch != record.epoch) {
     run_.Count(fmt::format("epoch: {}", Describe(record.reason)));
   }

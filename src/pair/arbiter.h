@@ -87,7 +87,7 @@ class Arbiter {
   Reading trusted_;
   bool hearsay_ = false;
   std::optional<Reading> stray_;
-  AwakeTime stray_changed_at_;
+  AwakeTime stray_changed_at_ = kLongAgoAwake;
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

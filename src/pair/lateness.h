@@ -17,12 +17,16 @@ class Lateness {
   // The rest of the 3 s is for an estimate that is too low, and for working off what has waited.
   static constexpr Duration kLongestBackPressure = 2s;
 
+  // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
+  static constexpr int kRoundTripsToMove = 6;
+
   Lateness(const Config& config, AwakeTime awake) : config_(config), drag_(awake) {}
 
   bool IsTooMuch(AwakeTime awake, const FollowerProgress& follower) {
     const Duration patience = std::max(config_.patience, config_.slow_standby);
     const Duration longest = config_.slow_standby + config_.patience;
-    const bool stands_still = standstill_.Note(awake, follower.delay) > patience;
+    const Duration moving = config_.link_fallback ? kRoundTripsToMove * follower.round_trip : 0s;
+    const bool stands_still = standstill_.Note(awake, follower.delay) > patience + moving;
     const bool drags = drag_.Note(awake, follower.delay > patience, 2 * longest);
     return stands_still || drags || follower.delay > longest || follower.held_back > kLongestBackPressure;
   }

@@ -17,8 +17,8 @@ class Losses {
     lately_ += (lost - lately_) / kDatagramsRemembered;
     if (gentle) cable_ = std::min(cable_ + (lost - cable_) / kGentleRemembered, kWorstCable);
   }
-  // The window has shrunk, and only a few more losses can show that it is still too large.
-  void OnBackOff() { lately_ = std::min(lately_, MostExplained() - kFewMore / kDatagramsRemembered); }
+  // The window has shrunk for these losses. However many they were, only new ones can shrink it again.
+  void Discount() { lately_ = std::min(lately_, MostExplained()); }
 
   bool ShowOverflow(size_t in_a_row) const {
     return std::pow(cable(), in_a_row) < kTooRareForChance || lately_ > MostExplained();
@@ -31,7 +31,6 @@ class Losses {
   static constexpr double kWorstCable = 0.5;   // A policer may take gentle datagrams too, and must not be flooded.
   static constexpr double kTooRareForChance = 1e-5;  // Three in a row are, on a usual cable.
   static constexpr double kLeastExcess = 0.055;
-  static constexpr double kFewMore = 6;
   static constexpr double kMargin = 1.25;
 
   double cable() const { return std::max(cable_, kUsualCable); }

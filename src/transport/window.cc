@@ -40,7 +40,7 @@ Window::Sent Window::OnSent(Instant now, size_t size, size_t in_flight, const Ro
 }
 
 void Window::OnArrived(Instant now, const Sent& sent, size_t size, size_t in_flight, const RoundTrip& round_trip) {
-  if (sent.at > congested_at_) losses_.Note(/*lost=*/false, sent.gentle);
+  losses_.Note(/*lost=*/false, sent.gentle);
   if (2 * in_flight < bytes()) return;  // A window that is not used has not been tested (RFC 7661).
   const double calm_growth = now - congested_at_ > kCalmsUntilDoubling * calm_after() ? 1 : kCalmGrowth;
   const double growth = IsCalm(now, round_trip) ? calm_growth : kCongestedGrowth * segment_size_ / bytes_;
@@ -48,12 +48,16 @@ void Window::OnArrived(Instant now, const Sent& sent, size_t size, size_t in_fli
 }
 
 void Window::OnLost(Instant now, const Sent& sent, size_t in_a_row, const RoundTrip& round_trip) {
-  if (sent.at <= congested_at_) return;  // once in a round trip
   losses_.Note(/*lost=*/true, sent.gentle);
+  if (sent.at <= overflowed_at_) losses_.Discount();
+  if (sent.at <= congested_at_) return;  // once in a round trip
   const bool overflows = losses_.ShowOverflow(in_a_row);
   const double least = std::max(kFewestSegments * segment_size_, overflows ? 0 : LeastOnDelayAlone(round_trip));
   if (!overflows && !round_trip.queue_stands()) return;
-  if (overflows) losses_.OnBackOff();
+  if (overflows) {
+    overflowed_at_ = now;
+    losses_.Discount();
+  }
   bytes_ = std::max(bytes_ * kBackOff, std::min(bytes_, least));
   congested_at_ = now;
 }

@@ -48,6 +48,7 @@ class Window {
   double bytes_ = kFirst;
   Losses losses_;
   Instant congested_at_ = kLongAgo;
+  Instant overflowed_at_ = kLongAgo;
   Instant paced_until_ = kLongAgo;
 };
 

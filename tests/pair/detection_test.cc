@@ -181,6 +181,13 @@ TEST_F(PairWithFallback, LogThatStandsStillOnBothNetworksCostsTheStandbyNoLater)
   EXPECT_LT(b_->lag.delay, 260ms);
 }
 
+TEST_F(PairWithFallback, LogIsGivenTheTimeThatItTakesToMoveBetweenDistantSites) {
+  b_->lag.round_trip = 20ms;
+  for (; AWaitsForB() && b_->lag.delay < 1s; Run(1ms)) b_->lag.delay += 1ms;
+  EXPECT_GT(b_->lag.delay, 350ms);
+  EXPECT_LT(b_->lag.delay, 400ms);
+}
+
 TEST_F(PairWithFallback, LateLoopOfTheStandbyIsNotBlamedOnTheLink) {
   b_->vouched_for = true;
   b_->running = false;

@@ -107,6 +107,7 @@ class Pair : public testing::Test {
                            other.lag.backlog,
                            other.lag.snapshot_size};
       progress.follower->network = other.lag.network.value_or(Network::kLink);
+      progress.follower->round_trip = other.lag.round_trip;
       progress.follower->held_back = other.lag.held_back;
     }
     progress.proven_stale = self.proven_stale;

@@ -182,6 +182,17 @@ TEST_F(TwoNetworks, DuplicateTakesSacksOffTheLastPathUntilThatHasAnswered) {
   EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
 }
 
+TEST_F(TwoNetworks, SackThatAvoidedAPathIsRepeatedThereWhenThatAnswers) {
+  ConnectAndLearn();
+  SendData(1, {kA1, kP1});
+  peer.Take();
+  gateway.Advance(1ms);
+  SendData(1, {kA1, kP1});
+  ASSERT_EQ(PathOf(kSack), Ends(kB1, kP1));
+  peer.AnswerHeartbeat();
+  EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
+}
+
 TEST_F(TwoNetworks, NothingIsSentThroughAStandbyThatDoesNotServeAndItsReturnIsTestedAtOnce) {
   gateway.engine().SetMateServes(gateway.now(), false);
   ConnectAndLearn();

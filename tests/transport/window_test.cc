@@ -41,6 +41,7 @@ TEST_F(Congestion, LossCountsOnlyBehindAQueueOrInARunAndOnceInARoundTrip) {
 
 TEST_F(Congestion, LossesThatHaveShrunkTheWindowAreNotHeldAgainstTheSmallerOne) {
   for (int lost = 0; lost < 100; ++lost) Lose(ours_, 1);
+  for (int arrived = 0; arrived < 30; ++arrived) ours_.OnArrived(now_, {}, kSegment, kSegment, round_trip_);
   now_ += 20ms;
   EXPECT_EQ(Lose(ours_, 1), 1);
 }

@@ -148,8 +148,10 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
 void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& reading) {
   context_.work += work::kSignature;
   const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk, reading.incoming.route.local);
-  if (sent_at) sender_.OnPathAnswered();
-  if (sent_at && probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
+  if (!sent_at) return;
+  sender_.OnPathAnswered();
+  receiver_.OnPathAnswered();
+  if (probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
 }
 
 void Association::OnAuth(const wire::Chunk& chunk, Reading& reading) {

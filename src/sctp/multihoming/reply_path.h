@@ -21,6 +21,8 @@ class ReplyPath {
   const Path& Choose(const Paths& paths, Instant now) const;
   // The same, for a SACK that is about to be sent.
   const Path& Take(const Paths& paths, Instant now);
+  // The last SACK took a path that would not be chosen now, so it may have been lost.
+  bool HasSecondThoughts(const Paths& paths, Instant now) const;
 
  private:
   // The indices of two addresses. If the peer renumbers its own, they mislead until its next DATA, which does no harm.
@@ -39,6 +41,7 @@ class ReplyPath {
   Ends came_;
   bool came_through_mate_ = false;
   Ends last_taken_;
+  Instant last_taken_at_ = kLongAgo;
 };
 
 }  // namespace hitless::sctp

@@ -30,6 +30,10 @@ class Receiver {
   void RequestSack() { sack_due_ = peer_waits_ = true; }
   // Until `time`, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
   void PostponeSack(Instant time) { delay_.Postpone(time); }
+  // Repeats a SACK that may have gone astray. The peer would wait for a timeout, and then try the path that is dead.
+  void OnPathAnswered() {
+    if (reply_path_.HasSecondThoughts(paths_, context_.now)) RequestSack();
+  }
   bool window_update_due() const { return window_.DeservesUpdate(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();

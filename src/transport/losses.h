@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <cstddef>
 
 namespace hitless::transport {
@@ -21,20 +20,19 @@ class Losses {
   void Discount() { lately_ = std::min(lately_, MostExplained()); }
 
   bool ShowOverflow(size_t in_a_row) const {
-    return std::pow(cable(), in_a_row) < kTooRareForChance || lately_ > MostExplained();
+    return (in_a_row >= kRunThatShowsOverflow && cable_ < kBadCable) || lately_ > MostExplained();
   }
 
  private:
   static constexpr double kDatagramsRemembered = 256;
   static constexpr double kGentleRemembered = 128;
-  static constexpr double kUsualCable = 0.02;  // at worst
-  static constexpr double kWorstCable = 0.5;   // A policer may take gentle datagrams too, and must not be flooded.
-  static constexpr double kTooRareForChance = 1e-5;  // Three in a row are, on a usual cable.
-  static constexpr double kLeastExcess = 0.055;
-  static constexpr double kMargin = 1.25;
+  static constexpr size_t kRunThatShowsOverflow = 3;  // By chance, at a loss of 2%, once in 125,000 datagrams.
+  static constexpr double kShareThatShowsOverflow = 0.08;
+  static constexpr double kBadCable = 0.05;   // Its losses come in runs too, by chance or in bursts.
+  static constexpr double kWorstCable = 0.4;  // A policer may take gentle datagrams too, and must not be flooded.
 
-  double cable() const { return std::max(cable_, kUsualCable); }
-  double MostExplained() const { return kLeastExcess + kMargin * cable(); }
+  // Both shares are noisy, so there is a wide margin between them.
+  double MostExplained() const { return std::max(kShareThatShowsOverflow, kShareThatShowsOverflow / 2 + 2 * cable_); }
 
   double lately_ = 0;  // Both are shares.
   double cable_ = 0;

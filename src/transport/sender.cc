@@ -9,6 +9,7 @@ constexpr size_t kMostUnsent = 256 * kKiB;
 constexpr size_t kMostSpareBytes = 2 * kMiB;
 // Probes back off only this far, because every association waits while the link is out.
 constexpr Duration kSlowestProbe = 8ms;
+constexpr int kBriskProbes = 3;  // before they back off: a bad cable loses some in a row
 constexpr Duration kWorthDoubling = 2ms;
 constexpr Duration kLeastReordering = 250us;
 constexpr Duration kGreatestReordering = 16ms;
@@ -47,7 +48,7 @@ Instant Sender::ProbeAt() const {
   const Duration timeout = round_trip_.smoothed() + 4 * round_trip_.variation() + kAcknowledgementDelay * 3 / 2;
   // A queue that has since drained may have left the estimate far too long, and a needless probe costs one datagram.
   if (probes_ == 0) return sent_at_ + std::min(timeout, round_trip_.floor() + kSlowestProbe);
-  return sent_at_ + std::min(timeout * (1 << std::min(probes_, 4)), kSlowestProbe);
+  return sent_at_ + std::min(timeout * (1 << std::clamp(probes_ - kBriskProbes, 0, 4)), kSlowestProbe);
 }
 
 Instant Sender::deadline() const { return may_send() ? window_.paced_until() : ProbeAt(); }
@@ -62,6 +63,7 @@ std::optional<Sender::Transmission> Sender::Poll(Instant now, uint64_t number) {
     ++probes_;
     const size_t oldest = Find(State::kInFlight);
     segments_[oldest].sent.at = now;
+    segments_[oldest].given_up = false;  // If its last copy is answered now, that one was not late.
     return Transmit(now, oldest, number);
   }
   size_t index = sent_;

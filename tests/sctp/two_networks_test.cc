@@ -146,6 +146,14 @@ TEST_F(TwoNetworks, RetransmissionWhoseSackGoesAstrayDoesNotHoldUpTheRest) {
   EXPECT_EQ(peer.LastPacketWith(kData).route.local, kB1);
 }
 
+TEST_F(TwoNetworks, PeerThatAnswersHeartbeatsIsKeptWhileItsSacksMayBeTakingAPathThatHasJustFailed) {
+  group().rto_min = group().rto_initial = 100ms;
+  ConnectAndLearn();
+  Send(1);
+  Live(30s, [](const Route& route) { return OnOneNetwork(route) && route.local != kA1; });
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
 TEST_F(TwoNetworks, SilenceOnManyPathsAtOnceCountsOnce) {
   ConnectAndLearn();
   Send(1);

@@ -44,6 +44,17 @@ TEST_F(TwoEnds, LinkThatSuddenlyLosesAThirdOfItsFramesStillCarriesTheLog) {
   EXPECT_LT(P99(Run(1s, kRated)), 20ms);
 }
 
+TEST_F(TwoEnds, SoDoesOneThatLosesWholeBatchesAndThatIsNotTakenForReordering) {
+  SetBothWays(100us, 0);
+  Run(200ms, kRated);
+  out_.loss_of_turns = back_.loss_of_turns = 0.3;
+  for (int burst = 0; burst < 100; ++burst) {
+    Offer(100'000);
+    ASSERT_LT(Run(50ms, kRated / 4).back(), 40ms);
+  }
+  EXPECT_EQ(arrived_ / kMiB, offered_ / kMiB);
+}
+
 TEST_F(TwoEnds, QueueThatHasDrainedDoesNotDelayTheRepeatOfALostLastDatagram) {
   out_.bytes_per_s = 1e6;
   out_.queue = 250ms;

@@ -15,6 +15,7 @@ struct Way {
   Duration delay = 500us;
   Duration jitter{};  // reorders
   double loss = 0;
+  double loss_of_turns = 0;  // all that one turn sends, as when a batch is dropped before it is cut into frames
   double duplication = 0;
   double bytes_per_s = 1e10;
   Duration queue = 10ms;
@@ -77,7 +78,10 @@ class TwoEnds : public testing::Test {
       if (taken == 0) break;
       written_ += taken;
     }
-    while (const auto datagram = end.channel.Poll(now_)) Carry(*datagram, out);
+    const bool lost = out.loss_of_turns > 0 && Chance() < out.loss_of_turns;
+    while (const auto datagram = end.channel.Poll(now_)) {
+      if (!lost) Carry(*datagram, out);
+    }
     EXPECT_GT(end.channel.deadline(), now_);
   }
 

@@ -135,7 +135,8 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
       read_.reset();
       proposal_.reset();
     }
-    if (std::exchange(stray_, reading) != reading) stray_changed_at_ = watch_.awake();
+    if (stray_ != reading) stray_changed_at_ = watch_.awake();
+    stray_ = reading;
   }
 }
 

@@ -80,6 +80,10 @@ void Audit::CheckSpool(const LineageEnd& end) const {
 }
 
 void Audit::CheckSwap(const Record& next) const {
+  if (next.is_posted_offer()) {
+    HITLESS_ASSERT(context_.arbiter.stray() && !context_.arbiter.stray()->record && !next.standby);
+    return;
+  }
   if (context_.arbiter.stray()) {
     const Stance& mate = context_.mate.stance();
     HITLESS_RULE(RestoreNeedsBothNodes, mate.arbiter_strayed && mate.reading == context_.arbiter.reading());

@@ -18,9 +18,10 @@ class Spare {
     std::array<std::optional<MachineName>, 2> names;  // by Side: as whom this machine would hold it, if it can
     Duration poll;
     Duration timeout;
+    Duration afresh_after;
 
     static Candidate For(const Config& config) {
-      return {.poll = config.arbiter_poll, .timeout = config.arbiter_timeout};
+      return {.poll = config.arbiter_poll, .timeout = config.arbiter_timeout, .afresh_after = config.afresh_after};
     }
   };
   struct Request {
@@ -49,12 +50,15 @@ class Spare {
     Sight sight = Sight::kNotYet;
     Reading reading;
     Instant changed_at = kLongAgo;
+    std::optional<Side> last_primary;  // of the last record that was seen
+    Instant stirred_at = kLongAgo;     // when the store last changed, or held a record
     Instant ask_at = kLongAgo;
     uint64_t awaited = 0;  // the id of a request
   };
 
   static std::optional<Side> SideOnOffer(const Watched& watched, Instant now);
   void ChooseClaim(Instant now);
+  void ReturnIfForgotten(Instant now, size_t pair);
   void Learn(Instant now, size_t pair, Reading reading);
 
   std::vector<Watched> watched_;

@@ -60,7 +60,7 @@ void Vacancy::Amend(Record& desired) const {
 bool Vacancy::IsForgotten() const {
   const Config& config = context_.config;
   const Duration quiet = std::min(context_.mate.silence(), context_.arbiter.stray_unchanged_for());
-  return config.has_spares() && quiet >= std::max(2 * config.afresh_after, config.vacant_after);
+  return config.has_spares() && quiet >= 2 * config.afresh_after;
 }
 
 std::optional<std::string> Vacancy::RequestHandBack() {

@@ -27,7 +27,7 @@ class SpareSearch : public testing::Test {
   }
   void Renew(size_t pair) { ++arbiter_.at(pair).revision; }
 
-  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms};
+  const Spare::Candidate candidate_ = {{"spare", "spare"}, 1s, 250ms, 15s};
   Spare spare_{{candidate_, candidate_}};
   std::array<Reading, 2> arbiter_ = {Offer(), Offer()};
   std::vector<size_t> claims_;
@@ -67,6 +67,18 @@ TEST_F(SpareSearch, GoesBackToASideThatIsItsAlready) {
   ASSERT_TRUE(spare_.place());
   EXPECT_EQ(spare_.place()->side, Side::kB);
   EXPECT_TRUE(claims_.empty());
+}
+
+TEST_F(SpareSearch, OnlyTheSidesOwnMachineGoesBackWhenTheRecordStaysLost) {
+  spare_ = Spare({candidate_, {{"spare", ""}, 1s, 250ms, 15s}});
+  arbiter_[1].record->holders = {{"", "rival"}};
+  Poll();
+  arbiter_.fill({kStore + 1});
+  for (int second = 1; second < 60; ++second) Poll();
+  EXPECT_FALSE(spare_.place());
+  Poll();
+  ASSERT_TRUE(spare_.place());
+  EXPECT_EQ(std::pair(spare_.place()->pair, spare_.place()->side), std::pair(size_t{1}, Side::kB));
 }
 
 TEST_F(SpareSearch, TakesASideInAStoreThatHasLostTheRecordOnlyByClaimingAFreshOffer) {

@@ -149,6 +149,7 @@ TEST_F(TwoNetworks, RetransmissionWhoseSackGoesAstrayDoesNotHoldUpTheRest) {
 TEST_F(TwoNetworks, PeerThatAnswersHeartbeatsIsKeptWhileItsSacksMayBeTakingAPathThatHasJustFailed) {
   group().rto_min = group().rto_initial = 100ms;
   ConnectAndLearn();
+  Live(40s);
   Send(1);
   Live(30s, [](const Route& route) { return OnOneNetwork(route) && route.local != kA1; });
   EXPECT_TRUE(inbox().downs.empty());

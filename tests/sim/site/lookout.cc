@@ -7,7 +7,8 @@ Lookout::Lookout(Machine& machine)
       machine_(machine),
       spare_({{.names = {machine.NameAs(Side::kA), machine.NameAs(Side::kB)},
                .poll = machine.config.pair.arbiter_poll,
-               .timeout = machine.config.pair.arbiter_timeout}}) {
+               .timeout = machine.config.pair.arbiter_timeout,
+               .afresh_after = machine.config.pair.afresh_after}}) {
   run_.Trace(Name(machine.place), "is a spare");
   WakeSoon();
 }

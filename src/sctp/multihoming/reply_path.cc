@@ -49,15 +49,15 @@ const Path& ReplyPath::Choose(const Paths& paths, Instant now) const {
 
 const Path& ReplyPath::Take(const Paths& paths, Instant now) {
   const Path& path = Choose(paths, now);
-  last_taken_at_ = now;
+  last_was_diverted_ = !came_.AreOf(path) && absl::c_any_of(paths.all(), [&](const Path& other) {
+    return came_.AreOf(other) && (other.doubted() || other.errors > 0);
+  });
   last_taken_ = {path.local, path.destination};
   return path;
 }
 
 bool ReplyPath::HasSecondThoughts(const Paths& paths, Instant now) const {
-  return absl::c_any_of(paths.all(), [&](const Path& path) {
-    return last_taken_.AreOf(path) && path.answered_at < last_taken_at_ && &path != &Choose(paths, now);
-  });
+  return last_was_diverted_ && !last_taken_.AreOf(Choose(paths, now));
 }
 
 }  // namespace hitless::sctp

@@ -21,7 +21,7 @@ class ReplyPath {
   const Path& Choose(const Paths& paths, Instant now) const;
   // The same, for a SACK that is about to be sent.
   const Path& Take(const Paths& paths, Instant now);
-  // The last SACK took a path that would not be chosen now, so it may have been lost.
+  // The last SACK was diverted to a path that would not be chosen now, so it may have been lost.
   bool HasSecondThoughts(const Paths& paths, Instant now) const;
 
  private:
@@ -41,7 +41,7 @@ class ReplyPath {
   Ends came_;
   bool came_through_mate_ = false;
   Ends last_taken_;
-  Instant last_taken_at_ = kLongAgo;
+  bool last_was_diverted_ = false;  // by a doubt about the way that its DATA came
 };
 
 }  // namespace hitless::sctp

@@ -12,6 +12,7 @@ constexpr size_t kRollCallStep = 1024;
 constexpr size_t kResumingRollCallStep = 64;
 constexpr size_t kSetAsideStep = frame::kMaxUncommitted / 8;
 constexpr size_t kLooksPerTurn = 32768;  // a worker passes over the deliveries of the others
+constexpr size_t kLooksAtOnce = kLooksPerTurn / 8;
 constexpr size_t kOutputPerTurn = kMiB;
 constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it is in the cache
 // Confirmations only free memory, so they wait this long for something else to wake the application.
@@ -162,19 +163,44 @@ bool Attachment::Deliver() {
   }
   SkipConsumed();
   size_t looks = 0;
-  const auto goes_on = [&] { return CanDeliver() && looks < kLooksPerTurn; };
-  for (size_t sent = 0; goes_on() && sent < kOutputPerTurn; sent += output_.size()) {
-    for (output_.clear(); goes_on() && output_.size() < kOutputAtOnce; ++looks, SkipConsumed()) DeliverNext();
+  for (size_t sent = 0; CanDeliver() && looks < kLooksPerTurn && sent < kOutputPerTurn; sent += output_.size()) {
+    output_.clear();
+    looks += delivered_ < mailbox_.position().committed ? EncodeAside() : EncodeInOrder();
     if (!output_.empty()) line_.outbox.SendNow(line_.id, output_);
   }
   return CanDeliver();
 }
 
-void Attachment::DeliverNext() {
+size_t Attachment::EncodeAside() {
+  size_t looks = 0;
+  for (; delivered_ < mailbox_.position().committed && HasRoom(looks); ++looks, SkipConsumed()) {
+    EncodeNext(mailbox_.aside().at(delivered_.next()));
+  }
+  return looks;
+}
+
+size_t Attachment::EncodeInOrder() {
+  auto delivery = mailbox_.after(delivered_);
+  const auto end = mailbox_.after(deliverable_);
+  auto ahead = delivery;
+  const auto look_ahead = [&] {
+    if (ahead != end) ahead++->PrefetchBytes();
+  };
+  for (size_t count = 0; count < kPrefetchAhead; ++count) look_ahead();
+  size_t looks = 0;
+  for (; HasRoom(looks); ++looks) {
+    look_ahead();
+    EncodeNext(*delivery++);
+  }
+  return looks;
+}
+
+bool Attachment::HasRoom(size_t looks) const {
+  return CanDeliver() && output_.size() < kOutputAtOnce && looks < kLooksAtOnce;
+}
+
+void Attachment::EncodeNext(const Delivery& delivery) {
   delivered_ = delivered_.next();
-  const bool aside = delivered_ <= mailbox_.position().committed;
-  if (!aside && delivered_ + kPrefetchAhead <= deliverable_) mailbox_.at(delivered_ + kPrefetchAhead).PrefetchBytes();
-  const Delivery& delivery = aside ? mailbox_.aside().at(delivered_) : mailbox_.at(delivered_);
   if (share_.is_workers() && !share_.Has(delivery.association())) return;
   const size_t start = output_.size();
   delivery.Visit([&]<typename Content>(const Content& content) {

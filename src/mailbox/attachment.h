@@ -46,7 +46,11 @@ class Attachment {
   Instant Report(Instant now, ByteBuffer& out);
   void PassOthersBacklog();
   bool OfferMore();
-  void DeliverNext();
+  // These two add to the output while it has room, and return how many deliveries they have looked at.
+  size_t EncodeAside();
+  size_t EncodeInOrder();
+  bool HasRoom(size_t looks) const;
+  void EncodeNext(const Delivery& delivery);
   void SkipConsumed();
   bool CanDeliver() const { return credit_ > 0 && delivered_ < deliverable_; }
 

@@ -94,6 +94,9 @@ class Delivery {
   }
 
   size_t charge() const { return sctp::Charge(size_); }  // what it takes of receive memory
+  void Prefetch() const {
+    if (received()) received()->message.payload.Prefetch();
+  }
   void PrefetchBytes() const {
     if (received()) received()->message.payload.PrefetchBytes(size_);
   }

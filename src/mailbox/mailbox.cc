@@ -7,7 +7,7 @@
 namespace hitless::mailbox {
 namespace {
 
-constexpr size_t kLookAhead = 6;
+constexpr size_t kLookAhead = 12;
 // Beyond this, checksums are taken while the bytes are in the cache. So a rejoin need never read more than this.
 constexpr size_t kLongBacklog = 16 * kMiB;
 
@@ -17,9 +17,14 @@ AssociationId WindowOf(const auto&) { return {}; }
 
 }  // namespace
 
-void Mailbox::Append(Delivery delivery) {
+void Mailbox::Append(Received&& message) {
   position_.last = position_.last.next();
-  Enter(deliveries_.emplace_back(std::move(delivery)));
+  Enter(deliveries_.emplace_back(std::move(message)));
+}
+
+void Mailbox::Append(Notice notice) {
+  position_.last = position_.last.next();
+  Enter(deliveries_.emplace_back(std::move(notice)));
 }
 
 void Mailbox::Claim(InstanceId owner) {
@@ -78,19 +83,25 @@ bool Mailbox::Commit(const Committed& commit, std::vector<Delivery>& consumed) {
     Leave(delivery);
     consumed.push_back(std::move(delivery));
   };
-  consumed.reserve(selection.released.size() + (std::max(through, before_first()) - before_first()));
+  const size_t passed = std::max(through, before_first()) - before_first();
+  consumed.reserve(selection.released.size() + passed);
   for (const DeliveryNumber number : selection.released) {
     if (const auto released = aside_.extract(number)) consume(released.mapped());
   }
   auto stays = std::ranges::upper_bound(selection.set_aside, before_first());
-  for (; before_first() < through; deliveries_.pop_front()) {
-    if (kLookAhead < through - before_first()) Expect(deliveries_[kLookAhead]);
-    if (stays != selection.set_aside.end() && *stays == before_first().next()) {
-      aside_.emplace_hint(aside_.end(), *stays++, std::move(deliveries_.front()));
+  const auto end = deliveries_.begin() + static_cast<ptrdiff_t>(passed);
+  auto ahead = deliveries_.begin() + static_cast<ptrdiff_t>(std::min(kLookAhead, passed));
+  DeliveryNumber number = before_first();
+  for (auto delivery = deliveries_.begin(); delivery != end; ++delivery) {
+    if (ahead != end) Expect(*ahead++);
+    number = number.next();
+    if (stays != selection.set_aside.end() && *stays == number) {
+      aside_.emplace_hint(aside_.end(), *stays++, std::move(*delivery));
     } else {
-      consume(deliveries_.front());
+      consume(*delivery);
     }
   }
+  deliveries_.erase(deliveries_.begin(), end);
   position_.aside += selection.set_aside.size() - selection.released.size();
   position_.committed = std::max(position_.committed, through);
   if (checkpoint) position_.checkpoint = *checkpoint;
@@ -165,6 +176,11 @@ void Mailbox::GiveAway(const Delivery& delivery) {
                             [&](const auto&) { Leave(delivery); }});
 }
 
+std::deque<Delivery>::const_iterator Mailbox::after(DeliveryNumber number) const {
+  HITLESS_ASSERT(before_first() <= number && number <= position_.last);
+  return deliveries_.begin() + static_cast<ptrdiff_t>(number - before_first());
+}
+
 const Delivery& Mailbox::at(DeliveryNumber number) const {
   HITLESS_ASSERT(before_first() < number && number <= position_.last);
   return deliveries_[number - before_first() - 1];
@@ -193,7 +209,6 @@ void Mailbox::Enter(const Delivery& delivery) {
 
 void Mailbox::Expect(const Delivery& delivery) const {
   const auto expect = [&](const Received& received) {
-    received.message.payload.Prefetch();
     if (const sctp::Tcb* const tcb = associations_->table().Find(received.association)) {
       __builtin_prefetch(&tcb->unread);
     }

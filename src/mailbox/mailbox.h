@@ -27,7 +27,8 @@ class Mailbox {
   Mailbox(sctp::Store& associations, Position position)
       : associations_(&associations), position_(std::move(position)) {}
 
-  void Append(Delivery delivery);
+  void Append(Received&& message);
+  void Append(Notice notice);
   void Claim(InstanceId owner);
   void Regroup(std::span<const WorkerId> workers);
   [[nodiscard]] bool TakeSeat(uint32_t seat, InstanceId instance);
@@ -47,6 +48,7 @@ class Mailbox {
   size_t size() const { return deliveries_.size(); }
   DeliveryNumber before_first() const { return {position_.last.value - deliveries_.size()}; }
   const std::deque<Delivery>& deliveries() const { return deliveries_; }
+  std::deque<Delivery>::const_iterator after(DeliveryNumber number) const;
   const Delivery& at(DeliveryNumber number) const;
   const Delivery* Find(DeliveryNumber number) const;  // aside too
   const absl::btree_map<DeliveryNumber, Delivery>& aside() const { return aside_; }

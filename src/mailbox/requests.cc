@@ -238,8 +238,11 @@ void Requests::Consume(DeliveryNumber through, const std::optional<Bytes>& check
     const Sending sending = service_.associations.SendingOf(each.association);
     return sending ? sending->application != application_ : !mailbox_.IsClosing(each.association);
   });
-  const bool keeps_checkpoints = !selection.checkpoints.empty() || !mailbox_.checkpoints().empty();
   reopened_.clear();
+  const bool keeps_checkpoints = !selection.checkpoints.empty() || !mailbox_.checkpoints().empty();
+  if (!keeps_checkpoints && !service_.engine.has_narrow_windows()) {
+    return RecordCommit(through, checkpoint, std::move(selection));  // As a rule, nothing more comes of it.
+  }
   const Overloaded note{[&](const Received& received) { reopened_.push_back(received.association); },
                         [&](const Down& down) {
                           if (keeps_checkpoints) selection.checkpoints.push_back({down.info.id, {}});

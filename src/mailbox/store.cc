@@ -13,6 +13,14 @@ bool IsSane(const Position& position) {
          position.seats.size() <= kMaxWorkers;
 }
 
+// Their payloads have left the cache by now.
+void Free(std::vector<Delivery>& deliveries) {
+  constexpr size_t kLookAhead = 16;
+  for (; !deliveries.empty(); deliveries.pop_back()) {
+    if (deliveries.size() > kLookAhead) deliveries.end()[-1 - ptrdiff_t{kLookAhead}].Prefetch();
+  }
+}
+
 }  // namespace
 
 bool Store::Apply(const Fact& fact) {
@@ -43,7 +51,7 @@ bool Store::Change(const Requested& fact) {
 
 bool Store::Change(const Committed& fact) {
   if (!Find(fact.application)) return false;
-  while (consumed_.size() > fact.unreplicated_before) consumed_.pop_front();
+  for (; consumed_.size() > fact.unreplicated_before; consumed_.pop_front()) Free(consumed_.front().deliveries);
   Mailbox& mailbox = Open(fact.application);
   return mailbox.Commit(fact, consumed_.emplace_back(Consumed{&mailbox}).deliveries);
 }
@@ -79,11 +87,11 @@ bool Store::MoveDeliveries(Store& from, const sctp::QueueName& queue, DeliveryNu
 }
 
 void Store::OnUp(const std::string& application, const sctp::AssociationInfo& info) {
-  Open(application).Append(Delivery(Up{info}));
+  Open(application).Append(Up{info});
 }
 
 void Store::OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) {
-  Open(application).Append(Delivery(Received{id, std::move(message), tsns}));
+  Open(application).Append(Received{id, std::move(message), tsns});
 }
 
 void Store::OnConfirmed(const std::string& application, AssociationId id, RequestNumber number) {
@@ -91,33 +99,36 @@ void Store::OnConfirmed(const std::string& application, AssociationId id, Reques
 }
 
 void Store::OnSendFailed(const std::string& application, AssociationId id, sctp::Send send, sctp::SendOutcome outcome) {
-  Open(application).Append(Delivery(SendFailed{id, outcome, std::move(send)}));
+  Open(application).Append(SendFailed{id, outcome, std::move(send)});
 }
 
 void Store::OnDown(const std::string& application, AssociationId id, sctp::CloseReason reason,
                    sctp::MayBeMissing missing, const sctp::AbortCause& cause) {
   const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;
-  Open(application)
-      .Append(Delivery(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends, cause}));
+  Open(application).Append(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends, cause});
 }
 
 void Store::OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) {
-  Open(application).Append(Delivery(PathChanged{id, peer, up}));
+  Open(application).Append(PathChanged{id, peer, up});
 }
 
 void Store::OnConnectFailed(const std::string& application, uint64_t context, sctp::Answer answer) {
-  Open(application).Append(Delivery(Answered{context, answer}));
+  Open(application).Append(Answered{context, answer});
 }
 
 bool Store::Change(const OrderAnswered& fact) {
   if (!Find(fact.application)) return false;
-  Open(fact.application).Append(Delivery(fact.answered));
+  Open(fact.application).Append(fact.answered);
   return true;
 }
 
 Mailbox& Store::Open(const std::string& application) {
-  if (const auto found = mailboxes_.find(application); found != mailboxes_.end()) return found->second;
-  return mailboxes_.try_emplace(application, *associations_, Position{}).first->second;
+  if (!last_opened_ || last_opened_->first != application) {
+    const auto found = mailboxes_.find(application);
+    last_opened_ =
+        &*(found != mailboxes_.end() ? found : mailboxes_.try_emplace(application, *associations_, Position{}).first);
+  }
+  return last_opened_->second;
 }
 
 const Mailbox* Store::Find(std::string_view application) const {

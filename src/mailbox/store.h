@@ -67,7 +67,8 @@ class Store : public sctp::User {
   bool Change(const Restated<Content>& fact);
 
   sctp::Store* associations_ = nullptr;
-  Mailboxes mailboxes_;
+  Mailboxes mailboxes_;  // None is ever removed.
+  Mailboxes::value_type* last_opened_ = nullptr;
   std::deque<Consumed> consumed_;
   ConfirmationWatcher watcher_;
 };

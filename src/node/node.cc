@@ -40,7 +40,7 @@ void Node::FinishRecovery(Joining& joining) {
 
 void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
   context_.watch.Advance(now);
-  if (primary()) primary()->engine().Expect(datagrams);
+  primary() ? primary()->engine().Expect(datagrams) : sctp::Expect(replica_->associations, datagrams);
   for (const sctp::Datagram& datagram : datagrams) {
     self_test_.OnPacket(replica_->associations, datagram);
     if (primary()) primary()->OnPacket(datagram);

@@ -48,8 +48,10 @@ class PacketQueue {
   // As many from the front as the engine looks ahead over.
   absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> Upcoming() const {
     absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
-    for (size_t i = 0; i < std::min(size(), sctp::kLookAhead); ++i) {
-      datagrams.push_back({entries_[i].route, entries_[i].packet});
+    for (const Entry& entry : entries_) {
+      if (datagrams.size() == sctp::kLookAhead) break;
+      __builtin_prefetch(entry.packet.data());
+      datagrams.push_back({entry.route, entry.packet});
     }
     return datagrams;
   }

@@ -17,7 +17,8 @@ class Tail {
 
   // Compares those that arrived before `time` with the store, once.
   void Sift(AwakeTime time) {
-    while (!fresh_.empty() && fresh_.front().arrived_at < time) {
+    for (size_t count = 0; !fresh_.empty() && fresh_.front().arrived_at < time; ++count) {
+      if (count % sctp::kLookAhead == 0) sctp::Expect(store_, fresh_.Upcoming());
       IsLogged(fresh_.front()) ? fresh_.Pop() : fresh_.MoveFrontTo(unlogged_);
     }
   }

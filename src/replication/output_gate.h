@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/names.h"
+#include "base/readahead.h"
 #include "base/spare_buffers.h"
 #include "replication/position.h"
 #include "sctp/types/datagram.h"
@@ -47,7 +48,8 @@ class OutputGate {
       if (!waited) waited = now - turns_.front().ended_at;
       ByteView outputs = turns_.front().outputs;
       released += outputs.size();
-      while (const auto raw = TakeRecord(outputs)) {
+      for (Readahead readahead(outputs); const auto raw = TakeRecord(outputs);) {
+        readahead.Follow(outputs);
         VisitRecord<Output>(*raw, [&](const auto& output) {
           emit(output);
           return true;

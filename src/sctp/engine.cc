@@ -84,8 +84,10 @@ void Engine::Abort(AssociationId id) {
   }
 }
 
+bool Engine::has_narrow_windows() const { return parts_->context.narrow_windows > 0; }
+
 void Engine::OnWindowOpened(AssociationId id) {
-  if (parts_->context.narrow_windows == 0) return;
+  if (!has_narrow_windows()) return;
   // One that has not been resumed yet will tell its window when it is.
   const Association* const association = parts_->roster.Find(id);
   if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());

@@ -43,6 +43,7 @@ class Engine {
   void Shutdown(AssociationId id);
   void Abort(AssociationId id);
   void OnWindowOpened(AssociationId id);
+  bool has_narrow_windows() const;  // Otherwise that call does nothing.
 
   // Ends the turn. Returns when the next should begin at the latest, which is `now` if work is left.
   // An association's output waits for `linger`, so that more of it shares a packet.

@@ -6,6 +6,15 @@
 
 namespace hitless::sctp {
 
+void Expect(const Store& store, std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
+    const wire::CommonHeader header = wire::CommonHeader::Read(datagram.packet);
+    const Identity identity{datagram.route.transport, header.destination_port, header.source_port, header.tag};
+    if (const Tcb* const tcb = store.table().FindByKey(identity.key())) tcb->PrefetchForPacket();
+  }
+}
+
 std::optional<Evidence> Examine(const Store& store, const Datagram& datagram) {
   const bool intact = datagram.checksum_verified || wire::HasValidChecksum(datagram.packet);
   if (!intact || !wire::Packet::Parse(datagram.packet)) return std::nullopt;

@@ -5,6 +5,9 @@
 
 namespace hitless::sctp {
 
+// Asks the cache for the associations of these packets.
+void Expect(const Store& store, std::span<const Datagram> datagrams);
+
 // What the packet proves; nothing if it is not even SCTP.
 std::optional<Evidence> Examine(const Store& store, const Datagram& datagram);
 

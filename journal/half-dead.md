@@ -48,7 +48,7 @@ probes, which made it look well. A field that says so was shorter and right.
 
 For a while a primary did not wait for the peers if its standby held no association. That cured a stall in one seed, and lost an association in another, so it is gone.
 
-Two cases had no answer, and the first has since been [narrowed](witnesses-and-handshakes.md). If the pair's only association is opening or closing when the cut begins, there is nobody to probe, and the wrong node can win. We tried counting any checked packet until the first probe is answered. It still failed 2 of 20,480 seeds, so we left it out. The other case is about the application. If the link and the management network fail together before the application has connected to both nodes, neither can know which of them it will reach. No association is lost, but messages wait until the cut is mended.
+Two cases had no answer, and both have since been [closed](witnesses-and-handshakes.md). If the pair's only association is opening or closing when the cut begins, there is nobody to probe, and the wrong node can win. We tried counting any checked packet until the first probe is answered. It still failed 2 of 20,480 seeds, so we left it out. The other case is about the application. If the link and the management network fail together before the application has connected to both nodes, neither can know which of them it will reach. No association is lost, but messages wait until the cut is mended.
 
 ## Probes
 

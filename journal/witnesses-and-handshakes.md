@@ -1,8 +1,10 @@
 # Faults that strike while an association opens or closes
 
-A node with no established association waits a little before it acts against its mate: longer than one that a peer has answered, and less than one that is not answered.
-The primary calls as witnesses the associations that its output has revealed, and a standby finishes the handshake of one that it wants to ask.
-The engine repeats a COOKIE ACK by every path when a new peer stays silent.
+A node is held back only by a question that went unanswered, and every question is one that a sound machine always gets an answer to.
+A peer that may be opening or closing gets a stateless probe, and an application must echo a stamp.
+An application that has just been lost weighs more than a peer's missing answer, because only the application can be asked again.
+
+This took three rounds. The first two added rules for cases, and the [third](#the-invariant) removed most of them.
 
 ## The problem
 
@@ -35,7 +37,33 @@ Each row is 600,000 new seeds of `cuts`, and adds to the one before. The rate be
 **A wrong guess:** that whatever a standby holds is committed. A primary that has just handed over holds more than its successor got. A standby that has promised will never serve what it holds,
 and with `journal.always` the disk must have it too. In each case the COOKIE ACK told the peer of an association that the pair then did not have.
 
-## What is left
+## The invariant
 
-Both nodes can have the same evidence, or the evidence of the peers can outweigh that of the application. [Known issues](../docs/known-issues.md#half-dead-machines-and-protection) has the cases.
-A cure would be a primary that takes an INIT or a repeated COOKIE ECHO as proof that it hears the peers.
+After all that, `cuts` still failed one seed in 35,000, and it stopped the 3 s clock until the application had found both nodes. Of 360,000 new seeds at `be6f9cf`, 9 failed, 4 of them with a lost association.
+
+Each rule above tried to make the two nodes agree on *whom to ask*. They cannot, because the last fact or its acknowledgement is always in flight when the link fails.
+But they need not. One machine is broken and the other is sound. So it is enough that **a sound machine never has evidence against itself**, and that the broken one has some whenever anything is at stake.
+Every failure was a sound machine with such evidence: it had asked a peer that could not answer, or was made to wait for having nobody to ask.
+
+| option | |
+| --- | --- |
+| Take an INIT or a repeated COOKIE ECHO as proof | It shows only the way in, and reaches only one of the nodes. Not built |
+| Ask the next hop by ARP | It passes a firewall that drops the traffic, and needs a route lookup in the host. Not built |
+| Let a winner that turns out to be broken give way through the arbiter | By then it has sent or SACKed what the loser lacks. Not safe |
+| An INIT as the probe | Promise 3 says that a peer sees none |
+| **A SHUTDOWN ACK from a port that has no association** | RFC 9260, 8.4 makes every endpoint reply with a SHUTDOWN COMPLETE, and keep no state. Nobody sends an ABORT |
+
+The stateless probe goes only to peers that have not shown that their association is established, and to none if three have. So an ordinary takeover sends none, and no peer sees a strange packet beside a live association.
+A node remembers a few peers after their associations have ended. That deleted `RevealedStates`, the standby's COOKIE ACK with its three conditions, the last resort, and the wait with nobody to ask.
+
+One race remains that no probe of that kind closes. The only peer restarts between the two nodes' probes, so the node that has lost the application is answered and the sound one is not.
+A second probe could tell, but the lease is over by then. An application, however, can answer at any time during the wait. So having lost one is the better evidence, and now weighs more: 8 against 5.
+Never having had one still weighs 2. For that the evidence had to be a round trip, since a mute node goes on hearing pings. The library now echoes a stamp, which also replaced the guess from the mate's heartbeats that we are mute.
+
+To find the rest sooner we added the class `splits`, in which every seed is such a race amid churn.
+
+| | seeds | failed | what we learnt |
+| --- | --- | --- | --- |
+| the stateless probe, the echo and the new weights | 180,000 of `cuts` | 1 | A deaf standby had only ever seen an INIT, and finished that handshake after it had won. A caller now counts as a peer |
+| with that | 600,000 of `splits` | 1 | **A wrong guess:** that one established association makes the stateless probe needless. Its peer had restarted, while another was closing |
+| the probe is spared for each peer alone | 300,000 of each | 0 | Kept |

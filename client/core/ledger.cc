@@ -7,8 +7,13 @@ Status Ledger::Admit(const Outgoing& outgoing) {
   if (found == entries_.end() || found->second.state != State::kUp) return Status::kNoAssociation;
   Entry& entry = found->second;
   if (outgoing.stream >= entry.streams) return Status::kInvalid;
-  if (entry.queued < entry.buffer) return Status::kOk;
-  entry.refused = true;
+  if (entry.queued >= entry.buffer) {
+    entry.refused = true;
+  } else if (!budgets_.IsSpent(*entry.budget, queued_)) {
+    return Status::kOk;
+  } else if (!std::exchange(entry.refused_for_peer, true)) {
+    entry.budget->refused.push_back(found->first);
+  }
   return Status::kQueueFull;
 }
 
@@ -22,14 +27,32 @@ uint64_t Ledger::TagsOf(AssociationId id) const {
   return found == entries_.end() ? 0 : found->second.tags;
 }
 
+void Ledger::OnAttached(const frame::Attached& attached) {
+  if (!budgets_.SetTerms(attached)) return;
+  std::vector<AssociationId> ids;
+  for (const auto& [id, entry] : entries_) ids.push_back(id);
+  std::sort(ids.begin(), ids.end());
+  for (const AssociationId id : ids) {
+    Entry& entry = entries_[id];
+    if (!entry.budget) continue;
+    WakeRefused(*entry.budget);
+    OpenBudget(entry);
+  }
+}
+
+void Ledger::OpenBudget(Entry& entry) {
+  if (entry.budget) entry.budget->queued -= entry.queued;
+  entry.budget = budgets_.Open(entry.peer);
+  entry.budget->queued += entry.queued;
+}
+
 void Ledger::OnInherited(const frame::Inherited& inherited) {
   OnUp(inherited.info);
   Entry& entry = entries_[inherited.info.id];
   if (inherited.up_to_come) entry.state = State::kUpToCome;
   entry.last_inherited = inherited.unconfirmed;
   entry.inherited += inherited.queued;
-  entry.queued += inherited.queued;
-  queued_ += inherited.queued;
+  Count(entry, entry.queued + inherited.queued);
 }
 
 void Ledger::OnUp(const sctp::AssociationInfo& info) {
@@ -38,14 +61,14 @@ void Ledger::OnUp(const sctp::AssociationInfo& info) {
   entry.streams = info.outbound_streams;
   entry.tags = info.tags();
   entry.buffer = info.send_buffer;
+  if (!info.peer_addresses.empty()) entry.peer = info.peer_addresses.front();
+  OpenBudget(entry);
 }
 
 void Ledger::OnSend(RequestNumber number, const Outgoing& outgoing) {
   Entry& entry = entries_[AssociationId{outgoing.association}];
   entry.unconfirmed.Add(number, outgoing);
-  const size_t charge = sctp::Charge(outgoing.payload.size());
-  entry.queued += charge;
-  queued_ += charge;
+  Count(entry, entry.queued + sctp::Charge(outgoing.payload.size()));
 }
 
 void Ledger::OnClosing(AssociationId id) { entries_[id].state = State::kClosing; }
@@ -84,10 +107,24 @@ void Ledger::OnDown(const mailbox::Down& down) {
   if (entry.unconfirmed.empty()) entries_.erase(found);
 }
 
+void Ledger::Count(Entry& entry, size_t queued) {
+  const size_t change = queued - std::exchange(entry.queued, queued);  // It wraps round if it is a fall.
+  queued_ += change;
+  if (entry.budget) entry.budget->queued += change;
+}
+
+void Ledger::WakeRefused(PeerBudgets::Budget& budget) {
+  for (const AssociationId id : std::exchange(budget.refused, {})) {
+    const auto found = entries_.find(id);
+    if (found != entries_.end() && std::exchange(found->second.refused_for_peer, false)) inbox_.NoteWritable(id.value);
+  }
+}
+
 void Ledger::Recount(AssociationId id, Entry& entry) {
-  queued_ -= entry.queued;
-  entry.queued = entry.inherited + entry.unconfirmed.charge();
-  queued_ += entry.queued;
+  Count(entry, entry.inherited + entry.unconfirmed.charge());
+  if (entry.budget && !entry.budget->refused.empty()) {
+    if (entry.state == State::kEnded || !budgets_.IsSpent(*entry.budget, queued_)) WakeRefused(*entry.budget);
+  }
   const bool has_room = entry.queued < entry.buffer || entry.state == State::kEnded;
   if (has_room && std::exchange(entry.refused, false)) inbox_.NoteWritable(id.value);
 }

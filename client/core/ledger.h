@@ -4,6 +4,7 @@
 
 #include "core/convert.h"
 #include "core/inbox.h"
+#include "core/peer_budgets.h"
 #include "core/unconfirmed_sends.h"
 
 namespace hitless::client {
@@ -20,6 +21,7 @@ class Ledger {
   uint64_t TagsOf(AssociationId id) const;
   size_t queued() const { return queued_; }
 
+  void OnAttached(const frame::Attached& attached);
   void OnInherited(const frame::Inherited& inherited);
   void OnUp(const sctp::AssociationInfo& info);
   void OnSend(RequestNumber number, const Outgoing& outgoing);
@@ -41,23 +43,30 @@ class Ledger {
   struct Entry {
     State state = State::kEnded;
     bool refused = false;
+    bool refused_for_peer = false;
     uint16_t streams = 0;
     uint64_t tags = 0;
     size_t buffer = 0;
-    size_t queued = 0;  // in units of sctp::Charge, with the inherited
+    size_t queued = 0;                            // in units of sctp::Charge, with the inherited
+    std::shared_ptr<PeerBudgets::Budget> budget;  // once it has been up
     UnconfirmedSends unconfirmed;
     // An earlier instance's sends, of which only the extent is known.
     size_t inherited = 0;
     RequestNumber last_inherited;
     RequestNumber last_failed;
+    IpAddress peer;
   };
 
   // After some of its sends have gone.
   void Recount(AssociationId id, Entry& entry);
+  void Count(Entry& entry, size_t queued);
+  void OpenBudget(Entry& entry);
+  void WakeRefused(PeerBudgets::Budget& budget);
 
   Inbox& inbox_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
   size_t queued_ = 0;
+  PeerBudgets budgets_;
 };
 
 }  // namespace hitless::client

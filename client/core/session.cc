@@ -129,6 +129,7 @@ void Session::OnAttached(const frame::Attached& attached) {
   attachment_.answered = true;
   attachment_.maybe_seen = attached.maybe_seen;
   send_memory_ = attached.send_memory;
+  ledger_.OnAttached(attached);
   if (!std::exchange(owner_, true)) Introduce(attached);
   Accept(attached.last_request);
 }

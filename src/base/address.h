@@ -54,6 +54,7 @@ struct IpNetwork {
   std::string ToString() const;
 
   friend bool operator==(const IpNetwork&, const IpNetwork&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.address, self.prefix_length); }
 };
 
 }  // namespace hitless

@@ -18,6 +18,16 @@ constexpr size_t kOutputAtOnce = 32 * kKiB;  // so that it is copied on while it
 // Confirmations only free memory, so they wait this long for something else to wake the application.
 constexpr Duration kConfirmationDelay = 2ms;
 
+// Workers divide each limit among them, as they do the send memory.
+frame::PeerTerms PeerTermsOf(const sctp::Config& config, Share share) {
+  const auto part_of = [&](std::optional<size_t> limit) {
+    return limit ? std::optional<uint64_t>(*limit / std::max(share.seats, 1u)) : std::nullopt;
+  };
+  frame::PeerTerms terms{part_of(config.peer_send_memory)};
+  for (const sctp::NamedPeer& peer : config.peers) terms.named.push_back({peer.addresses, part_of(peer.send_memory)});
+  return terms;
+}
+
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
@@ -34,6 +44,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       resuming_(attach.resuming),
       first_owner_(first_owner),
       send_memory_(send_memory),
+      peer_terms_(PeerTermsOf(config, share)),
       delivered_(std::min(attach.received, mailbox_.position().last)),
       deliverable_(delivered_) {
   OnCredit(attach.credit);
@@ -127,7 +138,8 @@ void Attachment::Welcome(ByteBuffer& out) {
                            .first_owner = first_owner_,
                            .first_aside = mailbox_.aside().empty() ? DeliveryNumber{} : mailbox_.aside().begin()->first,
                            .share = share_,
-                           .generation = position.generation});
+                           .generation = position.generation,
+                           .peers = peer_terms_});
 }
 
 // This worker wants more, and all that may be offered has been. A slow worker must not hold the cursor back.

@@ -65,6 +65,7 @@ class Attachment {
   bool resuming_;
   bool first_owner_;
   size_t send_memory_;
+  frame::PeerTerms peer_terms_;
 
   // A paced walk over the associations. It tells a new owner what it inherits, before anything else, and one that
   // resumes the confirmations that it may have missed.

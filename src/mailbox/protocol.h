@@ -218,6 +218,21 @@ struct Inherited {
   }
 };
 
+// How much of an application's send memory one peer may take. Where none is given, as much as it leaves free.
+struct PeerTerms {
+  struct Named {
+    std::vector<IpNetwork> networks;
+    std::optional<uint64_t> send_memory;
+    friend bool operator==(const Named&, const Named&) = default;
+    static void Fields(auto& self, auto&& visit) { visit(self.networks, self.send_memory); }
+  };
+
+  std::optional<uint64_t> send_memory;  // of any address that no named peer has
+  std::vector<Named> named;
+  friend bool operator==(const PeerTerms&, const PeerTerms&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.send_memory, self.named); }
+};
+
 struct Attached {
   static constexpr uint8_t kType = 35;
   uint32_t term = 0;
@@ -230,10 +245,11 @@ struct Attached {
   DeliveryNumber first_aside;  // the oldest that is set aside; zero if none
   Share share;
   uint64_t generation = 0;
+  PeerTerms peers;
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
           self.first_owner, self.first_aside, Appended(self.share.seat), Appended(self.share.seats),
-          Appended(self.generation));
+          Appended(self.generation), Appended(self.peers));
   }
 };
 

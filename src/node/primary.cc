@@ -315,7 +315,7 @@ bool Primary::MateServes() const {
 
 bool Primary::IsMateCutOff() const {
   const pair::Fitness& mate = context_.mate.stance().fitness;
-  return mate.reach == pair::Reach::kCutOff || mate.coverage.half_works;
+  return mate.reach == pair::Reach::kCutOff || (mate.coverage.half_works && !context_.coverage.has_fault());
 }
 
 bool Primary::IsOwn(const IpAddress& address) const {

@@ -147,25 +147,39 @@ void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address&
 void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   const auto peer = peers_.find(answer.peer);
   if (peer == peers_.end()) return;
-  trial_.OnAnswer(answer.address, answer.asked_at, answer.full_size);
   for (Address& address : peer->second.addresses) {
-    if (address.route.remote == answer.address)
-      address.health.OnAnswer(context_.watch, answer.asked_at, answer.full_size);
+    // Other probes take other ways to the same address.
+    if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
+    trial_.OnAnswer(answer.remote, answer.asked_at, answer.full_size);
+    address.health.OnAnswer(context_.watch, answer.asked_at, answer.full_size);
   }
 }
 
+// It takes most of the peers to show that the port is at fault, so that no one of them can move the primary about.
 void RouteMonitor::Publish() {
-  pair::Coverage coverage{.half_works = trial_.lossy(), .testing = true};
+  pair::Coverage coverage{.testing = true};
   trial_.FillIn(coverage);
+  size_t answering = 0, only_small = 0;
+  bool worse_by_size = false;
   for (auto& [name, peer] : peers_) {
+    bool has_only_small = false;
+    const auto note = [&](const pair::Comparison& comparison, Health health) {
+      comparison.FillIn(health, coverage);
+      coverage.misses_peers |= comparison.worse() && health != Health::kSound;
+      has_only_small |= health == Health::kOnlySmall && comparison.is_losing();
+      worse_by_size |= health == Health::kOnlySmall && comparison.worse();
+    };
     const Health health = HealthOf(peer);
+    note(peer.comparison, health);
+    for (const Address& address : peer.addresses) {
+      if (address.mate_has_route) note(address.comparison, address.health.At(context_.watch));
+    }
+    answering += health != Health::kSilent;
+    only_small += has_only_small;
     // It may be the first sign that this machine has lost them all.
     if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.hearing.ProbeNow();
-    peer.comparison.FillIn(health, coverage);
-    for (const Address& address : peer.addresses) {
-      if (address.mate_has_route) address.comparison.FillIn(address.health.At(context_.watch), coverage);
-    }
   }
+  coverage.half_works = trial_.lossy() || (worse_by_size && 2 * only_small > answering);
   context_.coverage = coverage;
 }
 

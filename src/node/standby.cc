@@ -68,7 +68,7 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
 // not. So a machine that half works plays dead, to those who have the primary's address to turn to.
 bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
-  if (!context_.coverage.half_works) return false;
+  if (!context_.coverage.half_works || !context_.mate.stance().fitness.reaches_all_peers()) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
   return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));
 }

@@ -33,7 +33,7 @@ class KeySet {
 struct Coverage {
   // Its verdicts on itself.
   bool misses_peers = false;  // the mate reaches a peer, or an address of one, that this machine does not
-  bool half_works = false;    // it loses many packets, or the large ones, and the mate does not
+  bool half_works = false;    // it loses many packets, or the large ones to most peers, and the mate does not
 
   // The evidence that the mate needs for its own verdicts.
   bool testing = false;   // the rest is up to date
@@ -41,6 +41,8 @@ struct Coverage {
   bool on_trial = false;  // it is measuring its loss, so the mate should too
   uint32_t answered = 0;  // probes of such measurements, ever
   uint32_t lost = 0;
+
+  bool has_fault() const { return misses_peers || half_works; }
 
   friend bool operator==(const Coverage&, const Coverage&) = default;
   static void Fields(auto& self, auto&& visit) {

@@ -40,6 +40,8 @@ struct Fitness {
   Digests digests;
   Coverage coverage;  // not among the Fields: an older version has none, so it travels last in the Stance
 
+  bool reaches_all_peers() const { return reach != Reach::kCutOff && !coverage.has_fault(); }
+
   friend bool operator==(const Fitness&, const Fitness&) = default;
   static void Fields(auto& self, auto&& visit) {
     visit(self.reach, self.inquiring, self.answers, self.spells, self.applications, self.misses_application,

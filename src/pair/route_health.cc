@@ -77,7 +77,6 @@ void Comparison::FillIn(Health ours, Coverage& coverage) const {
   if (ours == Health::kSound) return;
   coverage.failing.Add(KeyOf(Health::kOnlySmall));
   if (ours == Health::kSilent) coverage.failing.Add(KeyOf(Health::kSilent));
-  if (worse_) (ours == Health::kSilent ? coverage.misses_peers : coverage.half_works) = true;
 }
 
 }  // namespace hitless::pair

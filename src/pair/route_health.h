@@ -48,6 +48,7 @@ class Comparison {
   bool fails_on_both(Health ours, const Coverage& mate) const {
     return ours != Health::kSound && HealthOf(mate) != Health::kSound;
   }
+  bool is_losing() const { return rounds_worse_ > 0; }  // though there may be no verdict yet
   bool worse() const { return worse_; }
 
  private:

@@ -29,8 +29,9 @@ class Prober {
 
   struct Answer {
     Instant asked_at;
-    IpAddress peer;     // its first address; none for a stateless probe
-    IpAddress address;  // that was asked
+    IpAddress peer;  // its first address; none for a stateless probe
+    IpAddress local;
+    IpAddress remote;
     bool full_size = false;
   };
 

@@ -68,6 +68,7 @@ TEST_F(ConfigTest, NamedPeerHasItsOwnLimitsOrEverybodysAndStandsForItsAddresses)
   const sctp::Config config = LoadPairWith(R"([limits]
 peer_max_associations = 64
 peer_receive_memory = 1000000
+peer_send_memory = 2000000
 [peer.east]
 addresses = ["10.1.0.0/24", "2001:db8::7"]
 max_associations = 8
@@ -78,6 +79,7 @@ allow = ["east", "10.9.0.1"])")
                                   .value()
                                   .node.sctp;
   EXPECT_EQ(config.peers.at(0).limits, (sctp::PeerLimits{8, 1000000}));
+  EXPECT_EQ(config.peers.at(0).send_memory, 2000000);
   EXPECT_EQ(config.listeners.at(0).allow.size(), 3);
 }
 

@@ -128,6 +128,36 @@ TEST_F(Sends, ApplicationsShareTheSendMemory) {
   EXPECT_THAT(application.Receive(), ElementsAre("writable 0"));
 }
 
+TEST_F(Sends, PeerThatConfirmsNothingTakesNoMoreSendMemoryThanItLeavesFree) {
+  a().config.send_memory = 64 * sctp::Charge(1);
+  std::vector<AssociationId> hoarders;
+  for (int count = 0; count < 64; ++count) hoarders.push_back(a().replica->Open());
+  const AssociationId other = a().replica->Open("app", kMiB, "192.0.2.11");
+  Application& application = StartOwner();
+  application.Receive();
+  const auto taken = std::ranges::count_if(hoarders, [&](auto id) { return application.Send(id, "1") == Status::kOk; });
+  EXPECT_GT(taken, 0);
+  EXPECT_LE(taken, 32);
+  EXPECT_EQ(application.Send(other, "1"), Status::kOk);
+  Run();
+  for (const AssociationId id : hoarders) a().replica->Confirm(id);
+  Run();
+  EXPECT_THAT(application.Receive(), testing::SizeIs(hoarders.size() - taken));  // Each that was refused is writable.
+  EXPECT_EQ(application.Send(hoarders.back(), "1"), Status::kOk);
+}
+
+TEST_F(Sends, NamedPeersAddressesShareItsLimit) {
+  a().config.peers.push_back({.addresses = {*IpNetwork::Parse("192.0.2.10/31")}, .send_memory = sctp::Charge(1)});
+  const AssociationId first = a().replica->Open();
+  const AssociationId second = a().replica->Open("app", kMiB, "192.0.2.11");
+  const AssociationId other = a().replica->Open("app", kMiB, "192.0.2.12");
+  Application& application = StartOwner();
+  application.Receive();
+  EXPECT_EQ(application.Send(first, "1"), Status::kOk);
+  EXPECT_EQ(application.Send(second, "1"), Status::kQueueFull);
+  EXPECT_EQ(application.Send(other, "1"), Status::kOk);
+}
+
 TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();

@@ -46,15 +46,17 @@ void ReadLimits(Section& section, sctp::Config& config) {
   section.Read("receive_memory", config.receive_memory, kMiB, kMostMemory);
   section.Read("send_memory", config.send_memory, kMiB, kMostMemory);
   ReadPeerLimits(section, "peer_max_associations", "peer_receive_memory", config.peer_limits);
+  if (size_t most; section.Read("peer_send_memory", most, 64 * kKiB, kMostMemory)) config.peer_send_memory = most;
 }
 
 void ReadNamedPeer(Section& section, std::string_view name, sctp::Config& config) {
-  sctp::NamedPeer peer{.name = std::string(name), .limits = config.peer_limits};
+  sctp::NamedPeer peer{.name = std::string(name), .limits = config.peer_limits, .send_memory = config.peer_send_memory};
   section.Require("addresses", R"(["192.0.2.100", "198.51.100.0/28"])");
   if (section.Read("addresses", peer.addresses) && peer.addresses.empty()) {
     section.Reject("addresses", "must list at least one address or network");
   }
   ReadPeerLimits(section, "max_associations", "receive_memory", peer.limits);
+  if (size_t most; section.Read("send_memory", most, 64 * kKiB, kMostMemory)) peer.send_memory = most;
   for (const sctp::NamedPeer& other : config.peers) {
     for (const IpNetwork& ours : peer.addresses) {
       const auto overlaps = [&](const IpNetwork& theirs) {

@@ -57,7 +57,7 @@ class Digest {
   void Add(const sctp::Listener& each) {
     (*this)(each.port, each.transport, each.application, each.allow, each.group, each.local_addresses);
   }
-  void Add(const sctp::NamedPeer& each) { (*this)(each.name, each.addresses, each.limits); }
+  void Add(const sctp::NamedPeer& each) { (*this)(each.name, each.addresses, each.limits, each.send_memory); }
   void Add(const sctp::Dial& each) {
     (*this)(each.addresses, each.port, each.local_port, each.udp_port, each.transport, each.application,
             each.redial_after, each.group, each.local_addresses);
@@ -141,7 +141,8 @@ Settings SettingsOf(const Config& config) {
       {"listener", DigestOf(sctp.listeners)},
       {"dial", DigestOf(sctp.dials)},
       {"permit", DigestOf(sctp.permits)},
-      {"limits", DigestOf(sctp.max_associations, sctp.receive_memory, sctp.send_memory, sctp.peer_limits)},
+      {"limits",
+       DigestOf(sctp.max_associations, sctp.receive_memory, sctp.send_memory, sctp.peer_limits, sctp.peer_send_memory)},
       {"peer", DigestOf(sctp.peers)},
   };
 }

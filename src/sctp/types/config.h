@@ -82,6 +82,7 @@ struct NamedPeer {
   std::string name;
   std::vector<IpNetwork> addresses;
   PeerLimits limits;
+  std::optional<size_t> send_memory;  // The client library keeps to this one, so no association records it.
 };
 
 // What an application may listen on, and connect to, at run time. The first that fits gives the terms.
@@ -113,7 +114,8 @@ struct Config {
   size_t receive_memory = 8192 * kMiB;  // over all associations
   size_t send_memory = 8192 * kMiB;
   std::vector<NamedPeer> peers;
-  PeerLimits peer_limits;   // of those without a name
+  PeerLimits peer_limits;  // of those without a name
+  std::optional<size_t> peer_send_memory;
   Duration clock_origin{};  // the Unix time at which the node's clock read zero; only to tell the operator
 };
 

@@ -18,7 +18,8 @@ class Replica : public Recorder, public sctp::Recorder {
   size_t unreplicated_commits() const override { return unreplicated; }
   void Replay(ByteView facts);
 
-  AssociationId Open(const std::string& application = "app", uint32_t send_buffer = 2 * kMiB);
+  AssociationId Open(const std::string& application = "app", uint32_t send_buffer = 2 * kMiB,
+                     std::string_view peer = "192.0.2.10");
   void Arrive(AssociationId id, std::string_view text);
   void ArriveBehindHole(AssociationId id, std::string_view text);  // the next but one of its stream
   void Transmit(AssociationId id);

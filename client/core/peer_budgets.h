@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "core/convert.h"
+
+namespace hitless::client {
+
+// Keeps one peer that confirms nothing from taking all of the application's send memory. Unless it has a limit, a peer
+// may hold as much as stays free.
+class PeerBudgets {
+ public:
+  struct Budget {
+    std::optional<uint64_t> limit;
+    size_t queued = 0;                   // in units of sctp::Charge, over all of its associations
+    std::vector<AssociationId> refused;  // since it last had room
+  };
+
+  // Returns whether they have changed, which makes void every budget that was opened before.
+  bool SetTerms(const frame::Attached& attached);
+  // The same one for every address of a peer, for as long as anybody holds it.
+  std::shared_ptr<Budget> Open(const IpAddress& address);
+
+  // `queued` is of all peers. When that leaves nothing free, it is not this peer that is refused.
+  bool IsSpent(const Budget& budget, size_t queued) const {
+    return queued < send_memory_ && budget.queued >= budget.limit.value_or(send_memory_ - queued);
+  }
+
+ private:
+  uint64_t send_memory_ = UINT64_MAX;
+  frame::PeerTerms terms_;
+  absl::btree_map<IpAddress, std::weak_ptr<Budget>> budgets_;  // a named peer's is under its first network
+  size_t sweep_at_size_ = 0;
+};
+
+}  // namespace hitless::client

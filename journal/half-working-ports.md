@@ -1,0 +1,51 @@
+# Ports that half work
+
+Both nodes send every address of every peer a full-size heartbeat each second, and only what fails on one node and not on the other counts against it.
+A primary that loses many packets, or the large ones, gives way, and as a standby it then ignores the peers so that they leave it.
+A node that merely misses some peers keeps its role, but the pair says that it is unprotected.
+
+## The problem
+
+An outside check put one firewall rule on the primary. When it dropped frames above 1,300 bytes, messages waited for as long as the rule lasted. When it dropped half of all, they waited up to 4.7 s.
+The pair said "protected" throughout. Its probes were small, and any one answer ended an inquiry. For the same reason a standby that had lost some peers, or one of two networks, passed its test.
+
+## What to measure
+
+| option | |
+| --- | --- |
+| Use the engine's path states | Each association tests its own paths every 30 s, with small heartbeats, and only on the primary. Not built |
+| Compare the primary's retransmissions with the standby's | The standby carries nothing to compare with. Not built |
+| Have the primary probe for both, through the link | One judge and no exchange, but a busy link would look like a bad port. Not built |
+| Pad with a PAD chunk, as RFC 8899 does | It tests only the way out. Not built |
+| **Pad the heartbeat's information, which the peer must echo** | It tests both ways, on both nodes, with no new chunk |
+
+With 60 peers that is 120 packets a second for the pair, or 1.4 Mbit/s each way. It also keeps the standby's neighbour entries fresh for a takeover.
+
+Each node tells its mate what fails, as a Bloom filter of 32 bytes. A false match can only hide a difference. A peer's failure reaches the two nodes at different times, so a verdict takes ten rounds
+of 50 ms in which one does worse, and the node that does better probes briskly meanwhile. One probe that the mate happens to lose takes back three rounds, and not the verdict.
+
+Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and eight answers in a row end it early. Three things must not pass for loss:
+
+- **A peer that is cut off.** Only addresses that have answered during the trial count.
+- **A short outage.** The losses must come in four runs or more.
+- **A bad network that both share.** The mate must have had 16 answers, and lost one at most.
+
+It takes most of the peers to convict a port of dropping large packets. In the first version one was enough, which would have let a single peer move the primary back and forth.
+
+## Giving way was not enough
+
+**A wrong guess:** that a standby which stops answering heartbeats would be left by the peers. With that, the outside check still saw a wait of 3,750 ms. We take it that small DATA got through and kept the path active at the peer,
+while each large packet waited for a timeout. So the standby now ignores all that comes from a peer which has the primary's address to turn to.
+
+| worst wait, with 8 peers and messages of up to 70 KB | large frames dropped | half lost |
+| --- | --- | --- |
+| before | as long as the fault | up to 4,700 ms |
+| the primary gives way; the standby answers no heartbeat | 3,750 ms | 1,702 ms |
+| the standby ignores the peers | 1,542 ms | 707 ms |
+
+Each figure is one run. Most of the first column is the wait for the next routine probe and the ten rounds.
+
+## What it found
+
+`hitless-sim --class ports` has these faults. One seed in a thousand of every class then never became protected again, always with one network for each machine. The engine had recorded that a path worked which cannot exist.
+Its heartbeat was meant to leave by the standby, and had left from the primary's own address when the standby could not take it. An answer now proves the mate's path only if it arrives at the mate's address.

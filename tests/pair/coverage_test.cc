@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "pair/loss_trial.h"
+#include "pair/route_health.h"
+
+namespace hitless::pair {
+namespace {
+
+const IpAddress kPeerAddress = *IpAddress::Parse("192.0.2.9");
+
+// Two nodes that probe one address, as node::RouteMonitor does.
+class Covering : public testing::Test {
+ protected:
+  struct Tester {
+    explicit Tester(const Watch& watch) : trial(watch) {}
+
+    std::function<bool(bool full_size)> is_answered = [](bool) { return true; };
+    RouteHealth health;
+    Comparison comparison{Comparison::Subject::kAddress, kPeerAddress};
+    LossTrial trial;
+    AwakeTime probed_at = kLongAgoAwake;
+    Coverage coverage;
+    int probes = 0;
+    int changes_of_verdict = 0;
+  };
+
+  void Run(Duration duration) {
+    for (const Instant end = watch_.now() + duration; watch_.now() < end; watch_.Advance(watch_.now() + 4ms)) {
+      Step(ours_, mates_.coverage);
+      Step(mates_, ours_.coverage);
+    }
+  }
+
+  Watch watch_{Instant{} + 1h, 4ms};
+  Tester ours_{watch_};
+  Tester mates_{watch_};
+
+ private:
+  void Step(Tester& tester, const Coverage& mate) {
+    const Health health = tester.health.At(watch_);
+    if (tester.comparison.IsDue(health, mate, watch_.AwakeSince(tester.probed_at))) {
+      tester.probed_at = watch_.awake();
+      tester.comparison.OnRound(health, mate);
+      Probe(tester, /*full_size=*/true);
+      if (health != Health::kSound) Probe(tester, /*full_size=*/false);
+    }
+    if (tester.trial.Step(mate)) {
+      tester.trial.OnSent(kPeerAddress, tester.health.timeout());
+      Probe(tester, /*full_size=*/true);
+    }
+    Coverage coverage{.half_works = tester.trial.lossy(), .testing = true};
+    tester.trial.FillIn(coverage);
+    tester.comparison.FillIn(tester.health.At(watch_), coverage);
+    coverage.misses_peers = tester.comparison.worse();
+    tester.changes_of_verdict += coverage.misses_peers != tester.coverage.misses_peers;
+    tester.coverage = coverage;
+  }
+
+  void Probe(Tester& tester, bool full_size) {
+    ++tester.probes;
+    tester.health.OnSent(watch_, 0s);
+    if (!tester.is_answered(full_size)) return;
+    tester.health.OnAnswer(watch_, watch_.now(), full_size);
+    tester.trial.OnAnswer(kPeerAddress, watch_.now(), full_size);
+  }
+};
+
+auto LosesOneIn(int period) {
+  return [period, count = 0](bool) mutable { return ++count % period != 0; };
+}
+
+TEST_F(Covering, PeerThatAnswersGetsOneProbeASecond) {
+  Run(10s);
+  EXPECT_EQ(ours_.probes, 10);
+}
+
+TEST_F(Covering, PeerThatOnlyTheMateReachesIsMissedWithinTwoSecondsAndSteadily) {
+  Run(10ms);
+  ours_.is_answered = [](bool) { return false; };
+  mates_.is_answered = LosesOneIn(5);
+  Run(2s);
+  EXPECT_TRUE(ours_.coverage.misses_peers);
+  Run(60s);
+  EXPECT_EQ(ours_.changes_of_verdict, 1);
+  EXPECT_EQ(mates_.changes_of_verdict, 0);
+  ours_.is_answered = [](bool) { return true; };
+  Run(600ms);
+  EXPECT_FALSE(ours_.coverage.misses_peers);
+}
+
+TEST_F(Covering, PeerThatFailsAndReturnsCountsAgainstNeitherWheneverEachNotices) {
+  for (Duration length = 100ms; length < 4s; length += 130ms) {
+    ours_.is_answered = mates_.is_answered = [](bool) { return false; };
+    Run(length);
+    ours_.is_answered = mates_.is_answered = [](bool) { return true; };
+    Run(length);
+  }
+  EXPECT_EQ(ours_.changes_of_verdict + mates_.changes_of_verdict, 0);
+}
+
+TEST_F(Covering, LossOfOnlyLargePacketsIsToldFromSilence) {
+  ours_.is_answered = [](bool full_size) { return !full_size; };
+  Run(2s);
+  EXPECT_TRUE(ours_.comparison.worse());
+  EXPECT_EQ(ours_.health.At(watch_), Health::kOnlySmall);
+}
+
+TEST_F(Covering, LossCountsOnlyIfTheMateDoesNotShareIt) {
+  ours_.is_answered = mates_.is_answered = LosesOneIn(2);
+  ours_.trial.Suspect();
+  Run(3s);
+  EXPECT_FALSE(ours_.trial.lossy());
+  mates_.is_answered = [](bool) { return true; };
+  ours_.trial.Suspect();
+  Run(1s);
+  EXPECT_TRUE(ours_.trial.lossy());
+  ours_.is_answered = [](bool) { return true; };
+  Run(2s);
+  EXPECT_FALSE(ours_.trial.lossy());
+}
+
+TEST_F(Covering, ShortOutageIsNotLoss) {
+  ours_.trial.Suspect();
+  ours_.is_answered = [](bool) { return false; };
+  Run(250ms);
+  ours_.is_answered = [](bool) { return true; };
+  Run(250ms);
+  EXPECT_FALSE(ours_.trial.lossy());
+}
+
+}  // namespace
+}  // namespace hitless::pair

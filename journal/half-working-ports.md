@@ -22,13 +22,15 @@ The pair said "protected" throughout. Its probes were small, and any one answer 
 With 60 peers that is 120 packets a second for the pair, or 1.4 Mbit/s each way. It also keeps the standby's neighbour entries fresh for a takeover.
 
 Each node tells its mate what fails, as a Bloom filter of 32 bytes. A false match can only hide a difference. A peer's failure reaches the two nodes at different times, so a verdict takes ten rounds
-of 50 ms in which one does worse, and the node that does better probes briskly meanwhile. One probe that the mate happens to lose takes back three rounds, and not the verdict.
+of 50 ms in which one does worse, and the node that does better probes briskly meanwhile. One probe that the mate happens to lose takes back three rounds, and not the verdict. It must retry that probe at once, or the verdict flaps, as a unit test showed.
 
 Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and eight answers in a row end it early. Three things must not pass for loss:
 
 - **A peer that is cut off.** Only addresses that have answered during the trial count.
-- **A short outage.** The losses must come in four runs or more.
+- **An outage that ends during the trial.** Three more probes must be lost afterwards. We first asked only that the losses come in four runs, but the cut of one network in two looks like that.
 - **A bad network that both share.** The mate must have had 16 answers, and lost one at most.
+
+The end of a cut also passed for a fault of size, when a small probe happened to be the first through. Together these caused a needless verdict in 6 of 600 `single` seeds. A full-size probe must now fail between two small ones that are answered.
 
 It takes most of the peers to convict a port of dropping large packets. In the first version one was enough, which would have let a single peer move the primary back and forth.
 

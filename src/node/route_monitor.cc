@@ -80,7 +80,9 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   for (const sctp::Route& route : ours.empty() ? sctp::RoutesToProbe(config, config.side, tcb) : ours) {
     const auto is_there = [&](const Address& address) { return address.route.remote == route.remote; };
     if (!ours.empty() && std::ranges::any_of(addresses, is_there)) continue;
-    const auto known = std::ranges::find_if(peer.addresses, is_there);
+    const auto known = std::ranges::find_if(peer.addresses, [&](const Address& address) {
+      return is_there(address) && address.route.local == route.local;
+    });
     Address& address = addresses.emplace_back(known == peer.addresses.end() ? Address{route} : *known);
     address.route = route;
     address.mate_has_route = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
@@ -132,14 +134,14 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const pair::Comparison& comparison = address.mate_has_route ? address.comparison : peer.comparison;
     if (health == Health::kSilent && (comparison.worse() || comparison.fails_on_both(health, mate))) continue;
     last_in_trial_ = next->first;
-    trial_.OnSent(address.route.remote, address.health.timeout() + context_.mate.allowance());
+    trial_.OnSent({address.route.local, address.route.remote}, address.health.timeout() + context_.mate.allowance());
     return Send(store, *tcb, address, /*full_size=*/true);
   }
   trial_.Forget();
 }
 
 void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size) {
-  address.health.OnSent(context_.watch, context_.mate.allowance());
+  address.health.OnSent(context_.watch, context_.mate.allowance(), full_size);
   context_.environment.SendPacket(prober_.AskAt(store, tcb, address.route, context_.watch.now(), full_size));
   ++context_.counters.probes_sent;
 }
@@ -150,7 +152,7 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
   for (Address& address : peer->second.addresses) {
     // Other probes take other ways to the same address.
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
-    trial_.OnAnswer(answer.remote, answer.asked_at, answer.full_size);
+    trial_.OnAnswer({answer.local, answer.remote}, answer.asked_at, answer.full_size);
     address.health.OnAnswer(context_.watch, answer.asked_at, answer.full_size);
   }
 }

@@ -14,13 +14,13 @@ constexpr size_t kProbesInTrial = 32;
 constexpr size_t kAnswersToDismiss = 8;  // in a row, from the start
 constexpr size_t kLeastProbesThatCount = kProbesInTrial / 2;
 constexpr size_t kMostLostIfSound = 1;
-constexpr size_t kLeastRunsOfLoss = 4;  // One short outage is not loss.
+constexpr size_t kLossesToConfirm = 3;
 
 }  // namespace
 
 bool LossTrial::Step(const Coverage& mate) {
   Settle();
-  if (trial_) Judge(mate);
+  if (trial_) trial_->confirming ? Confirm(mate) : Judge(mate);
   if (!trial_ && (suspected_ || lossy_) && watch_.awake() >= rests_until_) {
     trial_ = {.began_at = watch_.now(), .mate_answered = mate.answered, .mate_lost = mate.lost};
   }
@@ -35,13 +35,13 @@ void LossTrial::Forget() {
   Suspend();
 }
 
-void LossTrial::OnSent(const IpAddress& to, Duration timeout) {
+void LossTrial::OnSent(const Ends& to, Duration timeout) {
   sent_at_ = watch_.awake();
   pending_.push_back({to, watch_.now(), watch_.awake() + timeout});
 }
 
-void LossTrial::OnAnswer(const IpAddress& from, Instant asked_at, bool full_size) {
-  if (trial_ && asked_at >= trial_->began_at) trial_->reached.insert(from);
+void LossTrial::OnAnswer(const Ends& from, Instant asked_at, bool full_size) {
+  if (trial_ && !trial_->confirming && asked_at >= trial_->began_at) trial_->reached.insert(from);
   for (Probe& probe : pending_) probe.answered |= full_size && probe.to == from && probe.sent_at == asked_at;
 }
 
@@ -63,27 +63,38 @@ void LossTrial::Judge(const Coverage& mate) {
   if (probes.size() < kProbesInTrial) return;
 
   // An address that has not answered at all is cut off, which is another matter.
-  size_t counted = 0, lost = 0, runs = 0;
-  bool answered = true;
+  size_t counted = 0, lost = 0;
   for (const Probe& probe : probes) {
     if (!trial_->reached.contains(probe.to)) continue;
     ++counted;
     lost += !probe.answered;
-    runs += std::exchange(answered, probe.answered) && !probe.answered;
   }
-  const uint32_t mate_answered = mate.answered - trial_->mate_answered, mate_lost = mate.lost - trial_->mate_lost;
-  const bool mate_is_sound = mate_answered >= kLeastProbesThatCount && mate_lost <= kMostLostIfSound;
+  const uint32_t mate_lost = mate.lost - trial_->mate_lost;
   const bool both_lose = mate_lost > kMostLostIfSound && 2 * mate_lost >= lost;
   const bool conclusive = counted >= kLeastProbesThatCount;
-  if (both_lose || (conclusive && lost <= kMostLostIfSound)) {
-    lossy_ = false;
-  } else if (conclusive && mate_is_sound && 8 * lost >= 3 * counted && runs >= kLeastRunsOfLoss) {
-    lossy_ = true;
-  } else {
-    suspected_ = lost > kMostLostIfSound;
+  if (!lossy_ && conclusive && 8 * lost >= 3 * counted && IsSound(mate)) {
+    trial_->confirming = true;
+    trial_->began_at = watch_.now();
+    return trial_->probes.clear();
   }
+  if (both_lose || (conclusive && lost <= kMostLostIfSound)) lossy_ = false;
   if (both_lose) rests_until_ = watch_.awake() + kRestIfBothLose;
+  suspected_ = !both_lose && lost > kMostLostIfSound;
   trial_.reset();
+}
+
+// An outage that ends during a trial looks like heavy loss. But those addresses have all answered by now.
+void LossTrial::Confirm(const Coverage& mate) {
+  const auto is_lost = [&](const Probe& probe) { return !probe.answered && trial_->reached.contains(probe.to); };
+  const bool goes_on = static_cast<size_t>(std::ranges::count_if(trial_->probes, is_lost)) >= kLossesToConfirm;
+  if (!goes_on && trial_->probes.size() < kLeastProbesThatCount) return;
+  lossy_ = goes_on && IsSound(mate);
+  trial_.reset();
+}
+
+bool LossTrial::IsSound(const Coverage& mate) const {
+  return mate.answered - trial_->mate_answered >= kLeastProbesThatCount &&
+         mate.lost - trial_->mate_lost <= kMostLostIfSound;
 }
 
 void LossTrial::FillIn(Coverage& coverage) const {

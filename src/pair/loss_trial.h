@@ -15,9 +15,12 @@ namespace hitless::pair {
 // Finds out whether this machine loses many packets that its mate does not.
 //
 // A lost probe begins a trial, in which both nodes send a run of probes that are spread over the peers. Most trials end
-// after a few answers. The machine is lossy if it loses three in eight while the mate loses hardly any.
+// after a few answers. The machine is lossy if it loses three in eight, and goes on losing, while the mate
+// loses hardly any.
 class LossTrial {
  public:
+  using Ends = std::pair<IpAddress, IpAddress>;  // of a path: ours, and the peer's
+
   explicit LossTrial(const Watch& watch) : watch_(watch) {}
 
   void Suspect() { suspected_ = true; }
@@ -27,16 +30,16 @@ class LossTrial {
   void Suspend() { pending_.clear(); }
   void Forget();
 
-  void OnSent(const IpAddress& to, Duration timeout);
+  void OnSent(const Ends& to, Duration timeout);
   // To any probe, whether it was the trial's or not.
-  void OnAnswer(const IpAddress& from, Instant asked_at, bool full_size);
+  void OnAnswer(const Ends& from, Instant asked_at, bool full_size);
 
   bool lossy() const { return lossy_; }
   void FillIn(Coverage& coverage) const;
 
  private:
   struct Probe {
-    IpAddress to;
+    Ends to;
     Instant sent_at;
     AwakeTime overdue_at;
     bool answered = false;
@@ -45,12 +48,15 @@ class LossTrial {
     Instant began_at;
     uint32_t mate_answered = 0;  // as its counts stood then
     uint32_t mate_lost = 0;
+    bool confirming = false;  // the loss has been heavy, and must now be seen to go on
     std::vector<Probe> probes;
-    absl::flat_hash_set<IpAddress> reached;
+    absl::flat_hash_set<Ends> reached;
   };
 
   void Settle();
   void Judge(const Coverage& mate);
+  void Confirm(const Coverage& mate);
+  bool IsSound(const Coverage& mate) const;
 
   const Watch& watch_;
   bool lossy_ = false;

@@ -9,6 +9,7 @@ constexpr Duration kRoutinePause = 1s;
 constexpr Duration kPauseInDispute = 50ms;
 constexpr Duration kPauseOnceWorse = 250ms;
 constexpr int kRoundsToVerdict = 10;
+constexpr int kQuickRetries = 3;
 constexpr Duration kLeastTimeout = kPauseInDispute;
 constexpr Duration kSmallAnswerLasts = 4 * kPauseOnceWorse;
 static_assert(kRoutinePause + kLeastTimeout + kRoundsToVerdict * kPauseInDispute < 1600ms,
@@ -18,8 +19,13 @@ static_assert(kRoutinePause + kLeastTimeout + kRoundsToVerdict * kPauseInDispute
 
 Duration RouteHealth::timeout() const { return kLeastTimeout + 2 * round_trip_; }
 
-void RouteHealth::OnSent(const Watch& watch, Duration allowance) {
-  if (overdue_at_) return;
+void RouteHealth::OnSent(const Watch& watch, Duration allowance, bool full_size) {
+  if (watch.AwakeSince(small_answered_at_) >= kSmallAnswerLasts) {
+    only_small_from_.reset();
+  } else if (full_size && !only_small_from_) {
+    only_small_from_ = watch.awake() + timeout() + allowance;
+  }
+  if (overdue_at_ || !full_size) return;
   overdue_at_ = watch.awake() + timeout() + allowance;
   unanswered_since_ = watch.now();
 }
@@ -30,6 +36,7 @@ void RouteHealth::OnAnswer(const Watch& watch, Instant asked_at, bool full_size)
   if (full_size) {
     proven_at_ = asked_at;
     overdue_at_.reset();
+    only_small_from_.reset();
     small_answered_at_ = kLongAgoAwake;
   } else if (overdue_at_ && asked_at > unanswered_since_) {
     small_answered_at_ = watch.awake();
@@ -42,7 +49,7 @@ void RouteHealth::Excuse(const Watch& watch) {
 
 Health RouteHealth::At(const Watch& watch) const {
   if (!overdue_at_ || watch.awake() < *overdue_at_) return Health::kSound;
-  return watch.AwakeSince(small_answered_at_) < kSmallAnswerLasts ? Health::kOnlySmall : Health::kSilent;
+  return only_small_from_ && small_answered_at_ >= *only_small_from_ ? Health::kOnlySmall : Health::kSilent;
 }
 
 Comparison::Comparison(Subject subject, const IpAddress& address)
@@ -57,13 +64,15 @@ Health Comparison::HealthOf(const Coverage& mate) const {
 bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const {
   const Health mates = mate.testing ? HealthOf(mate) : ours;
   if (worse_) return since >= kPauseOnceWorse;
-  if (ours > mates) return since >= kPauseInDispute;
+  // One lost probe is soon made good, or the mate would take it for a failure of the peer's.
+  if (ours > mates || (ours != Health::kSound && rounds_failing_ < kQuickRetries)) return since >= kPauseInDispute;
   if (ours < mates && rounds_better_ < kRoundsToVerdict) return since >= 2 * kPauseInDispute;
   return since >= kRoutinePause;
 }
 
 // One probe that the mate happens to lose does not undo a verdict.
 void Comparison::OnRound(Health ours, const Coverage& mate) {
+  rounds_failing_ = ours == Health::kSound ? 0 : std::min(rounds_failing_ + 1, kQuickRetries);
   if (ours == Health::kSound) rounds_worse_ = 0;
   if (mate.testing) {
     const Health mates = HealthOf(mate);

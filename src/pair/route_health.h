@@ -14,7 +14,7 @@ enum class Health : uint8_t { kSound, kOnlySmall, kSilent };  // from better to 
 // What this machine's probes show of its way to one address of a peer.
 class RouteHealth {
  public:
-  void OnSent(const Watch& watch, Duration allowance);
+  void OnSent(const Watch& watch, Duration allowance, bool full_size);
   void OnAnswer(const Watch& watch, Instant asked_at, bool full_size);
   // An answer that has yet to come may be lying unread.
   void Excuse(const Watch& watch);
@@ -27,6 +27,9 @@ class RouteHealth {
   Instant proven_at_ = kLongAgo;         // when the latest one that has been answered was sent
   Instant unanswered_since_ = kLongAgo;
   AwakeTime small_answered_at_ = kLongAgoAwake;
+  // A small probe may be the last through before a cut, or the first after it. So a full-size one must fail between
+  // two.
+  std::optional<AwakeTime> only_small_from_;
   Duration round_trip_{};
 };
 
@@ -56,6 +59,7 @@ class Comparison {
   Health HealthOf(const Coverage& mate) const;
 
   uint32_t key_;
+  int rounds_failing_ = 0;
   int rounds_worse_ = 0;
   int rounds_better_ = 0;
   bool worse_ = false;

@@ -142,7 +142,7 @@ TEST_F(Sends, PeerThatConfirmsNothingTakesNoMoreSendMemoryThanItLeavesFree) {
   Run();
   for (const AssociationId id : hoarders) a().replica->Confirm(id);
   Run();
-  EXPECT_THAT(application.Receive(), testing::SizeIs(hoarders.size() - taken));  // Each that was refused is writable.
+  EXPECT_THAT(application.Receive(), ::testing::SizeIs(hoarders.size() - taken));  // Each that was refused is writable.
   EXPECT_EQ(application.Send(hoarders.back(), "1"), Status::kOk);
 }
 

@@ -47,7 +47,7 @@ class Covering : public testing::Test {
       if (health != Health::kSound) Probe(tester, /*full_size=*/false);
     }
     if (tester.trial.Step(mate)) {
-      tester.trial.OnSent(kPeerAddress, tester.health.timeout());
+      tester.trial.OnSent({{}, kPeerAddress}, tester.health.timeout());
       Probe(tester, /*full_size=*/true);
     }
     Coverage coverage{.half_works = tester.trial.lossy(), .testing = true};
@@ -60,10 +60,10 @@ class Covering : public testing::Test {
 
   void Probe(Tester& tester, bool full_size) {
     ++tester.probes;
-    tester.health.OnSent(watch_, 0s);
+    tester.health.OnSent(watch_, 0s, full_size);
     if (!tester.is_answered(full_size)) return;
     tester.health.OnAnswer(watch_, watch_.now(), full_size);
-    tester.trial.OnAnswer(kPeerAddress, watch_.now(), full_size);
+    tester.trial.OnAnswer({{}, kPeerAddress}, watch_.now(), full_size);
   }
 };
 
@@ -105,6 +105,13 @@ TEST_F(Covering, LossOfOnlyLargePacketsIsToldFromSilence) {
   Run(2s);
   EXPECT_TRUE(ours_.comparison.worse());
   EXPECT_EQ(ours_.health.At(watch_), Health::kOnlySmall);
+}
+
+TEST_F(Covering, SmallAnswerAtTheEndOfACutIsNoSignThatSizeMatters) {
+  ours_.is_answered = [](bool) { return false; };
+  Run(3s);
+  ours_.health.OnAnswer(watch_, watch_.now(), /*full_size=*/false);
+  EXPECT_EQ(ours_.health.At(watch_), Health::kSilent);
 }
 
 TEST_F(Covering, LossCountsOnlyIfTheMateDoesNotShareIt) {

@@ -14,6 +14,13 @@ inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
 inline constexpr size_t kCacheLine = 64;
 
+// Asks the cache for a line. Without the empty statement, the compiler takes a function that only prefetches for one
+// that does nothing, and removes the calls to it.
+inline void PrefetchLine(const void* address) {
+  __builtin_prefetch(address);
+  asm volatile("");
+}
+
 inline void Append(Bytes& to, ByteView from) { to.insert(to.end(), from.begin(), from.end()); }
 
 // Makes `bytes` longer, and returns where the new ones are.

@@ -63,8 +63,8 @@ class Payload {
     return {this, block_ ? 1u : 0u};
   }
   // These ask the cache for its size and count, and for its bytes, of which the caller expects `size`.
-  void Prefetch() const { __builtin_prefetch(block_); }
-  void PrefetchBytes(size_t size = 250) const { PrefetchLines(block_, size); }
+  void Prefetch() const { PrefetchLine(block_); }
+  void PrefetchBytes(size_t size = 250) const { PrefetchBlock(block_, size); }
 
   // What each piece takes beside its bytes.
   static constexpr size_t kHeaderSize = 12;
@@ -92,12 +92,12 @@ class Payload {
     block_ = new (Allocator().allocate(sizeof(Block) + size)) Block{1, static_cast<uint32_t>(size)};
     return {block_->bytes(), size};
   }
-  static void PrefetchLines(const Block* block, size_t size) {
+  static void PrefetchBlock(const Block* block, size_t size) {
     constexpr size_t kMost = 1024;  // The processor follows a longer run by itself.
     const auto start = reinterpret_cast<uintptr_t>(block);
     for (uintptr_t line = start & -kCacheLine; line < start + sizeof(Block) + std::min(size, kMost);
          line += kCacheLine) {
-      __builtin_prefetch(reinterpret_cast<const void*>(line));
+      PrefetchLine(reinterpret_cast<const void*>(line));
     }
   }
   void TakeChecksum() const;

@@ -16,7 +16,7 @@ class Readahead {
   void Follow(ByteView rest) {
     const uint8_t* const end = rest.data() + rest.size();
     for (unfetched_ = std::min(unfetched_, rest.size()); unfetched_ > 0 && rest.size() - unfetched_ < kDistance;) {
-      __builtin_prefetch(end - unfetched_);
+      PrefetchLine(end - unfetched_);
       unfetched_ -= std::min(unfetched_, kCacheLine);
     }
   }

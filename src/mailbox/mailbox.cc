@@ -142,7 +142,7 @@ bool Mailbox::MoveFrom(Mailbox& earlier, DeliveryNumber first, DeliveryNumber la
   const auto end = begin + static_cast<ptrdiff_t>(count);
   auto ahead = end - std::min(kWalkAhead, end - begin);
   for (auto delivery = end; delivery != begin;) {
-    if (ahead != begin) __builtin_prefetch(&*--ahead);
+    if (ahead != begin) PrefetchLine(&*--ahead);
     earlier.GiveAway(*--delivery);
     Enter(*delivery);
     deliveries_.push_front(std::move(*delivery));
@@ -210,7 +210,7 @@ void Mailbox::Enter(const Delivery& delivery) {
 void Mailbox::Expect(const Delivery& delivery) const {
   const auto expect = [&](const Received& received) {
     if (const sctp::Tcb* const tcb = associations_->table().Find(received.association)) {
-      __builtin_prefetch(&tcb->unread);
+      PrefetchLine(&tcb->unread);
     }
   };
   delivery.Visit(Overloaded{expect, [](const auto&) {}});

@@ -50,7 +50,7 @@ class PacketQueue {
     absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
     for (const Entry& entry : entries_) {
       if (datagrams.size() == sctp::kLookAhead) break;
-      __builtin_prefetch(entry.packet.data());
+      PrefetchLine(entry.packet.data());
       datagrams.push_back({entry.route, entry.packet});
     }
     return datagrams;

@@ -44,7 +44,7 @@ void AddDeliveries(const mailbox::Mailbox& mailbox, uint64_t from, Summariser& s
   auto delivery = deliveries.end() - static_cast<ptrdiff_t>(last + 1 - number);
   auto ahead = delivery + std::min(mailbox::Mailbox::kWalkAhead, deliveries.end() - delivery);
   for (; number <= last && summariser.Wants(number); ++number, ++delivery) {
-    if (ahead != deliveries.end()) __builtin_prefetch(&*ahead++);
+    if (ahead != deliveries.end()) PrefetchLine(&*ahead++);
     summariser.Add(number, delivery->charge(), delivery->checksum());
   }
 }

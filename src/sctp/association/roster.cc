@@ -97,7 +97,7 @@ void Roster::ExpectSends(std::span<const AssociationId> ids) const {
   LookAhead<const Tcb> tcbs;
   for (const AssociationId id : ids) {
     if (const Tcb* const tcb = context_.store.table().Find(id); tcbs.Add(tcb)) tcb->PrefetchForPacket();
-    __builtin_prefetch(entries_.Find(id));
+    PrefetchLine(entries_.Find(id));
   }
   for (const Tcb* tcb : tcbs) tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
 }

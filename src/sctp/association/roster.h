@@ -40,7 +40,7 @@ class Roster {
     Entry(Context& context, const Tcb& tcb) : timer(tcb.id.value), association(context, tcb) {}
 
     void Prefetch() const {
-      __builtin_prefetch(this);
+      PrefetchLine(this);
       association.Prefetch();
     }
 

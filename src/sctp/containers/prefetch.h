@@ -33,8 +33,8 @@ class LookAhead {
   const char* const bytes = static_cast<const char*>(first);
   const ptrdiff_t size = static_cast<const char*>(end) - bytes;
 #pragma GCC unroll 16
-  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLine) __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + size - 1);
+  for (ptrdiff_t offset = 0; offset < size; offset += kCacheLine) PrefetchLine(bytes + offset);
+  PrefetchLine(bytes + size - 1);
 }
 
 }  // namespace hitless::sctp

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "base/bytes.h"
 
 namespace hitless::sctp {
 
@@ -36,7 +37,7 @@ class Ring {
   const T& back() const { return (*this)[size_ - 1]; }
 
   // The index may be size(), for the slot that the next PushBack will take.
-  void Prefetch(size_t index) const { __builtin_prefetch(slots_.get() + SlotOf(index)); }
+  void Prefetch(size_t index) const { PrefetchLine(slots_.get() + SlotOf(index)); }
 
   void PushBack(T value) {
     MakeRoom();

@@ -21,6 +21,11 @@ Stream::Stream(const Endpoint& endpoint, const Credential* credential, int epoll
     for (const std::string_view control : {"cubic", "reno"}) {
       if (setsockopt(socket_.get(), IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size()) == 0) break;
     }
+    // A takeover's backlog arrives on a connection that has been idle. This makes room for it, so that the kernel
+    // acknowledges it without waiting for us to read. SO_RCVBUF would do that too, but keep the buffer from growing.
+    for (const int low_water_mark : {1 << 20, 1}) {
+      setsockopt(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, &low_water_mark, sizeof low_water_mark);
+    }
     tls_.emplace(*credential, endpoint.host);
   }
   const auto* address = reinterpret_cast<const sockaddr*>(&endpoint.address);

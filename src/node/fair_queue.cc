@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "wire/packet.h"
+
 namespace hitless::node {
 namespace {
 
@@ -25,6 +27,11 @@ constexpr Duration kOffenceRemembered = 1min;
 constexpr Duration kIdleAfter = kSourceRate.saved_for;
 constexpr Duration kRatePoll = 1ms;
 
+bool IsInit(const sctp::Datagram& datagram) {
+  constexpr size_t kTypeAt = wire::CommonHeader::kSize;
+  return datagram.packet.size() > kTypeAt && wire::ChunkType{datagram.packet[kTypeAt]} == wire::ChunkType::kInit;
+}
+
 }  // namespace
 
 FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process)
@@ -33,7 +40,8 @@ FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log
 void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   Flow& flow = FlowOf(datagram);
   flow.used_at = now;
-  const bool may_go = !flow.waiting && HasSlice(flow) && HasRate(flow, now);
+  const bool is_next = !flow.waiting || (flow.waiting->inits.empty() && !flow.account && IsInit(datagram));
+  const bool may_go = is_next && HasSlice(flow) && HasRate(flow, now);
   may_go ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
 }
 
@@ -80,11 +88,12 @@ void FairQueue::Defer(Flow& flow, Instant now, const sctp::Datagram& datagram, s
     return Report(flow, now);
   }
   if (!flow.waiting) {
-    flow.waiting = std::make_unique<PacketQueue>();
+    flow.waiting = std::make_unique<Waiting>();
     flow.waiting_since = now;
     round_.push_back(&flow);
   }
-  flow.waiting->Push(kNeverAwake, datagram, arrival);  // Nothing here is dropped for its age.
+  (!flow.account && IsInit(datagram) ? flow.waiting->inits : flow.waiting->others)
+      .Push(kNeverAwake, datagram, arrival);  // Nothing here is dropped for its age.
   of_its_kind += flow.waiting->bytes() - own;
   ++counters_.packets_deferred;
   if (flow.account) ++flow.account->counters.deferred_packets;
@@ -99,13 +108,13 @@ bool FairQueue::ServeOne(Instant now) {
       round_.push_back(&flow);
       continue;
     }
-    PacketQueue& waiting = *flow.waiting;
-    const PacketQueue::Entry& entry = waiting.front();
+    Waiting& waiting = *flow.waiting;
+    const PacketQueue::Entry& entry = waiting.next().front();
     Run(flow, now, {entry.route, entry.packet}, entry.arrival);
     BytesWaitingLike(flow) -= waiting.bytes();
-    waiting.Pop();
+    waiting.next().Pop();
     BytesWaitingLike(flow) += waiting.bytes();
-    waiting.empty() ? flow.waiting.reset() : round_.push_back(&flow);
+    waiting.next().empty() ? flow.waiting.reset() : round_.push_back(&flow);
     return true;
   }
   return false;

@@ -19,6 +19,9 @@ namespace hitless::node {
 // A packet counts against a peer only if it bears the tag of one of its associations. Any other, a handshake too, is
 // a stranger's, and counts against its source address and against all strangers together. So nobody can use up a
 // peer's share by forging its address.
+//
+// A stranger's INITs overtake its other packets. A peer takes a slow handshake for the path's round trip, and the
+// INIT's wait counts three times as much as the cookie's.
 class FairQueue {
  public:
   using Process = std::function<Duration(const sctp::Datagram&, sctp::Arrival)>;  // returns the work
@@ -35,12 +38,19 @@ class FairQueue {
   std::vector<Offender> offenders() const;
 
  private:
+  struct Waiting {
+    PacketQueue inits;
+    PacketQueue others;
+
+    PacketQueue& next() { return inits.empty() ? others : inits; }
+    size_t bytes() const { return inits.bytes() + others.bytes(); }
+  };
   struct Flow {
     Share share;
     std::shared_ptr<sctp::PeerAccount> account;  // none for a stranger
     IpAddress source;                            // of a stranger
     WasteWatch waste;
-    std::unique_ptr<PacketQueue> waiting;
+    std::unique_ptr<Waiting> waiting;
     Instant waiting_since;
     Instant used_at = kLongAgo;
     Instant named_at = kLongAgo;

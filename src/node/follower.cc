@@ -102,7 +102,8 @@ void Follower::AdvanceSnapshot() {
 const replication::Batch* Follower::Seal(AwakeTime awake) {
   if (urgent_) AdvanceUrgent();
   if (snapshot_) snapshot_->associations.CompleteMessages();
-  if (snapshot_ && !urgent_) AdvanceSnapshot();
+  if (paused_until_ <= awake) paused_until_.reset();
+  if (snapshot_ && !urgent_ && !paused_until_) AdvanceSnapshot();
   const replication::LogIndex lacks = std::exchange(lacks_, std::nullopt).value_or(log_.latest().next());
   return feed_.Seal(lacks, std::exchange(restated_, 0), awake);
 }

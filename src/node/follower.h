@@ -25,6 +25,8 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   void BeginSnapshot(std::unique_ptr<Holdings> holdings = nullptr);
   // Just after the first snapshot has begun. The follower counts as holding nothing until it has these.
   void RestateFirst(Unreplicated unreplicated) { urgent_ = std::move(unreplicated); }
+  // Meanwhile it restates only what a live fact needs.
+  void PauseSnapshot(AwakeTime until) { paused_until_ = until; }
   Holdings* holdings() { return holdings_.get(); }  // until the snapshot ends
 
   void Add(const sctp::Fact& fact);
@@ -40,7 +42,9 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   bool has_snapshot() const { return !snapshot_ && feed_.acknowledged() >= snapshot_end_; }
   // Of one that began now, roughly.
   size_t snapshot_size() const;
-  bool wants_turn() const { return urgent_ || (snapshot_ && !awaits_holdings() && feed_.snapshot_allowance() > 0); }
+  bool wants_turn() const {
+    return urgent_ || (snapshot_ && !paused_until_ && !awaits_holdings() && feed_.snapshot_allowance() > 0);
+  }
   replication::Feed& feed() { return feed_; }
   const replication::Feed& feed() const { return feed_; }
 
@@ -69,6 +73,7 @@ class Follower final : private sctp::Recorder, private mailbox::Recorder, privat
   replication::Position urgent_end_;
   std::unique_ptr<Holdings> holdings_;
   std::optional<Snapshot> snapshot_;
+  std::optional<AwakeTime> paused_until_;
   replication::Position snapshot_end_;
   size_t restated_ = 0;                         // bytes, in this turn
   std::optional<replication::LogIndex> lacks_;  // the first index that this turn's batch brings

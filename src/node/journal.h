@@ -21,6 +21,7 @@ class Journal {
   static void Prepare(Context& context) { context.environment.PrepareJournal(context.next_segment); }
 
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
+  void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);
   void EndTurn();

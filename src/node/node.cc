@@ -160,8 +160,9 @@ Instant Node::Turn(Instant now) {
   Instant deadline = Flush();
   for (Role former = role(); context_.membership.Step(GatherProgress()); former = role()) {
     ChangeRole(former);
-    // A successor's first turn only tells the applications. Their answers are then on the way while it replays.
-    deadline = former == Role::kStandby && primary() ? now : Flush();
+    // A successor first lets the host tell the applications. Their answers are then on the way while it replays.
+    if (former == Role::kStandby && primary()) return now;
+    deadline = Flush();
   }
   if (standby() && replica_->whole) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();

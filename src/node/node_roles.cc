@@ -84,7 +84,9 @@ void Node::BecomePrimary(Role former) {
 }
 
 void Node::BecomeStandby() {
-  work_ = std::make_unique<Standby>(context_, *replica_, std::get<std::unique_ptr<Primary>>(TakeWork())->HandOver());
+  std::unique_ptr<Primary> former = std::get<std::unique_ptr<Primary>>(TakeWork());
+  work_ = std::make_unique<Standby>(context_, *replica_, former->HandOver());
+  context_.environment.Dispose(std::move(former));  // The successor is waiting for this turn to end.
   context_.link.CloseAllBut(standby()->session());
   EraseJournal();
 }

@@ -20,12 +20,15 @@ constexpr Duration kBeforeFirstDial = 1500ms;
 // comes well before its first timeout, in case the network has not heeded the adoption.
 constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 
+// The messages that have piled up in a takeover go first. The journal still gets all that they touch.
+constexpr Duration kBeforeFirstSnapshot = 10ms;
+
 // A former primary that is only cut off goes on opening associations, which an application may find in its
 // spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
 // By so many the queue shrinks. Few, so that after a takeover the first commits do not wait for the whole replay.
-constexpr int kQueuedPacketsPerTurn = 256;
+constexpr int kQueuedPacketsPerTurn = 128;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
@@ -66,6 +69,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   if (journal_after || rules().journal())
     StartJournal(term_.journal.id, journal_after.value_or(replication::Position{}));
   if (term_.reason == pair::Reason::kTakeover) {
+    if (journal_) journal_->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
     log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
   }

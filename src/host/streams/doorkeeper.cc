@@ -46,6 +46,9 @@ void Tune(int socket, Party party) {
   SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  // A takeover's backlog arrives on a connection that has been idle. This makes room for it, so that the kernel
+  // acknowledges it without waiting for us to read. SO_RCVBUF would do that too, but keep the buffer from growing.
+  for (const int low_water_mark : {1 << 20, 1}) SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, low_water_mark);
   if (party != Party::kMate) return;
   // While the log moves to a new connection, one lost segment of the handshake stalls every association for a
   // retransmission timeout. That is 200 ms, unless the kernel (6.15 and later) can be asked for less.

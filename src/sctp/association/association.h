@@ -32,6 +32,7 @@ class Association {
   void Shutdown() { closer_.Begin(); }
   void RepeatShutdownAck() { closer_.Remind(); }
   void Probe(Side from);
+  void PostponeTrials(Instant time) { heartbeats_.PostponeTrials(time); }
   bool HasQuestionsForMate() const { return sends_heartbeats() && heartbeats_.HasQuestionsForMate(); }
   bool window_update_due() const { return receiver_.window_update_due(); }
 

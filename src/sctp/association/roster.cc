@@ -12,6 +12,11 @@ constexpr size_t kPacketsPerTurn = 1024;
 constexpr size_t kAssociationsPerTurn = 2048;
 constexpr size_t kSendsReturnedPerTurn = 8192;
 
+// To try a new association's other paths costs a quarter as much as its handshake. In an avalanche the peers would take
+// that delay for the round trip, so the trials wait for their turn.
+constexpr Duration kBetweenTrials = 250us;
+constexpr int kTrialsAtOnce = 4096;
+
 AbortCause CauseOf(const Ending& ending) {
   if (!ending.peers_cause) return {};
   const ByteView all = ending.peers_cause->information;
@@ -38,7 +43,10 @@ const Tcb& Roster::Establish(Image image, CookieStamp cookie_stamp) {
   context_.work += work::kOpeningOrClosing;
   context_.recorder.Record(Opened{std::move(image)});
   const Tcb& tcb = *context_.store.table().Find(id);
-  Enqueue(Add(tcb), id);
+  Entry& entry = Add(tcb);
+  last_trial_at_ = std::max(last_trial_at_, context_.now - kTrialsAtOnce * kBetweenTrials) + kBetweenTrials;
+  entry.association.PostponeTrials(last_trial_at_);
+  Enqueue(entry, id);
   ++context_.counters.associations_opened;
   context_.log.Write(Severity::kInfo, "association_up", fmt::format("Established {}.", NameOf(tcb)));
   return tcb;

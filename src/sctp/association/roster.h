@@ -72,6 +72,7 @@ class Roster {
 
   Context& context_;
   std::function<void(AssociationId)> on_closed_;
+  Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
   TimerWheel wheel_;
   IdMap<Entry> entries_;
   Ring<Waiting, kKeptInQueues> queue_;

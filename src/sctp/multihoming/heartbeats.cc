@@ -18,7 +18,9 @@ bool Heartbeats::IsInDoubt(const Path& path) const {
   constexpr uint32_t kTriesOfUntriedPath = 3;
   const uint32_t limit = tcb_.group.path_max_retransmissions;
   if (!paths_.IsConfirmed(path)) return paths_.DestinationOf(path).errors <= limit || path.errors == 0;
-  if (paths_.NeedsProof(path) && &path != &paths_.Best()) return path.errors < kTriesOfUntriedPath;
+  if (paths_.NeedsProof(path) && &path != &paths_.Best()) {
+    return path.errors < kTriesOfUntriedPath && trials_from_ <= context_.now;
+  }
   return paths_.NeedsProof(path) ? path.errors <= limit : path.errors > 0 && path.errors <= limit;
 }
 
@@ -88,7 +90,7 @@ void Heartbeats::Send(Bundler& bundler, Path& path) {
 }
 
 Instant Heartbeats::deadline() const {
-  Instant deadline = kNever;
+  Instant deadline = trials_from_ > context_.now ? trials_from_ : kNever;
   for (const Path& path : paths_.all()) deadline = std::min({deadline, path.heartbeat_at, path.heartbeat_lost_at});
   return deadline;
 }

@@ -23,6 +23,8 @@ class Heartbeats {
   // Sends one behind whatever the bundler holds for that path.
   void Accompany(Bundler& bundler, const Path& path) { Write(bundler, paths_.RouteOf(path)); }
 
+  // Until `time`, no path is probed merely because it has never been tried.
+  void PostponeTrials(Instant time) { trials_from_ = time; }
   // Whether the mate's return calls for any.
   bool HasQuestionsForMate() const;
 
@@ -39,6 +41,7 @@ class Heartbeats {
   Context& context_;
   const Tcb& tcb_;
   Paths& paths_;
+  Instant trials_from_ = kLongAgo;
 };
 
 }  // namespace hitless::sctp

@@ -20,17 +20,22 @@ TakeoverSweep::TakeoverSweep(Context& context, Roster& roster, Initiator& initia
     : context_(context),
       roster_(roster),
       initiator_(initiator),
-      busiest_first_(context.store.table().MostRecentlyTouched(kBusyAssociations)),
-      doubtful_(
-          context.startup.missed_no_packets
-              ? std::min(context.store.table().CountTouchedAfter(context.startup.doubtful_after), kBusyAssociations)
-              : 0),
       first_own_(context.store.next_id()),
       next_step_(context.now) {}
+
+// Not in the constructor, which the applications wait for.
+void TakeoverSweep::Begin() {
+  const TcbTable& table = context_.store.table();
+  busiest_first_ = table.MostRecentlyTouched(kBusyAssociations);
+  std::erase_if(busiest_first_, [&](AssociationId id) { return id >= first_own_; });
+  if (!context_.startup.missed_no_packets) return;
+  doubtful_ = std::min(table.CountTouchedAfter(context_.startup.doubtful_after), busiest_first_.size());
+}
 
 Instant TakeoverSweep::Step() {
   if (next_step_ > context_.now) return next_step_;
   next_step_ = context_.now + kStep;
+  if (!std::exchange(begun_, true)) Begin();
   VisitDoubtful();
   const bool hurries = !context_.startup.missed_no_packets;
   const bool yields = !hurries && context_.now < context_.started + 2 * Startup::kLeftToBacklog;
@@ -45,7 +50,7 @@ Instant TakeoverSweep::Step() {
 void TakeoverSweep::VisitDoubtful() {
   for (size_t visits = 0; visits < kDoubtfulPerStep && doubtful_visited_ < doubtful_; ++doubtful_visited_) {
     const Tcb* const tcb = context_.store.table().Find(busiest_first_[doubtful_visited_]);
-    if (!tcb || tcb->outbound.all_acknowledged()) continue;
+    if (!tcb || tcb->outbound.all_acknowledged() || roster_.Find(tcb->id)) continue;
     Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
   }

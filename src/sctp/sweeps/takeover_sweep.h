@@ -18,6 +18,7 @@ class TakeoverSweep {
   Instant Step();
 
  private:
+  void Begin();
   void VisitDoubtful();
   void VisitBusy(size_t most);
   void VisitQuiet(size_t most);
@@ -26,8 +27,9 @@ class TakeoverSweep {
   Context& context_;
   Roster& roster_;
   Initiator& initiator_;
-  const std::vector<AssociationId> busiest_first_;
-  const size_t doubtful_;  // at the front of those
+  bool begun_ = false;
+  std::vector<AssociationId> busiest_first_;
+  size_t doubtful_ = 0;  // at the front of those
   size_t doubtful_visited_ = 0;
   size_t busy_visited_ = 0;
   AssociationId walked_;

@@ -93,6 +93,7 @@ def play(trial, options, folder):
     command += ["--cores", 4, "--seed", options.seed, *(f"--{each}" for each in variants if each not in OF_WORKLOAD)]
     command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
+    command += ["--keep", options.keep / trial] if options.keep else []
     ended = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     judged = json.loads(report.read_text()) if report.exists() else {}
     return f"exit {ended.returncode} " + (summary(judged) if "by_direction" in judged else repr(ended.stdout[-100:]))
@@ -102,6 +103,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--drill", default=ROOT / "build/bin/hitless-drill")
     parser.add_argument("--bin", help="the gateway of another build")
+    parser.add_argument("--keep", type=Path, help="keeps each trial's records there, for tools/timeline.py")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("trials", nargs="+", metavar="TRIAL")
     options = parser.parse_args()

@@ -152,6 +152,16 @@ Instant Sender::deadline() const {
   return deadline;
 }
 
+// The path is not new, and the backlog of a takeover would need several round trips of slow start, just when those are
+// longest. If the predecessor kept nothing waiting, the path was not congested, and may have one full burst.
+void Sender::InheritWindow() {
+  constexpr uint64_t kMostJustQueued = 1;
+  if (tcb_.outbound.position().next - outstanding_.horizon() > kMostJustQueued) return;
+  Destination& destination = paths_.DestinationOf(paths_.Best());
+  destination.congestion.Inherit(kMaxBurstPackets);
+  destination.last_data_at = context_.started;  // It shrinks from then on, unless it is used.
+}
+
 void Sender::RepeatProbe() {
   question_due_ = !timed_out_;
   if (position_unknown_ && !timed_out_) outstanding_.MarkLost();

@@ -35,6 +35,8 @@ class Sender {
 
   // Sends the successor's probe again, if no SACK has come.
   void RepeatProbe();
+  // For a successor that has missed no packet, as it wakes the association.
+  void InheritWindow();
   // The peer may have been SACKing to the dead address because it thought ours dead too. Our answer will revive it.
   void OnPeerHeartbeat();
   // A heartbeat has been answered, which may spare DATA the wait for its timer.

@@ -38,11 +38,25 @@ class Backlog {
     return settled;
   }
 
-  void Rewind() { written_ = start_; }
-  ByteView TakeUnwritten() { return ByteView(bytes_).subspan(std::exchange(written_, bytes_.size())); }
+  void Rewind() {
+    written_ = start_;
+    rewound_ = true;
+  }
+  // After a rewind they come a piece at a time, so that the oldest are on their way while the rest are being copied.
+  ByteView TakeUnwritten() {
+    const ByteView all = ByteView(bytes_).subspan(written_);
+    ByteView rest = rewound_ ? all : ByteView();
+    while (!rest.empty() && all.size() - rest.size() < kPiece) TakeRecord(rest);
+    rewound_ = !rest.empty();
+    written_ += all.size() - rest.size();
+    return all.first(all.size() - rest.size());
+  }
+  bool has_more_pieces() const { return rewound_; }
   size_t size() const { return bytes_.size() - start_; }
 
  private:
+  static constexpr size_t kPiece = 32 * kKiB;
+
   struct Request {
     Terms terms;
     size_t size;
@@ -52,6 +66,7 @@ class Backlog {
   Bytes bytes_;
   size_t start_ = 0;
   size_t written_ = 0;
+  bool rewound_ = false;  // and not yet written again to the end
 };
 
 }  // namespace hitless::client

@@ -84,8 +84,7 @@ Instant Core::Flush(Instant now) {
   }
   const bool reads_spools = inbox_.owner() && inbox_.losses_waiting() == 0 && current_->share().seat == 0;
   if (reads_spools) spools_.Flush(now, links_, *current_);
-  if (current_) current_->Flush(now, links_);
-  Instant deadline = kNever;
+  Instant deadline = current_ ? current_->Flush(now, links_) : kNever;
   const mailbox::InstanceId name = current_ && !options_.worker ? current_->instance() : worker_;
   for (Link& link : links_) deadline = std::min(deadline, link.Flush(now, name));
   if (std::optional<Reachability> news = outage_.Watch(now, links_, options_))

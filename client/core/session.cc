@@ -23,25 +23,27 @@ Session::Session(Lineage lineage, mailbox::InstanceId instance, mailbox::WorkerI
       inbox_(inbox),
       ledger_(inbox) {}
 
-void Session::Flush(Instant now, std::span<Link> links) {
+Instant Session::Flush(Instant now, std::span<Link> links) {
   cursor_.Follow(inbox_);
   for (const bool for_sends : {false, true}) {
     if (!IsFull(for_sends) && std::exchange(refused_[for_sends], false)) inbox_.NoteWritable(0);
   }
   Link* link = Choose(now, links);
-  if (!link) return;
+  if (!link) return kNever;
   if (!IsOn(*link)) {
     Leave(now);
     Attach(*link);
   }
   // An owner that resumes does not wait for the answer, which would add a round trip to every takeover.
-  if (!owner_) return;
+  if (!owner_) return kNever;
   WriteRequests(link->output());
   WriteCredit(link->output());
+  return backlog_.has_more_pieces() ? now : kNever;
 }
 
 void Session::WriteRequests(Bytes& output) {
   Append(output, backlog_.TakeUnwritten());
+  if (backlog_.has_more_pieces()) return;  // What follows must not overtake a request.
   if (std::exchange(attachment_.last_verify, last_verify_) < last_verify_)
     AppendRecord(output, frame::Verify{last_verify_});
   if (options_.per_association || cursor_.committed() <= attachment_.committed) return;

@@ -26,7 +26,8 @@ class Session {
           const Options& options, Inbox& inbox);
 
   // Attaches to the node with the latest epoch of this lineage, and writes what is due.
-  void Flush(Instant now, std::span<Link> links);
+  // Returns when to be called again.
+  Instant Flush(Instant now, std::span<Link> links);
   bool IsOn(const Link& link) const { return &link == attachment_.link && link.generation() == attachment_.generation; }
   Verdict OnFrame(const frame::FromGateway& frame, size_t frame_size);
   // Of an owner. Tells the application so, and accounts for all that is open. Nothing but Leave may follow.

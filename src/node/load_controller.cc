@@ -21,6 +21,8 @@ constexpr Duration kLingerAtHighRates = 3000us;
 constexpr Duration kLingerIfInputWaits = 8ms;
 constexpr Duration kRequestsYieldIfPacketsWait = 20ms;
 constexpr Duration kLongestLinger = 25ms;
+// What has piled up in a takeover is no sign of overload, and has waited long enough. So lingering returns gradually.
+constexpr int kTakeoverPerLinger = 16;
 
 // By the packets that wait to be sent. Handshakes are answered at once, and would have all of the sending. A peer takes
 // a slow handshake for the path's round trip, and the INIT's wait counts double, so INITs are rationed last.
@@ -43,6 +45,7 @@ constexpr size_t kGateLimit = 32 * kMiB;
 
 Instant LoadController::BeginTurn(Instant now) {
   MeasureRate(now);
+  linger_limit_ = (now - took_over_at_) / kTakeoverPerLinger;
   pace_.offloads_receiving = now - burst_at_ < kSmoothOver;
   const bool sending_is_behind = host_.unsent_packets >= kPauseEngineAt;
   engine_is_owed_a_turn_ = now - engine_ran_at_ > kLongestEnginePause && host_.unsent_packets < kStopEngineAt;
@@ -67,6 +70,7 @@ void LoadController::Decide() {
   pace_.linger = input_wait() >= kLingerIfInputWaits
                      ? std::min(input_wait(), kLongestLinger)
                      : std::chrono::duration_cast<Duration>(excess * kLingerAtHighRates);
+  pace_.linger = std::min(pace_.linger, linger_limit_);
 
   using enum Pace::Requests;
   pace_.requests = commit_.link_half_full                              ? kOneReadNowAndThen

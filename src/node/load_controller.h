@@ -59,6 +59,7 @@ class LoadController {
     commit_ = load;
     Decide();
   }
+  void OnTakeover(Instant now) { took_over_at_ = now; }
   // Returns when to be called again. Nothing tells the node when the host has caught up with its sending.
   Instant BeginTurn(Instant now);
 
@@ -79,6 +80,8 @@ class LoadController {
   uint64_t sent_by_then_ = 0;
   double rate_ = 0;  // packets a second in the busier direction, smoothed
   Instant burst_at_ = kLongAgo;
+  Instant took_over_at_ = kLongAgo;
+  Duration linger_limit_{};
   Instant engine_ran_at_ = kLongAgo;
   bool engine_is_owed_a_turn_ = false;
 };

@@ -76,6 +76,7 @@ void Node::BecomePrimary(Role former) {
   const auto recovered_to = resuming ? std::get<Joining>(work_).recovered_to : std::nullopt;
   if (former == Role::kJoining && !resuming) DiscardState();
   context_.counters.takeovers += former == Role::kStandby;
+  if (former == Role::kStandby) context_.load.OnTakeover(context_.watch.now());
 
   Standby::Legacy legacy = standby() ? std::get<std::unique_ptr<Standby>>(TakeWork())->Promote() : Standby::Legacy{};
   context_.link.CloseAllBut(legacy.session);

@@ -5,6 +5,7 @@ come first. Figures and settings are those of the day on which an entry was writ
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
 - [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
+- [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
 - [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.

@@ -27,8 +27,9 @@ constexpr Duration kBeforeFirstSnapshot = 10ms;
 // spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
-// By so many the queue shrinks. Few, so that after a takeover the first commits do not wait for the whole replay.
-constexpr int kQueuedPacketsPerTurn = 128;
+// By so many the queue shrinks. In a replay they are few, because the oldest message waits for several turns.
+constexpr int kQueuedPacketsPerTurn = 256;
+constexpr int kReplayedPacketsPerTurn = 128;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
@@ -189,7 +190,9 @@ Instant Primary::ProcessQueued() {
   took_queued_ = false;
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
   const uint64_t& processed = context_.counters.sctp.packets_received;
-  const uint64_t enough = processed + kQueuedPacketsPerTurn + std::exchange(queued_this_turn_, 0);
+  const bool replays = !queued_.empty() && queued_.front().arrival == sctp::Arrival::kReplayed;
+  const uint64_t enough =
+      processed + (replays ? kReplayedPacketsPerTurn : kQueuedPacketsPerTurn) + std::exchange(queued_this_turn_, 0);
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (processed >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
     if (count % sctp::kLookAhead == 0) engine_->Expect(queued_.Upcoming());

@@ -55,15 +55,27 @@ class Sharing : public ::testing::Test, EventLog {
   Duration cost = 10us;
   bool carries_messages = true;
   std::map<IpAddress, int> processed;
+  int inits_processed = 0;
   std::vector<std::string> log;
   Counters counters;
   FairQueue queue{gateway.store(), counters, *this, [this](const sctp::Datagram& datagram, sctp::Arrival) {
                     ++processed[datagram.route.remote];
+                    inits_processed +=
+                        wire::Packet::Parse(datagram.packet)->chunks.front().type() == wire::ChunkType::kInit;
                     if (carries_messages)
                       ++gateway.store().accounts().Find(greedy.route.remote)->counters.messages_received;
                     return cost;
                   }};
 };
+
+TEST_F(Sharing, InitOvertakesItsSendersOtherHandshakePackets) {
+  Forge(greedy.route.remote, 1000);
+  Offer(greedy.route, greedy.Build({}, greedy.Init()));
+  EXPECT_EQ(inits_processed, 0);
+  queue.EndTurn(now, /*congested=*/false);
+  ASSERT_TRUE(queue.ServeOne(now));
+  EXPECT_EQ(inits_processed, 1);
+}
 
 TEST_F(Sharing, PacketOvertakesAnotherPeersFlood) {
   Offer(greedy, 1000);

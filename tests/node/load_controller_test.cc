@@ -34,6 +34,15 @@ TEST_F(Load, AtTheRatedLoadNobodyWaits) {
   EXPECT_EQ(deadline_, kNever);
 }
 
+TEST_F(Load, WhatPiledUpInATakeoverDoesNotLinger) {
+  host_.requests_wait = 20ms;
+  controller_.OnTakeover(now_);
+  Run(16ms);
+  EXPECT_LE(pace_.linger, 1ms);
+  Run(1s);
+  EXPECT_EQ(pace_.linger, 20ms);
+}
+
 TEST_F(Load, ABurstIsReadByOtherThreadsAtOnceButOnlyALastingRateMakesOutputLinger) {
   Run(1s, 45);
   Run(10ms, 300);

@@ -26,9 +26,8 @@ void Association::Resume(Wakening wakening) {
   repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
   if (context_.startup.missed_no_packets) sender_.InheritWindow();
-  if (!in_backlog || !takes_data()) return;
-  // These SACKs would be half of the packets of a takeover. They are spread out, and still come well within any RTO.
-  receiver_.PostponeSack(context_.started + Startup::kLeftToBacklog + 1ms * (tcb_.id.value % 20));
+  // These SACKs would be half of the packets of a takeover.
+  if (in_backlog && takes_data() && context_.YieldsToBacklog()) receiver_.PostponeSack();
 }
 
 void Association::RepeatResumption() {

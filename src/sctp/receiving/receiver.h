@@ -28,8 +28,8 @@ class Receiver {
   void OnPacketEnd(Bundler& bundler);
 
   void RequestSack() { sack_due_ = peer_waits_ = true; }
-  // Until `time`, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
-  void PostponeSack(Instant time) { delay_.Postpone(time); }
+  // For a moment, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
+  void PostponeSack() { delay_.Postpone(context_.now); }
   // Repeats a SACK that may have gone astray. The peer would wait for a timeout, and then try the path that is dead.
   void OnPathAnswered() {
     if (reply_path_.HasSecondThoughts(paths_, context_.now)) RequestSack();

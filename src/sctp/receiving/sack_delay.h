@@ -23,9 +23,9 @@ class SackDelay {
     if (deadline_ == kNever) deadline_ = usual_gap_ < kBusyGap ? now + kDelay : now;
     return now < deadline_ && bytes < kMostBytes;
   }
-  // The next SACK is to wait until `time`, whatever this peer's habits.
-  void Postpone(Instant time) {
-    deadline_ = time;
+  // The next SACK is to wait, whatever this peer's habits.
+  void Postpone(Instant now) {
+    deadline_ = now + kDelay;
     postponed_ = true;
   }
   bool postponed() const { return postponed_; }

@@ -38,7 +38,7 @@ Instant TakeoverSweep::Step() {
   if (!std::exchange(begun_, true)) Begin();
   VisitDoubtful();
   const bool hurries = !context_.startup.missed_no_packets;
-  const bool yields = !hurries && context_.now < context_.started + 2 * Startup::kLeftToBacklog;
+  const bool yields = context_.YieldsToBacklog();
   if (busy_visited_ < busiest_first_.size()) {
     VisitBusy(yields ? kBesideBacklogPerStep : hurries ? kBusyPerStep : kUnhurriedPerStep);
   } else {

@@ -16,9 +16,6 @@ struct Startup {
   bool missed_no_packets = false;
   // The predecessor may not have sent what it logged after this TcbTable::touch_count.
   uint64_t doubtful_after = 0;
-
-  // If no packet was missed, whatever can wait leaves the machine this long to the messages that have piled up.
-  static constexpr Duration kLeftToBacklog = 15ms;
 };
 
 }  // namespace hitless::sctp

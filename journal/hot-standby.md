@@ -1,0 +1,63 @@
+# A hot standby
+
+**Decision.** The standby has its next log segment on the disk, its overheard packets sifted, and a note of whose output may die with the primary. After the swap it tells the
+applications first, and then lets nothing go ahead of the oldest message. It does not build its engine or replay early, because that would gain about a millisecond and cost it its copy.
+
+**The problem.** With shadowing a failure loses no packet, so the whole stall is ours. It was 52 ms after a power cut, of which only 22 were the silence and the swap.
+
+## Where the time went
+
+`tools/timeline.py` prints a kept drill millisecond by millisecond, from the capture and the records at both ends. Beside it we sampled the gateway every 0.1 ms, and traced
+the syncs and the application's reads and writes. These are the parts of the time after the swap, at rated load on a busy machine. They overlap.
+
+| what | ms | cure |
+| --- | --- | --- |
+| Each sync of a new, growing file | 2.6 to 4.1, and a message waits for two or three | a prepared segment: 0.5 |
+| The sweep's SACKs and probes, ahead of the backlog | 10 to 15 | only doubtful associations at once |
+| A probe's round trip and another sync, for each association with one unacknowledged chunk | 5 to 10 | no probe, if no SACK was missed |
+| The SACKs for replayed DATA, ahead of the application's messages | 3 to 6 | they wait 10 ms for DATA to share a packet with |
+| Slow start of the busiest association, whose round trips were 5 ms long just then | 10 | a first window of one burst |
+| Sifting 60 ms of overheard packets | 1.3 to 1.6 | each is sifted when it is 5 ms old |
+| The first turn's work, before the application was told | 2.7 to 3.9 | the first turn does nothing else |
+| The client library, copying all of its requests four times before it wrote any | 1 to 3; 10 at 240,000/s | pieces of 32 KiB |
+| The journal's snapshot, and the roll call of the associations | 3 | the one starts 10 ms later, the other takes small steps |
+| Pages that the death watch's fork had left shared: each first write interrupts four cores | 1 to 2 | they are written once, after the fork |
+| ARP, on a standby that had just booted | 5 to 7 | the self-test probes every peer |
+| In a switchover, destroying the engine before the last facts were written | 1 | another thread does it |
+| At high rates, output lingering because the backlog looked like overload | 25 | lingering returns gradually |
+
+The swap itself waited for the embedded arbiter's sync, and SQLite's log was a growing file too. It is now padded when the arbiter starts.
+
+## What the first sync must wait for
+
+Nothing leaves before the journal has the facts that it reveals, and that stays. So we made the sync cheap. This is ext4 on a loop device, with appends of 64 KiB, in ms:
+
+| the file | first sync | later ones |
+| --- | --- | --- |
+| created at the takeover | 2.6 | 4.1 |
+| allocated beforehand (`fallocate`) | 2.9 | 4.3 |
+| **filled with zeros beforehand** | 1.2 | 0.47 |
+| the same, with `O_DIRECT` and `O_DSYNC` | 1.1 | 0.44 |
+
+We had expected the creation of the file to be the cost. It is the growth: each sync that changes the file's size or extents waits for the file system's own log. Allocation does not help, because the
+first write to an allocated extent changes it too.
+
+The file has its final name from the start, since a rename would need the folder synced. Recovery already took trailing zeros for a clean end, so the format has not changed, and a segment of
+nothing but zeros is an empty one. The simulator's disk prepares segments too. The segment grows in pieces of 512 KiB, so a takeover waits for one piece at most.
+
+The first sync need not wait for the snapshot. A live fact has its association restated first in any case. The price of starting 10 ms later is that the journal is whole 10 ms later.
+
+## What we did not build
+
+- **Replay during the swap.** It would overlap 1 to 2 ms of work with the arbiter's sync. But a standby that has applied facts of its own can no longer follow. If the swap then hangs, and the primary
+  was only paused, the primary could neither commit nor drop it. Today that case costs nothing.
+- **An engine that is built beforehand.** We had expected this to be the largest part. Making an association's volatile state takes about 0.5 µs, and all that the backlog needs came to 0.6 ms of the loop's first 15.
+  To keep that state right while the log changes the associations would need a second path for every fact.
+- **Attaching during the swap.** The library would write its requests to both machines, with two cursors and a way to call one off. The application's first bytes now come 1 to 2 ms after the
+  swap, and the loop is replaying meanwhile.
+- **A reserve of touched heap.** It was written, and dropped when [the loop's heap got huge pages](steady-path.md).
+
+## A deviation
+
+A successor's first congestion window is 16 packets, where RFC 9260 has about three for a new path. It applies only if the successor has missed no packet, and the predecessor had
+no message waiting for its window. It halves with each timeout in which it is not used. We have not measured it on a thin path to the peers.

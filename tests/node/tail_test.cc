@@ -1,0 +1,47 @@
+#include "node/tail.h"
+
+#include <gtest/gtest.h>
+
+#include "support/scripted_peer.h"
+
+namespace hitless::node {
+namespace {
+
+class Overheard : public ::testing::Test {
+ protected:
+  Overheard() { peer.Connect(); }
+
+  void Hear(uint32_t tsn, Duration at) {
+    tail.Keep(AwakeTime(at), {peer.route, peer.Build(peer.gateway_tag, peer.Data(tsn, "x"))});
+  }
+  void Log(uint32_t tsn) { peer.Send(peer.Data(tsn, "x")); }
+
+  sctp::testing::Gateway gateway{sctp::testing::ListeningConfig()};
+  sctp::testing::ScriptedPeer peer{gateway};
+  Tail tail{gateway.standby_store()};
+};
+
+TEST_F(Overheard, SuccessorGetsOnlyWhatTheLogLacksInTheOrderOfArrival) {
+  for (const uint32_t tsn : {1, 2, 3, 4, 5}) Hear(tsn, tsn * 1ms);
+  Log(1);
+  tail.Sift(AwakeTime(4ms));
+  Log(3);  // late, after it was sifted
+  Log(4);
+  PacketQueue replay = tail.Take(AwakeTime(5ms));
+  ASSERT_EQ(replay.size(), 2u);
+  EXPECT_EQ(replay.front().arrived_at, AwakeTime(2ms));
+  replay.Pop();
+  EXPECT_EQ(replay.front().arrived_at, AwakeTime(5ms));
+}
+
+TEST_F(Overheard, OnlyWhatTheLogLackedIsLeftToExpire) {
+  for (const uint32_t tsn : {1, 2}) Hear(tsn, tsn * 1ms);
+  Log(2);
+  tail.Sift(AwakeTime(1s));
+  int expired = 0;
+  tail.Expire(AwakeTime(1s), [&](const sctp::Datagram&) { ++expired; });
+  EXPECT_EQ(expired, 1);
+}
+
+}  // namespace
+}  // namespace hitless::node

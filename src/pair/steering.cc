@@ -20,9 +20,10 @@ void Steering::OnRoleChanged(Role role, Reason reason) {
   lends_ = swapped_roles;
   segment_heard_at_ = swapped_roles ? watch_.awake() : kLongAgoAwake;
   changed_ = holds_;
+  if (role == Role::kPrimary) hold_down_.Begin(reason == Reason::kGaveWay);
 }
 
-void Steering::Step(bool linked, bool hears_peers, Duration unanswered) {
+void Steering::Step(bool linked, bool hears_peers, Duration unanswered, const Coverage& coverage) {
   const bool serving = role_ == Role::kPrimary || following();
   if (!serving) {
     Hold(config_.side, false);
@@ -31,6 +32,7 @@ void Steering::Step(bool linked, bool hears_peers, Duration unanswered) {
     Hold(config_.side, true);
     Hold(Other(config_.side), config_.shadowing);
   } else if (role_ == Role::kPrimary) {
+    hold_down_.Step(mate_.stance(), unanswered >= kPeersPatience || coverage.misses_peers || coverage.half_works);
     StepPrimary(linked, hears_peers, unanswered);
   } else {
     StepFollower();
@@ -47,6 +49,8 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   if (!linked || !mate_.LogNetwork()) {
     // A mate that lives needs its address for a moment more, to find out whether the peers answer it: see Witnesses.
     if (!mate_.alive() || watch_.AwakeSince(linked_at_) >= config_.suspect_after) lends_ = false;
+  } else if (hold_down_.withholds()) {
+    lends_ = false;
   } else if (mate.hears_segment || in_doubt) {
     lends_ = true;
   } else if ((hears_peers && !settling) || was_on_trial) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pair/hold_down.h"
 #include "pair/mate.h"
 
 namespace hitless::pair {
@@ -18,7 +19,7 @@ class Steering {
   void OnRoleChanged(Role role, Reason reason);
   // `linked`: relayed packets would reach the primary. `hears_peers`: some have just answered this machine.
   // `unanswered`: for how long it has been probing them in vain.
-  void Step(bool linked, bool hears_peers, Duration unanswered);
+  void Step(bool linked, bool hears_peers, Duration unanswered, const Coverage& coverage);
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool Holds(Side side) const { return holds_[Index(side)]; }
@@ -42,6 +43,7 @@ class Steering {
   std::array<bool, 2> holds_{};
   std::array<bool, 2> changed_{};
   bool lends_ = false;
+  HoldDown hold_down_{watch_};
   bool mate_held_ours_ = false;
   AwakeTime linked_at_ = kLongAgoAwake;
   AwakeTime needed_mate_address_at_ = kLongAgoAwake;

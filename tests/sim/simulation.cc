@@ -71,9 +71,27 @@ void AwaitHalfARejoin(Site& site) {
   }
 }
 
+// Without adoption, a peer that has found an address dead goes back to it only when its own heartbeat is answered, and
+// with RFC 9260's timers that may be a minute after the fault (docs/steering.md). Only `spares` draws such a peer with
+// several faults that are timed. For that peer the last fault is not over until then.
+void AwaitPeersThatCannotBeSteered(Site& site) {
+  if (!site.circumstances.timed || site.plan.config.pair.adoption) return;
+  const auto lags = [](const Peer& peer) {
+    return peer.profile().rto_min >= 1s && peer.association() && !peer.association()->trusts_every_path();
+  };
+  Await(
+      site,
+      [&]() -> std::optional<std::string> {
+        if (std::ranges::none_of(site.peers, lags)) return std::nullopt;
+        return "a peer does not reach every address";
+      },
+      PatienceWithPeers(site.plan));
+}
+
 void InjectSingly(Site& site, Faults& faults) {
   Run& run = site.run;
   for (size_t injected = 0; injected < site.plan.faults; ++injected) {
+    if (injected > 0) AwaitPeersThatCannotBeSteered(site);
     AwaitProtection(site);
     if (DropsStandbyWithin(run, run.dice.Between(0ms, 700ms))) {
       faults.StrikeLonePrimary();  // Neither load nor loss is a failure, so this is still the first.

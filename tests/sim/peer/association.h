@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include "peer/receiver.h"
 
 namespace hitless::sim {
@@ -37,6 +38,10 @@ class PeerAssociation {
   const Terms& terms() const { return terms_; }
   bool open() const { return state_ == State::kEstablished; }
   bool awaits_shutdown_complete() const { return state_ == State::kShutdownAckSent; }
+  // It would use any of the gateway's addresses after one timeout.
+  bool trusts_every_path() const {
+    return std::ranges::all_of(paths_, [](const PeerPath& path) { return path.confirmed && path.errors == 0; });
+  }
   size_t queued() const { return sender_.queued(); }
   std::optional<Ending> ending() const { return ending_; }
 

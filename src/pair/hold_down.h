@@ -1,0 +1,42 @@
+#pragma once
+
+#include "pair/heartbeat.h"
+#include "pair/watch.h"
+
+namespace hitless::pair {
+
+// With adoption, keeps the standby's address at the primary while the standby hears its segment but misses peers that
+// the primary reaches. Those peers would take that address for dead, and with RFC 9260's timers they would still do so
+// long after the cut, when the other address fails.
+//
+// Only from its own address can the standby find that the cut is over. So it is lent the address for a trial now and
+// then, and each trial that fails doubles the wait.
+class HoldDown {
+ public:
+  explicit HoldDown(const Watch& watch) : watch_(watch) {}
+
+  // A new primary. If its mate has just given way, that was perhaps for want of the peers.
+  void Begin(bool mate_gave_way);
+  // `needs_mate` if the primary misses some peers itself.
+  void Step(const Stance& mate, bool needs_mate);
+  bool withholds() const { return state_ == State::kWithheld; }
+
+ private:
+  enum class State {
+    kUnproven,  // The address may be slow to arrive, so until the standby has used it there is no limit.
+    kLent,
+    kWithheld,
+    kOnTrial,
+  };
+
+  void Enter(State state);
+
+  const Watch& watch_;
+  State state_ = State::kUnproven;
+  AwakeTime entered_at_ = kLongAgoAwake;
+  AwakeTime reached_at_ = kLongAgoAwake;  // when the standby was last not cut off from every peer
+  AwakeTime on_segment_at_ = kLongAgoAwake;
+  Duration wait_{};
+};
+
+}  // namespace hitless::pair

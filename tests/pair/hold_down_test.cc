@@ -1,0 +1,77 @@
+#include "pair/hold_down.h"
+
+#include <gtest/gtest.h>
+
+namespace hitless::pair {
+namespace {
+
+class StandbysAddress : public testing::Test {
+ protected:
+  StandbysAddress() {
+    standby_.role = Role::kStandby;
+    standby_.hears_segment = true;
+    hold_down_.Begin(/*mate_gave_way=*/false);
+  }
+
+  // Returns how long the address stays where it is, up to two minutes.
+  Duration Stays() {
+    const bool withheld = hold_down_.withholds();
+    const Instant began = now_;
+    while (hold_down_.withholds() == withheld && now_ < began + kForGood) Step();
+    return now_ - began;
+  }
+  void Step() {
+    watch_.Advance(now_ += 1ms);
+    hold_down_.Step(standby_, needs_mate_);
+  }
+  void MissSomePeers() {
+    standby_.fitness.reach = Reach::kAnswered;
+    Step();
+    standby_.fitness.coverage.misses_peers = true;
+    Step();
+  }
+
+  static constexpr Duration kForGood = 2min;
+  Instant now_{1s};
+  Watch watch_{now_, 4ms};
+  HoldDown hold_down_{watch_};
+  Stance standby_;
+  bool needs_mate_ = false;
+};
+
+TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer) {
+  MissSomePeers();
+  for (const Duration wait : {2s, 4s, 8s}) {
+    ASSERT_TRUE(hold_down_.withholds());
+    EXPECT_EQ(Stays(), wait);
+    EXPECT_NEAR(Milliseconds(Stays()), Milliseconds(wait / 3), 1);
+  }
+  Stays();
+  standby_.fitness.coverage.misses_peers = false;
+  EXPECT_EQ(Stays(), kForGood);
+  EXPECT_FALSE(hold_down_.withholds());
+}
+
+TEST_F(StandbysAddress, MayTakeAsLongAsItNeedsToArriveAtFirst) {
+  standby_.fitness.reach = Reach::kCutOff;
+  EXPECT_EQ(Stays(), kForGood);
+}
+
+TEST_F(StandbysAddress, GoesBackAtOnceToAStandbyThatThePrimaryNeeds) {
+  MissSomePeers();
+  needs_mate_ = true;
+  EXPECT_EQ(Stays(), 1ms);
+  EXPECT_EQ(Stays(), kForGood);
+}
+
+TEST_F(StandbysAddress, IsNotHeldDownAfterTheWholeSegmentWasLost) {
+  MissSomePeers();
+  standby_.fitness.reach = Reach::kCutOff;
+  standby_.hears_segment = false;
+  EXPECT_LT(Stays(), 200ms);
+  standby_.hears_segment = true;
+  EXPECT_EQ(Stays(), kForGood);
+}
+
+}  // namespace
+}  // namespace hitless::pair

@@ -24,7 +24,7 @@ void Audit::AfterStep() {
   const std::optional<ArbiterRequest>& swap = context_.arbiter.proposal();
   if (!swap || swap->id == last_swap_) return;
   last_swap_ = swap->id;
-  swapped_on_ = context_.arbiter.reading();
+  if (!swap->replacement->is_posted_offer()) swapped_on_ = context_.arbiter.reading();  // That one names nobody.
   CheckSwap(*swap->replacement);
 }
 

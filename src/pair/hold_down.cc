@@ -7,6 +7,8 @@ constexpr Duration kFirstWait = 2s;
 constexpr Duration kLongestWait = 60s;
 constexpr int kWaitPerTrial = 3;
 constexpr Duration kLongestTrial = 6s;  // A hook may take 5 s to move the address.
+constexpr Duration kToReachEveryPeer = 400ms;
+constexpr Duration kToMeasureLoss = 1500ms;
 // A standby that has lost the whole segment is another matter, and says so within these.
 constexpr Duration kCutOffFor = 300ms;
 constexpr Duration kOffSegmentFor = 100ms;
@@ -22,25 +24,34 @@ void HoldDown::Begin(bool mate_gave_way) {
 void HoldDown::Step(const Stance& mate, bool needs_mate) {
   const Fitness& fitness = mate.fitness;
   if (mate.hears_segment && mate.role == Role::kStandby) on_segment_at_ = watch_.awake();
+  if (fitness.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();
   if (fitness.reach != Reach::kCutOff) reached_at_ = watch_.awake();
   if (watch_.AwakeSince(on_segment_at_) >= kOffSegmentFor) return Enter(State::kUnproven);
 
   const bool misses_peers =
       fitness.coverage.misses_peers || fitness.coverage.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
-  const Duration in_state = watch_.AwakeSince(entered_at_);
   if (fitness.reach == Reach::kAnswered && !misses_peers) {
     wait_ = kFirstWait;
     Enter(State::kLent);
   } else if (state_ == State::kWithheld) {
-    if (needs_mate || in_state >= wait_) Enter(State::kOnTrial);
+    if (needs_mate || watch_.AwakeSince(entered_at_) >= wait_) Enter(State::kOnTrial);
   } else if (state_ == State::kUnproven) {
     if (fitness.reach == Reach::kAnswered) Enter(State::kLent);
   } else if (misses_peers && !needs_mate && state_ == State::kLent) {
     Enter(State::kWithheld);
-  } else if (misses_peers && !needs_mate && in_state >= std::min(wait_ / kWaitPerTrial, kLongestTrial)) {
+  } else if (misses_peers && !needs_mate && IsTrialOver(fitness)) {
     wait_ = std::min(2 * wait_, kLongestWait);
     Enter(State::kWithheld);
   }
+}
+
+// Each trial costs the missed peers a timeout, so it is long only while the address may still be on its way.
+bool HoldDown::IsTrialOver(const Fitness& fitness) const {
+  if (fitness.reach != Reach::kAnswered) {
+    return watch_.AwakeSince(entered_at_) >= std::min(wait_ / kWaitPerTrial, kLongestTrial);
+  }
+  const Duration needed = fitness.coverage.half_works ? kToMeasureLoss : kToReachEveryPeer;
+  return watch_.AwakeSince(std::max(entered_at_, unanswered_at_)) >= needed;
 }
 
 void HoldDown::Enter(State state) {

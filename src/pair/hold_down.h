@@ -29,12 +29,14 @@ class HoldDown {
     kOnTrial,
   };
 
+  bool IsTrialOver(const Fitness& fitness) const;
   void Enter(State state);
 
   const Watch& watch_;
   State state_ = State::kUnproven;
   AwakeTime entered_at_ = kLongAgoAwake;
   AwakeTime reached_at_ = kLongAgoAwake;  // when the standby was last not cut off from every peer
+  AwakeTime unanswered_at_ = kLongAgoAwake;
   AwakeTime on_segment_at_ = kLongAgoAwake;
   Duration wait_{};
 };

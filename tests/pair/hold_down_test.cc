@@ -44,12 +44,23 @@ TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer
   for (const Duration wait : {2s, 4s, 8s}) {
     ASSERT_TRUE(hold_down_.withholds());
     EXPECT_EQ(Stays(), wait);
-    EXPECT_NEAR(Milliseconds(Stays()), Milliseconds(wait / 3), 1);
+    EXPECT_EQ(Stays(), 400ms);
   }
   Stays();
   standby_.fitness.coverage.misses_peers = false;
   EXPECT_EQ(Stays(), kForGood);
   EXPECT_FALSE(hold_down_.withholds());
+}
+
+TEST_F(StandbysAddress, IsLentForLongerEachTimeWhileItMayNotHaveArrived) {
+  MissSomePeers();
+  standby_.fitness.reach = Reach::kCutOff;
+  Duration trial{};
+  for (int trials = 0; trials < 5; ++trials) {
+    Stays();
+    trial = Stays();
+  }
+  EXPECT_GT(trial, 5s);
 }
 
 TEST_F(StandbysAddress, MayTakeAsLongAsItNeedsToArriveAtFirst) {

@@ -4,12 +4,13 @@
 
 #include <thread>
 
+#include "base/promise.h"
 #include "host/system/clock.h"
 
 namespace hitless::cli {
 namespace {
 
-constexpr Duration kSwitchoverPatience = 5s;
+constexpr Duration kSwitchoverPatience = pair::kSwitchoverTimeout + kPromisedStall;
 constexpr Duration kSwitchoverPoll = 5ms;
 constexpr Duration kSelfTestPatience = 1s;
 constexpr Duration kSelfTestPoll = 25ms;

@@ -1,6 +1,7 @@
 #include "node/standby.h"
 
 #include "base/overloaded.h"
+#include "base/promise.h"
 #include "sctp/context/work.h"
 #include "sctp/standby.h"
 #include "sctp/types/addresses.h"
@@ -13,7 +14,7 @@ using pair::Network;
 
 // A packet that reached us this long before the primary last said that it keeps up is taken to be in the log.
 constexpr Duration kTailMargin = 40ms;
-constexpr Duration kLongestTail = 3s;  // as long as a peer might wait
+constexpr Duration kLongestTail = kPromisedStall;  // as long as a peer might wait
 // Of a primary that keeps up. If it is further behind, a takeover only takes longer.
 constexpr Duration kUsualLag = 5ms;
 // We may read a packet this much later than the batch that has its facts.

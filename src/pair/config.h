@@ -21,8 +21,16 @@ using hitless::Other;
 inline constexpr Duration kLoneLease = 2s;
 // Output leaves the gate only while the lease has this share of `suspect_after` left.
 inline constexpr int kLeasePerReserve = 8;
+// The host gives the kernel no packet in the last moment of a lease, as the fence might close before it got there.
+inline constexpr Duration kLeaseMargin = 2ms;
+// The host gives up every request to the arbiter by then.
+inline constexpr Duration kLongestArbiterRequest = 2s;
+// For the peers to hear that an address has moved to the other machine.
+inline constexpr Duration kAddressMove = 300ms;
+// A switchover that has not begun by then is called off.
+inline constexpr Duration kSwitchoverTimeout = 2s;
 
-// Both machines must have the same, but for `side` and `machine`.
+// Both machines must have the same, but for `side` and `machine`. timers.h says which durations are legal.
 struct Config {
   Side side = Side::kA;
   MachineName machine;  // under which this one holds the side
@@ -45,27 +53,13 @@ struct Config {
   bool journal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
   Duration slow_journal = 400ms;  // a disk that holds up output this long is bad
 
-  // An idle lone primary renews its lease with each heartbeat, and may be one late.
-  static constexpr Duration kLongestHeartbeatInterval = kLoneLease / 2;
-  // Beyond this not even a new lease of a lone primary's has the reserve, so it could never send.
-  static constexpr Duration kLongestSuspectAfter = kLeasePerReserve * kLoneLease;
-
   Duration lease_reserve() const { return suspect_after / kLeasePerReserve; }
-  // A lease runs from the heartbeat that the mate has echoed, so it is two intervals old when the next one comes. It
-  // must then still have the `margin` that the host needs to send, and must outlast one lost datagram.
-  Duration least_suspect_after(Duration margin) const {
-    return 2 * heartbeat_interval + std::max(margin, heartbeat_interval);
-  }
-  // A node must have been able to read the record twice before it believes that nobody writes it.
-  Duration least_afresh_after() const { return 2 * arbiter_poll + arbiter_timeout; }
+  // A mate that has been silent for so long counts as gone, whatever it was excused for.
+  Duration longest_silence() const { return std::max(suspect_after, patience); }
 
   bool has_spares() const { return vacant_after > 0s; }
   // How long a machine uses its side's link and management addresses on one confirmation that the side is its own.
   Duration tenure() const { return vacant_after / 2; }
-  // A tenure must span a poll of the arbiter, and any silence that a takeover waits for.
-  Duration least_vacant_after() const {
-    return 2 * std::max({arbiter_poll + arbiter_timeout, suspect_after, patience});
-  }
 
   // How often applications are asked to ping. A pair that is in no hurry need not be woken a hundred times a second.
   Duration ping_interval() const { return std::clamp<Duration>(suspect_after / 4, 10ms, 100ms); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/promise.h"
 #include "pair/config.h"
 #include "pair/drag.h"
 #include "pair/progress.h"
@@ -15,7 +16,7 @@ namespace hitless::pair {
 class Lateness {
  public:
   // The rest of the 3 s is for an estimate that is too low, and for working off what has waited.
-  static constexpr Duration kLongestBackPressure = 2s;
+  static constexpr Duration kLongestBackPressure = kPromisedStall * 2 / 3;
 
   // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
   static constexpr int kRoundTripsToMove = 6;

@@ -100,7 +100,7 @@ void Mate::Believe(const Heartbeat& heartbeat) {
 
 // Only a heartbeat that echoes a recent one of ours is a sign of life. Any other may be a recording.
 bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
-  const Duration recent = std::max<Duration>(1s, 2 * std::max(config_.suspect_after, config_.patience));
+  const Duration recent = std::max<Duration>(1s, 2 * config_.longest_silence());
   return heartbeat.echo.process == ours_.sent.process && heartbeat.echo.at <= watch_.now() &&
          heartbeat.echo.at > watch_.now() - recent;
 }

@@ -1,11 +1,6 @@
 #include "pair/primary_rules.h"
 
 namespace hitless::pair {
-namespace {
-
-constexpr Duration kSwitchoverPatience = 2s;
-
-}  // namespace
 
 void PrimaryRules::Step(const Progress& progress) {
   vacancy_.Step();
@@ -15,7 +10,7 @@ void PrimaryRules::Step(const Progress& progress) {
   has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
   journal_.Step(progress.journal, has_standby());
   if (!mate_in_doubt() && !journal_.to_be_struck()) unhindered_at_ = context_.watch.awake();
-  const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverPatience;
+  const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverTimeout;
   if (!has_standby() || overdue) switchover_asked_at_.reset();
   if (!context_.config.single) WriteRecord(progress);
 }

@@ -7,7 +7,6 @@ constexpr Duration kSegmentProbeInterval = 25ms;
 constexpr Duration kSegmentPatience = 200ms;
 constexpr Duration kPeersPatience = 200ms;
 constexpr Duration kTrial = 2s;
-constexpr Duration kLinger = 300ms;  // for the peers to hear that an address has moved
 
 }  // namespace
 
@@ -60,7 +59,7 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   const Side other = Other(config_.side);
   if (Holds(other) && !mate.holds_own_address) needed_mate_address_at_ = watch_.awake();
   Hold(config_.side, true);
-  Hold(other, !lends_ || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kLinger));
+  Hold(other, !lends_ || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kAddressMove));
 }
 
 void Steering::StepFollower() {

@@ -7,8 +7,7 @@
 namespace hitless::pair {
 namespace {
 
-constexpr Duration kAdoptionLead = 300ms;  // for the peers to hear that an address has moved
-constexpr Duration kHandBackPatience = 3s;
+constexpr Duration kHandBackPatience = 10 * kAddressMove;
 constexpr int kPollsUntilUnclaimed = 4;  // A spare needs one to see the offer, and one more to see that we live.
 
 }  // namespace
@@ -71,7 +70,7 @@ std::optional<std::string> Vacancy::RequestHandBack() {
 }
 
 bool Vacancy::drops_holder() const {
-  return handing_back() && context_.watch.AwakeSince(*hand_back_asked_at_) >= kAdoptionLead;
+  return handing_back() && context_.watch.AwakeSince(*hand_back_asked_at_) >= kAddressMove;
 }
 
 }  // namespace hitless::pair

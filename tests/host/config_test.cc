@@ -158,6 +158,16 @@ TEST_F(ConfigTest, FreshStartMustWaitForTwoReadsOfTheRecord) {
   EXPECT_TRUE(LoadPairWith("[failover]\nafresh_after_ms = 2250").ok());
 }
 
+TEST_F(ConfigTest, FreshStartMustWaitUntilTheMateCountsAsGone) {
+  EXPECT_TRUE(ProblemWith("[failover]\nsuspect_after_ms = 5000\nafresh_after_ms = 4000")
+                  .starts_with("h.toml:11: `afresh_after_ms` must be at least 10250:"));
+}
+
+TEST_F(ConfigTest, TimerThatIsNotGivenGrowsToWhatTheOthersNeed) {
+  EXPECT_EQ(LoadPairWith("[failover]\nheartbeat_interval_ms = 100").value().node.pair.suspect_after, 300ms);
+  EXPECT_EQ(LoadPairWith("[failover]\npatience_ms = 10000").value().node.pair.afresh_after, 20250ms);
+}
+
 TEST_F(ConfigTest, MissingKeyIsShownByExample) {
   EXPECT_EQ(ProblemWith("[[listener]]\napplication = 'echo'"),
             "h.toml:9: [[listener]] needs a line such as `port = 2905`");

@@ -420,6 +420,10 @@ void Faults::MendAfter(Duration length, Action mend) {
 
 // Most last about as long as some timeout of the pair's, and a few outlast the promise.
 Duration Faults::DrawLength() {
+  if (const std::vector<Duration>& timeouts = site_.plan.timeouts; !timeouts.empty() && dice_.Percent(50)) {
+    const Duration timeout = timeouts[dice_.Below(timeouts.size())];
+    return dice_.Between(timeout / 2, 2 * timeout);
+  }
   return dice_.Percent(mostly_long_ ? 25 : 80) ? dice_.Spread(5ms, 2s) : dice_.Between(1s, 5s);
 }
 

@@ -14,6 +14,8 @@ constexpr std::string_view kStuck = "long after the last fault";
 // Runs until `obstacle` has none to report.
 void Await(Site& site, const std::function<std::optional<std::string>()>& obstacle, Duration patience = kPatience) {
   Run& run = site.run;
+  constexpr int kTimesEachTimeout = 4;
+  for (const Duration timeout : site.plan.timeouts) patience += kTimesEachTimeout * timeout;
   const Instant limit = run.now() + patience;
   while (const auto found = obstacle()) {
     run.Require(run.now() < limit, "{}, {}", kStuck, *found);

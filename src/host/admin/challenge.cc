@@ -13,7 +13,7 @@ namespace {
 
 // Whoever is told a challenge has at least the difference to use it.
 constexpr Duration kReplacedAfter = 10s;
-constexpr Duration kExpiresAfter = 15s;
+constexpr Duration kExpiresAfter = kReplacedAfter + 5s;
 
 }  // namespace
 

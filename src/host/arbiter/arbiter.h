@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "host/arbiter/config.h"
+#include "pair/config.h"
 #include "pair/record.h"
 
 namespace hitless::host::arbiter {
@@ -19,7 +20,7 @@ struct EpochStart {
 };
 
 inline constexpr size_t kEpochsKept = 64;
-inline constexpr Duration kGiveUpAfter = 2s;
+inline constexpr Duration kGiveUpAfter = pair::kLongestArbiterRequest;
 
 // One pair's record, wherever it is kept. Every method may be called from any thread.
 class Arbiter {

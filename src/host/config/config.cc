@@ -12,7 +12,7 @@
 #include "host/config/peers.h"
 #include "host/config/section.h"
 #include "host/config/settings.h"
-#include "host/kernel/lapse.h"
+#include "pair/timers.h"
 
 namespace hitless::host {
 namespace {
@@ -153,6 +153,19 @@ void ReadCertificates(Section& section, Certificates& files) {
   if (section.Has("private_key_file")) section.Require("certificate_file", R"("certificate.pem")");
 }
 
+// One that is not given grows from its default to what the others need.
+void ReadTimers(Section& section, std::string_view name, pair::Config& pair) {
+  for (const pair::Timer& timer : pair::Timers()) {
+    if (timer.section != name) continue;
+    const Duration least = timer.LeastIn(pair);
+    Duration& value = pair.*timer.value;
+    if (section.Read(timer.key, value, timer.least, timer.most) && value < least) {
+      section.Reject(timer.key, fmt::format("must be at least {}{}", Milliseconds(least), timer.why));
+    }
+    value = std::max(value, least);
+  }
+}
+
 void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   section.ReadChoice("kind", arbiter.kind, {"embedded", "etcd"});
   if (!pair.single) section.Require("endpoints", R"(["203.0.113.9:7413"])");
@@ -165,32 +178,13 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   ReadCertificates(section, arbiter.certificates);
   if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
   ReadReadable(section, "password_file", arbiter.password_file);
-  section.Read("poll_ms", pair.arbiter_poll, 10ms, 1min);
-  section.Read("timeout_ms", pair.arbiter_timeout, 10ms, arbiter::kGiveUpAfter);
-}
-
-void ReadFailover(Section& section, pair::Config& pair) {
-  section.Read("heartbeat_interval_ms", pair.heartbeat_interval, 500us, pair::Config::kLongestHeartbeatInterval);
-  section.Read("suspect_after_ms", pair.suspect_after, kernel::kLeaseMargin, pair::Config::kLongestSuspectAfter);
-  section.Read("patience_ms", pair.patience, 0ms, 1min);
-  section.Read("slow_standby_ms", pair.slow_standby, 2ms, 1min);
-  section.Read("afresh_after_ms", pair.afresh_after, 100ms, 24h * 365);
-  if (const Duration least = pair.least_suspect_after(kernel::kLeaseMargin); pair.suspect_after < least) {
-    section.Reject(
-        "suspect_after_ms",
-        fmt::format("must be at least {} with this heartbeat_interval_ms, or the lease runs out between heartbeats",
-                    Milliseconds(least)));
-  }
-  if (const Duration least = pair.least_afresh_after(); pair.afresh_after < least) {
-    section.Reject("afresh_after_ms",
-                   fmt::format("must be at least {}: two of the arbiter's polls and its timeout", Milliseconds(least)));
-  }
+  ReadTimers(section, "arbiter", pair);
 }
 
 void ReadPair(Section& file, Config& config) {
   pair::Config& pair = config.node.pair;
   file.Table("arbiter", [&](Section& section) { ReadArbiter(section, config.arbiter, pair); });
-  file.Table("failover", [&](Section& section) { ReadFailover(section, pair); });
+  file.Table("failover", [&](Section& section) { ReadTimers(section, "failover", pair); });
   file.Table("link", [&](Section& section) {
     section.Read("fallback", pair.link_fallback);
     if (uint8_t dscp = 0; section.Read("dscp", dscp, 0, 63)) config.link_dscp = dscp;
@@ -204,7 +198,7 @@ void ReadPair(Section& file, Config& config) {
   file.Table("journal", [&](Section& section) {
     section.Read("always", pair.journal_always);
     section.Read("optional", pair.journal_optional);
-    section.Read("slow_ms", pair.slow_journal, 10ms, 1h);
+    ReadTimers(section, "journal", pair);
     section.Read("slack", config.node.journal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
   });
   file.Table("kernel", [&](Section& section) { section.Read("fence", config.kernel.fence); });
@@ -261,13 +255,8 @@ void ReadSpares(Section& section, Config& config) {
   section.ReadPort("port", spares.port);
   section.ReadName("name", spares.name);
   section.Read("other_pairs", spares.other_pairs);
-  pair.vacant_after = std::max<Duration>(5s, pair.least_vacant_after());
-  if (section.Read("vacant_after_ms", pair.vacant_after, 100ms, 24h * 365) &&
-      pair.vacant_after < pair.least_vacant_after()) {
-    section.Reject("vacant_after_ms",
-                   fmt::format("must be at least {}, given the arbiter's poll and the failover timers",
-                               pair.least_vacant_after() / 1ms));
-  }
+  pair.vacant_after = 5s;
+  ReadTimers(section, "spares", pair);
 }
 
 void ReadSparesIfAny(Section& file, Config& config) {

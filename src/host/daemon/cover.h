@@ -2,13 +2,12 @@
 
 #include <map>
 
+#include "base/promise.h"
 #include "pair/config.h"
 #include "sctp/context/status.h"
 
 // What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
 namespace hitless::host {
-
-inline constexpr Duration kPromisedStall = 3s;
 
 enum class Cover : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNone };
 inline constexpr std::array kCoverNames = {"shadowing", "adoption", "set-primary", "peer-timers", "none"};

@@ -2,6 +2,8 @@
 
 #include "host/kernel/announcer.h"
 
+#include "pair/config.h"
+
 namespace hitless::host::kernel {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kRetry = 1s;
 // An address that is given up still receives for a while, since the peers have yet to hear of its next holder.
 // Without the fence the host also answers ARP for it that long.
 constexpr Duration kLinger = 500ms;
+static_assert(kLinger >= pair::kAddressMove);
 constexpr Duration kLingerUnfenced = 50ms;
 
 }  // namespace

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <mutex>
 
+#include "host/kernel/lapse.h"
+
 namespace hitless::host {
 namespace {
 
-constexpr Duration kHang = 200ms;
+constexpr Duration kHang = kernel::kHungAfter;
 // Even a silent stream is looked at this often, which tells a reader that is slow from a thread that hangs.
 constexpr Duration kLookEvery = kHang / 10;
 // Each way, in a round. The log waits for no more than this of each other stream.

@@ -1,5 +1,7 @@
 #include "site/plan.h"
 
+#include "pair/timers.h"
+
 namespace hitless::sim {
 namespace {
 
@@ -203,7 +205,7 @@ Plan DrawSpares(Dice& dice) {
   pair::Config& pair = plan.config.pair;
   if (pair.single || plan.signaling == Signaling::kOneEach) return DrawSpares(dice);
   pair.arbiter_poll = 300ms;
-  pair.vacant_after = pair.least_vacant_after();
+  pair.vacant_after = pair::TimerOf(&pair::Config::vacant_after).LeastIn(pair);
   if (plan.style == Style::kTwins) plan.style = Style::kCommitter;
   plan.faults += 2;
   return plan;
@@ -212,6 +214,51 @@ Plan DrawSpares(Dice& dice) {
 Plan DrawWorkers(Dice& dice) {
   Plan plan = Plan::Draw(dice, dice.OneOf({Class::kSingle, Class::kSingle, Class::kNoisy}));
   plan.style = Style::kWorkers;
+  return plan;
+}
+
+// Either end of the range, or anything between.
+Duration DrawTimer(Dice& dice, Duration least, Duration most) {
+  if (least >= most || dice.Percent(25)) return least;
+  return dice.Percent(10) ? most : dice.Spread(std::max<Duration>(least, 100us), most);
+}
+
+// A run must sit through each timer several times, and heartbeats are most of its work. So a timer is only as long as
+// some thousands of heartbeats, unless the others need more.
+void DrawLegalTimers(Dice& dice, Plan& plan) {
+  constexpr int kMostHeartbeats = 4000;
+  constexpr Duration kLongest = 2min;
+  pair::Config& pair = plan.config.pair;
+  const pair::Timer& heartbeat = pair::TimerOf(&pair::Config::heartbeat_interval);
+  pair.heartbeat_interval = DrawTimer(dice, dice.Percent(10) ? heartbeat.least : 4ms, heartbeat.most);
+  const Duration longest = std::min(kMostHeartbeats * pair.heartbeat_interval, kLongest);
+  for (const pair::Timer& timer : pair::Timers()) {
+    const bool is_off = timer.value == &pair::Config::vacant_after && !pair.has_spares();
+    if (&timer == &heartbeat || is_off) continue;
+    pair.*timer.value = DrawTimer(dice, timer.LeastIn(pair), std::min(timer.most, longest));
+    plan.timeouts.push_back(std::max<Duration>(pair.*timer.value, 10ms));
+  }
+}
+
+// An operator must allow for the site's own delays (docs/timers.md). Here the site is made to suit the timers.
+void FitSiteToTimers(Plan& plan) {
+  const pair::Config& pair = plan.config.pair;
+  const auto quicken = [&](Wire wire, Duration round_trip) {
+    Weather& weather = plan.weather[Index(wire)];
+    weather.latency = std::min(weather.latency, round_trip / 4);
+    weather.jitter = std::min(weather.jitter, round_trip / 4);
+  };
+  quicken(Wire::kArbiter, pair.arbiter_timeout / 2);
+  for (const Wire wire : {Wire::kLink, Wire::kManagement})
+    quicken(wire, std::min(pair.slow_standby / 4, pair.suspect_after));
+  plan.disk_latency = std::min(plan.disk_latency, pair.slow_journal / 10);
+}
+
+Plan DrawTimers(Dice& dice) {
+  Plan plan = Plan::Draw(dice, dice.Percent(20) ? Class::kSpares : Class::kMultiple);
+  if (plan.kind != Class::kMultiple) return DrawTimers(dice);
+  DrawLegalTimers(dice, plan);
+  FitSiteToTimers(plan);
   return plan;
 }
 
@@ -226,6 +273,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kPorts) return DrawPorts(dice);
   if (kind == Class::kSpares) return DrawSpares(dice);
   if (kind == Class::kWorkers) return DrawWorkers(dice);
+  if (kind == Class::kTimers) return DrawTimers(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));
@@ -274,6 +322,10 @@ std::string Plan::ToString() const {
                                  std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
                                  std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
     if (on) text += fmt::format(", {}", name);
+  }
+  if (timeouts.empty()) return text;
+  for (const pair::Timer& timer : pair::Timers()) {
+    text += fmt::format(", {} {:.1f}", timer.key, Milliseconds(pair.*timer.value));
   }
   return text;
 }

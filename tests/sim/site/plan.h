@@ -19,6 +19,7 @@ enum class Class : uint8_t {
   kPorts,     // drawn as kCuts, with a port to the peers that half works; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
+  kTimers,    // drawn as kMultiple or kSpares, with the pair's timers from their whole legal range; only on request
 };
 
 // All that a seed decides before its run begins.
@@ -43,7 +44,8 @@ struct Plan {
   bool hoards = false;        // readers mostly do not, so that a snapshot takes many batches
   bool surges = false;        // now and then the application writes more than the link carries in half a second
   size_t faults = 0;
-  bool loses_a_machine = false;  // until the other has been seen to serve alone
+  std::vector<Duration> timeouts;  // if there are any, most faults last about as long as one of them
+  bool loses_a_machine = false;    // until the other has been seen to serve alone
   bool rolls_back = false;
   bool hitches = false;
   bool rejoins = false;

@@ -22,8 +22,12 @@ void Allowance::OnSilence(Instant now, Duration loop, Duration all) {
 }
 
 void Allowance::OnHeartbeat(Instant now, Instant sent_at) {
-  const Duration waited = std::exchange(waited_between_, std::exchange(waited_, 0s));
-  const Instant before_silence = std::exchange(sent_at_[0], std::exchange(sent_at_[1], sent_at));
+  // The silence that counts is the one before the last heartbeat, and this is the second to arrive after it.
+  const Duration waited = last_.waited_before;
+  const Instant before_silence = before_last_.sent_at;
+  before_last_ = last_;
+  last_ = {sent_at, waited_};
+  waited_ = 0s;
   if (before_silence == kLongAgo || sent_at < before_silence || sent_at - waited >= before_silence) return;
   RaiseTo(now, kAllowancePerDelay * std::min(waited - (sent_at - before_silence), most()));
 }

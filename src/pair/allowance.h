@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 
 #include "pair/config.h"
 
@@ -25,21 +24,26 @@ class Allowance {
   // `sent_at` is by the mate's clock.
   void OnHeartbeat(Instant now, Instant sent_at);
   // The mate has restarted, so its clock is another.
-  void ForgetStamps() { sent_at_ = {kLongAgo, kLongAgo}; }
+  void ForgetStamps() { last_.sent_at = before_last_.sent_at = kLongAgo; }
   void RaiseTo(Instant now, Duration allowance);
 
   // In whole milliseconds, rounded down: two nodes that raise each other's cannot keep it from fading.
   Duration At(Instant now) const;
 
  private:
+  struct Arrival {
+    Instant sent_at = kLongAgo;
+    Duration waited_before{};
+  };
+
   Duration most() const { return std::max<Duration>(config_.patience - config_.suspect_after, 0s); }
 
   const Config& config_;
   Instant gone_at_ = kLongAgo;
 
-  std::array<Instant, 2> sent_at_{kLongAgo, kLongAgo};  // of the last two heartbeats, the older first
-  Duration waited_between_{};                           // those two
-  Duration waited_{};                                   // since the later
+  Arrival before_last_;
+  Arrival last_;
+  Duration waited_{};  // since the last
   Duration all_silent_for_{};
 };
 

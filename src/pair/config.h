@@ -27,6 +27,8 @@ inline constexpr Duration kLeaseMargin = 2ms;
 inline constexpr Duration kLongestArbiterRequest = 2s;
 // For the peers to hear that an address has moved to the other machine.
 inline constexpr Duration kAddressMove = 300ms;
+// A healthy standby may be this late: back-pressure lets a backlog build up, and a loss on the link adds to it.
+inline constexpr Duration kOrdinaryLateness = 150ms;
 // A switchover that has not begun by then is called off.
 inline constexpr Duration kSwitchoverTimeout = 2s;
 

@@ -15,6 +15,11 @@ Duration LeastSuspectAfter(const Config& config) {
   return 2 * config.heartbeat_interval + std::max(kLeaseMargin, config.heartbeat_interval);
 }
 
+// A late log is borne for the longer of the two.
+Duration LeastSlowStandby(const Config& config) {
+  return config.patience >= kOrdinaryLateness ? 0s : kOrdinaryLateness;
+}
+
 // A node must have been able to read the record twice before it believes that nobody writes it. And it must not give up
 // a mate that still counts as alive, or that is taking over.
 Duration LeastAfreshAfter(const Config& config) {
@@ -33,7 +38,8 @@ constexpr Timer kTimers[] = {
     {"failover", "suspect_after_ms", &Config::suspect_after, kLeaseMargin, kLongestSuspectAfter, LeastSuspectAfter,
      " with this heartbeat_interval_ms, or the lease runs out between heartbeats"},
     {"failover", "patience_ms", &Config::patience, 0ms, 1min},
-    {"failover", "slow_standby_ms", &Config::slow_standby, 2ms, 1min},
+    {"failover", "slow_standby_ms", &Config::slow_standby, 2ms, 1min, LeastSlowStandby,
+     " unless patience_ms is, or ordinary load would cost the standby"},
     {"failover", "afresh_after_ms", &Config::afresh_after, 100ms, kYear, LeastAfreshAfter,
      ": the arbiter's timeout, and twice the longest of its poll, suspect_after_ms and patience_ms"},
     {"journal", "slow_ms", &Config::slow_journal, 10ms, 1h},

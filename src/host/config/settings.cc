@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "pair/timers.h"
 
 namespace hitless::host {
 namespace {
@@ -92,7 +93,7 @@ Settings SettingsOf(const Config& config) {
   const ArbiterConfig& arbiter = config.arbiter;
   std::vector<std::string> endpoints = arbiter.endpoints;
   std::sort(endpoints.begin(), endpoints.end());
-  return {
+  Settings settings = {
       {"pair", DigestOf(config.pair)},
       {"key_file", DigestOfKey(config.key)},
       {"spare_key_file", DigestOfKey(config.spare_key.value_or(Key{}))},
@@ -112,28 +113,19 @@ Settings SettingsOf(const Config& config) {
       {"ports.admin", DigestOf(ports.admin)},
       {"arbiter.kind", DigestOf(arbiter.kind)},
       {"arbiter.endpoints", DigestOf(endpoints)},
-      {"arbiter.poll_ms", DigestOf(pair.arbiter_poll)},
-      {"arbiter.timeout_ms", DigestOf(pair.arbiter_timeout)},
       {"arbiter.ca_file", DigestOf(arbiter.certificates.ca_file)},
       {"arbiter.certificate_file", DigestOf(arbiter.certificates.certificate_file)},
       {"arbiter.private_key_file", DigestOf(arbiter.certificates.private_key_file)},
       {"arbiter.user", DigestOf(arbiter.user)},
       {"arbiter.password_file", DigestOf(arbiter.password_file)},
-      {"failover.heartbeat_interval_ms", DigestOf(pair.heartbeat_interval)},
-      {"failover.suspect_after_ms", DigestOf(pair.suspect_after)},
-      {"failover.slow_standby_ms", DigestOf(pair.slow_standby)},
-      {"failover.afresh_after_ms", DigestOf(pair.afresh_after)},
-      {"failover.patience_ms", DigestOf(pair.patience)},
       {"link.fallback", DigestOf(pair.link_fallback)},
       {"link.dscp", DigestOf(config.link_dscp)},
       {"steering.adoption", DigestOf(pair.adoption)},
       {"steering.shadowing", DigestOf(pair.shadowing)},
       {"steering.hook", DigestOf(config.kernel.hook)},
       {"bgp", DigestOf(config.bgp.has_value(), config.bgp.value_or(BgpConfig{}).port)},
-      {"spares.vacant_after_ms", DigestOf(pair.vacant_after)},
       {"journal.always", DigestOf(pair.journal_always)},
       {"journal.optional", DigestOf(pair.journal_optional)},
-      {"journal.slow_ms", DigestOf(pair.slow_journal)},
       {"journal.slack", DigestOf(config.node.journal_slack)},
       {"kernel.fence", DigestOf(config.kernel.fence)},
       {"application", DigestOf(config.applications)},
@@ -145,6 +137,10 @@ Settings SettingsOf(const Config& config) {
        DigestOf(sctp.max_associations, sctp.receive_memory, sctp.send_memory, sctp.peer_limits, sctp.peer_send_memory)},
       {"peer", DigestOf(sctp.peers)},
   };
+  for (const pair::Timer& timer : pair::Timers()) {
+    settings[fmt::format("{}.{}", timer.section, timer.key)] = DigestOf(pair.*timer.value);
+  }
+  return settings;
 }
 
 pair::Digests DigestsForMate(const Config& config) {

@@ -1,5 +1,7 @@
 #include "site/plan.h"
 
+#include <absl/algorithm/container.h>
+
 #include "pair/timers.h"
 
 namespace hitless::sim {
@@ -223,19 +225,28 @@ Duration DrawTimer(Dice& dice, Duration least, Duration most) {
   return dice.Percent(10) ? most : dice.Spread(std::max<Duration>(least, 100us), most);
 }
 
+bool HoldsUpTraffic(const pair::Timer& timer) {
+  using pair::Config;
+  return absl::c_linear_search(std::array{&Config::suspect_after, &Config::patience, &Config::slow_standby,
+                                          &Config::arbiter_timeout, &Config::slow_journal},
+                               timer.value);
+}
+
 // A run must sit through each timer several times, and heartbeats are most of its work. So a timer is only as long as
 // some thousands of heartbeats, unless the others need more.
-void DrawLegalTimers(Dice& dice, Plan& plan) {
+void DrawLegalTimers(Dice& dice, Plan& plan, Duration longest_silence) {
   constexpr int kMostHeartbeats = 4000;
   constexpr Duration kLongest = 2min;
   pair::Config& pair = plan.config.pair;
   const pair::Timer& heartbeat = pair::TimerOf(&pair::Config::heartbeat_interval);
-  pair.heartbeat_interval = DrawTimer(dice, dice.Percent(10) ? heartbeat.least : 4ms, heartbeat.most);
+  pair.heartbeat_interval =
+      DrawTimer(dice, dice.Percent(10) ? heartbeat.least : 4ms, std::min(heartbeat.most, longest_silence / 3));
   const Duration longest = std::min(kMostHeartbeats * pair.heartbeat_interval, kLongest);
   for (const pair::Timer& timer : pair::Timers()) {
     const bool is_off = timer.value == &pair::Config::vacant_after && !pair.has_spares();
     if (&timer == &heartbeat || is_off) continue;
-    pair.*timer.value = DrawTimer(dice, timer.LeastIn(pair), std::min(timer.most, longest));
+    const Duration most = std::min({timer.most, longest, HoldsUpTraffic(timer) ? longest_silence : longest});
+    pair.*timer.value = DrawTimer(dice, timer.LeastIn(pair), most);
     plan.timeouts.push_back(std::max<Duration>(pair.*timer.value, 10ms));
   }
 }
@@ -254,10 +265,14 @@ void FitSiteToTimers(Plan& plan) {
   plan.disk_latency = std::min(plan.disk_latency, pair.slow_journal / 10);
 }
 
+// Any legal timers must keep every message safe, and bring the pair back. Those that the peers can wait for must also
+// keep every association through single faults.
 Plan DrawTimers(Dice& dice) {
-  Plan plan = Plan::Draw(dice, dice.Percent(20) ? Class::kSpares : Class::kMultiple);
-  if (plan.kind != Class::kMultiple) return DrawTimers(dice);
-  DrawLegalTimers(dice, plan);
+  constexpr Duration kWhatPeersWaitFor = 500ms;
+  Plan plan =
+      Plan::Draw(dice, dice.OneOf({Class::kNoisy, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kSpares}));
+  if (plan.kind == Class::kSingle) return DrawTimers(dice);
+  DrawLegalTimers(dice, plan, plan.kind == Class::kMultiple ? Duration::max() : kWhatPeersWaitFor);
   FitSiteToTimers(plan);
   return plan;
 }

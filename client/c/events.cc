@@ -1,7 +1,5 @@
 #include "c/events.h"
 
-#include "base/overloaded.h"
-
 namespace hitless::client {
 namespace {
 
@@ -29,7 +27,57 @@ void Carry(hitless_event& flat, const std::vector<uint8_t>& checkpoint) {
   flat.checkpoint_size = checkpoint.size();
 }
 
-void Carry(hitless_event& flat, const Spooled& spooled) {
+void Fill(hitless_event& flat, const Message& message) { Carry(flat, message, 0); }
+void Fill(hitless_event& flat, const Accepted& accepted) { flat.ticket = accepted.ticket; }
+void Fill(hitless_event& flat, const Writable& writable) { flat.association = writable.association; }
+void Fill(hitless_event& flat, const Up& up) { flat.association = up.association; }
+void Fill(hitless_event&, const Deposed&) {}
+void Fill(hitless_event&, const Lost&) {}
+
+void Fill(hitless_event& flat, const Down& down) {
+  flat.association = down.association;
+  flat.reason = static_cast<hitless_close_reason>(down.reason);
+  Flag(flat, down.inbound_may_be_missing, HITLESS_INBOUND_MAY_BE_MISSING);
+  Flag(flat, down.sends_may_be_missing, HITLESS_SENDS_MAY_BE_MISSING);
+  flat.abort_cause = down.abort_cause;
+  flat.abort_information = down.abort_information.data();
+  flat.abort_information_size = down.abort_information.size();
+}
+
+void Fill(hitless_event& flat, const PathChanged& path) {
+  flat.association = path.association;
+  flat.peer_address = path.peer_address.c_str();
+  Flag(flat, path.up, HITLESS_PATH_UP);
+}
+
+void Fill(hitless_event& flat, const SendFailed& failed) {
+  Carry(flat, failed.message, failed.context);
+  Flag(flat, failed.outcome == SendOutcome::kNeverSent, HITLESS_NEVER_SENT);
+}
+
+void Fill(hitless_event& flat, const Resumed& resumed) {
+  Carry(flat, resumed.checkpoint);
+  Flag(flat, resumed.fresh, HITLESS_FRESH);
+  flat.generation = resumed.generation;
+  flat.workers = resumed.workers;
+}
+
+void Fill(hitless_event& flat, const Refused& refused) {
+  flat.endpoint = refused.endpoint.c_str();
+  flat.refusal = refused.reason.c_str();
+}
+
+void Fill(hitless_event& flat, const Reachability& reachability) {
+  flat.refusal = reachability.reason.c_str();
+  Flag(flat, reachability.reachable, HITLESS_REACHABLE);
+}
+
+void Fill(hitless_event& flat, const Answered& answered) {
+  flat.answer = static_cast<hitless_answer>(answered.answer);
+  flat.contexts = &answered.context;
+}
+
+void Fill(hitless_event& flat, const Spooled& spooled) {
   Carry(flat, spooled.checkpoint);
   flat.name.lineage = spooled.lineage;
   flat.spooled_messages = spooled.messages;
@@ -79,53 +127,9 @@ void FlatEvents::Assign(const std::vector<Event>& events) {
     flat.type = static_cast<hitless_event_type>(event.what.index());
     flat.sequence = event.sequence;
     Flag(flat, event.maybe_seen, HITLESS_MAYBE_SEEN);
-    std::visit(Overloaded{[&](const Message& message) { Carry(flat, message, 0); },
-                          [&](const Up& up) {
-                            flat.association = up.association;
-                            List(flat, {&up, 1});
-                          },
-                          [&](const Down& down) {
-                            flat.association = down.association;
-                            flat.reason = static_cast<hitless_close_reason>(down.reason);
-                            Flag(flat, down.inbound_may_be_missing, HITLESS_INBOUND_MAY_BE_MISSING);
-                            Flag(flat, down.sends_may_be_missing, HITLESS_SENDS_MAY_BE_MISSING);
-                            flat.abort_cause = down.abort_cause;
-                            flat.abort_information = down.abort_information.data();
-                            flat.abort_information_size = down.abort_information.size();
-                          },
-                          [&](const PathChanged& path) {
-                            flat.association = path.association;
-                            flat.peer_address = path.peer_address.c_str();
-                            Flag(flat, path.up, HITLESS_PATH_UP);
-                          },
-                          [&](const SendFailed& failed) {
-                            Carry(flat, failed.message, failed.context);
-                            Flag(flat, failed.outcome == SendOutcome::kNeverSent, HITLESS_NEVER_SENT);
-                          },
-                          [&](const Resumed& resumed) {
-                            List(flat, resumed.associations);
-                            Carry(flat, resumed.checkpoint);
-                            Flag(flat, resumed.fresh, HITLESS_FRESH);
-                            flat.generation = resumed.generation;
-                            flat.workers = resumed.workers;
-                          },
-                          [&](const Spooled& spooled) { Carry(flat, spooled); },
-                          [&](const Accepted& accepted) { flat.ticket = accepted.ticket; },
-                          [&](const Writable& writable) { flat.association = writable.association; },
-                          [&](const Refused& refused) {
-                            flat.endpoint = refused.endpoint.c_str();
-                            flat.refusal = refused.reason.c_str();
-                          },
-                          [&](const Reachability& reachability) {
-                            flat.refusal = reachability.reason.c_str();
-                            Flag(flat, reachability.reachable, HITLESS_REACHABLE);
-                          },
-                          [&](const Answered& answered) {
-                            flat.answer = static_cast<hitless_answer>(answered.answer);
-                            flat.contexts = &answered.context;
-                          },
-                          [](const Deposed&) {}, [](const Lost&) {}},
-               event.what);
+    std::visit([&](const auto& what) { Fill(flat, what); }, event.what);
+    if (const auto* up = event.As<Up>()) List(flat, {up, 1});
+    if (const auto* resumed = event.As<Resumed>()) List(flat, resumed->associations);
   }
 }
 

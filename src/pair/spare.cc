@@ -20,7 +20,8 @@ std::optional<Spare::Request> Spare::PollRequest(Instant now) {
     if (watched.awaited != 0) watched.sight = Sight::kLost;
     Request request = claiming ? *claim_ : Request{pair};
     watched.awaited = request.request.id = ++last_id_;
-    watched.ask_at = now + (claiming ? watched.candidate.timeout : watched.candidate.poll);
+    const Duration timeout = watched.candidate.timeout;  // An answer counts only until the next request.
+    watched.ask_at = now + (claiming ? timeout : std::max(timeout, watched.candidate.poll));
     return request;
   }
   return std::nullopt;

@@ -163,6 +163,12 @@ TEST_F(ConfigTest, FreshStartMustWaitUntilTheMateCountsAsGone) {
                   .starts_with("h.toml:11: `afresh_after_ms` must be at least 10250:"));
 }
 
+TEST_F(ConfigTest, StandbyMustBeAllowedOrdinaryLateness) {
+  EXPECT_TRUE(LoadPairWith("[failover]\nslow_standby_ms = 50").ok());
+  EXPECT_TRUE(ProblemWith("[failover]\nslow_standby_ms = 50\npatience_ms = 0")
+                  .starts_with("h.toml:10: `slow_standby_ms` must be at least 150 unless"));
+}
+
 TEST_F(ConfigTest, TimerThatIsNotGivenGrowsToWhatTheOthersNeed) {
   EXPECT_EQ(LoadPairWith("[failover]\nheartbeat_interval_ms = 100").value().node.pair.suspect_after, 300ms);
   EXPECT_EQ(LoadPairWith("[failover]\npatience_ms = 10000").value().node.pair.afresh_after, 20250ms);

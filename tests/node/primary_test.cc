@@ -165,6 +165,22 @@ TEST(Standby, ForwardsNothingOfAnotherEpoch) {
   }
 }
 
+TEST(Primary, DismissesAFollowerWhosePlaceIsInAnotherEpoch) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const pair::Record record = *pair.node(Side::kA).status().reading.record;
+  int messages = 0;
+  pair.on_link = [&](Bytes& bytes) {  // The primary speaks first, and the standby answers.
+    if (++messages != 2) return;
+    AppendRecord(
+        bytes,
+        link::Hello{.follower = record.standby->incarnation, .lineage = record.lineage, .epoch = record.epoch.next()});
+  };
+  pair.Give(Side::kA, sctp::Directive::kBlock, {.name = "anyone"});
+  pair.RunFor(1s);
+  EXPECT_NE(pair.node(Side::kB).status().incarnation, record.standby->incarnation);
+}
+
 TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {
   fuzz::SmallPair pair;
   pair.Form();

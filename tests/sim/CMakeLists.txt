@@ -23,6 +23,7 @@ add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spa
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint")
+add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

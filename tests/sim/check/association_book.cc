@@ -24,8 +24,8 @@ bool IsFailure(CloseReason reason) {
 
 }  // namespace
 
-Conversation AssociationBook::OnBegan(uint16_t peer_port) {
-  conversations_.push_back({.port = peer_port, .failed_dials_before = FailedDials()});
+Conversation AssociationBook::OnBegan(uint16_t peer_port, uint64_t failed_dials) {
+  conversations_.push_back({.port = peer_port, .failed_dials_before = failed_dials});
   return conversations_.size() - 1;
 }
 

@@ -45,7 +45,8 @@ class AssociationBook {
  public:
   AssociationBook(Run& run, const Circumstances& circumstances) : run_(run), circumstances_(circumstances) {}
 
-  Conversation OnBegan(uint16_t peer_port);
+  uint64_t FailedDials() const { return run_.times("event: dial_failed"); }
+  Conversation OnBegan(uint16_t peer_port, uint64_t failed_dials);
   void OnEstablished(Conversation conversation) { conversations_[conversation].established = run_.now(); }
   void OnAcknowledged(Conversation conversation);
   void OnEnded(Conversation conversation, Ending ending);
@@ -100,7 +101,6 @@ class AssociationBook {
 
   // Whether `test` holds for an association that is, or for all we know may be, this conversation.
   bool AnyMatch(Conversation conversation, const std::function<bool(const ApplicationAccount&)>& test) const;
-  uint64_t FailedDials() const { return run_.times("event: dial_failed"); }
   bool IsExplained(Conversation conversation) const;
 
   Run& run_;

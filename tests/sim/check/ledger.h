@@ -22,7 +22,10 @@ class Ledger : public Witness {
 
   // The peers' side.
   Letter WriteInbound(Conversation conversation, Letter form);
-  Conversation OnBegan(uint16_t peer_port) override { return book_.OnBegan(peer_port); }
+  uint64_t FailedDials() const override { return book_.FailedDials(); }
+  Conversation OnBegan(uint16_t peer_port, uint64_t failed_dials) override {
+    return book_.OnBegan(peer_port, failed_dials);
+  }
   void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
   void OnAcknowledged(uint32_t letter) override {

@@ -79,7 +79,8 @@ void Peer::OnInit(const IpAddress& from, const Packet& packet) {
   if (association_ && association_->awaits_shutdown_complete()) return;  // 9.2
   Terms terms = DrawTerms();
   ReadInit(from, packet, terms);
-  const Terms& offered = offers_.try_emplace(terms.gateway_tag, Offer{terms, conversation_}).first->second.terms;
+  const Offer offer{terms, conversation_, witness_.FailedDials()};
+  const Terms& offered = offers_.try_emplace(terms.gateway_tag, offer).first->second.terms;
   Writer init_ack = WriteInit(offered);
   init_ack.Tlv(kStateCookie, Writer{}.U32(offered.gateway_tag).bytes);
   transmit_(from, {profile_.port, packet.source_port, offered.gateway_tag, {{ChunkType::kInitAck, 0, init_ack.bytes}}});
@@ -92,7 +93,7 @@ void Peer::OnCookieEcho(const Packet& packet) {
   if (association_ && (offer.during != conversation_ || association_->awaits_shutdown_complete())) return;
   if (!offers_taken_.insert(found->first).second) return;
   if (association_) End(Ending::kRestarted);
-  conversation_ = witness_.OnBegan(profile_.port);
+  conversation_ = witness_.OnBegan(profile_.port, offer.failed_dials);
   Establish(offer.terms);
 }
 
@@ -146,7 +147,7 @@ Bytes Peer::ReadInit(const IpAddress& from, const Packet& packet, Terms& terms) 
 void Peer::Dial() {
   if (handshake_ && handshake_->tries == kHandshakeTries) return End(Ending::kByChoice);
   if (!handshake_) {
-    conversation_ = witness_.OnBegan(profile_.port);
+    conversation_ = witness_.OnBegan(profile_.port, witness_.FailedDials());
     handshake_ = {DrawTerms()};
   }
   const Terms& terms = handshake_->terms;

@@ -34,6 +34,7 @@ class Peer {
   struct Offer {
     Terms terms;
     Conversation during;  // stands for the tie-tags
+    uint64_t failed_dials;
   };
 
   void Dispatch(const IpAddress& from, const Packet& packet);

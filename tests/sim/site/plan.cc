@@ -262,6 +262,9 @@ void FitSiteToTimers(Plan& plan) {
   quicken(Wire::kArbiter, pair.arbiter_timeout / 2);
   for (const Wire wire : {Wire::kLink, Wire::kManagement})
     quicken(wire, std::min(pair.slow_standby / 4, pair.suspect_after));
+  if (const pair::Config usual; pair.slow_standby + pair.patience < usual.slow_standby + usual.patience) {
+    plan.weather[Index(Wire::kLink)].per_byte = 1ns;
+  }
   plan.disk_latency = std::min(plan.disk_latency, pair.slow_journal / 10);
 }
 

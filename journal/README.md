@@ -59,6 +59,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [client-library](client-library.md): The client library's threads.
 - [m3ua](m3ua.md): A real signalling program through a failover.
 - [operator-commands](operator-commands.md): Commands that never hold up the loop.
+- [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
 - [mutants](mutants.md): Planting bugs to find out what the tests miss.
 - [packaging](packaging.md): Packaging, and fitting the build and the tests on two cores.
 - [baseline](baseline.md): The commit that speed work is measured against.

@@ -16,10 +16,13 @@ Duration LongestGapInHeartbeats(const Config& config) {
   return std::min(config.suspect_after, 4 * config.heartbeat_interval);
 }
 
+// A move needs this long, however impatient the pair is. With less, the log would only go back and forth.
+Duration TimeForMove(const Config& config) { return std::max(config.patience, kOrdinaryLateness); }
+
 Duration Bearable(const Config& config, Duration round_trip, bool dialling) {
-  const Duration share = config.patience / kShareOfPatience;
+  const Duration share = TimeForMove(config) / kShareOfPatience;
   // A handshake, as on the way back to a long link, takes several round trips.
-  return std::max(share + kRoundTripsToMendLosses * round_trip, dialling ? config.patience - 2 * share : 0s);
+  return std::max(share + kRoundTripsToMendLosses * round_trip, dialling ? TimeForMove(config) - 2 * share : 0s);
 }
 
 }  // namespace
@@ -33,7 +36,7 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
       gating && follower ? Bearable(config, follower->round_trip, dialling_) : kStandstillWhileCatchingUp;
   if (state_ == State::kMoving) {
     const bool flows = follower && follower->delay < since_move;
-    if (!flows && since_move < config.patience) return;
+    if (!flows && since_move < TimeForMove(config)) return;
     state_ = State::kMoved;
     excused_at_ = context_.watch.awake();
   } else if (still > std::max(bearable, LongestGapInHeartbeats(config)) && config.link_fallback && in_use &&

@@ -169,9 +169,11 @@ TEST(Primary, DismissesAFollowerWhosePlaceIsInAnotherEpoch) {
   fuzz::SmallPair pair;
   pair.Form();
   const pair::Record record = *pair.node(Side::kA).status().reading.record;
-  int messages = 0;
-  pair.on_link = [&](Bytes& bytes) {  // The primary speaks first, and the standby answers.
-    if (++messages != 2) return;
+  bool sent = false;
+  pair.on_link = [&](Bytes& bytes) {
+    ByteView view = bytes;
+    const auto first = TakeRecord(view);
+    if (!first || first->type != link::Acknowledgement::kType || std::exchange(sent, true)) return;
     AppendRecord(
         bytes,
         link::Hello{.follower = record.standby->incarnation, .lineage = record.lineage, .epoch = record.epoch.next()});

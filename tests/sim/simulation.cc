@@ -155,7 +155,8 @@ void BringInIdleSpools(Site& site) {
     });
   };
   for (await_readers(); Machine* const spare = site.IdleWithSpoolToRead(); await_readers()) {
-    Machine& standby = site.MateOf(*site.primary());
+    const auto is_standby = [&](const Machine* each) { return each->gateway() && each != site.primary(); };
+    Machine& standby = **std::ranges::find_if(site.machines, is_standby);
     site.run.Trace("run", "{} is stopped, for {} to bring its spool", Name(standby.place), Name(spare->place));
     site.KillGateway(standby);
     Await(site, [&]() -> std::optional<std::string> {

@@ -277,6 +277,8 @@ Plan DrawTimers(Dice& dice) {
   if (plan.kind == Class::kSingle) return DrawTimers(dice);
   DrawLegalTimers(dice, plan, plan.kind == Class::kMultiple ? Duration::max() : kWhatPeersWaitFor);
   FitSiteToTimers(plan);
+  // A long fault must not pile up more than a run can work off.
+  plan.between_bursts = std::max(plan.between_bursts, std::ranges::max(plan.timeouts) / 200);
   return plan;
 }
 

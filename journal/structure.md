@@ -60,5 +60,5 @@ The class `timers` draws each timer from its legal range, with a quarter of the 
 
 It also showed two faults of the simulator. A dial can fail while its COOKIE ECHO waits in the gate, and the checker took the peer's later ABORT for unexplained. And the step that brings in a spare's spool could stop the wrong machine, for ever.
 
-We expected trouble from the fixed durations beside a heartbeat of one second, such as the 1.5 s that a joining node waits for its mate. There was none, because a change of status is sent at once and not with the next heartbeat.
+We expected trouble from the fixed durations beside a heartbeat of one second, such as the 1.5 s that a joining node waits for its mate. None showed in these runs.
 We did not narrow the range to what can meet 3 s, since tests on slow machines need long timers.

@@ -170,17 +170,20 @@ TEST(Primary, DismissesAFollowerWhosePlaceIsInAnotherEpoch) {
   pair.Form();
   const pair::Record record = *pair.node(Side::kA).status().reading.record;
   bool sent = false;
+  bool dismissed = false;
   pair.on_link = [&](Bytes& bytes) {
     ByteView view = bytes;
     const auto first = TakeRecord(view);
+    dismissed = dismissed || (first && first->type == link::Dismissal::kType);
     if (!first || first->type != link::Acknowledgement::kType || std::exchange(sent, true)) return;
     AppendRecord(
         bytes,
         link::Hello{.follower = record.standby->incarnation, .lineage = record.lineage, .epoch = record.epoch.next()});
   };
   pair.Give(Side::kA, sctp::Directive::kBlock, {.name = "anyone"});
-  pair.RunFor(1s);
-  EXPECT_NE(pair.node(Side::kB).status().incarnation, record.standby->incarnation);
+  pair.RunFor(20ms);
+  EXPECT_TRUE(sent);
+  EXPECT_TRUE(dismissed);
 }
 
 TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {

@@ -26,7 +26,7 @@ of 50 ms in which one does worse, and the node that does better probes briskly m
 
 Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and eight answers in a row end it early. Three things must not pass for loss:
 
-- **A peer that is cut off.** Only addresses that have answered during the trial count.
+- **A peer that is cut off.** A loss counts only if that address has answered a later probe.
 - **An outage that ends during the trial.** Three more probes must be lost afterwards. We first asked only that the losses come in four runs, but the cut of one network in two looks like that.
 - **A bad network that both share.** The mate must have had 16 answers, and lost one at most.
 

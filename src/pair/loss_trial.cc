@@ -41,7 +41,10 @@ void LossTrial::OnSent(const Ends& to, Duration timeout) {
 }
 
 void LossTrial::OnAnswer(const Ends& from, Instant asked_at, bool full_size) {
-  if (trial_ && !trial_->confirming && asked_at >= trial_->began_at) trial_->reached.insert(from);
+  if (trial_ && !trial_->confirming && asked_at >= trial_->began_at) {
+    Instant& latest = trial_->reached.try_emplace(from, asked_at).first->second;
+    latest = std::max(latest, asked_at);
+  }
   for (Probe& probe : pending_) probe.answered |= full_size && probe.to == from && probe.sent_at == asked_at;
 }
 
@@ -62,10 +65,11 @@ void LossTrial::Judge(const Coverage& mate) {
   }
   if (probes.size() < kProbesInTrial) return;
 
-  // An address that has not answered at all is cut off, which is another matter.
+  // An address that has not answered since is cut off, which is another matter.
   size_t counted = 0, lost = 0;
   for (const Probe& probe : probes) {
-    if (!trial_->reached.contains(probe.to)) continue;
+    const auto reached = trial_->reached.find(probe.to);
+    if (reached == trial_->reached.end() || reached->second < probe.sent_at) continue;
     ++counted;
     lost += !probe.answered;
   }

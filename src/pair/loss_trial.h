@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <optional>
@@ -50,7 +50,7 @@ class LossTrial {
     uint32_t mate_lost = 0;
     bool confirming = false;  // the loss has been heavy, and must now be seen to go on
     std::vector<Probe> probes;
-    absl::flat_hash_set<Ends> reached;
+    absl::flat_hash_map<Ends, Instant> reached;  // and when the latest probe that was answered there had been sent
   };
 
   void Settle();

@@ -128,6 +128,13 @@ TEST_F(Covering, LossCountsOnlyIfTheMateDoesNotShareIt) {
   EXPECT_FALSE(ours_.trial.lossy());
 }
 
+TEST_F(Covering, CutThatBeginsDuringATrialIsNotLoss) {
+  ours_.trial.Suspect();
+  ours_.is_answered = [count = 0](bool) mutable { return ++count < 6; };
+  Run(2s);
+  EXPECT_FALSE(ours_.trial.lossy());
+}
+
 TEST_F(Covering, ShortOutageIsNotLoss) {
   ours_.trial.Suspect();
   ours_.is_answered = [](bool) { return false; };

@@ -24,7 +24,8 @@ With 60 peers that is 120 packets a second for the pair, or 1.4 Mbit/s each way.
 Each node tells its mate what fails, as a Bloom filter of 32 bytes. A false match can only hide a difference. A peer's failure reaches the two nodes at different times, so a verdict takes ten rounds
 of 50 ms in which one does worse, and the node that does better probes briskly meanwhile. One probe that the mate happens to lose takes back three rounds, and not the verdict. It must retry that probe at once, or the verdict flaps, as a unit test showed.
 
-Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and eight answers in a row end it early. Three things must not pass for loss:
+Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and eight answers in a row end it early.
+So does a retransmission, once a second at most: without that, 2 of 45,000 simulated runs stalled for over 3 s, both with a single peer. Three things must not pass for loss:
 
 - **A peer that is cut off.** A loss counts only if that address has answered a later probe.
 - **An outage that ends during the trial.** Three more probes must be lost afterwards. We first asked only that the losses come in four runs, but the cut of one network in two looks like that.

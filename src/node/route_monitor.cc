@@ -8,6 +8,7 @@ namespace {
 using pair::Health;
 
 constexpr Duration kBetweenSteps = 12ms;
+constexpr Duration kBetweenHints = 1s;
 constexpr size_t kAssociationsPerStep = 64;
 constexpr int kPeersPerStep = 16;
 // Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
@@ -30,9 +31,19 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
     ProbeRound(store, peer, mate);
     if (++probed == kPeersPerStep) break;
   }
-  if (context_.hearing.inquiring()) trial_.Suspect();
+  if (TrafficHintsAtLoss() || context_.hearing.inquiring()) trial_.Suspect();
   if (trial_.Step(mate)) ProbeForTrial(store, mate);
   Publish();
+}
+
+// A pair with few peers sends so few probes that loss may miss them all for seconds.
+bool RouteMonitor::TrafficHintsAtLoss() {
+  if (context_.watch.AwakeSince(hinted_at_) < kBetweenHints) return false;
+  const sctp::Counters& counters = context_.counters.sctp;
+  const uint64_t losses = counters.retransmission_timeouts + counters.duplicate_chunks + counters.fast_retransmits;
+  if (std::exchange(losses_, losses) == losses) return false;
+  hinted_at_ = context_.watch.awake();
+  return true;
 }
 
 void RouteMonitor::Suspend() {

@@ -43,6 +43,7 @@ class RouteMonitor {
   void ProbeRound(const sctp::Store& store, Peer& peer, const pair::Coverage& mate);
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
   void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
+  bool TrafficHintsAtLoss();
   void Publish();
   pair::Health HealthOf(const Peer& peer) const;
 
@@ -54,6 +55,8 @@ class RouteMonitor {
   size_t next_place_ = 0;  // in the table of associations
   uint64_t pass_ = 0;
   IpAddress last_in_trial_;
+  uint64_t losses_ = 0;  // that the engine has seen
+  AwakeTime hinted_at_ = kLongAgoAwake;
 };
 
 }  // namespace hitless::node

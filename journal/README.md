@@ -33,6 +33,8 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [fence](fence.md): The kernel's fence around a stale primary, and why it is eBPF.
 - [arbiter](arbiter.md): Reaching the arbiter in milliseconds, when the same failure may have taken one of its members.
 - [moving-addresses](moving-addresses.md): Adopting, giving back and sharing a service address.
+- [bad-cable](bad-cable.md): Why loss cost the standby, and how the link now tells a bad cable from a full queue.
+- [hold-down](hold-down.md): Adopting the address of a standby that misses some peers, and other rare stalls of peers with slow timers.
 - [spares](spares.md): Replacing a dead machine: an offer in the record, one claim at a time, and addresses that go with the side.
 - [routed-sites](routed-sites.md): Moving an address by BGP: announcing all the time against announcing on takeover, and routes that die with the gateway.
 - [half-dead](half-dead.md): Machines that fail halfway, witnesses before a swap, and a standby that proves that it could serve.

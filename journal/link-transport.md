@@ -28,7 +28,7 @@ The datagrams differ from the first attempt in three ways.
   The header is in clear, as TCP's is, with a token that the TLS session exports.
 - **The kernel times each arrival,** and an acknowledgement says how long it was held. So the round trip is the network's, however busy the two loops are.
 - **A loss counts as congestion only if** a queue has stood for 10 ms, or three datagrams in a row were lost, or more than 8% are.
-  The window then behaves as Reno's does. Otherwise it grows by a quarter or more in each round trip.
+  The window then behaves as Reno's does. Otherwise it grows by a quarter or more in each round trip. (Those limits have since been made to [follow what the cable loses](bad-cable.md).)
 
 ## Loss and distance
 

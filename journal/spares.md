@@ -39,6 +39,18 @@ while it was paused, and a process that runs removes the addresses itself. The f
 - The model found that a machine can be given its own side back just as it claims another. We left that: it serves one, and the other is offered again.
 - One start of thirty pairs in six never became protected. The test's bridge took the MAC of its lowest port, and changed it as machines were plugged in, so the first pairs lost etcd. The gateway was not at fault.
 
+## An arbiter that has lost the record
+
+Going back by itself works only for a machine that has seen the record. About one `spares` seed in 70,000 wiped the arbiter before the idle machine had, and the pair stayed unprotected for good.
+
+| option | verdict |
+| --- | --- |
+| The idle machine goes back to its own side regardless | A spare may be the lone primary on that side. Two machines would then have the same addresses. |
+| A lone primary restores the record alone | It may have been deposed in the lost store. That needs a new rule in the model. |
+| The primary posts its offer in a form that counts as no record | Chosen. Nodes already take a record that was written to another store for none, so the model's rules stand. Spares claim it by a swap, so only one comes. |
+
+The primary posts the offer after twice `afresh_after_ms`, by when a holder that lives would have written something. We first removed the old way back as needless. One seed in 150,000 then showed an idle machine and a dead primary, so it is back, with twice the wait.
+
 ## Measurements
 
 On a machine of eight cores, at rated load, `spares` has the primary's power cut for good twice, and then a switchover.

@@ -293,7 +293,14 @@ void Gateway::SendPacket(const sctp::Datagram& datagram) {
 }
 
 void Gateway::SetFence(Instant deadline) {
-  Do(Effect::kAny, [this, deadline] { machine_.fence = deadline; });
+  Do(Effect::kAny, [this, deadline] {
+    const bool was_open = machine_.FenceIsOpen();
+    machine_.fence = deadline;
+    // As the host does: see AddressKeeper.
+    for (const Side side : kSides) {
+      if (!was_open && machine_.holds_addresses[Index(side)]) machine_.around.segment.Announce(machine_, side);
+    }
+  });
 }
 
 void Gateway::HoldAddresses(Side side, bool hold) {

@@ -50,6 +50,8 @@ struct Config {
   bool link_fallback = false;
   bool adoption = false;
   bool shadowing = false;  // implies adoption
+  // At most, from when an address is lent until the peers' packets follow it. The host derives it from the method.
+  Duration address_move = kAddressMove;
 
   bool journal_always = false;
   bool journal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it

@@ -5,8 +5,7 @@ namespace {
 
 constexpr Duration kFirstWait = 2s;
 constexpr Duration kLongestWait = 60s;
-constexpr int kWaitPerTrial = 3;
-constexpr Duration kLongestTrial = 6s;  // A hook may take 5 s to move the address.
+// A trial, from when the address has arrived.
 constexpr Duration kToReachEveryPeer = 400ms;
 constexpr Duration kToMeasureLoss = 1500ms;
 // A standby that has lost the whole segment is another matter, and says so within these.
@@ -18,7 +17,7 @@ constexpr Duration kOffSegmentFor = 100ms;
 void HoldDown::Begin(bool mate_gave_way) {
   wait_ = kFirstWait;
   reached_at_ = on_segment_at_ = watch_.awake();
-  Enter(mate_gave_way ? State::kWithheld : State::kUnproven);
+  Enter(mate_gave_way ? State::kWithheld : State::kOnTrial);
 }
 
 void HoldDown::Step(const Stance& mate, bool needs_mate) {
@@ -26,21 +25,21 @@ void HoldDown::Step(const Stance& mate, bool needs_mate) {
   if (mate.hears_segment && mate.role == Role::kStandby) on_segment_at_ = watch_.awake();
   if (fitness.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();
   if (fitness.reach != Reach::kCutOff) reached_at_ = watch_.awake();
-  if (watch_.AwakeSince(on_segment_at_) >= kOffSegmentFor) return Enter(State::kUnproven);
+  if (watch_.AwakeSince(on_segment_at_) >= kOffSegmentFor) {
+    wait_ = kFirstWait;
+    return Enter(State::kOnTrial);
+  }
 
   const bool misses_peers =
       fitness.coverage.misses_peers || fitness.coverage.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
   if (fitness.reach == Reach::kAnswered && !misses_peers) {
-    wait_ = kFirstWait;
-    Enter(State::kLent);
+    if (state_ != State::kLent) Enter(State::kLent);
+    if (watch_.AwakeSince(entered_at_) >= kFirstWait) wait_ = kFirstWait;  // A new verdict would have come by now.
   } else if (state_ == State::kWithheld) {
-    if (needs_mate || watch_.AwakeSince(entered_at_) >= wait_) Enter(State::kOnTrial);
-  } else if (state_ == State::kUnproven) {
-    if (fitness.reach == Reach::kAnswered) Enter(State::kLent);
-  } else if (misses_peers && !needs_mate && state_ == State::kLent) {
-    Enter(State::kWithheld);
-  } else if (misses_peers && !needs_mate && IsTrialOver(fitness)) {
+    if (!needs_mate && watch_.AwakeSince(entered_at_) < wait_) return;
     wait_ = std::min(2 * wait_, kLongestWait);
+    Enter(State::kOnTrial);
+  } else if (misses_peers && !needs_mate && (state_ == State::kLent || IsTrialOver(fitness))) {
     Enter(State::kWithheld);
   }
 }
@@ -48,7 +47,7 @@ void HoldDown::Step(const Stance& mate, bool needs_mate) {
 // Each trial costs the missed peers a timeout, so it is long only while the address may still be on its way.
 bool HoldDown::IsTrialOver(const Fitness& fitness) const {
   if (fitness.reach != Reach::kAnswered) {
-    return watch_.AwakeSince(entered_at_) >= std::min(wait_ / kWaitPerTrial, kLongestTrial);
+    return watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
   }
   const Duration needed = fitness.coverage.half_works ? kToMeasureLoss : kToReachEveryPeer;
   return watch_.AwakeSince(std::max(entered_at_, unanswered_at_)) >= needed;

@@ -13,7 +13,7 @@ namespace hitless::pair {
 // then, and each trial that fails doubles the wait.
 class HoldDown {
  public:
-  explicit HoldDown(const Watch& watch) : watch_(watch) {}
+  HoldDown(const Config& config, const Watch& watch) : config_(config), watch_(watch) {}
 
   // A new primary. If its mate has just given way, that was perhaps for want of the peers.
   void Begin(bool mate_gave_way);
@@ -22,18 +22,14 @@ class HoldDown {
   bool withholds() const { return state_ == State::kWithheld; }
 
  private:
-  enum class State {
-    kUnproven,  // The address may be slow to arrive, so until the standby has used it there is no limit.
-    kLent,
-    kWithheld,
-    kOnTrial,
-  };
+  enum class State { kOnTrial, kLent, kWithheld };
 
   bool IsTrialOver(const Fitness& fitness) const;
   void Enter(State state);
 
+  const Config& config_;
   const Watch& watch_;
-  State state_ = State::kUnproven;
+  State state_ = State::kOnTrial;
   AwakeTime entered_at_ = kLongAgoAwake;
   AwakeTime reached_at_ = kLongAgoAwake;  // when the standby was last not cut off from every peer
   AwakeTime unanswered_at_ = kLongAgoAwake;

@@ -43,7 +43,7 @@ class Steering {
   std::array<bool, 2> holds_{};
   std::array<bool, 2> changed_{};
   bool lends_ = false;
-  HoldDown hold_down_{watch_};
+  HoldDown hold_down_{config_, watch_};
   bool mate_held_ours_ = false;
   AwakeTime linked_at_ = kLongAgoAwake;
   AwakeTime needed_mate_address_at_ = kLongAgoAwake;

@@ -40,6 +40,11 @@ TEST_F(ConfigTest, SidesFollowTheOrderOfNames) {
   EXPECT_EQ(config.node.sctp.addresses[1].at(0).ToString(), "192.0.2.2");
 }
 
+TEST_F(ConfigTest, AddressMayTakeAsLongToMoveAsItsHookMayRun) {
+  EXPECT_LT(LoadPairWith("[steering]\nadoption = true").value().node.pair.address_move, 1s);
+  EXPECT_GT(LoadPairWith("[steering]\nadoption = true\nhook = ['/bin/true']").value().node.pair.address_move, 5s);
+}
+
 TEST_F(ConfigTest, OneNodeIsASingleGatewayWithoutLinkOrArbiter) {
   const auto config = Load(R"(pair = "p"
 node = "x"

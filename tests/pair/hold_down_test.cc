@@ -34,7 +34,8 @@ class StandbysAddress : public testing::Test {
   static constexpr Duration kForGood = 2min;
   Instant now_{1s};
   Watch watch_{now_, 4ms};
-  HoldDown hold_down_{watch_};
+  Config config_;
+  HoldDown hold_down_{config_, watch_};
   Stance standby_;
   bool needs_mate_ = false;
 };
@@ -52,20 +53,12 @@ TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer
   EXPECT_FALSE(hold_down_.withholds());
 }
 
-TEST_F(StandbysAddress, IsLentForLongerEachTimeWhileItMayNotHaveArrived) {
-  MissSomePeers();
+TEST_F(StandbysAddress, IsGivenTheTimeThatItTakesToMove) {
+  config_.address_move = 5s;
   standby_.fitness.reach = Reach::kCutOff;
-  Duration trial{};
-  for (int trials = 0; trials < 5; ++trials) {
-    Stays();
-    trial = Stays();
-  }
-  EXPECT_GT(trial, 5s);
-}
-
-TEST_F(StandbysAddress, MayTakeAsLongAsItNeedsToArriveAtFirst) {
-  standby_.fitness.reach = Reach::kCutOff;
-  EXPECT_EQ(Stays(), kForGood);
+  EXPECT_EQ(Stays(), 5400ms);
+  EXPECT_EQ(Stays(), 2s);
+  EXPECT_EQ(Stays(), 5400ms);
 }
 
 TEST_F(StandbysAddress, GoesBackAtOnceToAStandbyThatThePrimaryNeeds) {
@@ -81,7 +74,15 @@ TEST_F(StandbysAddress, IsNotHeldDownAfterTheWholeSegmentWasLost) {
   standby_.hears_segment = false;
   EXPECT_LT(Stays(), 200ms);
   standby_.hears_segment = true;
+  for (int step = 0; step < 600; ++step) Step();
+  EXPECT_FALSE(hold_down_.withholds());
+  standby_.fitness = {.reach = Reach::kAnswered};
   EXPECT_EQ(Stays(), kForGood);
+}
+
+TEST_F(StandbysAddress, IsAdoptedFromANewStandbyThatHearsTheSegmentButNoPeer) {
+  standby_.fitness.reach = Reach::kCutOff;
+  EXPECT_EQ(Stays(), 700ms);
 }
 
 }  // namespace

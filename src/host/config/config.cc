@@ -12,12 +12,14 @@
 #include "host/config/peers.h"
 #include "host/config/section.h"
 #include "host/config/settings.h"
+#include "host/kernel/config.h"
 #include "pair/timers.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr int kMaxShards = 16;
+constexpr Duration kRouteConvergence = 1s;  // from a change of our announcements until the routers follow it
 
 unsigned DefaultShards() {
   cpu_set_t cores;
@@ -194,6 +196,7 @@ void ReadPair(Section& file, Config& config) {
     section.Read("shadowing", pair.shadowing);
     section.Read("hook", config.kernel.hook);
     pair.adoption |= pair.shadowing;
+    if (!config.kernel.hook.empty()) pair.address_move += kernel::kHookTimeLimit;
   });
   file.Table("journal", [&](Section& section) {
     section.Read("always", pair.journal_always);
@@ -241,6 +244,7 @@ void ReadRouting(Section& file, Config& config) {
     return;
   }
   file.Table("bgp", [&](Section& section) { ReadBgp(section, config.bgp.emplace()); });
+  config.node.pair.address_move += kRouteConvergence;
   if (config.node.pair.shadowing) file.Reject("bgp", "rules out shadowing, as a router sends a packet one way only");
   for (const Machine& machine : config.machines) CheckRoutedMachine(file, machine);
 }

@@ -6,8 +6,11 @@
 
 #include "base/address.h"
 #include "base/names.h"
+#include "base/time.h"
 
 namespace hitless::host::kernel {
+
+inline constexpr Duration kHookTimeLimit = 5s;
 
 struct Config {
   std::string pair;

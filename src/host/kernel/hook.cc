@@ -7,7 +7,6 @@
 namespace hitless::host::kernel {
 namespace {
 
-constexpr Duration kTimeLimit = 5s;
 constexpr Duration kHookRetry = 1s;
 
 }  // namespace
@@ -36,7 +35,7 @@ absl::Status Hook::Run(Side side, bool take) const {
   std::vector<std::string> command = config_.hook;
   command.emplace_back(take ? "take" : "release");
   for (const IpNetwork& network : config_.service[Index(side)]) command.push_back(network.address.ToString());
-  return RunCommand(command, kTimeLimit);
+  return RunCommand(command, kHookTimeLimit);
 }
 
 }  // namespace hitless::host::kernel

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "pair/route_health.h"
 #include "sctp/types/datagram.h"
 #include "wire/packet.h"
 
@@ -11,7 +12,8 @@ namespace hitless::node {
 //
 // - what is written to the standby's own address, but for DATA and SACKs, which are nearly all of the traffic;
 // - DATA that leaves the standby's tail without having turned up in the log;
-// - all that comes from an address to which the primary has lately had the standby send DATA, a SACK or a SHUTDOWN.
+// - all that comes from an address to which the primary has lately had the standby send DATA, a SACK or a SHUTDOWN;
+// - all that comes from one that does not answer the primary. DATA whose SACK was cut off is in the log already.
 class Overhearing {
  public:
   void OnForwarded(Instant now, const sctp::Datagram& datagram) {
@@ -19,10 +21,12 @@ class Overhearing {
       unheard_[datagram.route.remote] = now + kLasts;
   }
 
-  bool Relays(const sctp::Datagram& datagram, bool to_own_address) const {
+  bool Relays(const sctp::Datagram& datagram, bool to_own_address, const pair::Coverage& primary) const {
     if (to_own_address && !IsTraffic(datagram)) return true;
+    const IpAddress& from = datagram.route.remote;
     // The primary learns from these whether its own addresses work, so they must reach it by themselves.
-    return unheard_.contains(datagram.route.remote) && !Has(datagram, wire::ChunkType::kHeartbeatAck);
+    return (unheard_.contains(from) || pair::Comparison::IsSilent(from, primary)) &&
+           !Has(datagram, wire::ChunkType::kHeartbeatAck);
   }
 
   void Expire(Instant now) {

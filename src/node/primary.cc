@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "pair/route_health.h"
 #include "sctp/standby.h"
 #include "sctp/types/addresses.h"
 #include "wire/packet.h"
@@ -141,11 +142,14 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
 void Primary::ReceiveRelayed() {
   absl::InlinedVector<sctp::Datagram, sctp::kLookAhead> datagrams;
   absl::InlinedVector<sctp::Arrival, sctp::kLookAhead> arrivals;
-  const auto relayed = context_.config.pair.shadowing ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
   for (Decoder decoder(relayed_); relayed_count_ > 0; --relayed_count_) {
     link::Relay relay;
     decoder(relay);
     datagrams.push_back(relay.datagram);
+    // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
+    const bool may_have_heard =
+        context_.config.pair.shadowing && !pair::Comparison::IsSilent(relay.datagram.route.remote, context_.coverage);
+    const auto relayed = may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
     arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
                        : relay.late   ? sctp::Arrival::kReplayed
                                       : relayed);

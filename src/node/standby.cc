@@ -91,7 +91,9 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
     context_.environment.SendPacket(*answer);
     ++context_.counters.heartbeats_answered;
   }
-  if (!shadowing || (!answer && overhearing_.Relays(datagram, to_us))) Relay(datagram, answer.has_value());
+  if (!shadowing || (!answer && overhearing_.Relays(datagram, to_us, context_.mate.stance().fitness.coverage))) {
+    Relay(datagram, answer.has_value());
+  }
   if (!kept) return sctp::work::kPacket + sctp::work::kPacketSent + kStrangersByte * datagram.packet.size();
   return sctp::work::kPacket + sctp::work::kByte * datagram.packet.size() + (answer ? sctp::work::kPacketSent : 0s);
 }

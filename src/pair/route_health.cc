@@ -60,6 +60,12 @@ Health Comparison::HealthOf(const Coverage& mate) const {
   return mate.failing.MayHave(KeyOf(Health::kSilent)) ? Health::kSilent : Health::kOnlySmall;
 }
 
+bool Comparison::IsSilent(const IpAddress& address, const Coverage& to) {
+  if (!to.testing || to.failing == KeySet()) return false;
+  return Comparison(Subject::kPeer, address).HealthOf(to) == Health::kSilent ||
+         Comparison(Subject::kAddress, address).HealthOf(to) == Health::kSilent;
+}
+
 // The node that does better probes briskly too, so that it notices in time if the peer has failed.
 bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const {
   const Health mates = mate.testing ? HealthOf(mate) : ours;

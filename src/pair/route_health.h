@@ -51,7 +51,8 @@ class Comparison {
   bool fails_on_both(Health ours, const Coverage& mate) const {
     return ours != Health::kSound && HealthOf(mate) != Health::kSound;
   }
-  bool is_losing() const { return rounds_worse_ > 0; }  // though there may be no verdict yet
+  static bool IsSilent(const IpAddress& address, const Coverage& to);  // as that node's latest probes show
+  bool is_losing() const { return rounds_worse_ > 0; }                 // though there may be no verdict yet
   bool worse() const { return worse_; }
 
  private:

@@ -1,0 +1,25 @@
+#include "node/overhearing.h"
+
+#include <gtest/gtest.h>
+
+#include "support/scripted_peer.h"
+
+namespace hitless::node {
+namespace {
+
+TEST(Overhearing, RelaysEvenLoggedDataFromAPeerThatDoesNotAnswerThePrimary) {
+  sctp::testing::Gateway gateway{sctp::testing::ListeningConfig()};
+  sctp::testing::ScriptedPeer peer{gateway};
+  peer.Connect();
+  const Bytes packet = peer.Build(peer.gateway_tag, peer.Data(1, "x"));
+  const sctp::Datagram data{peer.route, packet};
+  const Overhearing overhearing;
+  pair::Coverage primary{.testing = true};
+  EXPECT_FALSE(overhearing.Relays(data, /*to_own_address=*/false, primary));
+
+  pair::Comparison(pair::Comparison::Subject::kPeer, peer.route.remote).FillIn(pair::Health::kSilent, primary);
+  EXPECT_TRUE(overhearing.Relays(data, /*to_own_address=*/false, primary));
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -10,10 +10,15 @@ constexpr Duration kPauseInDispute = 50ms;
 constexpr Duration kPauseOnceWorse = 250ms;
 constexpr int kRoundsToVerdict = 10;
 constexpr int kQuickRetries = 3;
+// A peer's heartbeats to a dead address back off, up to RTO.Max. So it may trust only this machine for as long again as
+// the mate missed it, and its first repeat comes after RTO.Min, 1 s. Our own loss of it must be known by then.
+constexpr Duration kPauseIfReliedOn = 150ms;
+constexpr int kMostRoundsReliedOn = 60s / kPauseIfReliedOn;
 constexpr Duration kLeastTimeout = kPauseInDispute;
 constexpr Duration kSmallAnswerLasts = 4 * kPauseOnceWorse;
 static_assert(kRoutinePause + kLeastTimeout + kRoundsToVerdict * kPauseInDispute < 1600ms,
               "the loss of protection is reported within 2 s, with time to spare");
+static_assert(kPauseIfReliedOn + kLeastTimeout + kRoundsToVerdict * kPauseInDispute < 800ms);
 
 }  // namespace
 
@@ -73,7 +78,7 @@ bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const 
   // One lost probe is soon made good, or the mate would take it for a failure of the peer's.
   if (ours > mates || (ours != Health::kSound && rounds_failing_ < kQuickRetries)) return since >= kPauseInDispute;
   if (ours < mates && rounds_better_ < kRoundsToVerdict) return since >= 2 * kPauseInDispute;
-  return since >= kRoutinePause;
+  return since >= (rounds_relied_on_ > 0 ? kPauseIfReliedOn : kRoutinePause);
 }
 
 // One probe that the mate happens to lose does not undo a verdict.
@@ -84,6 +89,8 @@ void Comparison::OnRound(Health ours, const Coverage& mate) {
     const Health mates = HealthOf(mate);
     rounds_worse_ = std::clamp(rounds_worse_ + (ours > mates ? 1 : -kRoundsToVerdict / 3), 0, kRoundsToVerdict);
     rounds_better_ = ours < mates ? std::min(rounds_better_ + 1, kRoundsToVerdict) : 0;
+    const int change = ours < mates && rounds_better_ >= kQuickRetries ? 2 : -1;
+    rounds_relied_on_ = std::clamp(rounds_relied_on_ + change, 0, kMostRoundsReliedOn);
   }
   worse_ = rounds_worse_ >= (worse_ ? 1 : kRoundsToVerdict);
 }

@@ -63,6 +63,7 @@ class Comparison {
   int rounds_failing_ = 0;
   int rounds_worse_ = 0;
   int rounds_better_ = 0;
+  int rounds_relied_on_ = 0;  // that are left, in which the peer may still shun the mate
   bool worse_ = false;
 };
 

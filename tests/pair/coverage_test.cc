@@ -90,6 +90,23 @@ TEST_F(Covering, PeerThatOnlyTheMateReachesIsMissedWithinTwoSecondsAndSteadily) 
   EXPECT_FALSE(ours_.coverage.misses_peers);
 }
 
+TEST_F(Covering, PeerThatMayStillShunTheMateIsMissedBeforeItsFirstRepeat) {
+  for (Duration later = 100ms; later < 5s; later += 170ms) {
+    mates_.is_answered = [](bool) { return false; };
+    Run(5s);
+    mates_.is_answered = [](bool) { return true; };
+    Run(300ms + later);
+    ours_.is_answered = [](bool) { return false; };
+    Run(800ms);
+    EXPECT_TRUE(ours_.coverage.misses_peers);
+    ours_.is_answered = [](bool) { return true; };
+    Run(1min);
+  }
+  ours_.probes = mates_.probes = 0;
+  Run(10s);
+  EXPECT_EQ(ours_.probes + mates_.probes, 20);
+}
+
 TEST_F(Covering, PeerThatFailsAndReturnsCountsAgainstNeitherWheneverEachNotices) {
   for (Duration length = 100ms; length < 4s; length += 130ms) {
     ours_.is_answered = mates_.is_answered = [](bool) { return false; };

@@ -202,6 +202,15 @@ TEST_F(TwoNetworks, SackThatAvoidedAPathIsRepeatedThereWhenThatAnswers) {
   EXPECT_EQ(PathOf(kSack), Ends(kA1, kP1));
 }
 
+TEST_F(TwoNetworks, SackWhosePathHasSinceFailedIsRepeatedOnOneThatAnswers) {
+  ConnectAndLearn();
+  SendData(1, {kA1, kP1});
+  ASSERT_EQ(PathOf(kSack), Ends(kA1, kP1));
+  Send(1);
+  Live(650ms, [](const Route& route) { return route.local == kB1 && route.remote == kP1; });
+  EXPECT_EQ(PathOf(kSack), Ends(kB1, kP1));
+}
+
 TEST_F(TwoNetworks, NothingIsSentThroughAStandbyThatDoesNotServeAndItsReturnIsTestedAtOnce) {
   gateway.engine().SetMateServes(gateway.now(), false);
   ConnectAndLearn();

@@ -57,7 +57,8 @@ const Path& ReplyPath::Take(const Paths& paths, Instant now) {
 }
 
 bool ReplyPath::HasSecondThoughts(const Paths& paths, Instant now) const {
-  return last_was_diverted_ && !last_taken_.AreOf(Choose(paths, now));
+  const auto took_and_failed = [&](const Path& path) { return last_taken_.AreOf(path) && path.errors > 0; };
+  return (last_was_diverted_ || absl::c_any_of(paths.all(), took_and_failed)) && !last_taken_.AreOf(Choose(paths, now));
 }
 
 }  // namespace hitless::sctp

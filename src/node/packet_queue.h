@@ -56,6 +56,8 @@ class PacketQueue {
     return datagrams;
   }
 
+  auto begin() const { return entries_.begin(); }
+  auto end() const { return entries_.end(); }
   const Entry& front() const { return entries_.front(); }
   bool empty() const { return entries_.empty(); }
   size_t bytes() const { return bytes_; }

@@ -79,7 +79,8 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
   const bool shadowing = context_.config.pair.shadowing;
   if (!linked()) {
     if (!shadowing && sctp::HasNewData(replica_.associations, datagram)) {
-      missed_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
+      KeepAsMissed(datagram);
+      owes_missed_ = true;
     }
     return sctp::work::kPacket;
   }
@@ -100,6 +101,7 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
 
 void Standby::Relay(const sctp::Datagram& datagram, bool answered) {
   const bool relayed = context_.link.Offer(session_->connection, link::Relay{datagram, answered});
+  relayed_at_ = context_.watch.awake();
   ++(relayed ? context_.counters.packets_relayed : context_.counters.packets_shed);
 }
 
@@ -118,7 +120,9 @@ void Standby::TrimTail() {
   if (!linked() || !context_.mate.stance().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
   const bool shadowing = context_.config.pair.shadowing;
   tail_.Expire(awake - context_.mate.silence() - kTailMargin, [&](const sctp::Datagram& datagram) {
-    if (shadowing && sctp::HasNewData(replica_.associations, datagram)) Relay(datagram, /*answered=*/false);
+    if (!sctp::HasNewData(replica_.associations, datagram)) return;
+    if (shadowing) Relay(datagram, /*answered=*/false);
+    KeepAsMissed(datagram);  // Its relay may be stuck in a session that will be given up.
   });
 }
 
@@ -128,14 +132,14 @@ Duration Standby::UsualLag() const { return kUsualLag + context_.mate.distance()
 // close that takes that long. Once we are in sync, the replica shows what the primary still lacks.
 bool Standby::RelayMissed() {
   missed_.DropBefore(context_.watch.awake() - kLongestTail);
-  if (!linked() || context_.membership.role() != pair::Role::kStandby) return false;
+  if (!owes_missed_ || !linked() || context_.membership.role() != pair::Role::kStandby) return false;
   for (int count = 0; count < kMissedPerTurn && !missed_.empty(); ++count, missed_.Pop()) {
     const sctp::Datagram datagram{missed_.front().route, missed_.front().packet};
     if (!sctp::HasNewData(replica_.associations, datagram)) continue;
     if (!context_.link.Offer(session_->connection, link::Relay{.datagram = datagram, .late = true})) return false;
     ++context_.counters.packets_relayed;
   }
-  return !missed_.empty();
+  return owes_missed_ = !missed_.empty();
 }
 
 bool Standby::linked() const {
@@ -152,6 +156,11 @@ void Standby::OnLinkOpened(ConnectionId id) {
                                      .position = applied_});
   acknowledged_ = applied_;
   owes_holdings_ = true;
+  // The session before this one may have taken relays with it.
+  tail_.ForEachUntil(relayed_at_, [&](const sctp::Datagram& datagram) {
+    if (sctp::HasNewData(replica_.associations, datagram)) KeepAsMissed(datagram);
+  });
+  owes_missed_ = true;
 }
 
 void Standby::OnLinkClosed(ConnectionId id) {

@@ -53,6 +53,9 @@ class Standby {
   // Returns whether there are more to relay at once.
   bool RelayMissed();
   void Keep(const sctp::Datagram& datagram) { tail_.Keep(context_.watch.awake(), datagram); }
+  void KeepAsMissed(const sctp::Datagram& datagram) {
+    missed_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
+  }
   // From a packet's arrival until we have its facts, or from those until the primary has sent their output.
   Duration UsualLag() const;
   // Returns whether there is more to send at once.
@@ -81,7 +84,9 @@ class Standby {
   LastBatches last_batches_;
 
   Tail tail_{replica_.associations};
-  PacketQueue missed_;  // DATA that came while the link was down
+  PacketQueue missed_;        // DATA that came while the link was down, or that left the tail before the log had it
+  bool owes_missed_ = false;  // The link has failed since they were last relayed.
+  AwakeTime relayed_at_ = kLongAgoAwake;
   Overhearing overhearing_;
   FairQueue shares_;
   Bytes answer_;

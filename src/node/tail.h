@@ -30,6 +30,15 @@ class Tail {
     }
   }
 
+  void ForEachUntil(AwakeTime time, auto&& visit) const {
+    for (const PacketQueue* queue : {&unlogged_, &fresh_}) {
+      for (const PacketQueue::Entry& entry : *queue) {
+        if (entry.arrived_at > time) return;
+        visit(sctp::Datagram{entry.route, entry.packet});
+      }
+    }
+  }
+
   // Those that arrived after `log_ended_at` are not worth a look.
   PacketQueue Take(AwakeTime log_ended_at) {
     while (!fresh_.empty()) fresh_.MoveFrontTo(unlogged_);

@@ -200,6 +200,27 @@ TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {
   EXPECT_EQ(pair.node(Side::kB).status().offenders.size(), 1u);
 }
 
+TEST(Standby, RelaysAgainTheDataThatALostSessionTookWithIt) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  const size_t sacks = pair.sacks;
+  // The primary hangs up on a follower that sends it a batch of facts.
+  bool broken = false;
+  pair.on_link = [&](Bytes& bytes) {
+    ByteView view = bytes;
+    const auto first = TakeRecord(view);
+    if (!first || first->type != link::Relay::kType || std::exchange(broken, true)) return;
+    bytes.clear();
+    AppendRecord(bytes, link::Facts{});
+  };
+  pair.FromPeer(Side::kB, tag, fuzz::DataChunk(1, fuzz::kWholeMessage, 1));
+  pair.RunFor(300ms);
+  EXPECT_TRUE(broken);
+  EXPECT_GT(pair.sacks, sacks);
+}
+
 TEST(Standby, LeavesUnansweredTheHeartbeatsThatMayHaveWaitedThroughALongPause) {
   fuzz::SmallPair pair;
   pair.Form();

@@ -44,6 +44,7 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   // With no answers either, it may be we who have lost the segment. Only from its own address can the mate show that.
   const bool in_doubt = unanswered >= kPeersPatience && unanswered < kPeersPatience + kTrial;
   const bool was_on_trial = std::exchange(on_trial_, in_doubt && !mate.hears_segment && (on_trial_ || !lends_));
+  const bool lent = lends_;
   if (linked && mate_.LogNetwork()) linked_at_ = watch_.awake();
   if (!linked || !mate_.LogNetwork()) {
     // A mate that lives needs its address for a moment more, to find out whether the peers answer it: see Witnesses.
@@ -57,6 +58,8 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   }
   if (!lends_) needed_mate_address_at_ = watch_.awake();
   const Side other = Other(config_.side);
+  // We may never have let go of it, but the peers have heard the mate's claim.
+  if (lent && !lends_) changed_[Index(other)] = true;
   if (Holds(other) && !mate.holds_own_address) needed_mate_address_at_ = watch_.awake();
   Hold(config_.side, true);
   Hold(other, !lends_ || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kAddressMove));

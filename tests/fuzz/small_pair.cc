@@ -12,8 +12,12 @@ constexpr ConnectionId kApplication{uint64_t{1} << 32};
 
 IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10.0.0.1" : "10.0.0.2"); }
 
-node::Config ConfigOf(Side side, bool journal_always) {
-  return {.pair = {.side = side, .heartbeat_interval = kTick, .afresh_after = 100ms, .journal_always = journal_always},
+node::Config ConfigOf(Side side, const SmallPair& pair) {
+  return {.pair = {.side = side,
+                   .heartbeat_interval = kTick,
+                   .afresh_after = 100ms,
+                   .adoption = pair.adoption,
+                   .journal_always = pair.journal_always},
           .sctp = {.side = side,
                    .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
                    .listeners = {{.port = kServicePort, .application = "echo"}}},
@@ -35,8 +39,12 @@ class SmallPair::Host final : public node::Environment {
   void Write(Severity, std::string_view, std::string_view) override {}
   uint64_t Next() override { return ++pair_.last_random_ * 0x9e3779b97f4a7c15; }
   void SetFence(Instant) override {}
-  void HoldAddresses(Side, bool) override {}
-  void ProbeSegment() override {}
+  void HoldAddresses(Side side, bool hold) override {
+    if (hold) pair_.announced_by[Index(side)] = side_;
+  }
+  void ProbeSegment() override {
+    Tell(side_, [](node::Node& node, Instant now) { node.OnSegmentAnswered(now); });
+  }
   size_t Backlog(ConnectionId) override { return pair_.connection_backlog; }
   transport::Quality Measure(ConnectionId) override { return {}; }
   void Dispose(std::shared_ptr<void>) override {}
@@ -130,7 +138,7 @@ SmallPair::Journal& SmallPair::journal(Side side) { return hosts_[Index(side)]->
 
 void SmallPair::Start(Side side) {
   Host& host = *hosts_[Index(side)];
-  host.node = std::make_unique<node::Node>(ConfigOf(side, journal_always), host, now_);
+  host.node = std::make_unique<node::Node>(ConfigOf(side, *this), host, now_);
   for (const auto& [segment, bytes] : host.journal) {
     host.node->Recover(segment, ByteView(bytes).first(bytes.size() / 2));
     host.node->Recover(segment, ByteView(bytes).subspan(bytes.size() / 2));

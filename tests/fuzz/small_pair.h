@@ -48,11 +48,13 @@ class SmallPair {
   const node::Node& node(Side side) const;
   Journal& journal(Side side);
 
+  bool adoption = false;
   bool journal_always = false;
   bool disk_full = false;
   bool disk_hangs = false;
   size_t connection_backlog = 0;
-  size_t sacks = 0;  // that the peer has had
+  size_t sacks = 0;                           // that the peer has had
+  std::array<Side, 2> announced_by = kSides;  // who was the last to claim each side's address
   size_t spooled_bytes = 0;
   Hook on_link = [](Bytes&) {};
   Hook on_heartbeat = [](Bytes&) {};

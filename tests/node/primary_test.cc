@@ -186,6 +186,18 @@ TEST(Primary, DismissesAFollowerWhosePlaceIsInAnotherEpoch) {
   EXPECT_TRUE(dismissed);
 }
 
+TEST(Primary, ClaimsAgainAnAddressThatItStillHeldWhenTheBorrowerDied) {
+  fuzz::SmallPair pair;
+  pair.adoption = true;
+  pair.announced_by = {Side::kA, Side::kA};
+  for (const Side side : kSides) pair.Start(side);
+  for (int waits = 0; waits < 100 && pair.announced_by[Index(Side::kB)] != Side::kB; ++waits) pair.RunFor(10ms);
+  ASSERT_EQ(pair.announced_by[Index(Side::kB)], Side::kB);
+  pair.Kill(Side::kB);
+  pair.RunFor(500ms);
+  EXPECT_EQ(pair.announced_by[Index(Side::kB)], Side::kA);
+}
+
 TEST(Standby, RelaysNoJunkAndOnlyARationOfAStrangersPackets) {
   fuzz::SmallPair pair;
   pair.Form();

@@ -35,12 +35,16 @@ size_t Hearing::Poll(const Fitness& mate, Duration allowance) {
 
   const bool due = watch_.AwakeSince(probed_at_) >= Pause(mate) || (peers_are_back && !unanswered_since_);
   if (!due && !hurried_) return 0;
-  if (due && phase_ == Phase::kInquiry) JudgeRound(mate_was_answered);
+  const bool hurried = std::exchange(hurried_, false);
+  if (phase_ == Phase::kInquiry) {
+    if (!due) return kPeersInRound;  // Probes out of turn must not put off the verdict, however many there are.
+    JudgeRound(mate_was_answered);
+  }
   mate_answers_ = mate.answers;
   probed_at_ = watch_.awake();
   if (!unanswered_since_) unanswered_since_ = probed_at_;
   traffic_ -= std::min(traffic_, kPacketsPerProbe);
-  const bool routine = !std::exchange(hurried_, false) && phase_ == Phase::kRoutine && !mate.inquiring;
+  const bool routine = !hurried && phase_ == Phase::kRoutine && !mate.inquiring;
   return routine ? 1 : kPeersInRound;
 }
 

@@ -184,6 +184,17 @@ class Probing : public testing::Test {
   Prober standby_{Hearing(watch_)};
 };
 
+// As when sixty peers are found silent, one after another.
+TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
+  Run(1s, 10);
+  primary_.answered = false;
+  for (int count = 0; count < 12; ++count) {
+    primary_.hearing.ProbeNow();
+    Run(10ms, 10);
+  }
+  EXPECT_TRUE(flaws().call_for_giving_way());
+}
+
 TEST_F(Probing, BusyPrimaryThatIsCutOffGivesWayInATenthOfASecond) {
   Run(1s, 10);
   primary_.answered = false;

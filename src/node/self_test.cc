@@ -80,8 +80,10 @@ void SelfTest::TestPeers(const sctp::Store& store) {
   const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), insist);
   if (probes.empty()) return hearing.OnNobodyToAsk();
   if (!can_probe) return;  // They count as unanswered.
-  for (const sctp::Datagram& probe : probes) context_.environment.SendPacket(probe);
-  context_.counters.probes_sent += probes.size();
+  // A lone peer is asked several times, or a few lost packets in a row would pass for a cut.
+  const size_t packets = std::max(peers, probes.size());
+  for (size_t sent = 0; sent < packets; ++sent) context_.environment.SendPacket(probes[sent % probes.size()]);
+  context_.counters.probes_sent += packets;
 }
 
 // While input lies unread, an application's silence means nothing.

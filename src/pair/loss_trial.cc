@@ -11,10 +11,14 @@ constexpr Duration kBetweenProbesIfLossy = 2 * kBetweenProbes;
 constexpr Duration kRestIfBothLose = 1s;
 
 constexpr size_t kProbesInTrial = 32;
-constexpr size_t kAnswersToDismiss = 8;  // in a row, from the start
+constexpr size_t kMostProbesInTrial = 4 * kProbesInTrial;
+constexpr size_t kAnswersToDismiss = 12;  // in a row, from the start
 constexpr size_t kLeastProbesThatCount = kProbesInTrial / 2;
 constexpr size_t kMostLostIfSound = 1;
 constexpr size_t kLossesToConfirm = 3;
+
+// Clearly more than a quarter: 12 of 32, 20 of 64, or 36 of 128.
+bool IsHeavy(size_t lost, size_t counted) { return lost >= counted / 4 + 4; }
 
 }  // namespace
 
@@ -76,11 +80,14 @@ void LossTrial::Judge(const Coverage& mate) {
   const uint32_t mate_lost = mate.lost - trial_->mate_lost;
   const bool both_lose = mate_lost > kMostLostIfSound && 2 * mate_lost >= lost;
   const bool conclusive = counted >= kLeastProbesThatCount;
-  if (!lossy_ && conclusive && 8 * lost >= 3 * counted && IsSound(mate)) {
+  if (!lossy_ && conclusive && IsHeavy(lost, counted) && IsSound(mate)) {
     trial_->confirming = true;
     trial_->began_at = watch_.now();
     return trial_->probes.clear();
   }
+  // A port that loses half is now and then lucky for a while. To begin again would throw away the evidence so far.
+  const bool undecided = !lossy_ && mate_lost <= kMostLostIfSound && lost > kMostLostIfSound && 8 * lost >= counted;
+  if (undecided && probes.size() < kMostProbesInTrial) return;
   if (both_lose || (conclusive && lost <= kMostLostIfSound)) lossy_ = false;
   if (both_lose) rests_until_ = watch_.awake() + kRestIfBothLose;
   suspected_ = !both_lose && lost > kMostLostIfSound;

@@ -15,8 +15,8 @@ namespace hitless::pair {
 // Finds out whether this machine loses many packets that its mate does not.
 //
 // A lost probe begins a trial, in which both nodes send a run of probes that are spread over the peers. Most trials end
-// after a few answers. The machine is lossy if it loses three in eight, and goes on losing, while the mate
-// loses hardly any.
+// after a few answers. One that is undecided goes on. The machine is lossy if it loses clearly more than a quarter, and
+// goes on losing, while the mate loses hardly any.
 class LossTrial {
  public:
   using Ends = std::pair<IpAddress, IpAddress>;  // of a path: ours, and the peer's

@@ -145,6 +145,13 @@ TEST_F(Covering, LossCountsOnlyIfTheMateDoesNotShareIt) {
   EXPECT_FALSE(ours_.trial.lossy());
 }
 
+TEST_F(Covering, TrialThatIsUndecidedKeepsItsEvidence) {
+  ours_.is_answered = LosesOneIn(3);
+  ours_.trial.Suspect();
+  Run(1500ms);
+  EXPECT_TRUE(ours_.trial.lossy());
+}
+
 TEST_F(Covering, CutThatBeginsDuringATrialIsNotLoss) {
   ours_.trial.Suspect();
   ours_.is_answered = [count = 0](bool) mutable { return ++count < 6; };

@@ -20,8 +20,9 @@ void Prefetch(const PacketBatch<sctp::Datagram>& batch) {
 
 }  // namespace
 
-Intake::Intake(const PeerSocket& socket, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler)
-    : socket_(socket),
+Intake::Intake(int descriptor, Read read, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler)
+    : descriptor_(descriptor),
+      read_(std::move(read)),
       loop_(loop),
       space_(space),
       handler_(handler),
@@ -32,8 +33,7 @@ Intake::Intake(const PeerSocket& socket, EventLoop& loop, ReceiveSpace& space, c
 void Intake::SetOffloaded(bool offloaded) {
   if (offloaded != socket_watch_.has_value()) return;
   arrears_ = {};  // It counts packets or batches.
-  if (!offloaded)
-    return void(socket_watch_.emplace(loop_, socket_.descriptor(), Urgency::kLoad, [this] { ReadSocket(); }));
+  if (!offloaded) return void(socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); }));
   socket_watch_.reset();
   helper_read_at_ = Now();
 }
@@ -44,7 +44,7 @@ void Intake::ReadSocket() {
   if (unread_bytes_ == 0) {
     size_t total = 0, count = 0;
     do {
-      count = socket_.Receive(PeerSocket::Queue::kEstablished, space_, handler_);
+      count = read_(space_, handler_);
       total += count;
     } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
     arrears_.Note(Now(), total, count < ReceiveSpace::kSlots ? 0 : SIZE_MAX);  // A socket does not say how many.
@@ -74,8 +74,7 @@ bool Intake::ReadForLoop(ReceiveSpace& space) {
   const Instant now = Now();
   if ((drained_ && now < helper_read_at_.load() + kReadAgainAfter) || claimed_.exchange(true)) return false;
   const bool more = unread_bytes_ < kMaxUnreadBytes &&
-                    socket_.Receive(PeerSocket::Queue::kEstablished, space,
-                                    [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
+                    read_(space, [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
   drained_ = !more;
   helper_read_at_ = now;
   claimed_ = false;

@@ -15,8 +15,10 @@ namespace hitless::host {
 // threads read it, and hand over batches that the loop parses where they lie.
 class Intake {
  public:
+  using Read = std::function<size_t(ReceiveSpace&, const PacketHandler&)>;
+
   // All of these must outlive it.
-  Intake(const PeerSocket& socket, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler);
+  Intake(int descriptor, Read read, EventLoop& loop, ReceiveSpace& space, const PacketHandler& handler);
 
   void SetOffloaded(bool offloaded);
   // For any other thread. Returns whether more may be waiting.
@@ -33,7 +35,8 @@ class Intake {
   void ReadBatches();
   void HandOver(std::span<const sctp::Datagram> datagrams);
 
-  const PeerSocket& socket_;
+  const int descriptor_;
+  const Read read_;
   EventLoop& loop_;
   ReceiveSpace& space_;
   const PacketHandler& handler_;

@@ -1,6 +1,10 @@
 #include "host/packets/peer_network.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "host/config/parts.h"
+#include "host/kernel/layout.h"
 
 namespace hitless::host {
 namespace {
@@ -45,7 +49,36 @@ absl::Status PeerNetwork::Open(const Config& config) {
       if (UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
     }
   }
-  return status;
+  return status.ok() && config.packet_rings != Config::Rings::kOff ? OpenRings(config) : status;
+}
+
+absl::Status PeerNetwork::OpenRings(const Config& config) {
+  for (const kernel::Layout& layout : kernel::LayOut(KernelPart(config))) {
+    for (const IpNetwork& network : layout.service | std::views::join) {
+      for (const auto transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
+        const PeerSocket* const socket = Find(network.address, transport);
+        if (!socket || rings_.contains(socket) || network.address.family() != Family::kIpv4) continue;
+        auto receive = ReceiveRing::Open(layout.interface, network.address, transport, config.ports.sctp_udp);
+        if (!receive.ok()) return receive.status();
+        Rings& rings = rings_[socket] = {*std::move(receive)};
+        AddIntake(rings.receive->descriptor(),
+                  [ring = rings.receive.get()](ReceiveSpace&, const PacketHandler& handler) {
+                    return ring->Receive(handler);
+                  });
+        while (config.packet_rings == Config::Rings::kBoth && rings.send.size() < sender_.threads().queue_count()) {
+          auto send = FrameSender::Open(layout.interface, config.ports.sctp_udp);
+          if (!send.ok()) return send.status();
+          rings.send.push_back(*std::move(send));
+        }
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+void PeerNetwork::AddIntake(int descriptor, Intake::Read read) {
+  intakes_.at(intake_count_) = std::make_unique<Intake>(descriptor, std::move(read), loop_, space_, handler_);
+  ++intake_count_;
 }
 
 absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port) {
@@ -54,8 +87,7 @@ absl::Status PeerNetwork::Open(const IpAddress& local, sctp::Transport transport
       PeerSocket::Open(local, transport, udp_port, sender_.threads().queue_count(), log_);
   if (!socket.ok()) return socket.status();
   const PeerSocket& opened = sockets_.emplace_back(*std::move(socket));
-  intakes_.at(intake_count_) = std::make_unique<Intake>(opened, loop_, space_, handler_);
-  ++intake_count_;
+  AddIntake(opened.descriptor(), std::bind_front(&PeerSocket::Receive, &opened, PeerSocket::Queue::kEstablished));
   for (const auto queue : {PeerSocket::Queue::kInits, PeerSocket::Queue::kCookies}) {
     handshake_watches_.emplace_back(loop_, opened.descriptor(queue), Urgency::kLoad,
                                     [this, &opened, queue] { ReceiveHandshakes(opened, queue); });
@@ -82,7 +114,10 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
-    sender_.Queue({datagram, socket->sender(sender_.QueueFor(datagram.route.remote)), mark});
+    const unsigned queue = sender_.QueueFor(datagram.route.remote);
+    const auto rings = rings_.find(socket);
+    const bool as_frame = rings != rings_.end() && !rings->second.send.empty();
+    sender_.Queue({datagram, socket->sender(queue), mark, as_frame ? rings->second.send[queue].get() : nullptr});
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +

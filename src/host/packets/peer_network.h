@@ -6,6 +6,7 @@
 #include "host/kernel/fence_state.h"
 #include "host/loop/event_loop.h"
 #include "host/packets/intake.h"
+#include "host/packets/packet_ring.h"
 #include "host/packets/packet_sender.h"
 #include "node/load_controller.h"
 
@@ -36,13 +37,15 @@ class PeerNetwork {
   uint64_t packets_received() const { return received_; }
 
  private:
-  static constexpr size_t kMostSockets = 2 * kFenceAddresses;  // with both transports
+  static constexpr size_t kMostSockets = 4 * kFenceAddresses;  // with both transports, and rings
 
   bool ReadForLoop(ReceiveSpace& space);
   std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
   bool HasHelperNotReadSince(Instant time) const;
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
+  absl::Status OpenRings(const Config& config);
+  void AddIntake(int descriptor, Intake::Read read);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
 
   EventLoop& loop_;
@@ -53,6 +56,11 @@ class PeerNetwork {
   uint64_t received_ = 0;
   std::array<Instant, PeerSocket::kQueues.size()> served_at_{};
   std::deque<PeerSocket> sockets_;
+  struct Rings {
+    std::unique_ptr<ReceiveRing> receive;
+    std::vector<std::unique_ptr<FrameSender>> send;  // by queue
+  };
+  absl::flat_hash_map<const PeerSocket*, Rings> rings_;
   // A reload may add one while the packet threads go through the others.
   std::array<std::unique_ptr<Intake>, kMostSockets> intakes_;
   std::atomic<size_t> intake_count_ = 0;

@@ -8,7 +8,7 @@
 #include <tuple>
 
 #include "base/assert.h"
-#include "host/system/socket.h"
+#include "host/packets/packet_ring.h"
 
 namespace hitless::host {
 namespace {
@@ -76,6 +76,11 @@ class Waybill {
 
 // One system call. Returns how many packets the kernel took; if none, errno says why.
 size_t HandToKernel(Packets packets, bool in_trains, const std::function<bool()>& too_late) {
+  if (FrameSender* const frames = packets.front()->frames) {
+    if (too_late()) return packets.size();
+    if (const size_t taken = frames->Send(packets)) return taken;
+    packets = packets.first(1);
+  }
   std::array<iovec, kMaxPacketsAtOnce> contents;
   std::array<Waybill, kMaxPacketsAtOnce> waybills;
   std::array<mmsghdr, kMaxPacketsAtOnce> headers;

@@ -6,10 +6,13 @@
 
 namespace hitless::host {
 
+class FrameSender;
+
 struct OutgoingPacket {
   sctp::Datagram datagram;
   int socket = -1;
-  uint32_t mark = 0;  // SO_MARK; zero for none
+  uint32_t mark = 0;              // SO_MARK; zero for none
+  FrameSender* frames = nullptr;  // It is tried first.
 };
 
 struct SendOutcome {

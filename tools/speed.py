@@ -4,7 +4,7 @@
     tools/speed.py [--bin DIR] [--seed N] TRIAL...
 
 Run it on two builds in turn to compare them. It needs about 24 cores. A trial is one of these words, to which
-`,ip`, `,cards` or `,baseline` may be added:
+`,ip`, `,cards`, `,baseline` or a key of the configuration, such as `,shards=2`, may be added:
 
     faults      ten power cuts, three kills and three switchovers at rated load, with shadowing
     rated       the rated load, or two thirds of it for the baseline, which holds no more
@@ -82,6 +82,10 @@ def summary(report):
     return line + "".join(f" [{failure[:90]}]" for failure in report["failures"][:1])
 
 
+def option_of(variant):
+    return f"--set={variant}" if "=" in variant else f"--{variant}"
+
+
 def play(trial, options, folder):
     name, *variants = trial.split(",")
     kind, _, thousands = name.partition("=")
@@ -90,7 +94,7 @@ def play(trial, options, folder):
     file, report = folder / f"{kind}.toml", folder / "report.json"
     file.write_text(toml_text(workload))
     command = ["timeout", workload["duration_s"] + PATIENCE_S, options.drill, file, "--json", report]
-    command += ["--cores", 4, "--seed", options.seed, *(f"--{each}" for each in variants if each not in OF_WORKLOAD)]
+    command += ["--cores", 4, "--seed", options.seed, *map(option_of, set(variants) - set(OF_WORKLOAD))]
     command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []
     command += ["--keep", options.keep / trial] if options.keep else []

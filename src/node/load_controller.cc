@@ -12,9 +12,11 @@ constexpr Duration kSmoothOver = 100ms;
 constexpr double kHeavyRate = 90'000;
 constexpr double kRateOfFullLinger = 2 * kHeavyRate;
 // Each round of input wakes the mate, an application and a packet thread, which costs as much as ten messages do.
+// The end of a wait for more costs a wake-up too, so it pays only if more is likely to come.
+constexpr double kRateWorthGathering = 4000;
 constexpr Duration kLightGather = 500us;
-constexpr Duration kHeavyGather = 500us;
-constexpr Duration kLingerAtHighRates = 3000us;
+constexpr Duration kHeavyGather = 1ms;
+constexpr Duration kLingerAtHighRates = 3ms;
 
 // By how long input waits. The further behind the loop falls, the faster it gets. The limit stays well under any peer's
 // timeout. Past that timeout the busiest peers lose their congestion windows, and then bear the whole overload.
@@ -65,7 +67,7 @@ void LoadController::MeasureRate(Instant now) {
 
 void LoadController::Decide() {
   pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
-  pace_.gather = pace_.heavy ? kHeavyGather : kLightGather;
+  pace_.gather = pace_.heavy ? kHeavyGather : rate_ >= kRateWorthGathering ? kLightGather : 0us;
   const double excess = std::clamp((rate_ - kHeavyRate) / (kRateOfFullLinger - kHeavyRate), 0.0, 1.0);
   pace_.linger = input_wait() >= kLingerIfInputWaits
                      ? std::min(input_wait(), kLongestLinger)

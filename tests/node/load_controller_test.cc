@@ -26,6 +26,13 @@ class Load : public testing::Test {
   const Pace& pace_ = controller_.pace();
 };
 
+TEST_F(Load, InputGathersOnlyIfMoreIsLikelyToCome) {
+  Run(1s, 1);
+  EXPECT_EQ(pace_.gather, 0s);
+  Run(1s, 45);
+  EXPECT_GT(pace_.gather, 0s);
+}
+
 TEST_F(Load, AtTheRatedLoadNobodyWaits) {
   EXPECT_EQ(Run(1s, 45), 1000);
   EXPECT_FALSE(pace_.heavy || pace_.offloads_receiving || pace_.congested);

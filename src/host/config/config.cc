@@ -39,7 +39,7 @@ void ReadProcess(Section& file, Config& config) {
   }
   config.shards = DefaultShards();
   config.shards_given = file.Read("shards", config.shards, 1, kMaxShards);
-  file.ReadChoice("packet_rings", config.packet_rings, {"off", "receive", "both"});
+  file.Read("packet_rings", config.packet_rings);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
   file.ReadChoice("log_level", config.log_level, {kLogLevelNames[0], kLogLevelNames[1], kLogLevelNames[2]});

@@ -100,7 +100,7 @@ struct Config {
   std::filesystem::path run_dir = "/run/hitless";
   unsigned shards = 1;
   bool shards_given = false;
-  enum class Rings { kOff, kReceive, kBoth } packet_rings = Rings::kOff;
+  bool packet_rings = false;
   int realtime_priority = 10;
   LogFormat log_format = LogFormat::kText;
   Severity log_level = Severity::kInfo;

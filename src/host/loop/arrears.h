@@ -24,10 +24,12 @@ class Arrears {
     }
   }
 
-  // More may wait out of sight, at a stream's sender. So a queue that never empties counts for more and more.
   Duration wait(Instant now) const {
-    return std::max({last_wait_, Since(marked_at_, now), Since(behind_since_, now) / 10});
+    return std::max({last_wait_, Since(marked_at_, now), WaitInQueueNotEmptySince(behind_since_, now)});
   }
+
+  // More may wait out of sight, at a stream's sender. So a queue that never empties counts for more and more.
+  static Duration WaitInQueueNotEmptySince(Instant then, Instant now) { return Since(then, now) / 10; }
 
  private:
   static Duration Since(Instant then, Instant now) { return now - std::min(then, now); }

@@ -36,6 +36,12 @@ void Intake::SetOffloaded(bool offloaded) {
   if (!offloaded) return void(socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); }));
   socket_watch_.reset();
   helper_read_at_ = Now();
+  behind_since_ = kNever;
+}
+
+Duration Intake::wait(Instant now) const {
+  const Duration in_socket = socket_watch_ ? Duration{} : Arrears::WaitInQueueNotEmptySince(behind_since_, now);
+  return std::max(arrears_.wait(now), in_socket);
 }
 
 void Intake::ReadSocket() {
@@ -72,10 +78,11 @@ void Intake::ReadBatches() {
 
 bool Intake::ReadForLoop(ReceiveSpace& space) {
   const Instant now = Now();
-  if ((drained_ && now < helper_read_at_.load() + kReadAgainAfter) || claimed_.exchange(true)) return false;
-  const bool more = unread_bytes_ < kMaxUnreadBytes &&
-                    read_(space, [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
-  drained_ = !more;
+  if ((behind_since_.load() == kNever && now < helper_read_at_.load() + kReadAgainAfter) || claimed_.exchange(true))
+    return false;
+  const bool has_room = unread_bytes_ < kMaxUnreadBytes;
+  const bool more = has_room && read_(space, [this](auto datagrams) { HandOver(datagrams); }) == ReceiveSpace::kSlots;
+  if (has_room) behind_since_ = more ? std::min(now, behind_since_.load()) : kNever;
   helper_read_at_ = now;
   claimed_ = false;
   return more;

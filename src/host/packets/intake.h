@@ -26,7 +26,8 @@ class Intake {
 
   // When another thread last looked at the socket; kNever unless that is their task.
   Instant helper_read_at() const { return socket_watch_ ? kNever : helper_read_at_.load(); }
-  const Arrears& arrears() const { return arrears_; }
+  // How long its packets wait for the loop.
+  Duration wait(Instant now) const;
 
  private:
   using Batch = SpareBatches<sctp::Datagram>::Batch;
@@ -46,7 +47,7 @@ class Intake {
   std::deque<Batch> taken_;
 
   alignas(kCacheLine) std::atomic<bool> claimed_ = false;  // Some thread is reading the socket.
-  std::atomic<bool> drained_ = false;                      // by the last helper that read it
+  std::atomic<Instant> behind_since_ = kNever;             // No helper has read the socket to its end since then.
   std::atomic<Instant> helper_read_at_ = kLongAgo;
   std::atomic<size_t> unread_bytes_ = 0;  // the room of the batches that the loop has yet to finish
   SpareBatches<sctp::Datagram> spares_;

@@ -16,6 +16,7 @@
 
 #include "host/system/clock.h"
 #include "host/system/errors.h"
+#include "host/system/secure_random.h"
 #include "wire/packet.h"
 
 namespace hitless::host {
@@ -56,24 +57,65 @@ bool AttachRingFilter(int socket, const IpAddress& local, bool udp, uint16_t udp
 
 std::string RingRule(const std::string& interface, const IpAddress& local, bool udp, uint16_t udp_port) {
   const size_t chunk_bit = 8 * (sizeof(iphdr) + (udp ? sizeof(udphdr) : 0) + wire::CommonHeader::kSize);
-  return fmt::format(R"(table netdev hitless_ring_{0:x}_{1} {{
+  return fmt::format(R"(table netdev hitless_ring_{0:x} {{
       flags owner;
       chain ingress {{
         type filter hook ingress device "{2}" priority 0;
         ip daddr {3} ip protocol {1} ip hdrlength 5 ip frag-off & 0x3fff == 0 ip length <= {4} {5} @nh,{6},8 != 1 @nh,{6},8 != 10 drop
       }}
     }})",
-                     Word(local), udp ? "udp" : "sctp", interface, local.ToString(), kLargestInRing,
+                     RandomNumber(), udp ? "udp" : "sctp", interface, local.ToString(), kLargestInRing,
                      udp ? fmt::format("udp dport {}", udp_port) : "", chunk_bit);
 }
 
-uint16_t HeaderChecksum(const iphdr& header) {
-  std::array<uint16_t, sizeof header / 2> words;
-  std::memcpy(words.data(), &header, sizeof header);
-  uint32_t sum = 0;
-  for (const uint16_t word : words) sum += word;
-  sum = (sum & 0xffff) + (sum >> 16);
-  return static_cast<uint16_t>(~(sum + (sum >> 16)));
+// RFC 1071. Only the last part may be of an odd size.
+uint16_t InternetChecksum(std::initializer_list<ByteView> parts) {
+  uint64_t sum = 0;
+  for (ByteView part : parts) {
+    for (uint32_t word = 0; part.size() >= sizeof word; part = part.subspan(sizeof word)) {
+      std::memcpy(&word, part.data(), sizeof word);
+      sum += word;
+    }
+    uint32_t rest = 0;
+    std::copy(part.begin(), part.end(), reinterpret_cast<uint8_t*>(&rest));
+    sum += rest;
+  }
+  while (sum >> 16) sum = (sum & 0xffff) + (sum >> 16);
+  return static_cast<uint16_t>(~sum);
+}
+
+ByteView InMemory(const auto& object) { return {reinterpret_cast<const uint8_t*>(&object), sizeof object}; }
+
+struct FrameHeaders {
+  iphdr ip;
+  udphdr udp;
+};
+
+// Returns the size of those that the transport has. `id` matters to a router that must fragment the packet.
+size_t WriteHeaders(const sctp::Datagram& datagram, uint16_t udp_port, uint16_t id, FrameHeaders& headers) {
+  constexpr uint8_t kUsualHopLimit = 64;
+  const bool udp = datagram.route.transport == sctp::Transport::kUdp;
+  const size_t size = sizeof(iphdr) + (udp ? sizeof(udphdr) : 0);
+  iphdr& ip = headers.ip = {.ihl = 5,
+                            .version = 4,
+                            .tos = static_cast<uint8_t>(datagram.dscp << 2),
+                            .tot_len = htons(size + datagram.packet.size()),
+                            .id = id,
+                            .ttl = datagram.hop_limit ? datagram.hop_limit : kUsualHopLimit,
+                            .protocol = static_cast<uint8_t>(udp ? IPPROTO_UDP : IPPROTO_SCTP),
+                            .saddr = Word(datagram.route.local),
+                            .daddr = Word(datagram.route.remote)};
+  ip.check = InternetChecksum({InMemory(ip)});
+  if (!udp) return size;
+  const uint16_t length = htons(sizeof(udphdr) + datagram.packet.size());
+  headers.udp.source = htons(udp_port);
+  headers.udp.dest = htons(datagram.route.remote_udp_port);
+  headers.udp.len = length;
+  headers.udp.check = 0;
+  const std::array<uint32_t, 4> pseudo_header = {ip.saddr, ip.daddr, htons(IPPROTO_UDP), length};
+  const uint16_t checksum = InternetChecksum({InMemory(pseudo_header), InMemory(headers.udp), datagram.packet});
+  headers.udp.check = checksum == 0 ? 0xffff : checksum;  // RFC 768
+  return size;
 }
 
 }  // namespace
@@ -147,13 +189,19 @@ absl::StatusOr<std::unique_ptr<FrameSender>> FrameSender::Open(const std::string
   sender->index_ = static_cast<int>(if_nametoindex(interface.c_str()));
   sender->mtu_ = request.ifr_mtu;
   sender->udp_port_ = udp_port;
+  sender->last_id_ = static_cast<uint16_t>(RandomNumber());
   return sender;
 }
 
-// The kernel's own table is the authority, and the packets that go through a socket meanwhile keep it fresh.
-const FrameSender::Neighbour& FrameSender::Resolve(const IpAddress& address, Instant now) {
+// The kernel's table is the authority. The packet that brings on a look at it goes through a socket, so that the kernel
+// sees that the entry is in use, and verifies it.
+const FrameSender::Mac* FrameSender::Resolve(const IpAddress& address, Instant now, bool may_ask) {
+  constexpr Duration kLookAgainAfter = 100ms;
+  constexpr size_t kMostNeighbours = 4096;  // Handshakes are answered whatever their source.
+  if (neighbours_.size() >= kMostNeighbours) neighbours_.clear();
   Neighbour& neighbour = neighbours_[address];
-  if (now - neighbour.asked_at < (neighbour.mac ? 1s : 20ms)) return neighbour;
+  if (now - neighbour.asked_at < kLookAgainAfter) return neighbour.mac ? &*neighbour.mac : nullptr;
+  if (!may_ask) return nullptr;
   arpreq request{};
   std::memcpy(&request.arp_pa, SocketAddress(address, 0).raw(), sizeof(sockaddr_in));
   interface_.copy(request.arp_dev, sizeof request.arp_dev - 1);
@@ -161,13 +209,12 @@ const FrameSender::Neighbour& FrameSender::Resolve(const IpAddress& address, Ins
   if (ioctl(inquiries_.get(), SIOCGARP, &request) == 0 && (request.arp_flags & ATF_COM)) {
     std::memcpy(neighbour.mac.emplace().data(), request.arp_ha.sa_data, ETH_ALEN);
   }
-  return neighbour;
+  return nullptr;
 }
 
 size_t FrameSender::Send(std::span<const OutgoingPacket* const> packets) {
   struct Frame {
-    iphdr ip;
-    udphdr udp;
+    FrameHeaders headers;
     sockaddr_ll to;
     std::array<iovec, 2> parts;
     alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint32_t))> control;
@@ -178,26 +225,13 @@ size_t FrameSender::Send(std::span<const OutgoingPacket* const> packets) {
   unsigned count = 0;
   for (; count < std::min(packets.size(), frames.size()); ++count) {
     const sctp::Datagram& datagram = packets[count]->datagram;
-    const bool udp = datagram.route.transport == sctp::Transport::kUdp;
-    const size_t headers = sizeof(iphdr) + (udp ? sizeof(udphdr) : 0), size = headers + datagram.packet.size();
-    const auto& mac = Resolve(datagram.route.remote, now).mac;
-    if (!mac || size > mtu_) break;
-    Frame& frame = frames[count] = {};
-    frame.ip = {.ihl = 5,
-                .version = 4,
-                .tos = static_cast<uint8_t>(datagram.dscp << 2),
-                .tot_len = htons(size),
-                .ttl = datagram.hop_limit ? datagram.hop_limit : uint8_t{64},
-                .protocol = static_cast<uint8_t>(udp ? IPPROTO_UDP : IPPROTO_SCTP),
-                .saddr = Word(datagram.route.local),
-                .daddr = Word(datagram.route.remote)};
-    frame.ip.check = HeaderChecksum(frame.ip);
-    frame.udp.source = htons(udp_port_);
-    frame.udp.dest = htons(datagram.route.remote_udp_port);
-    frame.udp.len = htons(size - sizeof(iphdr));
+    const Mac* const mac = Resolve(datagram.route.remote, now, /*may_ask=*/count == 0);
+    if (!mac || sizeof(FrameHeaders) + datagram.packet.size() > mtu_) break;
+    Frame& frame = frames[count];
+    const size_t headers = WriteHeaders(datagram, udp_port_, ++last_id_, frame.headers);
     frame.to = {.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP), .sll_ifindex = index_, .sll_halen = ETH_ALEN};
     std::copy(mac->begin(), mac->end(), frame.to.sll_addr);
-    frame.parts = {{{&frame.ip, headers}, {const_cast<uint8_t*>(datagram.packet.data()), datagram.packet.size()}}};
+    frame.parts = {{{&frame.headers, headers}, {const_cast<uint8_t*>(datagram.packet.data()), datagram.packet.size()}}};
     auto* const mark = new (frame.control.data()) cmsghdr{CMSG_LEN(sizeof(uint32_t)), SOL_SOCKET, SO_MARK};
     std::memcpy(CMSG_DATA(mark), &packets[count]->mark, sizeof(uint32_t));
     messages[count].msg_hdr = {&frame.to, sizeof frame.to,     frame.parts.data(), frame.parts.size(),

@@ -14,6 +14,8 @@ constexpr unsigned kQueuesPerThread = 2;
 constexpr Duration kWorthWakingFor = 100us;
 constexpr Duration kWorkPerThread = 250us;
 constexpr Duration kCallersLongestWork = 1ms;
+// Reading goes first: a packet that is not read is lost, whereas a backlog of output makes the engine bundle more.
+constexpr int kReadsPerSend = 8;
 // Between reads. A thread that waited on the sockets instead would have to be woken for every packet.
 constexpr Duration kNap = 150us;
 
@@ -83,7 +85,8 @@ void PacketThreads::Run(unsigned number) {
 void PacketThreads::Work(unsigned number, ReceiveSpace& space) {
   for (unsigned next_queue = number * kQueuesPerThread; !stopping_;) {
     WakeOneIfNeeded();
-    const bool more_to_read = receiving_ && receive_(space);
+    bool more_to_read = receiving_;
+    for (int reads = 0; more_to_read && reads < kReadsPerSend; ++reads) more_to_read = receive_(space);
     if (SendSome(next_queue) || more_to_read) continue;
     if (number != 0 || !receiving_) return;
     std::this_thread::sleep_for(kNap);

@@ -49,7 +49,7 @@ absl::Status PeerNetwork::Open(const Config& config) {
       if (UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
     }
   }
-  return status.ok() && config.packet_rings != Config::Rings::kOff ? OpenRings(config) : status;
+  return status.ok() && config.packet_rings ? OpenRings(config) : status;
 }
 
 absl::Status PeerNetwork::OpenRings(const Config& config) {
@@ -65,7 +65,7 @@ absl::Status PeerNetwork::OpenRings(const Config& config) {
                   [ring = rings.receive.get()](ReceiveSpace&, const PacketHandler& handler) {
                     return ring->Receive(handler);
                   });
-        while (config.packet_rings == Config::Rings::kBoth && rings.send.size() < sender_.threads().queue_count()) {
+        while (rings.send.size() < sender_.threads().queue_count()) {
           auto send = FrameSender::Open(layout.interface, config.ports.sctp_udp);
           if (!send.ok()) return send.status();
           rings.send.push_back(*std::move(send));
@@ -150,7 +150,7 @@ bool PeerNetwork::Lags(Instant now) {
 
 Duration PeerNetwork::Behind(Instant now) const {
   Duration longest{};
-  for (const auto& intake : intakes()) longest = std::max(longest, intake->arrears().wait(now));
+  for (const auto& intake : intakes()) longest = std::max(longest, intake->wait(now));
   return longest;
 }
 

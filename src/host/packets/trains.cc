@@ -79,7 +79,10 @@ size_t HandToKernel(Packets packets, bool in_trains, const std::function<bool()>
   if (FrameSender* const frames = packets.front()->frames) {
     if (too_late()) return packets.size();
     if (const size_t taken = frames->Send(packets)) return taken;
-    packets = packets.first(1);
+    const auto other_peer = [&](const OutgoingPacket* each) {
+      return each->datagram.route != packets[0]->datagram.route;
+    };
+    packets = {packets.begin(), std::ranges::find_if(packets, other_peer)};
   }
   std::array<iovec, kMaxPacketsAtOnce> contents;
   std::array<Waybill, kMaxPacketsAtOnce> waybills;

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/assert.h"
+#include "base/bytes.h"
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 
@@ -66,12 +67,14 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
 void FavourThreads() { setpriority(PRIO_PROCESS, 0, -10); }
 
 void UnshareMemory() {
+  constexpr size_t kLargestOwnMapping = 16384 * kMiB;  // A sanitizer maps terabytes.
   const auto page = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     uintptr_t begin = 0, end = 0;
     if (line.find(" rw-p ") == std::string::npos || sscanf(line.c_str(), "%" SCNxPTR "-%" SCNxPTR, &begin, &end) != 2)
       continue;
+    if (end - begin > kLargestOwnMapping) continue;
     std::vector<unsigned char> resident((end - begin) / page);
     char* const pages = reinterpret_cast<char*>(begin);
     if (mincore(pages, end - begin, resident.data()) != 0) continue;

@@ -65,7 +65,7 @@ class Journal {
   // The writer's own.
   std::set<uint64_t> segments_;
   std::optional<uint64_t> current_;
-  std::optional<SegmentFile> file_;  // nothing once the current segment has failed
+  std::optional<SegmentFile> file_;          // nothing once the current segment has failed
   std::optional<PreparedSegment> prepared_;  // the last of `segments_`, until its first append
   std::vector<uint64_t> unsynced_tickets_;
 

@@ -58,21 +58,26 @@ absl::Status PeerNetwork::OpenRings(const Config& config) {
       for (const auto transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
         const PeerSocket* const socket = Find(network.address, transport);
         if (!socket || rings_.contains(socket) || network.address.family() != Family::kIpv4) continue;
-        auto receive = ReceiveRing::Open(layout.interface, network.address, transport, config.ports.sctp_udp);
-        if (!receive.ok()) return receive.status();
-        Rings& rings = rings_[socket] = {*std::move(receive)};
-        AddIntake(rings.receive->descriptor(),
-                  [ring = rings.receive.get()](ReceiveSpace&, const PacketHandler& handler) {
-                    return ring->Receive(handler);
-                  });
-        while (rings.send.size() < sender_.threads().queue_count()) {
-          auto send = FrameSender::Open(layout.interface, config.ports.sctp_udp);
-          if (!send.ok()) return send.status();
-          rings.send.push_back(*std::move(send));
-        }
+        if (auto status = OpenRings(*socket, layout.interface, config.ports.sctp_udp); !status.ok()) return status;
       }
     }
   }
+  return absl::OkStatus();
+}
+
+// All or none, since a reload that fails leaves the gateway running.
+absl::Status PeerNetwork::OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port) {
+  Rings rings;
+  while (rings.send.size() < sender_.threads().queue_count()) {
+    auto send = FrameSender::Open(interface, udp_port);
+    if (!send.ok()) return send.status();
+    rings.send.push_back(*std::move(send));
+  }
+  auto receive = ReceiveRing::Open(interface, socket.local(), socket.transport(), udp_port);
+  if (!receive.ok()) return receive.status();
+  rings.receive = *std::move(receive);
+  ReceiveRing* const ring = rings_.emplace(&socket, std::move(rings)).first->second.receive.get();
+  AddIntake(ring->descriptor(), [ring](ReceiveSpace&, const PacketHandler& handler) { return ring->Receive(handler); });
   return absl::OkStatus();
 }
 
@@ -116,8 +121,8 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
   if (const PeerSocket* socket = Find(datagram.route.local, datagram.route.transport)) {
     const unsigned queue = sender_.QueueFor(datagram.route.remote);
     const auto rings = rings_.find(socket);
-    const bool as_frame = rings != rings_.end() && !rings->second.send.empty();
-    sender_.Queue({datagram, socket->sender(queue), mark, as_frame ? rings->second.send[queue].get() : nullptr});
+    FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
+    sender_.Queue({datagram, socket->sender(queue), mark, frames});
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +

@@ -5,6 +5,7 @@
 #include "host/config/config.h"
 #include "host/kernel/fence_state.h"
 #include "host/loop/event_loop.h"
+#include "host/packets/frame_sender.h"
 #include "host/packets/intake.h"
 #include "host/packets/packet_ring.h"
 #include "host/packets/packet_sender.h"
@@ -12,7 +13,7 @@
 
 namespace hitless::host {
 
-// The peers' side of the gateway: a socket for each service address and transport.
+// The peers' side of the gateway: a socket for each service address and transport, and with `packet_rings` a ring too.
 class PeerNetwork {
  public:
   PeerNetwork(
@@ -45,6 +46,7 @@ class PeerNetwork {
   const PeerSocket* Find(const IpAddress& local, sctp::Transport transport) const;
   absl::Status Open(const IpAddress& local, sctp::Transport transport, uint16_t udp_port);
   absl::Status OpenRings(const Config& config);
+  absl::Status OpenRings(const PeerSocket& socket, const std::string& interface, uint16_t udp_port);
   void AddIntake(int descriptor, Intake::Read read);
   void ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue queue);
 

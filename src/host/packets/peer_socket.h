@@ -54,6 +54,8 @@ class PeerSocket {
   bool Serves(const IpAddress& local, sctp::Transport transport) const {
     return local == local_ && transport == transport_;
   }
+  const IpAddress& local() const { return local_; }
+  sctp::Transport transport() const { return transport_; }
   int descriptor(Queue queue = Queue::kEstablished) const { return sockets_[static_cast<size_t>(queue)].get(); }
   // Each of these only sends, for one thread at a time. A raw socket is locked while it sends. And a socket that the
   // loop watches would take the loop's lock for every packet that has left.

@@ -8,7 +8,8 @@
 #include <tuple>
 
 #include "base/assert.h"
-#include "host/packets/packet_ring.h"
+#include "host/packets/frame_sender.h"
+#include "host/system/socket.h"
 
 namespace hitless::host {
 namespace {

@@ -17,6 +17,25 @@ static hitless_status Echo(hitless_client* client, const hitless_message* messag
   return status;
 }
 
+static int spool_is_open;
+static size_t spooled_messages;
+
+/* Reads some of the spool, between the live events, and returns whether more may be ready. Its associations are gone,
+ * so nothing can be echoed. A real application would store the messages, and drop any whose name it has stored before.
+ */
+static int ReadSpool(hitless_client* client) {
+  size_t count = 0;
+  const hitless_status status = hitless_read_spool(client, 256, 0, &count);
+  for (size_t i = 0; i < count; ++i) spooled_messages += hitless_event_at(client, i)->type == HITLESS_MESSAGE;
+  if (status == HITLESS_END_OF_SPOOL || status == HITLESS_SPOOL_DAMAGED) {
+    fprintf(stderr, "%zu messages of a spool were not echoed\n", spooled_messages);
+    spooled_messages = 0;
+    hitless_release_spool(client, 0);
+  }
+  spool_is_open = status == HITLESS_OK || status == HITLESS_TIMED_OUT; /* After that, the descriptor wakes us. */
+  return status == HITLESS_OK;
+}
+
 static void Handle(hitless_client* client, const hitless_event* event) {
   if (event->type == HITLESS_MESSAGE) {
     const hitless_status status = Echo(client, &event->message);
@@ -26,6 +45,8 @@ static void Handle(hitless_client* client, const hitless_event* event) {
   } else if (event->type == HITLESS_RESUMED) {
     printf("serving, with %zu associations up\n", event->association_count);
     fflush(stdout);
+  } else if (event->type == HITLESS_SPOOLED) {
+    spool_is_open = 1;
   } else if (event->type == HITLESS_REFUSED) {
     fprintf(stderr, "%s: %s\n", event->endpoint, event->refusal);
   } else if (event->type == HITLESS_REACHABILITY) {
@@ -53,7 +74,7 @@ int main(int argc, const char** argv) {
   }
 
   struct pollfd watched = {.fd = hitless_descriptor(client), .events = POLLIN};
-  while (poll(&watched, 1, -1) > 0) {
+  for (int busy = 0; poll(&watched, 1, busy ? 0 : -1) >= 0; busy = spool_is_open && ReadSpool(client)) {
     const size_t count = hitless_receive(client, 256, 0);
     for (size_t i = 0; i < count; ++i) Handle(client, hitless_event_at(client, i));
   }

@@ -97,6 +97,19 @@ Status Commit(Client& client, std::vector<Message>& echoes, Backlog& backlog) {
   }
 }
 
+// The spool's associations are gone, so nothing can be echoed. A real application would store the messages, and drop
+// any whose name it has stored before. It would also read a large spool a little at a time, as echo.c does.
+void ReadSpool(Client& client) {
+  size_t messages = 0;
+  Status status;
+  for (std::vector<Event> events; (status = client.ReadSpool(events)) == Status::kOk;) {
+    messages += std::ranges::count_if(events, [](const Event& event) { return event.As<Message>() != nullptr; });
+  }
+  if (status != Status::kEndOfSpool && status != Status::kSpoolDamaged) return;  // It will be announced again.
+  std::cerr << messages << " messages of a spool were not echoed\n";
+  client.ReleaseSpool();
+}
+
 int main(int argc, char** argv) {
   if (argc < 4) {
     std::cerr << "usage: " << argv[0] << " APPLICATION KEY_FILE ENDPOINT...\n";
@@ -129,6 +142,8 @@ int main(int argc, char** argv) {
         Backlog::AbortThoseIn(resumed->checkpoint, *client);
         for (const Up& inherited : resumed->associations) streams[inherited.association] = inherited.outbound_streams;
         std::cout << "serving, with " << streams.size() << " associations up" << std::endl;
+      } else if (event.As<Spooled>()) {
+        ReadSpool(*client);
       } else if (const auto* refused = event.As<Refused>()) {
         std::cerr << refused->endpoint << ": " << refused->reason << '\n';
       } else if (const auto* news = event.As<Reachability>()) {

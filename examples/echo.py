@@ -73,6 +73,17 @@ def commit(client, echoes, echoed, backlog):
             patience = 0 if full.association else 0.01  # The library as a whole is worth waiting for.
 
 
+def read_spool(client):
+    """Its associations are gone, so nothing can be echoed. A real application would store each message by its name."""
+    messages = 0
+    with contextlib.suppress(hitless.NoSpool, hitless.NotOwner):  # It will be announced again.
+        with contextlib.suppress(hitless.SpoolDamaged):
+            while events := client.read_spool():
+                messages += sum(isinstance(event, hitless.Message) for event in events)
+        print(f"{messages} messages of a spool were not echoed", file=sys.stderr)
+        client.release_spool()
+
+
 def serve(client: hitless.Client) -> None:
     echoed = 0
     streams = {}  # a peer may take fewer than it sends on
@@ -92,6 +103,8 @@ def serve(client: hitless.Client) -> None:
                     streams = {up.association: up.outbound_streams for up in event.associations}
                     backlog = Backlog()
                     print(f"serving, with {len(streams)} associations up and {echoed} messages echoed", flush=True)
+                case hitless.Spooled():
+                    read_spool(client)
                 case hitless.Refused():
                     print(f"{event.endpoint}: {event.reason}", file=sys.stderr)
                 case hitless.Reachability(reachable=True):

@@ -38,6 +38,7 @@ class Core {
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
   Status ReleaseSpool() { return spools_.Release(); }
   Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the machines have recorded it
+  bool spool_readable() const { return spools_.readable(); }
   bool has_spool_work() const { return spools_.wants_flush(); }
 
  private:

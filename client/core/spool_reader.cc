@@ -94,7 +94,8 @@ void SpoolReader::Open(Instant now, std::span<Link> links, const Lineage& curren
 
 void SpoolReader::Announce(const Session& owner) {
   state_ = State::kOpen;
-  const SpoolSource& latest = *std::ranges::max_element(sources_, {}, Recency);
+  std::ranges::stable_sort(sources_, std::greater(), Recency);  // Of equal items, the latest copy's is taken.
+  const SpoolSource& latest = sources_.front();
   const mailbox::SpoolSummary& summary = latest.opened()->summary;
   const bool is_first = announced_.insert(lineage_.number()).second && owner.directly_follows() == lineage_;
   may_have_been_read_ = !is_first;
@@ -125,7 +126,7 @@ void SpoolReader::Close() {
   state_ = State::kIdle;
   sources_.clear();
   introduced_ = {};
-  exact_ = false;
+  exact_ = awaited_ = false;
   inbox_.SetSpooled(std::nullopt);
   if (release_status_ == Status::kTimedOut) release_status_ = Status::kNoSpool;
 }
@@ -144,11 +145,19 @@ Status SpoolReader::Readiness() const {
 Status SpoolReader::Read(std::vector<Event>& events, size_t limit) {
   if (const Status status = Readiness(); status != Status::kOk) return status;
   const size_t start = events.size();
+  awaited_ = false;
   while (events.size() - start < limit) {
     SpoolSource* const source = NextInOrder();
     if (!source) break;
     const std::pair association(source->association().id, source->association().tags());
-    if (!IsNew(*source)) {
+    if (!source->checkpoint().empty()) {
+      if (std::exchange(introduced_, association) != association) {
+        Up up = ToUp(source->association());
+        up.checkpoint = source->checkpoint();
+        events.push_back({std::move(up)});
+      }
+      source->Pop();
+    } else if (!IsNew(*source)) {
       source->Pop();
     } else if (std::exchange(introduced_, association) != association) {
       events.push_back({ToUp(source->association())});
@@ -157,7 +166,8 @@ Status SpoolReader::Read(std::vector<Event>& events, size_t limit) {
     }
   }
   if (events.size() > start) return Status::kOk;
-  if (!std::ranges::all_of(sources_, &SpoolSource::at_end)) return Status::kTimedOut;
+  awaited_ = !std::ranges::all_of(sources_, &SpoolSource::at_end);
+  if (awaited_) return Status::kTimedOut;
   return std::ranges::any_of(sources_, &SpoolSource::damaged) ? Status::kSpoolDamaged : Status::kEndOfSpool;
 }
 

@@ -30,6 +30,8 @@ class SpoolReader {
   void OnOwnershipEnded();
 
   Status Read(std::vector<Event>& events, size_t limit);
+  // Read has had nothing to give, and now has.
+  bool readable() const { return awaited_ && std::ranges::all_of(sources_, &SpoolSource::is_ready); }
   // The machines hear of it only once the commits before it are accepted. Those may hold all that came of the released
   // messages, and a deposed owner's never take effect.
   Status Release();
@@ -66,6 +68,7 @@ class SpoolReader {
   // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
   std::pair<AssociationId, uint64_t> introduced_;
   bool exact_ = false;
+  bool awaited_ = false;             // the last Read found the next item still on its way
   bool may_have_been_read_ = false;  // by another instance
   bool all_released_ = false;        // that the application has read
   Status release_status_ = Status::kNoSpool;

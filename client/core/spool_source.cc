@@ -45,8 +45,10 @@ bool SpoolSource::HasItem() {
 }
 
 SpoolSource::Key SpoolSource::key() const {
-  const mailbox::SpooledMessage* const spooled = message();
-  return {association().tags(), !spooled, spooled ? spooled->tsns.first.value : send().number.value};
+  const uint64_t tags = association().tags();
+  if (!checkpoint().empty()) return {tags, Kind::kCheckpoint, 0};
+  if (message()) return {tags, Kind::kMessage, message()->tsns.first.value};
+  return {tags, Kind::kSend, send().number.value};
 }
 
 const mailbox::SpooledMessage* SpoolSource::message() const {

@@ -9,8 +9,9 @@ namespace hitless::client {
 // One spool on one machine, as the library reads it: a few blocks at a time, and an item at a time from those.
 class SpoolSource {
  public:
-  // The order of items in every spool: by association, then its messages by TSN, then its sends.
-  using Key = std::tuple<uint64_t, bool, uint64_t>;
+  // The order of items in every spool: by association, then its checkpoint, its messages by TSN, and its sends.
+  enum class Kind { kCheckpoint, kMessage, kSend };
+  using Key = std::tuple<uint64_t, Kind, uint64_t>;
 
   // Asks to be the spool's reader.
   SpoolSource(Link& link, frame::SpoolHandle handle);
@@ -31,9 +32,12 @@ class SpoolSource {
 
   // Whether the next item is here. If not, it is asked for.
   bool HasItem();
-  // These four are about that item. It is either a message or a send.
+  // HasItem would say yes, or it is at its end.
+  bool is_ready() const { return !blocks_.empty() || at_end(); }
+  // These five are about that item. It is a checkpoint, a message or a send.
   Key key() const;
   const sctp::AssociationInfo& association() const { return blocks_.front().association; }
+  const Bytes& checkpoint() const { return blocks_.front().checkpoint; }
   const mailbox::SpooledMessage* message() const;
   const sctp::Send& send() const { return blocks_.front().sends[item_ - blocks_.front().messages.size()]; }
   void Pop();

@@ -153,6 +153,7 @@ class ThreadedClient : public Client {
       if (core_.has_spool_work()) sockets_->Wake();
       return status != Status::kTimedOut;
     });
+    SetBell();
     return status;
   }
 
@@ -197,8 +198,12 @@ class ThreadedClient : public Client {
 
   Instant FlushCore() {
     const Instant deadline = core_.Flush(Now());
-    bell_.RingIf([&] { return core_.readable() || left_to_caller_; });
+    SetBell();
     return deadline;
+  }
+
+  void SetBell() {
+    bell_.RingIf([&] { return core_.readable() || core_.spool_readable() || left_to_caller_; });
   }
 
   void Run() {

@@ -135,7 +135,7 @@ class Drill:
             asyncio.to_thread(schedule.write_inbound, workload, paths),
             asyncio.to_thread(schedule.write_outbound, workload, peers.outbound_schedule(setting)),
         )
-        return {"inbound": inbound, "outbound": outbound}
+        return {"inbound": inbound} | outbound
 
     async def _start_peers_and_instruments(self):
         for instrument in self._instruments:

@@ -38,6 +38,10 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
     const std::optional<mailbox::SpoolBlock> block = spool::ReadBlock(folder, id, entry->second.offset);
     sound = sound && block;
     if (!block) continue;
+    if (!block->checkpoint.empty()) {
+      exporter.AddCheckpoint(block->association, block->checkpoint);
+      continue;
+    }
     const size_t messages = block->messages.size();
     for (size_t item = block->number == index.cursor.block ? index.cursor.item : 0; item < block->size(); ++item) {
       item < messages ? exporter.Add(block->association, block->messages[item])

@@ -30,6 +30,12 @@ class JsonLines final : public SpoolExporter {
     Write(line);
   }
 
+  void AddCheckpoint(const sctp::AssociationInfo& association, ByteView checkpoint) override {
+    Json line = Describe({{"type", "checkpoint"}}, association);
+    line["checkpoint"] = Base64(checkpoint);
+    Write(line);
+  }
+
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
     const std::string name =
         fmt::format("{:016x}-{:08x}-{:08x}-{:016x}", lineage_.number(), association.local_tag.value,
@@ -42,13 +48,18 @@ class JsonLines final : public SpoolExporter {
   }
 
  private:
-  void Write(Json line, const sctp::AssociationInfo& association, const sctp::Message& message) {
+  static Json Describe(Json line, const sctp::AssociationInfo& association) {
     const std::vector<IpAddress>& addresses = association.peer_addresses;
     line.update({{"association", association.id.value},
                  {"peer", addresses.empty() ? Json() : Json(addresses.front().ToString())},
                  {"peer_port", association.peer_port},
-                 {"local_port", association.local_port},
-                 {"stream", message.stream},
+                 {"local_port", association.local_port}});
+    return line;
+  }
+
+  void Write(Json line, const sctp::AssociationInfo& association, const sctp::Message& message) {
+    line = Describe(std::move(line), association);
+    line.update({{"stream", message.stream},
                  {"unordered", message.unordered},
                  {"payload_protocol", message.payload_protocol},
                  {"payload", Base64(message.payload.view())}});
@@ -74,6 +85,7 @@ class Pcap final : public SpoolExporter {
   }
 
   void Begin(const spool::Index&) override {}
+  void AddCheckpoint(const sctp::AssociationInfo&, ByteView) override {}
 
   void Add(const sctp::AssociationInfo& association, const mailbox::SpooledMessage& spooled) override {
     const auto [ours, theirs] = AddressesOf(association);

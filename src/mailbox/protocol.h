@@ -302,7 +302,10 @@ struct SpoolBlocks {
   std::vector<SpoolBlock> blocks;
   uint32_t next = 0;
   bool damaged = false;
-  static void Fields(auto& self, auto&& visit) { visit(self.handle, self.blocks, self.next, self.damaged); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.handle, self.blocks, self.next, self.damaged);
+    for (auto& block : self.blocks) visit(Appended(block.checkpoint));
+  }
 };
 
 struct SpoolReleased {

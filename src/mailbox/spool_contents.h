@@ -32,15 +32,18 @@ struct SpooledMessage {
   static void Fields(auto& self, auto&& visit) { visit(self.tsns, self.offered, self.message); }
 };
 
-// Some of what one association left. Associations come in the order of their tags, and each one's messages in the order
-// of their TSNs, before its sends. That is the same order in every copy, so spools can be merged as they are read.
+// Some of what one association left. Associations come in the order of their tags. Each one's checkpoint is first, then
+// its messages in the order of their TSNs, and then its sends. That is the same order in every copy, so spools can be
+// merged as they are read.
 struct SpoolBlock {
   uint32_t number = 0;                // from 1
   sctp::AssociationInfo association;  // only the id, for sends that failed after its Down was committed
   std::vector<SpooledMessage> messages;
   std::vector<sctp::Send> sends;
+  // A block that has one has nothing else. It came later than the rest, so a file or a frame appends it.
+  Bytes checkpoint;
 
-  size_t size() const { return messages.size() + sends.size(); }
+  size_t size() const { return checkpoint.empty() ? messages.size() + sends.size() : 1; }
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.messages, self.sends); }
 };
 

@@ -32,6 +32,7 @@ Extract::Extract(Copy copy, const std::string& application) : copy_(std::move(co
   summary_ = {copy_.exact,   position.owner,        position.committed,
               position.last, position.last_request, position.checkpoint};
   TakeDeliveries(mailbox);
+  for (const auto& [id, checkpoint] : mailbox.checkpoints()) remnants_[id].checkpoint = checkpoint;
   const sctp::TcbTable& table = copy_.associations->table();
   for (const sctp::Tcb* tcb = table.After({}); tcb; tcb = table.After(tcb->id)) {
     if (tcb->is_up() && tcb->application == application) TakeAssociation(*tcb);
@@ -101,6 +102,7 @@ void Extract::Sort(Remnant& remnant) {
 }
 
 void Extract::Cut(const Remnant& remnant) {
+  if (!remnant.checkpoint.empty()) slices_.push_back({&remnant});
   for (std::span<const Message> rest = remnant.messages; !rest.empty();) {
     slices_.push_back({&remnant, TakeSome(rest, [](const Message& one) { return one.message->payload.size(); }), {}});
   }
@@ -120,6 +122,7 @@ mailbox::SpoolBlock Extract::Block(uint32_t number) const {
   mailbox::SpoolBlock block{.number = number, .association = slice.of->info};
   for (const Message& one : slice.messages) block.messages.push_back({one.tsns, one.offered, *one.message});
   for (const sctp::Send* send : slice.sends) block.sends.push_back(*send);
+  if (block.size() == 0) Append(block.checkpoint, slice.of->checkpoint);
   return block;
 }
 

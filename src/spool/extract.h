@@ -45,9 +45,11 @@ class Extract {
   };
   struct Remnant {
     sctp::AssociationInfo info;
+    ByteView checkpoint;
     std::vector<Message> messages;
     std::vector<const sctp::Send*> sends;
   };
+  // With neither messages nor sends, it stands for the checkpoint.
   struct Slice {
     const Remnant* of;
     std::span<const Message> messages;

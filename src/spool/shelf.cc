@@ -14,7 +14,7 @@ constexpr size_t kReadPerAnswer = 512 * kKiB;
 constexpr int kMostDoublingsOfRest = 6;
 
 size_t SizeOf(const mailbox::SpoolBlock& block) {
-  size_t size = 0;
+  size_t size = sctp::Charge(block.checkpoint.size());
   for (const mailbox::SpooledMessage& one : block.messages) size += sctp::Charge(one.message.payload.size());
   for (const sctp::Send& one : block.sends) size += sctp::Charge(one.message.payload.size());
   return size;

@@ -8,6 +8,7 @@ import time
 import hitless
 import pytest
 from rig import BIN, PATIENCE_S
+from test_examples import ECHOES
 
 _PAYLOADS = [b"one", b"two" * 30_000, b"three"]
 
@@ -74,6 +75,17 @@ def test_application_reads_and_releases_it_under_the_same_names(folder, near, at
     assert _listed(folder) == []
     with pytest.raises(hitless.NoSpool):
         application.client.read_spool(0)
+
+
+@pytest.mark.parametrize("language", ECHOES)
+def test_each_echo_reads_and_releases_it(folder, near, received, language):
+    command = [*ECHOES[language], "app", folder / "app.key", near.address]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as echo:
+        try:
+            _await(lambda: _listed(folder) == [])
+        finally:
+            echo.kill()
+        assert "3 messages of a spool" in echo.stderr.read()
 
 
 def test_operator_exports_and_removes_it_and_is_told_of_damage(folder, near, received):

@@ -1,5 +1,6 @@
 """Defects planted in the records of the two ends."""
 
+import numpy as np
 import pytest
 from recorded_run import MS, TAG_REFLECTED, Chunk, Flag, Kind, Origin
 
@@ -183,6 +184,27 @@ def test_a_send_that_arrived_may_be_listed_as_unknown_but_not_as_never_sent(run)
 def test_a_message_never_leaves_its_senders_queue(run):
     run.manifest["scheduled"]["outbound"] += 1
     run.assert_finds(unplayed=1)
+
+
+def test_an_ended_association_excuses_workers_from_no_other_associations_schedule(pair):
+    pair.manifest["application"]["workers"] = 2
+    ended = pair.steady_association()
+    last = pair.application.last(kind=Kind.RECEIVED, association=ended)
+    pair.application.copy(last, kind=Kind.CLOSED, flags=0)
+    pair.peer_of(ended).copy(pair.peer_of(ended).last(kind=Kind.SENT, association=ended), kind=Kind.CLOSED, flags=0)
+    rows = np.concatenate([tenure.rows for tenure in pair.tenures])
+    sent = rows["association"][rows["kind"] == Kind.SENT]
+    by_association = np.bincount(sent, minlength=pair.manifest["associations"]).tolist()
+    scheduled = pair.manifest["scheduled"] | {"outbound_by_association": by_association}
+    pair.manifest["scheduled"] = scheduled
+
+    def unplayed_with_more_for(association):
+        scheduled["outbound"] += 10_000
+        by_association[association] += 10_000
+        return pair.judge()["defects"].get("unplayed", 0)
+
+    assert unplayed_with_more_for(ended) == 0
+    assert unplayed_with_more_for(pair.steady_association()) > 9_000
 
 
 def test_an_association_fails(run):

@@ -200,6 +200,34 @@ TEST_F(TwoSpools, AreMergedInStreamOrderOnceBothMachinesOfferThem) {
   EXPECT_TRUE(a().folder.files.empty() && b().folder.files.empty());
 }
 
+TEST_F(Spools, AssociationComesWithItsCheckpointFromTheLatestCopy) {
+  const auto copy_with = [&](std::string_view checkpoint) {
+    const Selection selection{.checkpoints = {{id, {checkpoint.begin(), checkpoint.end()}}}};
+    a().replica->Record(Committed{.application = "app", .selection = selection});
+    return a().replica->log;
+  };
+  const Bytes earlier = copy_with("earlier");
+  const Bytes later = copy_with("later");
+  Lose();
+  Reboot(0);
+  a().Spool(now, kFirst, {1}, earlier, /*exact=*/false);
+  a().Spool(now, kFirst, {2}, later, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+
+  std::vector<client::Event> events;
+  EXPECT_EQ(application->core.ReadSpool(events, SIZE_MAX), Status::kTimedOut);
+  EXPECT_FALSE(application->core.spool_readable());
+  Run();
+  EXPECT_TRUE(application->core.spool_readable());
+  EXPECT_EQ(application->core.ReadSpool(events, SIZE_MAX), Status::kOk);
+  EXPECT_FALSE(application->core.spool_readable());
+  ASSERT_THAT(events, SizeIs(1));
+  EXPECT_EQ(Text(events[0].As<client::Up>()->checkpoint), "later");
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+}
+
 TEST_F(TwoSpools, OneThatTurnsUpLaterIsFlaggedAndRepeatsNothing) {
   b().Spool(now, kFirst, {1}, filling, /*exact=*/false);
   Run(600ms);

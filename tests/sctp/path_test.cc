@@ -141,6 +141,21 @@ TEST_F(Stranded, PeerWhoseSacksGoToTheDeadMachineIsKeptUntilItCanHaveProbedUs) {
   EXPECT_TRUE(EndedBy(CloseReason::kPeerUnreachable));
 }
 
+TEST_F(Stranded, PeerWhoseSacksGoToAMateThatHasLostItIsKeptToo) {
+  group().rto_max = 1s;
+  Connect();
+  gateway.HandOver();
+  gateway.engine().SetMateServes(gateway.now(), true);
+  peer.route.local = own_address();
+  Send(1);
+  for (int step = 0; step < 1000; ++step) {
+    gateway.Advance(100ms);
+    peer.AnswerEveryHeartbeat([&](const Route& route) { return route.local == own_address(); });
+    gateway.sent.clear();
+  }
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
 TEST_P(Paths, SackGoesBackToWhereTheDataCameFrom) {
   ConnectMultihomed();
   MaybeHandOver();

@@ -23,7 +23,8 @@ class Client {
   // `timeout` for the first; false if none came.
   virtual bool Receive(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                        size_t limit = 1024) = 0;
-  // For the caller's own event loop: readable while Receive, with no timeout, has something to do. Do not read it.
+  // For the caller's own event loop: readable while Receive, with no timeout, has something to do, and from when
+  // a ReadSpool that has timed out can go on until it is called again. Do not read it.
   virtual int descriptor() const = 0;
 
   // Queues a message without waiting for the gateway. If the association's queue is full, waits up to `timeout`.
@@ -57,8 +58,8 @@ class Client {
   virtual Status Finish(std::chrono::nanoseconds timeout) = 0;
 
   // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any: for each association
-  // an Up that says whose it was, its messages in stream order, and a SendFailed for each send whose outcome is
-  // unknown. No Commit covers these, and the associations take no sends.
+  // an Up that says whose it was and has its checkpoint, its messages in stream order, and a SendFailed for each send
+  // whose outcome is unknown. No Commit covers these, and the associations take no sends.
   virtual Status ReadSpool(std::vector<Event>& events, std::chrono::nanoseconds timeout = kForever,
                            size_t limit = 1024) = 0;
   // All that ReadSpool has returned is dealt with, and no instance is to get it again. Waits until earlier commits are

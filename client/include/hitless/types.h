@@ -118,7 +118,7 @@ struct Up {
   Association restart_of = 0;  // the association that the peer's restart ended, if any
   uint64_t context = 0;        // of the Connect that opened it, or the one that it restarts; otherwise zero
   std::vector<std::string> local_addresses;  // of both machines; the one that the handshake used comes first
-  std::vector<uint8_t> checkpoint;           // only in Resumed: that of its last Progress
+  std::vector<uint8_t> checkpoint;           // only in Resumed and in a spool: that of its last Progress
 };
 
 // Tells one message from every other that a pair has ever received. Unlike an association's id it is the same in every

@@ -125,7 +125,7 @@ async def _peers(plan, setting):
 
 async def _application(plan, setting):
     notes, port = Notes(setting, "application"), setting.network.gateway_ports["application"]
-    notes.add(scheduled={"outbound": schedule.write_outbound(setting.workload, peers.outbound_schedule(setting))})
+    notes.add(scheduled=schedule.write_outbound(setting.workload, peers.outbound_schedule(setting)))
     machines = (plan.address(f"{name}_management", setting.member) for name in addresses.MACHINES)
     gateways = [word for address in machines for word in ("--gateway", f"{address}:{port}")]
     application = Player("application", application_command(setting) + gateways, setting.log("application"))

@@ -41,11 +41,13 @@ def write_inbound(workload, paths):
 
 
 def write_outbound(workload, path):
+    """Writes the application's schedule, and returns the number of its messages as the manifest has it."""
     source = _Source(workload, workload.traffic.outbound_per_s, _OUTBOUND)
     with open(path, "wb") as file:
         for begin, end in _slices(workload):
             source.draw(begin, end).tofile(file)
-    return source.messages
+    by_association = {"outbound_by_association": source.drawn.tolist()} if workload.application.workers > 1 else {}
+    return {"outbound": source.messages} | by_association
 
 
 def hot_association(workload):
@@ -98,11 +100,11 @@ class _Source:
         self._by_rank = _by_rank(workload)
         self._weights = _weights(workload)
         self._never_idle = count - round(count * workload.traffic.idle_share)  # The idle ones have the last ranks.
-        self._drawn = np.zeros(count, np.int64)
+        self.drawn = np.zeros(count, np.int64)
 
     @property
     def messages(self):
-        return int(self._drawn.sum())
+        return int(self.drawn.sum())
 
     def draw(self, begin, end):
         workload, random = self._workload, self._random
@@ -132,11 +134,11 @@ class _Source:
 
     def _number(self, ranks):
         """Numbers each association's messages 0, 1, 2 and so on."""
-        counts = np.bincount(ranks, minlength=len(self._drawn))
+        counts = np.bincount(ranks, minlength=len(self.drawn))
         order = np.argsort(ranks.astype(np.min_scalar_type(len(counts))), kind="stable")
         numbers = np.empty(len(ranks), np.int64)
-        numbers[order] = np.arange(len(ranks)) + np.repeat(self._drawn - (np.cumsum(counts) - counts), counts)
-        self._drawn += counts
+        numbers[order] = np.arange(len(ranks)) + np.repeat(self.drawn - (np.cumsum(counts) - counts), counts)
+        self.drawn += counts
         return numbers
 
 

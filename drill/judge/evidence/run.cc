@@ -160,6 +160,8 @@ Run ReadRun(const fs::path& folder) {
           .has_workers = manifest.at("application").value("workers", 1) > 1,
           .captures = ReadPaths(manifest.at("captures"), folder),
           .scheduled = {manifest.at("scheduled").at("inbound"), manifest.at("scheduled").at("outbound")},
+          .scheduled_outbound_by_association =
+              manifest.at("scheduled").value("outbound_by_association", std::vector<uint64_t>()),
           .expect = ReadExpectations(manifest.at("expect")),
           .hot_association = Optional<uint32_t>(manifest, "hot_association"),
           .generator_cores_busy = Optional<double>(manifest, "generator_cores_busy")};

@@ -112,6 +112,7 @@ struct Run {
   bool has_workers = false;          // several, which share the associations
   std::vector<std::filesystem::path> captures;
   ByDirection<uint64_t> scheduled;
+  std::vector<uint64_t> scheduled_outbound_by_association;  // needed only with workers
 
   Expectations expect;
   std::vector<Fault> faults;  // Those that struck, in that order.

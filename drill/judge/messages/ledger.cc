@@ -48,7 +48,7 @@ void Ledger::Enter(const peer::Record& record, const std::string& host) {
       ++not_offered_;
       [[fallthrough]];
     case Kind::kDropped:
-      ++played_;
+      ++account.played;
       if ((entry.flags & peer::kDormant) == 0) ++account.refused;
       return;
     case Kind::kSendFailed:
@@ -66,7 +66,14 @@ void Ledger::EnterUncommitted(const peer::Record& record) {
 
 void Ledger::EnterPassedOver(const peer::Record& record) {
   const Kind kind = record.entry.kind;
-  played_ += kind == Kind::kSent || kind == Kind::kNotOffered || kind == Kind::kDropped;
+  if (kind == Kind::kSent || kind == Kind::kNotOffered || kind == Kind::kDropped)
+    ++accounts_[record.entry.association].played;
+}
+
+uint64_t Ledger::played() const {
+  uint64_t played = 0;
+  for (const Account& account : accounts_) played += account.played;
+  return played;
 }
 
 void Ledger::EnterRelaunch(const std::vector<uint32_t>& associations, Time time) {
@@ -95,7 +102,7 @@ void Ledger::EnterStateLost() {
 
 void Ledger::EnterSent(const peer::Record& record, const std::string& host) {
   Account& account = accounts_[record.entry.association];
-  ++played_;
+  ++account.played;
   account.sent.Insert(record.entry.id);
   account.next_id = record.entry.id + 1;
   if ((record.entry.flags & peer::kWaited) != 0) return;

@@ -16,6 +16,7 @@ struct Account {
   IdSet outcome_unknown;
   IdSet received;
   IdSet glimpsed;        // Received by an instance of the application that did not live to commit them.
+  uint64_t played = 0;   // Fell due, and were sent or refused.
   uint64_t refused = 0;  // Fell due, and were not offered or were dropped from the sender's queue.
 
   std::vector<uint32_t> openings;  // For each time that it came up, the first id that could be sent on it.
@@ -61,7 +62,7 @@ class Ledger {
   const Histogram& lateness() const { return lateness_; }
   // What was found wrong with the messages that one profile's associations delivered here.
   const Findings& findings(size_t profile) const { return findings_by_profile_[profile]; }
-  uint64_t played() const { return played_; }
+  uint64_t played() const;
   uint64_t not_offered() const { return not_offered_; }
 
  private:
@@ -82,7 +83,6 @@ class Ledger {
   std::vector<Findings> findings_by_profile_;
   Waits waits_;
   Histogram lateness_;
-  uint64_t played_ = 0;
   uint64_t not_offered_ = 0;
 };
 

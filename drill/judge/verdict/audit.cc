@@ -119,14 +119,17 @@ void AuditTotals(const Run& run, Direction direction, const Ledger& sender, cons
   const auto kills_peer = [](const Fault& fault) { return fault.IsLethal() && fault.target == "peer"; };
   const bool sender_killed =
       direction == kInbound ? std::any_of(run.faults.begin(), run.faults.end(), kills_peer) : KilledBaseline(run);
+  if (sender_killed) return;
+  uint64_t scheduled = run.scheduled[direction];
+  uint64_t played = sender.played();
   // No worker has an association while it is closed, so none can record what falls due then.
-  bool unattended = false;
-  for (uint32_t association = 0; run.has_workers && direction == kOutbound && association < run.associations();
-       ++association) {
-    unattended = unattended || sender.account(association).endings > 0;
+  for (uint32_t association = 0; association < run.associations(); ++association) {
+    const Account& account = sender.account(association);
+    if (!run.has_workers || direction != kOutbound || account.endings == 0) continue;
+    scheduled -= run.scheduled_outbound_by_association.at(association);
+    played -= account.played;
   }
-  if (!sender_killed && !unattended)
-    findings.Add(Defect::kUnplayed, shortfall(run.scheduled[direction], sender.played()), name);
+  findings.Add(Defect::kUnplayed, shortfall(scheduled, played), name);
 }
 
 }  // namespace

@@ -136,8 +136,8 @@ bool Heartbeats::SacksMayGoAstray() const {
   const Instant lately = context_.now - kLongestBetweenHeartbeats;
   if (opened_on_mate && context_.mate_serves_since == kNever && context_.mate_left_at > lately) return true;
   return absl::c_any_of(paths_.all(), [&](const Path& path) {
-    const bool has_failed = path.errors > 1 && path.answered_at > lately;
-    return has_failed && path.local != paths_.Best().local;
+    const Instant worked_at = std::max(path.answered_at, HasWorked(tcb_, path) ? context_.started : kLongAgo);
+    return path.errors > 1 && worked_at > lately && path.local != paths_.Best().local;
   });
 }
 

@@ -20,19 +20,16 @@ class Custody {
     Epoch epoch;
     bool on_disk = false;
     bool only_in_checkpoint = false;
+    bool superseded = false;  // and a successor has gone on without that checkpoint
   };
   using Holdings = std::map<uint32_t, Source>;  // by letter
 
   void OnHeld(Place machine, const Holdings& holdings) {
     for (const auto& [letter, source] : holdings) {
-      holders_[Index(machine)][letter] = {source};
+      std::set<uint32_t>& left = left_in_checkpoint_[Index(machine)];
+      if (!source.only_in_checkpoint) left.erase(letter);
+      holders_[Index(machine)][letter] = {source, /*destroyed=*/source.superseded && left.contains(letter)};
       if (source.on_disk) written_.insert(letter);
-      if (!source.only_in_checkpoint) left_in_checkpoint_[Index(machine)].erase(letter);
-    }
-    // A successor may since have gone on without the checkpoint that was all that a fault had left of a letter.
-    for (const uint32_t letter : left_in_checkpoint_[Index(machine)]) {
-      const auto held = holders_[Index(machine)].find(letter);
-      if (held != holders_[Index(machine)].end() && !holdings.contains(letter)) held->second.destroyed = true;
     }
   }
   // What the machine held of earlier epochs, and lacks now, was never acknowledged or has been committed.
@@ -97,8 +94,8 @@ class Custody {
     bool destroyed = false;
   };
 
-  std::array<std::map<uint32_t, Held>, kMachines> holders_;  // by Place
-  std::array<std::set<uint32_t>, kMachines> left_in_checkpoint_;
+  std::array<std::map<uint32_t, Held>, kMachines> holders_;       // by Place
+  std::array<std::set<uint32_t>, kMachines> left_in_checkpoint_;  // a fault has left nothing else of these
   std::set<uint32_t> written_;
   std::map<size_t, std::map<uint32_t, bool>> spooled_;  // by machine and letter: whether it was on the disk then
 };

@@ -15,6 +15,7 @@ void Note(Custody::Holdings& holdings, uint32_t letter, Custody::Source source) 
   Custody::Source& known = holdings.try_emplace(letter, source).first->second;
   known.epoch = std::max(known.epoch, source.epoch);
   known.only_in_checkpoint = known.only_in_checkpoint && source.only_in_checkpoint;
+  known.superseded = known.superseded && source.superseded;
 }
 
 uint32_t LetterIn(const sctp::Message& message) {
@@ -57,9 +58,10 @@ void Copies::Strike(Machine& machine, const Action& fault) {
   ledger_.custody().OnFault(machine.place, before, Survey(machine));
 }
 
-void Copies::OnEpochBegan(const node::Replica& replica) {
-  inherited_[{replica.lineage.number(), replica.epoch}] =
-      TransactionIn(replica.mailboxes.PositionOf(kApplicationName).checkpoint);
+void Copies::OnEpochBegan(const Gateway& primary) {
+  const node::Replica& replica = *primary.copies().front();
+  terms_[{replica.lineage.number(), replica.epoch}] = {
+      &primary, TransactionIn(replica.mailboxes.PositionOf(kApplicationName).checkpoint)};
 }
 
 void Copies::OnLineage(const Lineage& lineage) {
@@ -84,6 +86,7 @@ Custody::Holdings Copies::Survey(Machine& machine) {
     for (const spool::Copy& copy : gateway->spool_thread().copies()) Add(copy, holdings);
     for (const node::Replica* copy : gateway->copies()) Add(ViewOf(*copy), holdings);
     for (const node::Replica* copy : gateway->copies()) {
+      CheckDeposed(*gateway, *copy);
       if (copy->whole) ledger_.custody().OnWholeCopy(machine.place, {copy->lineage, copy->epoch}, holdings);
     }
   }
@@ -136,7 +139,7 @@ void Copies::Add(const spool::Copy& copy, Custody::Holdings& holdings) const {
 void Copies::Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source source,
                  Custody::Holdings& holdings) const {
   const size_t messages = block.messages.size();
-  for (size_t item = from; item < block.size(); ++item) {
+  for (size_t item = from; item < messages + block.sends.size(); ++item) {
     Note(holdings, LetterIn(item < messages ? block.messages[item].message : block.sends[item - messages].message),
          source);
   }
@@ -145,14 +148,27 @@ void Copies::Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source 
 // A commit of which no instance has heard lives on only in its checkpoint. If a successor has gone on without that
 // commit, the checkpoint stands for nothing, and the letters themselves must be there.
 void Copies::AddConsumed(ByteView checkpoint, Custody::Source source, Custody::Holdings& holdings) const {
-  TransactionNumber last = TransactionIn(checkpoint);
-  const auto successor = inherited_.upper_bound({source.lineage.number(), source.epoch});
-  if (successor != inherited_.end() && successor->first.first == source.lineage.number() &&
-      !circumstances_.rolled_back) {
-    last = std::min(last, successor->second);
+  const TransactionNumber last = TransactionIn(checkpoint);
+  TransactionNumber inherited = last;
+  const auto next = terms_.upper_bound({source.lineage.number(), source.epoch});
+  if (next != terms_.end() && next->first.first == source.lineage.number() && !circumstances_.rolled_back) {
+    inherited = std::min(last, next->second.inherited);
   }
   source.only_in_checkpoint = true;
+  for (const uint32_t letter : ledger_.ConsumedUnnoticed(inherited)) Note(holdings, letter, source);
+  source.superseded = true;
   for (const uint32_t letter : ledger_.ConsumedUnnoticed(last)) Note(holdings, letter, source);
+}
+
+// A primary has had every letter that it committed.
+void Copies::CheckDeposed(const Gateway& gateway, const node::Replica& copy) {
+  const auto term = terms_.find({copy.lineage.number(), copy.epoch});
+  if (term == terms_.end() || term->second.primary != &gateway) return;
+  Custody::Holdings holdings;
+  Add(ViewOf(copy), holdings);
+  for (const auto& [letter, source] : holdings) {
+    run_.Require(!source.superseded, "a primary has freed letter {} before its commit was replicated", letter);
+  }
 }
 
 }  // namespace hitless::sim

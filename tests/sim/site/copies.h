@@ -21,10 +21,15 @@ class Copies {
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
   // It is in the record, or a primary serves it.
   void OnLineage(const Lineage& lineage);
-  // A primary has begun to serve this.
-  void OnEpochBegan(const node::Replica& replica);
+  void OnEpochBegan(const Gateway& primary);
 
  private:
+  struct Term {
+    const Gateway* primary = nullptr;
+    TransactionNumber inherited = 0;
+  };
+
+  void CheckDeposed(const Gateway& gateway, const node::Replica& copy);
   Custody::Holdings Audit(Machine& machine);
   Custody::Holdings Survey(Machine& machine);
   void SurveySegment(uint64_t segment, const Disk::File& file, Custody::Holdings& holdings) const;
@@ -38,7 +43,7 @@ class Copies {
   Ledger& ledger_;
   Circumstances& circumstances_;
   std::optional<Lineage> first_lineage_;
-  std::map<std::pair<uint64_t, Epoch>, TransactionNumber> inherited_;  // by lineage and epoch
+  std::map<std::pair<uint64_t, Epoch>, Term> terms_;  // by lineage and epoch
 };
 
 }  // namespace hitless::sim

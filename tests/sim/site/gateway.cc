@@ -97,7 +97,7 @@ void Gateway::WatchLineage() {
   if (!lineage_) {
     lineage_ = node_->status().reading.record.value().lineage;
     machine_.around.copies.OnLineage(*lineage_);
-    machine_.around.copies.OnEpochBegan(*copies().front());
+    machine_.around.copies.OnEpochBegan(*this);
   }
   const std::optional<Instant> ended_at = machine_.around.arbiter.EndOf(*lineage_);
   if (ended_at) machine_.around.circumstances.afterlives[*ended_at] = run_.now();

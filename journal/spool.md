@@ -80,4 +80,5 @@ there was no list of what it had missed, and the journal's first batch let the S
 A million more seeds lost three messages in one way (`rejoin` 61029858 and 61035979, `multiple` 61961794, at 9323041). A primary applied a commit, which freed its messages, and failed before the commit reached the standby.
 The standby took over and lost power while its journal was filling. So one copy had the commit and the other had neither that nor the message, and the library announced the checkpoint of the later epoch: the one without.
 We could keep each message until its commit is replicated, but that puts a second cursor on the path of every message. Instead, when no copy is exact, the library announces the checkpoint of the copy that has gone
-furthest in the same owner's requests. A message that another copy still has then comes again, under its name and marked as maybe seen.
+furthest in the same owner's requests. A message that another copy still has then comes again, under its name and marked as maybe seen. That failed if another instance had claimed the mailbox meanwhile, and
+[has been replaced](unreplicated-commits.md).

@@ -28,6 +28,9 @@ constexpr Duration kBeforeFirstSnapshot = 10ms;
 // spool.
 constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 
+// With the gate shut for this long, timers would blame the peers for not answering what has not left.
+constexpr Duration kLongShut = 1s;
+
 // By so many the queue shrinks. In a replay they are few, because the oldest message waits for several turns.
 constexpr int kQueuedPacketsPerTurn = 256;
 constexpr int kReplayedPacketsPerTurn = 128;
@@ -45,8 +48,8 @@ sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const 
           .expects_leftovers = reason == kAfresh,
           .from_journal = from_journal,
           .missed_no_packets = (config.shadowing && !from_journal) || (reason == kSwitchover && legacy.session),
-          // One that gives way may have been sending into the void for long.
-          .doubtful_after = reason == kGaveWay ? 0 : legacy.doubtful_after};
+          // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
+          .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after};
 }
 
 }  // namespace
@@ -70,6 +73,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   // Before any input, so that the journal hears as live facts all that the first output reveals.
   if (journal_after || rules().journal())
     StartJournal(term_.journal.id, journal_after.value_or(replication::Position{}));
+  if (journal_ && legacy.unreplicated) journal_->RestateFirst(*std::move(legacy.unreplicated));
   if (term_.reason == pair::Reason::kTakeover) {
     if (journal_) journal_->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
@@ -213,6 +217,7 @@ Instant Primary::FlushEngine() {
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), MateServes());
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
+  if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();
   return pace.runs_engine ? engine_->Flush(context_.watch.now(), pace.linger) : kNever;
 }
@@ -253,14 +258,18 @@ void Primary::MatchFollowersToRules() {
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
   if (wanted && !journal_) {
     StartJournal(*wanted, {});
-    const Follower* const dropped = unsent_ ? &*unsent_ : mate_ ? &mate_->follower() : nullptr;
-    if (was_gated && dropped) journal_->RestateFirst(Unreplicated::In(dropped->feed()));
+    if (was_gated) journal_->RestateFirst(unreplicated());
   }
   if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
   if (mate_ && rules().Dismisses(mate_->incarnation())) {
     if (session()) Dismiss(session()->connection, "The primary has dropped this node.");
     mate_.reset();
   }
+}
+
+Unreplicated Primary::unreplicated() const {
+  const Follower* const follower = unsent_ ? &*unsent_ : mate_ ? &mate_->follower() : nullptr;
+  return follower ? Unreplicated::In(follower->feed()) : Unreplicated{};
 }
 
 void Primary::StartJournal(uint64_t id, replication::Position after) {

@@ -41,6 +41,7 @@ class Primary final : private sctp::PacketSink {
   // In place of EndTurn, when the record has made the standby primary. Output still in the gate is dropped, as in
   // any takeover. Returns the session on which the mate will be in sync, if it is open.
   std::optional<Session> HandOver();
+  Unreplicated unreplicated() const;  // what the standby has not confirmed
 
   pair::Progress progress() const;
   bool wants_input() const { return context_.load.pace().processes_packets && !HasSpentTurn(); }

@@ -257,7 +257,7 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
   return {tail_.Take(std::min(last_batches_.ended_at(), context_.watch.awake()) + kReadingSkew), session_,
-          last_batches_.touch_count()};
+          last_batches_.touch_count(), fed() ? std::nullopt : std::move(unreplicated_)};
 }
 
 }  // namespace hitless::node

@@ -8,6 +8,7 @@
 #include "node/packet_queue.h"
 #include "node/replica.h"
 #include "node/tail.h"
+#include "node/unreplicated.h"
 
 namespace hitless::node {
 
@@ -34,11 +35,15 @@ class Standby {
   std::vector<Offender> offenders() const { return shares_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
 
+  // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
+  void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
+
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
   struct Legacy {
     PacketQueue packets;
     std::optional<Session> session;
     uint64_t doubtful_after = 0;  // see sctp::Startup
+    std::optional<Unreplicated> unreplicated;
   };
   Legacy Promote();
 
@@ -73,6 +78,7 @@ class Standby {
   AwakeTime link_failed_at_;
   bool dismissed_ = false;
   bool handed_over_ = false;
+  std::optional<Unreplicated> unreplicated_;
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

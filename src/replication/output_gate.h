@@ -45,6 +45,7 @@ class OutputGate {
   std::optional<Duration> Release(LogIndex committed, Instant now, auto&& emit) {
     std::optional<Duration> waited;
     for (size_t released = 0; released < kReleasedPerCall && CanRelease(committed); DropOldest()) {
+      released_at_ = now;
       if (!waited) waited = now - turns_.front().ended_at;
       ByteView outputs = turns_.front().outputs;
       released += outputs.size();
@@ -60,6 +61,10 @@ class OutputGate {
   }
 
   bool empty() const { return open_.empty() && turns_.empty(); }
+  // For how long output has waited while none has left.
+  Duration shut_for(Instant now) const {
+    return turns_.empty() ? 0s : now - std::max(turns_.front().ended_at, released_at_);
+  }
   size_t bytes() const { return bytes_; }
 
  private:
@@ -80,6 +85,7 @@ class OutputGate {
   size_t bytes_ = 0;
   bool marked_ = false;  // the open turn
   GateMark passed_;
+  Instant released_at_ = kLongAgo;
 };
 
 }  // namespace hitless::replication

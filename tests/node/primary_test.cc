@@ -97,6 +97,19 @@ TEST(Primary, SackWaitsForTheJournalThoughTheStandbyHasTheMessage) {
   EXPECT_GT(pair.sacks, sacks);
 }
 
+TEST(Primary, BlamesNoPeerForTheTimeThatItsGateIsShut) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.disk_hangs = true;
+  pair.Open(Side::kA);
+  pair.Attach(Side::kA);
+  pair.RunFor(30s);
+  EXPECT_LE(pair.node(Side::kA).counters().sctp.retransmission_timeouts, 1u);
+  EXPECT_GT(pair.node(Side::kA).counters().mailbox.sends, 0u);
+}
+
 TEST(Primary, NeverAdmitsAMateOfAVersionWithoutProbation) {
   fuzz::SmallPair pair;
   pair.on_heartbeat = [](Bytes& bytes) {  // Such a version's heartbeats end before the allowance.

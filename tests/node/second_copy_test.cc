@@ -31,7 +31,9 @@ class SecondCopy : public ::testing::Test, EventLog {
 
   // The TSNs in that machine's journal, at the moment when the next SACK reaches the peer.
   std::set<uint32_t> JournalledAtNextSack(Side side) {
-    for (const size_t sacks = pair.sacks; pair.sacks == sacks;) pair.RunFor(1ms);
+    const size_t sacks = pair.sacks;
+    for (int turn = 0; turn < 1000 && pair.sacks == sacks; ++turn) pair.RunFor(1ms);
+    EXPECT_GT(pair.sacks, sacks);
     EXPECT_EQ(pair.node(side).status().journal, JournalState::kFilling);
     return Journalled(side);
   }
@@ -91,6 +93,16 @@ TEST_F(SecondCopy, JournalHasWhatCameAfterTheLinkBrokeInASwitchoverBeforeThatIsS
   Send(Side::kB, kBacklog + 1, kAfterwards, /*ordered=*/true);
   const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kB);
   EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kAfterwards);
+}
+
+TEST_F(SecondCopy, JournalHasWhatAPrimaryHandedOverToADeadStandbyBeforeThatIsSacked) {
+  constexpr uint32_t kUnconfirmed = 400;
+  pair.Kill(Side::kB);
+  Send(Side::kA, kBacklog + 1, kUnconfirmed, /*ordered=*/true);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
+  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kA);
+  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kUnconfirmed);
 }
 
 TEST_F(SecondCopy, ResumedJournalStaysUntilItsSuccessorIsWhole) {

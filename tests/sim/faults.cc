@@ -27,6 +27,11 @@ Faults::Faults(Site& site)
                    &Faults::Crash,     &Faults::PowerOff, &Faults::ResetConnections,
                    &Faults::Switchover};
   }
+  if (site.plan.races) {
+    repertoire_.insert(repertoire_.end(), 4, &Faults::Switchover);
+    repertoire_.insert(repertoire_.end(), 3, &Faults::PowerOff);
+    repertoire_.insert(repertoire_.end(), 3, &Faults::Crash);
+  }
   if (site.plan.config.pair.has_spares()) repertoire_.insert(repertoire_.end(), 3, &Faults::HandBack);
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
@@ -77,6 +82,7 @@ void Faults::DamageDisk(Machine& machine) {
   if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
     damaged = AsOldCopy(backups_[Index(machine.place)], record->journal);
     fault = "journal old";
+    machine.has_unread_journal |= damaged.has_value();
     // One that has all that the record ever heard of its ended lineage cannot be told from the last.
     if (damaged && record->former && !AsOldCopy(*damaged, record->former->journal)) {
       if (!site_.plan.rolls_back) return;

@@ -86,7 +86,8 @@ int main(int argc, char** argv) {
       {"single", Class::kSingle},     {"noisy", Class::kNoisy},     {"multiple", Class::kMultiple},
       {"rollback", Class::kRollback}, {"hitch", Class::kHitch},     {"rejoin", Class::kRejoin},
       {"cuts", Class::kCuts},         {"splits", Class::kSplits},   {"ports", Class::kPorts},
-      {"spares", Class::kSpares},     {"workers", Class::kWorkers}, {"timers", Class::kTimers}};
+      {"spares", Class::kSpares},     {"workers", Class::kWorkers}, {"timers", Class::kTimers},
+      {"races", Class::kRaces}};
   const std::map<std::string, Defect> defects{{"sack-before-commit", Defect::kSackBeforeCommit},
                                               {"data-before-commit", Defect::kDataBeforeCommit},
                                               {"promotion-without-swap", Defect::kPromotionWithoutSwap},

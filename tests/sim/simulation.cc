@@ -44,10 +44,10 @@ void AwaitProtection(Site& site) {
 }
 
 // The moments just after one are the most delicate.
-void AwaitChangeOfRole(Site& site) {
+void AwaitChangeOfRole(Site& site, Duration patience = 4s) {
   const auto changes = [&] { return site.run.times("event: role_changed"); };
   const uint64_t before = changes();
-  const Instant limit = site.run.now() + 4s;
+  const Instant limit = site.run.now() + patience;
   while (changes() == before && site.run.now() < limit) site.run.Until(site.run.now() + 500us);
 }
 
@@ -109,6 +109,17 @@ void InjectSingly(Site& site, Faults& faults) {
   }
 }
 
+// Faults come in flurries, and between those the pair mostly has time to become protected.
+void AwaitNextRace(Site& site) {
+  Run& run = site.run;
+  if (run.dice.Percent(30)) {
+    for (const Instant limit = run.now() + 3s; !site.IsProtected() && run.now() < limit;) run.Until(run.now() + 5ms);
+    return run.Until(run.now() + run.dice.Spread(1ms, 300ms));
+  }
+  for (size_t changes = run.dice.Below(3); changes > 0; --changes) AwaitChangeOfRole(site, 700ms);
+  run.Until(run.now() + run.dice.Spread(50us, 50ms));
+}
+
 void InjectTogether(Site& site, Faults& faults) {
   Run& run = site.run;
   run.Until(run.now() + run.dice.Between(0ms, 1s));
@@ -121,7 +132,9 @@ void InjectTogether(Site& site, Faults& faults) {
     } else {
       faults.Inject();
     }
-    if (site.plan.rejoins && run.dice.Percent(60)) {
+    if (site.plan.races) {
+      AwaitNextRace(site);
+    } else if (site.plan.rejoins && run.dice.Percent(60)) {
       AwaitHalfARejoin(site);
     } else if (run.dice.Percent(35)) {
       AwaitChangeOfRole(site);

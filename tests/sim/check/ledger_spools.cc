@@ -15,7 +15,9 @@ std::vector<uint32_t> Ledger::ConsumedUnnoticed(TransactionNumber last) const {
   std::vector<uint32_t> letters;
   for (; !transactions_.at(last).real; last = transactions_[last].parent) {
     for (const client::Event& event : transactions_[last].events) {
-      if (const auto letter = LetterIn(event)) letters.push_back(*letter);
+      // The sends of a commit that was written off come back from the library, and no mailbox has had them.
+      const auto letter = LetterIn(event);
+      if (letter && !transactions_[entries_[*letter].transaction].written_off) letters.push_back(*letter);
     }
   }
   return letters;

@@ -37,6 +37,7 @@ void Machine::StartGateway() {
   fence = tenure = kLongAgo;
   holds_addresses = {};
   if (!has_side_) return lookouts_.push_back(std::make_unique<Lookout>(*this));
+  has_unread_journal = false;
   processes_.push_back(std::make_unique<Gateway>(*this));
 }
 

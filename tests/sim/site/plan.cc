@@ -173,6 +173,18 @@ Plan DrawRejoins(Dice& dice) {
   return plan;
 }
 
+// What `multiple` finds once in a million runs nearly always takes three faults within a few round trips.
+Plan DrawRaces(Dice& dice) {
+  Plan plan = Plan::Draw(dice, Class::kMultiple);
+  if (plan.config.pair.single || plan.hoards) return DrawRaces(dice);
+  plan.races = true;
+  plan.faults = dice.Between(6, 16);
+  plan.loses_a_machine = false;
+  plan.between_bursts = plan.correspondence.largest > 5000 ? 40ms : 10ms;
+  if (dice.Percent(50)) plan.config.snapshot_steps_per_turn = 1;
+  return plan;
+}
+
 // The peers give up well before the cuts are mended, so a pair that only waits loses them.
 Plan DrawCuts(Dice& dice) {
   Plan plan = Plan::Draw(dice, Class::kSingle);
@@ -288,6 +300,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kRollback) return DrawRollback(dice);
   if (kind == Class::kHitch) return DrawHitches(dice);
   if (kind == Class::kRejoin) return DrawRejoins(dice);
+  if (kind == Class::kRaces) return DrawRaces(dice);
   if (kind == Class::kCuts) return DrawCuts(dice);
   if (kind == Class::kSplits) return DrawSplits(dice);
   if (kind == Class::kPorts) return DrawPorts(dice);

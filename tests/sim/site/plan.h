@@ -13,6 +13,7 @@ enum class Class : uint8_t {
   kMultiple,  // anything at once: associations may end, if the application is told
   kRollback,  // drawn as kMultiple, with a journal put back by a moment among the faults; only on request
   kHitch,     // drawn as kSingle, with the log held up as by TCP's timeout just before each fault; only on request
+  kRaces,     // drawn as kMultiple, with more faults, each aimed at the moments after the one before; only on request
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
   kSplits,    // drawn as kCuts, where only witnesses can tell the sound node, amid churn; only on request
@@ -50,6 +51,7 @@ struct Plan {
   bool hitches = false;
   bool rejoins = false;
   bool half_cuts = false;
+  bool races = false;
   std::optional<uint64_t> cuts;  // for Faults::CutAsNumbered
 };
 

@@ -67,7 +67,7 @@ Machine& Site::MateOf(const Machine& machine) const {
 Machine* Site::IdleWithSpoolToRead() const {
   for (Machine* machine : machines) {
     // A journal that was put back becomes a spool only once its machine runs a gateway.
-    if (machine->idle() && !machine->disk.files().empty()) return machine;
+    if (machine->idle() && machine->has_unread_journal) return machine;
     for (const auto& [name, bytes] : machine->disk.spools.files) {
       const auto id = spool::IdOfFile(name);
       if (!id || !machine->idle()) continue;

@@ -216,7 +216,7 @@ Result Core::WriteOff(std::span<const Progress> progress, std::span<const Outgoi
   if (checkpoint) (losses_.end() - inbox_.losses_waiting())->checkpoint.assign(checkpoint->begin(), checkpoint->end());
   for (const Outgoing& outgoing : sends) {
     Message message = ToMessage(AssociationId{outgoing.association}, outgoing);
-    inbox_.PushOwn({SendFailed{std::move(message), outgoing.context, SendOutcome::kNeverSent}});
+    inbox_.ReturnAfterLoss({std::move(message), outgoing.context, SendOutcome::kNeverSent});
   }
   const Result result = Issue();
   if (inbox_.tally()) inbox_.tally()->Consume(result.ticket, progress);

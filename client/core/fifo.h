@@ -25,6 +25,7 @@ class Fifo {
   auto begin() { return items_.begin() + static_cast<ptrdiff_t>(first_); }
   auto end() { return items_.end(); }
   T& front() { return items_[first_]; }
+  const T& front() const { return items_[first_]; }
   T& back() { return items_.back(); }
   size_t size() const { return items_.size() - first_; }
   bool empty() const { return size() == 0; }

@@ -68,7 +68,12 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   for (; !reachability_.empty() && has_room(); reachability_.pop_front()) events.push_back({reachability_.front()});
   if (spooled_ && has_room()) events.push_back({*std::exchange(spooled_, std::nullopt)});
   const Place taken_before = taken_;
-  for (size_t bytes = 0; !entries_.empty() && has_room(); entries_.pop_front()) {
+  const auto return_sends = [&] {
+    for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
+    report_acceptance();
+  };
+  return_sends();
+  for (size_t bytes = 0; !entries_.empty() && has_room(); return_sends()) {
     Entry& entry = entries_.front();
     if (const Message* message = entry.event.As<Message>()) bytes += message->payload.size();
     if (bytes > kMaxBytesInCommit) break;
@@ -76,8 +81,12 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
     if (entry.event.As<Lost>() && taken_ != taken_before) break;
     NoteTaken(entry);
     events.push_back(std::move(entry.event));
-    report_acceptance();
+    entries_.pop_front();
   }
+}
+
+bool Inbox::IsReturnDue() const {
+  return !returned_.empty() && !owner_ && (entries_.empty() || entries_.front().event.As<Resumed>());
 }
 
 void Inbox::Recycle(std::span<Event> events) {
@@ -130,7 +139,7 @@ void Inbox::Depose() {
 }
 
 bool Inbox::readable() const {
-  return !entries_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() || spooled_ ||
+  return !entries_.empty() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() || spooled_ ||
          (report_acceptance_ && settled() > settled_reported_);
 }
 

@@ -25,6 +25,9 @@ class Inbox {
   void PushLost();
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
   void PushOwn(Event event);
+  // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next Resumed
+  // may have been pushed already: the new ownership could not commit it.
+  void ReturnAfterLoss(SendFailed send) { returned_.push_back(std::move(send)); }
   // These have no place, need no commit and jump the queue.
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
@@ -43,7 +46,7 @@ class Inbox {
 
   bool readable() const;
   // The application has yet to take some of the library's own notices, which would die with it.
-  bool has_own_waiting() const { return taken_ < last_own_; }
+  bool has_own_waiting() const { return taken_ < last_own_ || !returned_.empty(); }
   bool owner() const { return owner_; }                      // the application has received Resumed, and it still holds
   size_t losses_waiting() const { return losses_waiting_; }  // Lost events that it has yet to take
   bool has_spooled_waiting() const { return spooled_.has_value(); }
@@ -69,10 +72,12 @@ class Inbox {
     uint64_t last_tsn;
   };
 
+  bool IsReturnDue() const;
   void NoteTaken(const Entry& entry);
 
   bool report_acceptance_;
   Fifo<Entry> entries_;
+  std::deque<SendFailed> returned_;
   std::deque<Association> writable_;  // each stands for a refused request
   std::deque<Refused> refused_;
   std::deque<Reachability> reachability_;

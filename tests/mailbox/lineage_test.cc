@@ -39,7 +39,7 @@ TEST_F(Lineages, WhatTheLibraryAlreadyHadComesBeforeLostAndCanBeCommitted) {
   EXPECT_THAT(application->Receive(1), ElementsAre("lost"));
   EXPECT_EQ(application->Commit({}, "too late"), Status::kNotOwner);
   EXPECT_THAT(application->Receive(),
-              ElementsAre("unknown accepted", "down 1 inbound?", "resumed ''", "never sent answer"));
+              ElementsAre("unknown accepted", "down 1 inbound?", "never sent answer", "resumed ''"));
   EXPECT_THAT(b().replica->mailboxes.PositionOf("app").checkpoint, IsEmpty());
 }
 

@@ -106,7 +106,7 @@ TransactionNumber Ledger::Propose(TransactionNumber parent, Instant owner_since,
 }
 
 void Ledger::OnLastWord(Instant owner_since, const client::Event& event) {
-  if (last_words_.insert(event.sequence).second) OnReal(Propose(0, owner_since, {event}, {}));
+  if (last_words_.emplace(event.association(), event.sequence).second) OnReal(Propose(0, owner_since, {event}, {}));
 }
 
 // The instance keeps what it has done, and the library leaves those messages out of the spool.
@@ -201,7 +201,9 @@ void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& o
   entry.committed = entry.committed || !occasion.written_off;
   entry.failure = failure.outcome;
   entry.failed_at = run_.now();
-  if (!transactions_[entry.transaction].written_off) OnReal(entry.transaction);  // The library may have returned it.
+  run_.Require(!transactions_[entry.transaction].written_off, "letter {} of an ended lineage fails in the next",
+               entry.letter.number);
+  OnReal(entry.transaction);
 }
 
 void Ledger::CheckStall(const Entry& entry) {

@@ -68,8 +68,9 @@ class Ledger : public Witness {
   void OnReadFromSpool(Reading& reading, const client::Event& event);
   void OnEndOfSpool(const Reading& reading);
   void OnReleased(uint32_t letter) { entries_[letter].released = true; }
-  // The letters and notices in that transaction and its forerunners, as far as these are not known to be real.
-  std::vector<uint32_t> ConsumedUnnoticed(TransactionNumber last) const;
+  // The transaction that this checkpoint names and its forerunners, as far as they are not known to be real.
+  std::vector<TransactionNumber> Unnoticed(ByteView checkpoint) const;
+  std::vector<uint32_t> ConsumedIn(TransactionNumber number) const;  // letters and notices
 
   // A machine no longer has it. That may cost nothing in the end, but only by luck.
   void OnGivenUp(uint32_t letter);
@@ -125,6 +126,7 @@ class Ledger : public Witness {
   }
   bool Remembers(TransactionNumber later, TransactionNumber earlier) const;
   void ConsumeAll(TransactionNumber number);
+  void OnSpooledCheckpoint(ByteView checkpoint);
   void CheckName(Entry& entry, const client::MessageName& name);
   void CheckSpooledMessage(Reading& reading, Entry& entry, const client::Event& event);
   void CheckNotice(const Entry& entry, const client::SendFailed& failure);
@@ -142,7 +144,7 @@ class Ledger : public Witness {
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
   std::map<client::Association, TransactionNumber> checkpoints_;  // as real transactions of workers have left them
-  std::set<uint64_t> last_words_;                                 // by sequence
+  std::set<std::pair<client::Association, uint64_t>> last_words_;  // with the sequence
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

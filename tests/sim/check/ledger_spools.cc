@@ -11,16 +11,26 @@ void Ledger::CheckName(Entry& entry, const client::MessageName& name) {
   entry.name = name;
 }
 
-std::vector<uint32_t> Ledger::ConsumedUnnoticed(TransactionNumber last) const {
+std::vector<TransactionNumber> Ledger::Unnoticed(ByteView checkpoint) const {
+  std::vector<TransactionNumber> chain;
+  for (auto last = TransactionIn(checkpoint); !transactions_.at(last).real; last = transactions_[last].parent) {
+    chain.push_back(last);
+  }
+  return chain;
+}
+
+std::vector<uint32_t> Ledger::ConsumedIn(TransactionNumber number) const {
   std::vector<uint32_t> letters;
-  for (; !transactions_.at(last).real; last = transactions_[last].parent) {
-    for (const client::Event& event : transactions_[last].events) {
-      // The sends of a commit that was written off come back from the library, and no mailbox has had them.
-      const auto letter = LetterIn(event);
-      if (letter && !transactions_[entries_[*letter].transaction].written_off) letters.push_back(*letter);
-    }
+  for (const client::Event& event : transactions_[number].events) {
+    if (const auto letter = LetterIn(event)) letters.push_back(*letter);
   }
   return letters;
+}
+
+void Ledger::OnSpooledCheckpoint(ByteView checkpoint) {
+  for (const TransactionNumber number : Unnoticed(checkpoint)) {
+    for (const uint32_t letter : ConsumedIn(number)) entries_[letter].in_spooled_checkpoint = true;
+  }
 }
 
 void Ledger::OnGivenUp(uint32_t letter) {
@@ -34,9 +44,7 @@ Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled, Instant owner_
   run_.Count(spooled.exact ? "application: exact spool" : "application: inexact spool");
   if (spooled.late) run_.Count("application: late spool");
   if (spooled.damaged) run_.Count("application: damaged spool");
-  for (const uint32_t letter : ConsumedUnnoticed(TransactionIn(spooled.checkpoint))) {
-    entries_[letter].in_spooled_checkpoint = true;
-  }
+  OnSpooledCheckpoint(spooled.checkpoint);
   return {.lineage = spooled.lineage,
           .exact = spooled.exact && !circumstances_.MayPassForExact(spooled.lineage),
           .late = spooled.late,
@@ -46,7 +54,7 @@ Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled, Instant owner_
 void Ledger::OnReadFromSpool(Reading& reading, const client::Event& event) {
   if (const auto* up = event.As<client::Up>()) {
     reading.association = *up;
-    return;
+    return OnSpooledCheckpoint(up->checkpoint);
   }
   const auto* const failure = event.As<client::SendFailed>();
   run_.Require(failure || event.As<client::Message>(), "a spool has an event of the wrong kind");

@@ -60,8 +60,14 @@ void Copies::Strike(Machine& machine, const Action& fault) {
 
 void Copies::OnEpochBegan(const Gateway& primary) {
   const node::Replica& replica = *primary.copies().front();
-  terms_[{replica.lineage.number(), replica.epoch}] = {
-      &primary, TransactionIn(replica.mailboxes.PositionOf(kApplicationName).checkpoint)};
+  Term& term = terms_[{replica.lineage.number(), replica.epoch}] = {&primary};
+  const auto inherit = [&](ByteView checkpoint) {
+    for (const TransactionNumber number : ledger_.Unnoticed(checkpoint)) term.inherited.insert(number);
+  };
+  for (const auto& [application, mailbox] : replica.mailboxes.mailboxes()) {
+    inherit(mailbox.position().checkpoint);
+    for (const auto& [association, checkpoint] : mailbox.checkpoints()) inherit(checkpoint);
+  }
 }
 
 void Copies::OnLineage(const Lineage& lineage) {
@@ -138,6 +144,7 @@ void Copies::Add(const spool::Copy& copy, Custody::Holdings& holdings) const {
 
 void Copies::Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source source,
                  Custody::Holdings& holdings) const {
+  if (from == 0) AddConsumed(block.checkpoint, source, holdings);
   const size_t messages = block.messages.size();
   for (size_t item = from; item < messages + block.sends.size(); ++item) {
     Note(holdings, LetterIn(item < messages ? block.messages[item].message : block.sends[item - messages].message),
@@ -148,16 +155,14 @@ void Copies::Add(const mailbox::SpoolBlock& block, size_t from, Custody::Source 
 // A commit of which no instance has heard lives on only in its checkpoint. If a successor has gone on without that
 // commit, the checkpoint stands for nothing, and the letters themselves must be there.
 void Copies::AddConsumed(ByteView checkpoint, Custody::Source source, Custody::Holdings& holdings) const {
-  const TransactionNumber last = TransactionIn(checkpoint);
-  TransactionNumber inherited = last;
   const auto next = terms_.upper_bound({source.lineage.number(), source.epoch});
-  if (next != terms_.end() && next->first.first == source.lineage.number() && !circumstances_.rolled_back) {
-    inherited = std::min(last, next->second.inherited);
-  }
+  const bool has_successor =
+      next != terms_.end() && next->first.first == source.lineage.number() && !circumstances_.rolled_back;
   source.only_in_checkpoint = true;
-  for (const uint32_t letter : ledger_.ConsumedUnnoticed(inherited)) Note(holdings, letter, source);
-  source.superseded = true;
-  for (const uint32_t letter : ledger_.ConsumedUnnoticed(last)) Note(holdings, letter, source);
+  for (const TransactionNumber number : ledger_.Unnoticed(checkpoint)) {
+    source.superseded = has_successor && !next->second.inherited.contains(number);
+    for (const uint32_t letter : ledger_.ConsumedIn(number)) Note(holdings, letter, source);
+  }
 }
 
 // A primary has had every letter that it committed.

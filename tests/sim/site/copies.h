@@ -26,7 +26,7 @@ class Copies {
  private:
   struct Term {
     const Gateway* primary = nullptr;
-    TransactionNumber inherited = 0;
+    std::set<TransactionNumber> inherited;  // of those that were not known to be real
   };
 
   void CheckDeposed(const Gateway& gateway, const node::Replica& copy);

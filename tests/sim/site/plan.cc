@@ -231,6 +231,12 @@ Plan DrawWorkers(Dice& dice) {
   return plan;
 }
 
+Plan DrawCrews(Dice& dice) {
+  Plan plan = Plan::Draw(dice, dice.OneOf({Class::kMultiple, Class::kRaces}));
+  plan.style = Style::kWorkers;
+  return plan;
+}
+
 // Either end of the range, or anything between.
 Duration DrawTimer(Dice& dice, Duration least, Duration most) {
   if (least >= most || dice.Percent(25)) return least;
@@ -306,6 +312,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kPorts) return DrawPorts(dice);
   if (kind == Class::kSpares) return DrawSpares(dice);
   if (kind == Class::kWorkers) return DrawWorkers(dice);
+  if (kind == Class::kCrews) return DrawCrews(dice);
   if (kind == Class::kTimers) return DrawTimers(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(

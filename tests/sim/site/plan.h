@@ -20,6 +20,7 @@ enum class Class : uint8_t {
   kPorts,     // drawn as kCuts, with a port to the peers that half works; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
+  kCrews,     // drawn as kMultiple or kRaces, with workers; only on request
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request
 };
 

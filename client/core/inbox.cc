@@ -139,8 +139,8 @@ void Inbox::Depose() {
 }
 
 bool Inbox::readable() const {
-  return !entries_.empty() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() || spooled_ ||
-         (report_acceptance_ && settled() > settled_reported_);
+  return !entries_.empty() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
+         spooled_ || (report_acceptance_ && settled() > settled_reported_);
 }
 
 }  // namespace hitless::client

@@ -25,8 +25,8 @@ class Inbox {
   void PushLost();
   // For a notice from the library's own records. No other instance can be given it, so it outlasts a deposition.
   void PushOwn(Event event);
-  // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next Resumed
-  // may have been pushed already: the new ownership could not commit it.
+  // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next
+  // Resumed may have been pushed already: the new ownership could not commit it.
   void ReturnAfterLoss(SendFailed send) { returned_.push_back(std::move(send)); }
   // These have no place, need no commit and jump the queue.
   void NoteWritable(Association association) { writable_.push_back(association); }

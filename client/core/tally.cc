@@ -32,10 +32,13 @@ std::vector<Progress> Tally::Everything() const {
 }
 
 size_t Tally::CountReleased(std::span<const Progress> progress) const {
+  absl::flat_hash_map<Association, uint64_t> furthest;  // A commit may name an association more than once.
+  furthest.reserve(progress.size());
+  for (const Progress& each : progress) furthest[each.association] = std::max(furthest[each.association], each.through);
   size_t count = 0;
-  for (const Progress& each : progress) {
-    const auto queue = queues_.find(each.association);
-    if (queue != queues_.end()) count += queue->second.UpTo(std::min(each.through, cursor_.value)).size();
+  for (const auto& [association, through] : furthest) {
+    const auto queue = queues_.find(association);
+    if (queue != queues_.end()) count += queue->second.UpTo(std::min(through, cursor_.value)).size();
   }
   return count;
 }

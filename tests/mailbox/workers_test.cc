@@ -84,6 +84,22 @@ TEST_F(Workers, ShareTheAssociationsAndTakeOverThoseOfOneThatDies) {
   EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
 }
 
+TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
+  Staff(1, 1);
+  for (int count = 0; count < 500; ++count) a().replica->Arrive(ids.front(), "one");
+  Run();
+  client::Core& core = workers.front().application->core;
+  std::vector<Event> events;
+  core.Receive(events, SIZE_MAX);
+  ASSERT_EQ(events.size(), 500);
+  std::vector<client::Progress> progress;
+  for (const Event& event : events) progress.push_back({event.association(), event.sequence});
+  EXPECT_EQ(core.CommitProgress(progress, {}, std::nullopt).status, Status::kOk);
+  Run();
+  const Mailbox& mailbox = *a().replica->mailboxes.Find("app");
+  EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
+}
+
 TEST_F(Workers, CommitThatNamesAnothersAssociationIsRefusedWhole) {
   Staff(2, 2);
   const AssociationId ours = FirstOf(workers.front()), theirs = FirstOf(workers.back());

@@ -143,7 +143,7 @@ class Ledger : public Witness {
   std::deque<Entry> entries_{1};  // by letter number, from 1
   std::deque<Transaction> transactions_;
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
-  std::map<client::Association, TransactionNumber> checkpoints_;  // as real transactions of workers have left them
+  std::map<client::Association, TransactionNumber> checkpoints_;   // as real transactions of workers have left them
   std::set<std::pair<client::Association, uint64_t>> last_words_;  // with the sequence
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;

@@ -106,7 +106,9 @@ TransactionNumber Ledger::Propose(TransactionNumber parent, Instant owner_since,
 }
 
 void Ledger::OnLastWord(Instant owner_since, const client::Event& event) {
-  if (last_words_.emplace(event.association(), event.sequence).second) OnReal(Propose(0, owner_since, {event}, {}));
+  if (!last_words_.emplace(event.association(), event.sequence).second) return;
+  OnReal(Propose(0, owner_since, {event}, {}));
+  if (const auto letter = LetterIn(event)) entries_[*letter].committed = false;
 }
 
 // The instance keeps what it has done, and the library leaves those messages out of the spool.
@@ -201,8 +203,7 @@ void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& o
   entry.committed = entry.committed || !occasion.written_off;
   entry.failure = failure.outcome;
   entry.failed_at = run_.now();
-  run_.Require(!transactions_[entry.transaction].written_off, "letter {} of an ended lineage fails in the next",
-               entry.letter.number);
+  run_.Require(occasion.event.sequence != 0, "letter {} of an ended lineage fails in the next", entry.letter.number);
   OnReal(entry.transaction);
 }
 

@@ -45,8 +45,9 @@ class Ledger : public Witness {
   void OnBuildsOn(TransactionNumber number, client::Association association, TransactionNumber previous) {
     transactions_[number].builds_on.emplace_back(association, previous);
   }
-  // A worker's event of an association that has ended. It is real at once, and may be told again.
+  // A worker's event of an association that has ended. It is real at once, and may be told again until it is committed.
   void OnLastWord(Instant owner_since, const client::Event& event);
+  void OnLastWordCommitted(uint32_t letter) { entries_[letter].committed = true; }
   void OnWrittenOff(TransactionNumber number);
   // One of those that follow Lost, which no commit covers.
   void OnLibraryNotice(const client::Event& event);

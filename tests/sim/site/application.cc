@@ -173,6 +173,7 @@ void Application::TakeOwnership(const client::Resumed& resumed) {
 }
 
 void Application::OnAccepted(client::Ticket ticket) {
+  SettleLastWords(ticket);
   for (; !unaccepted_.empty() && unaccepted_.front().ticket <= ticket; unaccepted_.pop_front()) {
     const Unaccepted& commit = unaccepted_.front();
     const bool written_off = core_.Acceptance(commit.ticket) == client::Status::kStateLost;
@@ -227,6 +228,7 @@ void Application::DropOwnersState() {
   to_write_.clear();
   unaccepted_.clear();
   last_words_.clear();
+  unaccepted_last_words_.clear();
   checkpoints_.clear();
   spool_.reset();
   unreleased_.clear();

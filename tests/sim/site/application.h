@@ -62,6 +62,7 @@ class Application final : public Program, private Random {
   bool TryCommit(std::span<const client::Outgoing> sends);
   client::Result CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint);
   void ConsumeLastWords();
+  void SettleLastWords(client::Ticket settled);
   TransactionNumber Propose(std::span<const client::Outgoing> sends);
 
   Ledger& ledger_;
@@ -83,6 +84,7 @@ class Application final : public Program, private Random {
   std::deque<Unaccepted> unaccepted_;
   std::vector<client::Event> last_words_;  // of a worker's associations that have ended
   std::optional<client::Ticket> last_words_wait_for_;
+  std::deque<std::pair<client::Ticket, uint32_t>> unaccepted_last_words_;  // letters
   std::map<client::Association, TransactionNumber> checkpoints_;  // a worker's
   std::vector<client::Association> touched_;                      // by its last commit
 

@@ -17,7 +17,17 @@ void Application::ConsumeLastWords() {
     progress.push_back({event.association(), event.sequence});
     ledger_.OnLastWord(owner_since_, event);
   }
-  if (core_.CommitProgress(progress, {}, std::nullopt)) last_words_.clear();
+  const client::Result result = core_.CommitProgress(progress, {}, std::nullopt);
+  if (!result) return;
+  for (const client::Event& event : std::exchange(last_words_, {})) {
+    if (const auto letter = LetterIn(event)) unaccepted_last_words_.emplace_back(result.ticket, *letter);
+  }
+}
+
+void Application::SettleLastWords(client::Ticket settled) {
+  for (auto& words = unaccepted_last_words_; !words.empty() && words.front().first <= settled; words.pop_front()) {
+    if (core_.Acceptance(words.front().first) == client::Status::kOk) ledger_.OnLastWordCommitted(words.front().second);
+  }
 }
 
 client::Result Application::CommitShare(std::span<const client::Outgoing> sends, ByteView checkpoint) {

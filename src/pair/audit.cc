@@ -17,10 +17,13 @@ void Audit::AfterStep() {
   if (!context_.arbiter.record()) return;
   CheckRole();
   CheckPromise();
+  CheckNewSwap();  // before the gating, so that a bad swap is reported as that
   if (node_.primary()) CheckGating(*node_.primary());
   journal_ = node_.primary() ? node_.primary()->journal() : std::nullopt;
   if (node_.joining() && node_.joining()->end) CheckSpool(*node_.joining()->end);
+}
 
+void Audit::CheckNewSwap() {
   const std::optional<ArbiterRequest>& swap = context_.arbiter.proposal();
   if (!swap || swap->id == last_swap_) return;
   last_swap_ = swap->id;

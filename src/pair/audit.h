@@ -28,6 +28,7 @@ class Audit {
   void CheckGating(const PrimaryRules& primary) const;
   void CheckPromise() const;
   void CheckSpool(const LineageEnd& end) const;
+  void CheckNewSwap();
   void CheckSwap(const Record& next) const;
   void CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const;
   bool HasHeardArbiter() const;

@@ -53,6 +53,13 @@ void Application::Step(Instant now, std::span<Machine> machines) {
   for (size_t endpoint = 0; endpoint < machines.size(); ++endpoint) Carry(now, endpoint, machines[endpoint]);
 }
 
+static bool HasBid(ByteView frames) {
+  while (const std::optional<RawRecord> record = TakeRecord(frames)) {
+    if (record->type == frame::Attach::kType) return true;
+  }
+  return false;
+}
+
 void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   if (machine.silent) return;
   Wire& wire = wires_[endpoint];
@@ -67,7 +74,10 @@ void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   }
   if (!wire.connection) return;
   const ConnectionId id = *wire.connection;
-  if (wire.boot == machine.boot) {
+  if (strands_next_bid && HasBid(wire.unsent)) {
+    strands_next_bid = false;
+    stranded = {id, std::move(wire.unsent)};
+  } else if (wire.boot == machine.boot) {
     if (!wire.unsent.empty()) gateway.server.OnBytes(now, id, std::exchange(wire.unsent, {}));
     const Bytes arrived = std::exchange(gateway.pipes[id].to_client, {});
     if (!arrived.empty()) core.OnBytes(now, endpoint, arrived);

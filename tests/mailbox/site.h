@@ -58,6 +58,9 @@ class Application : client::Transport {
  public:
   client::Core core;
   bool silent = false;
+  // The library gives up the connection on which it has written its next bid. The network keeps that bid.
+  bool strands_next_bid = false;
+  std::pair<ConnectionId, Bytes> stranded;
 };
 
 // Two machines and some applications on virtual time. At the start `a` serves kFirst.

@@ -84,6 +84,29 @@ TEST_F(Workers, ShareTheAssociationsAndTakeOverThoseOfOneThatDies) {
   EXPECT_EQ(mailbox.size() + mailbox.aside().size(), 0);
 }
 
+TEST_F(Workers, LateBidDoesNotReviveTheShareOfOneThatMissedItsDeposition) {
+  Staff(1, 2);
+  Application& sleeper = *Hire().application;
+  sleeper.strands_next_bid = true;
+  Work(300ms);
+  const AssociationId id = FirstOf(workers.back());
+  a().replica->Arrive(id, "one");
+  Run();
+  sleeper.silent = true;
+  Work(500ms);
+  a().server.OnBytes(now, sleeper.stranded.first, sleeper.stranded.second);
+  Work();
+  sleeper.Disconnect(now, machines);
+  for (size_t endpoint : {0, 1}) sleeper.core.OnClosed(now, endpoint);
+  const client::Result stale = sleeper.core.Send({id.value, AsBytes("stale")});
+  ASSERT_EQ(stale.status, Status::kOk);
+  sleeper.silent = false;
+  Run(100ms);
+  EXPECT_EQ(sleeper.core.Acceptance(stale.ticket), Status::kNotOwner);
+  EXPECT_THAT(sleeper.Receive(), Contains("deposed"));
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("one=1"));
+}
+
 TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
   Staff(1, 1);
   for (int count = 0; count < 500; ++count) a().replica->Arrive(ids.front(), "one");

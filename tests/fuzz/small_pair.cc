@@ -111,6 +111,7 @@ class SmallPair::Host final : public node::Environment {
  private:
   void Tell(Side side, std::function<void(node::Node&, Instant)> news) {
     pair_.in_flight_.push_back([&pair = pair_, side, news = std::move(news)] {
+      if (pair.paused == side) return pair.hosts_[Index(side)]->Tell(side, news);
       if (const auto& node = pair.hosts_[Index(side)]->node) news(*node, pair.now_);
     });
   }
@@ -159,8 +160,8 @@ void SmallPair::Kill(Side side) {
 void SmallPair::RunFor(Duration duration) {
   for (const Instant end = now_ + duration; now_ < end; now_ += kTick) {
     for (const auto& arrive : std::exchange(in_flight_, {})) arrive();
-    for (const auto& host : hosts_) {
-      if (host->node) host->node->Turn(now_);
+    for (const Side side : kSides) {
+      if (const auto& node = hosts_[Index(side)]->node; node && paused != side) node->Turn(now_);
     }
   }
 }

@@ -50,6 +50,7 @@ class SmallPair {
 
   bool adoption = false;
   bool journal_always = false;
+  std::optional<Side> paused;  // It has no turns, and its input waits.
   bool disk_full = false;
   bool disk_hangs = false;
   size_t connection_backlog = 0;

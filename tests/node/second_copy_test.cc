@@ -119,6 +119,17 @@ TEST_F(SecondCopy, ResumedJournalStaysUntilItsSuccessorIsWhole) {
   EXPECT_GT(turns_filling, 2);
 }
 
+TEST_F(SecondCopy, DeposedPrimaryKeepsItsCopyWhileItCatchesUp) {
+  pair.paused = Side::kA;
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+  pair.paused.reset();
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kA).role(), Role::kCatchingUp);
+  EXPECT_GE(pair.node(Side::kA).status().kept_bytes, kBacklog * 500);
+}
+
 TEST_F(SecondCopy, OutlastsACatchUpThatNeverEndsAndThenGoesToTheSpool) {
   pair.Kill(Side::kB);
   pair.RunFor(2s);  // A's journal is complete.

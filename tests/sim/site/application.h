@@ -85,8 +85,8 @@ class Application final : public Program, private Random {
   std::vector<client::Event> last_words_;  // of a worker's associations that have ended
   std::optional<client::Ticket> last_words_wait_for_;
   std::deque<std::pair<client::Ticket, uint32_t>> unaccepted_last_words_;  // letters
-  std::map<client::Association, TransactionNumber> checkpoints_;  // a worker's
-  std::vector<client::Association> touched_;                      // by its last commit
+  std::map<client::Association, TransactionNumber> checkpoints_;           // a worker's
+  std::vector<client::Association> touched_;                               // by its last commit
 
   std::set<uint32_t> had_;  // letters that the library must leave out of a spool
   std::optional<Ledger::Reading> spool_;

@@ -104,7 +104,8 @@ pair::FollowerProgress MateFeed::progress(replication::LogIndex released) const 
           .snapshot_size = follower_.snapshot_size(),
           .network = session() ? std::optional(session_.network) : std::nullopt,
           .round_trip = round_trip_,
-          .held_back = back_pressure_.HeldBack(context_.watch.awake())};
+          .held_back = back_pressure_.HeldBack(context_.watch.awake()),
+          .overfull = back_pressure_.HoldsPackets(backlog())};
 }
 
 }  // namespace hitless::node

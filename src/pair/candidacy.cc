@@ -36,7 +36,8 @@ bool Candidacy::Step(const std::optional<FollowerProgress>& follower) {
   const bool has_kept_up =
       keeps_up && context_.watch.AwakeSince(behind_at_) >= (demoted_as_slow_ ? readmission_wait_ : 0s);
   const bool record_has_room = !context_.arbiter.lost() && !context_.arbiter.record()->standby;
-  return has_kept_up && leased && record_has_room;
+  // Just after a burst the delay is still short, but the backlog would soon cost a new standby its place.
+  return has_kept_up && !follower->overfull && leased && record_has_room;
 }
 
 // A backlog drains only at the link's spare rate, and mostly tells of messages that have long since been consumed. Once

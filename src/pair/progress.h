@@ -19,6 +19,7 @@ struct FollowerProgress {
   std::optional<Network> network;  // of its connection, while it has one
   Duration round_trip{};           // of that network
   Duration held_back{};            // about how long a message has waited for room in the log
+  bool overfull = false;           // Its backlog is more than back-pressure allows a standby.
 };
 
 struct JournalProgress {

@@ -192,6 +192,16 @@ TEST_F(Pair, StandbyDroppedForAMomentsSlownessWaitsToBeReadmitted) {
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
+TEST_F(Pair, MateIsNotAdmittedWithABacklogThatBackPressureWouldHavePrevented) {
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  b_->lag.overfull = true;
+  Run(500ms);
+  EXPECT_EQ(RoleOf(b_), Role::kCatchingUp);
+  b_->lag.overfull = false;
+  Run(30ms);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
 TEST_F(Pair, CatchUpStartsAgainOnlyOnceANewSnapshotIsShorterThanTheBacklog) {
   b_ = std::make_unique<Machine>(world_, Side::kB);
   b_->lag = {.delay = 1s, .backlog = 10 * kMiB, .snapshot_size = 100 * kMiB};

@@ -109,6 +109,7 @@ class Pair : public testing::Test {
       progress.follower->network = other.lag.network.value_or(Network::kLink);
       progress.follower->round_trip = other.lag.round_trip;
       progress.follower->held_back = other.lag.held_back;
+      progress.follower->overfull = other.lag.overfull;
     }
     progress.proven_stale = self.proven_stale;
     if (self.peers_answer) {

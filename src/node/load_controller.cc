@@ -14,9 +14,14 @@ constexpr double kRateOfFullLinger = 2 * kHeavyRate;
 // Each round of input wakes the mate, an application and a packet thread, which costs as much as ten messages do.
 // The end of a wait for more costs a wake-up too, so it pays only if more is likely to come.
 constexpr double kRateWorthGathering = 4000;
-constexpr Duration kLightGather = 500us;
+constexpr Duration kLightGather = 250us;
 constexpr Duration kHeavyGather = 1ms;
 constexpr Duration kLingerAtHighRates = 3ms;
+// Longer than a gathering, so the loop does not sleep between two rounds. Under heavy load a sleep is rare anyway.
+constexpr Duration kPoll = kLightGather + 50us;
+// A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under heavy
+// load every peer has company for its packets anyway.
+constexpr Duration kWaitForCompany = 4ms;
 
 // By how long input waits. The further behind the loop falls, the faster it gets. The limit stays well under any peer's
 // timeout. Past that timeout the busiest peers lose their congestion windows, and then bear the whole overload.
@@ -68,6 +73,8 @@ void LoadController::MeasureRate(Instant now) {
 void LoadController::Decide() {
   pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
   pace_.gather = pace_.heavy ? kHeavyGather : rate_ >= kRateWorthGathering ? kLightGather : 0us;
+  pace_.poll = !pace_.heavy && rate_ >= kRateWorthGathering ? kPoll : 0us;
+  pace_.wait_for_company = pace_.heavy ? 0ms : kWaitForCompany;
   const double excess = std::clamp((rate_ - kHeavyRate) / (kRateOfFullLinger - kHeavyRate), 0.0, 1.0);
   pace_.linger = input_wait() >= kLingerIfInputWaits
                      ? std::min(input_wait(), kLongestLinger)

@@ -28,10 +28,28 @@ struct CommitLoad {
   friend bool operator==(const CommitLoad&, const CommitLoad&) = default;
 };
 
+// How much of a turn's time each source of input may take, in percent. Every source is served at least once.
+struct TurnShares {
+  // The lion's share. An application that is not read waits, but a packet that is not read is lost and resent.
+  static constexpr int kPackets = 60;
+  static constexpr int kLink = 60;  // It carries the packets that the standby relays.
+  static constexpr int kRequests = 35;
+  // A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. The
+  // INIT's wait counts double, so in an avalanche the INITs go first.
+  static constexpr int kInits = 40;
+  static constexpr int kCookies = 10;
+};
+
 // What the node and its host do about the load, in the order in which they come to do it as the load grows.
 struct Pace {
   enum class Requests { kAll, kOneReadInTurn, kOneReadNowAndThen };
+  // An application that is held back must still show that it lives, and free the deliveries that it has consumed.
+  static constexpr Duration kNowAndThen = 20ms;
+  // Handshakes that are rationed get one read this often.
+  static constexpr Duration kRationEvery = 4ms;
 
+  Duration poll{};                  // A host that may spin looks for input this long before it sleeps.
+  Duration wait_for_company{};      // A packet in no hurry waits so long for another to the same peer.
   Duration gather{};                // The host takes packets and requests at most this often.
   bool offloads_receiving = false;  // Other threads read the peers' packets.
   bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.

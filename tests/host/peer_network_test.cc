@@ -119,6 +119,7 @@ TEST_P(PeerNetworkTest, TrainsOfMixedSizesArriveAsTheyWereSentAndInEachAssociati
 
 TEST_P(PeerNetworkTest, PacketInNoHurryWaitsOnlyForABusyPeerAndNotForLong) {
   PacketSender& sender = a_.sender();
+  a_.SetPace({.wait_for_company = 4ms});
   const Bytes packet = PacketOf(1, 0);
   const Instant start = Now();
   // Returns when the sender wants to be flushed again.

@@ -101,7 +101,8 @@ TEST_P(PacketRings, RingTakesNoFrameOfAVlanThatItsInterfaceCarries) {
     Bytes frame = {2, 0, 0, 0, 0, 0x0a, 2, 0, 0, 0, 0, 0x64, 0x81, 0, 0xa0, vlan, 0x08, 0};
     Append(frame, Bytes{0x45, 0, 0, 121, 0, 0, 0, 0, 64, IPPROTO_SCTP, 0xf5, 0x9b, 192, 0, 2, kPeer, 192, 0, 2, kA});
     Append(frame, data_);
-    ASSERT_GT(sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+    ASSERT_GT(sendto(socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to),
+              0);
     EXPECT_EQ(Arrivals(*ring).size(), vlan == 0 ? 1 : 0);
   }
 }

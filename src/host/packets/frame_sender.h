@@ -9,8 +9,8 @@
 
 namespace hitless::host {
 
-// Sends IPv4 packets to neighbours as whole frames, past routing, IPsec and the firewall, but through the fence. It is for one
-// thread at a time.
+// Sends IPv4 packets to neighbours as whole frames, past routing, IPsec and the firewall, but through the fence. It is
+// for one thread at a time.
 class FrameSender {
  public:
   static absl::StatusOr<std::unique_ptr<FrameSender>> Open(const std::string& interface, uint16_t udp_port);

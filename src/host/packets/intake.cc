@@ -1,12 +1,11 @@
 #include "host/packets/intake.h"
 
+#include "node/load_controller.h"
 #include "wire/packet.h"
 
 namespace hitless::host {
 namespace {
 
-// The lion's share of a turn. An application that is not read waits, but a packet that is not read is lost and resent.
-constexpr int kPacketsPercent = 60;
 constexpr size_t kMaxUnreadBytes = 8 * kMiB;
 // A read of a socket that was empty a moment ago would bring the loop a batch of one or two.
 constexpr Duration kReadAgainAfter = 100us;
@@ -52,7 +51,7 @@ void Intake::ReadSocket() {
     do {
       count = read_(space_, handler_);
       total += count;
-    } while (count == ReceiveSpace::kSlots && loop_.has_time(kPacketsPercent));
+    } while (count == ReceiveSpace::kSlots && loop_.has_time(node::TurnShares::kPackets));
     arrears_.Note(Now(), total, count < ReceiveSpace::kSlots ? 0 : SIZE_MAX);  // A socket does not say how many.
   }
   claimed_ = false;
@@ -70,7 +69,7 @@ void Intake::ReadBatches() {
     handler_(batch->entries);
     unread_bytes_ -= batch->room();
     spares_.Give(std::move(batch));
-    if (!loop_.has_time(kPacketsPercent)) break;
+    if (!loop_.has_time(node::TurnShares::kPackets)) break;
   }
   arrears_.Note(Now(), waiting - taken_.size(), taken_.size());
   if (!taken_.empty()) batches_.Ring();

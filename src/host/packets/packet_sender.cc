@@ -10,8 +10,6 @@ namespace {
 
 constexpr size_t kMaxBacklog = 256 * 1024;
 
-// A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that.
-constexpr Duration kLongestWait = 4ms;
 constexpr Duration kBusyWithin = 10ms;
 constexpr size_t kMostWaiting = 12;
 
@@ -24,7 +22,8 @@ void PacketSender::Queue(const OutgoingPacket& packet) {
   ++queued_;
   const unsigned number = LaneOf(datagram.route.remote);
   const LaneSet bit = LaneSet{1} << number;
-  if (datagram.may_wait && !heavy_ && !(hurried_ & bit) && lanes_[number].waiting.size() < kMostWaiting) {
+  const bool may_wait = datagram.may_wait && wait_for_company_ > 0s;
+  if (may_wait && !(hurried_ & bit) && lanes_[number].waiting.size() < kMostWaiting) {
     lanes_[number].waiting.push_back(packet);
     Append(lanes_[number].bytes, datagram.packet);
     with_waiting_ |= bit;
@@ -64,7 +63,7 @@ Instant PacketSender::StopWaitsThatAreOver(Instant now) {
   for (LaneSet left = with_waiting_; left != 0; left &= left - 1) {
     const auto number = static_cast<unsigned>(std::countr_zero(left));
     Lane& lane = lanes_[number];
-    if (lane.due == kNever) lane.due = now - lane.hurried_at < kBusyWithin ? now + kLongestWait : now;
+    if (lane.due == kNever) lane.due = now - lane.hurried_at < kBusyWithin ? now + wait_for_company_ : now;
     if (lane.due <= now) StopWaiting(number);
     // Under load a turn comes before this, and none need be made for it.
     if (lane.due != kNever) deadline = std::min(deadline, lane.due + 1ms);

@@ -19,8 +19,7 @@ class PacketSender {
   void Queue(const OutgoingPacket& packet);
   // Works for a millisecond at most, and returns when to be called again.
   Instant Flush(Instant now);
-  // Under heavy load every peer has company for its packets anyway, and they go in trains.
-  void set_heavy(bool heavy) { threads_.set_in_trains(heavy_ = heavy); }
+  void set_wait_for_company(Duration wait) { wait_for_company_ = wait; }
   PacketThreads& threads() { return threads_; }
 
   size_t backlog() const { return queued_ - taken_; }
@@ -41,7 +40,7 @@ class PacketSender {
   unsigned QueueOf(unsigned lane) const { return lane % threads_.queue_count(); }
 
   EventLog& log_;
-  bool heavy_ = false;
+  Duration wait_for_company_{};
   uint64_t queued_ = 0;
   size_t most_backlog_ = 0;  // without a look at what the other threads have done since the last turn
   std::array<Lane, kLanes> lanes_;

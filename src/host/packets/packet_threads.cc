@@ -11,8 +11,8 @@ namespace {
 // So that a thread that has finished one finds another that nobody is serving.
 constexpr unsigned kQueuesPerThread = 2;
 // A packet costs from 1 to 20 µs, by the card and the peer. So work is measured in time, and not counted.
-constexpr Duration kWorthWakingFor = 100us;
-constexpr Duration kWorkPerThread = 250us;
+constexpr Duration kWorthWakingFor = 50us;
+constexpr Duration kWorkPerThread = 100us;
 constexpr Duration kCallersLongestWork = 1ms;
 // Reading goes first: a packet that is not read is lost, whereas a backlog of output makes the engine bundle more.
 constexpr int kReadsPerSend = 8;

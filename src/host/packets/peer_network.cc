@@ -9,12 +9,6 @@
 namespace hitless::host {
 namespace {
 
-// Of a turn. A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies.
-// The INIT's wait counts double, so in an avalanche the INITs go first.
-constexpr int kInitsPercent = 40;
-constexpr int kCookiesPercent = 10;
-constexpr Duration kRationEvery = 4ms;
-
 // One shard is the loop, and from four on one is left to the thread that serves the link and the applications.
 unsigned PacketThreadsFor(unsigned shards) { return shards < 4 ? shards - 1 : shards - 2; }
 
@@ -109,12 +103,13 @@ void PeerNetwork::ReceiveHandshakes(const PeerSocket& socket, PeerSocket::Queue 
   const bool rationed = inits ? pace_.rations_inits : pace_.rations_cookies;
   Instant& served_at = served_at_[static_cast<size_t>(queue)];
   const Instant now = Now();
-  if (rationed && now < served_at + kRationEvery) return;
+  if (rationed && now < served_at + node::Pace::kRationEvery) return;
   served_at = now;
+  const int share = inits ? node::TurnShares::kInits : node::TurnShares::kCookies;
   size_t count = 0;
   do {
     count = socket.Receive(queue, space_, handler_);
-  } while (count == ReceiveSpace::kSlots && !rationed && loop_.has_time(inits ? kInitsPercent : kCookiesPercent));
+  } while (count == ReceiveSpace::kSlots && !rationed && loop_.has_time(share));
 }
 
 void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
@@ -132,7 +127,8 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
 
 void PeerNetwork::SetPace(const node::Pace& pace) {
   pace_ = pace;
-  sender_.set_heavy(pace.heavy);
+  sender_.set_wait_for_company(pace.wait_for_company);
+  sender_.threads().set_in_trains(pace.heavy);
   const bool offloads = pace.offloads_receiving && sender_.threads().has_threads();
   for (const auto& intake : intakes()) intake->SetOffloaded(offloads);
   sender_.threads().SetReceiving(offloads);

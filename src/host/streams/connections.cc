@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "node/load_controller.h"
+
 namespace hitless::host {
 namespace {
 
-constexpr int kLinkPercent = 60;  // of a turn
-constexpr int kApplicationPercent = 35;
 constexpr size_t kMaxConnections = 512;
 // The protocols above have windows of their own. These stop only a reader that ignores them.
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
@@ -17,9 +17,6 @@ constexpr double kLendAt = 40e6;
 constexpr double kReclaimAt = kLendAt * 3 / 4;
 constexpr size_t kWorthLending = 192 * kKiB;  // a backlog being delivered, or a snapshot
 constexpr size_t kMostWrittenInTurn = 2 * kMiB;
-
-// An application that is held back must still show that it lives, and free the deliveries that it has consumed.
-constexpr Duration kReadHeldBackEvery = 20ms;
 
 Urgency UrgencyOf(Party party) { return party == Party::kMate ? Urgency::kControl : Urgency::kLoad; }
 
@@ -168,7 +165,7 @@ void Connections::OnReady(ConnectionId id) {
   for (size_t taken = 0; Connection* connection = FindOpen(id);) {
     Stream& stream = *connection->stream;
     const bool held_back = connection->party == Party::kApplication && !observer_.WantsRequests();
-    if (held_back && Now() < connection->read_at + kReadHeldBackEvery) return;
+    if (held_back && Now() < connection->read_at + node::Pace::kNowAndThen) return;
     if (held_back) connection->read_at = Now();
     const ByteView bytes = stream.Read(*scratch_);
     taken += bytes.size();
@@ -191,8 +188,8 @@ void Connections::Recall(ConnectionId id, Connection& connection) {
 }
 
 bool Connections::MayReadOn(Party party) const {
-  if (party == Party::kMate) return loop_.has_time(kLinkPercent);
-  return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(kApplicationPercent);
+  if (party == Party::kMate) return loop_.has_time(node::TurnShares::kLink);
+  return !applications_yield_ && observer_.WantsRequests() && loop_.has_time(node::TurnShares::kRequests);
 }
 
 void Connections::Drop(ConnectionId id) {

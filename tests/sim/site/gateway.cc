@@ -104,8 +104,7 @@ void Gateway::WatchLineage() {
 }
 
 bool Gateway::Wants(Source source) const {
-  constexpr Duration kReadHeldBackEvery = 20ms;  // as the host does
-  const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + kReadHeldBackEvery;
+  const bool held_back = !node_->WantsRequests() && run_.now() < requests_read_at_ + node::Pace::kNowAndThen;
   if (source == Source::kApplications && held_back) return false;
   return (source != Source::kPeers && source != Source::kApplications) || node_->WantsInput();
 }

@@ -19,6 +19,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [simulator](simulator.md): The simulator and the model, and the bugs that they found.
 - [spool](spool.md): What is left of an ended lineage goes to the disk, and not into the event stream; and three losses that a stricter check found.
 - [unreplicated-commits](unreplicated-commits.md): A commit frees its messages only once it is replicated; and what else stood between the simulator and a million clean seeds.
+- [late-bids](late-bids.md): Each bid for a mailbox has its own name, because a late one revived an ownership; and what else workers met in several faults.
 - [spent-copies](spent-copies.md): Replaced by the spool. How a stale copy learns from the record not to repeat what was committed after it.
 - [salvage](salvage.md): Replaced by the spool. Two copies of a lost lineage, and the one rule that keeps their messages in order.
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.

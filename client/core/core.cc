@@ -13,7 +13,7 @@ bool HasValidSize(const Outgoing& message) {
   return !message.payload.empty() && message.payload.size() <= kMaxMessageSize;
 }
 
-mailbox::InstanceId DrawInstance(Random& random) { return {random.Next() | 1}; }
+mailbox::InstanceId DrawInstance(Random& random) { return {(random.Next() & ~mailbox::kTriesInInstance) | 1}; }
 
 Result RefusalOf(const Outgoing& message, Status status) {
   return {.status = status, .full = status == Status::kQueueFull ? message.association : 0};

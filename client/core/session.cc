@@ -76,7 +76,7 @@ Link* Session::Choose(Instant now, std::span<Link> links) {
 // No two bids have one name. An earlier one may be held up for any time, and win after a later one has won and been
 // deposed. The owner, if it had missed its deposition, would then resume an ownership that is not the one it knows.
 void Session::Attach(Link& link) {
-  if (!owner_ && attachment_.link) instance_.value += 2;  // It stays odd, and so is never zero.
+  if (!owner_ && attachment_.link) instance_ = instance_.next();
   attachment_ = {&link, link.generation()};
   backlog_.Rewind();
   attachment_.credit = std::max<int64_t>(SpareCredit(), 0);

@@ -30,6 +30,10 @@ struct Position {
     if (seat == seats.end()) return {};
     return {static_cast<uint32_t>(seat - seats.begin()), static_cast<uint32_t>(seats.size())};
   }
+  InstanceId HolderOf(WorkerId worker) const {
+    const Share share = ShareOf(worker);
+    return share.is_workers() ? seats[share.seat].instance : owner;
+  }
   RequestNumber LastRequestOf(Share share) const {
     return share.is_workers() ? seats[share.seat].last_request : last_request;
   }

@@ -14,4 +14,11 @@ using InstanceId = Strong<struct InstanceIdTag, uint64_t>;
 inline constexpr size_t kMaxApplicationName = 255;
 inline constexpr size_t kMaxCheckpointSize = 64 * kKiB;
 
+// A library that bids again, having had no answer, takes the next name. These bits count its tries.
+inline constexpr uint64_t kTriesInInstance = 0xffff;
+
+inline bool IsEarlierTry(InstanceId one, InstanceId other) {
+  return one < other && (one.value | kTriesInInstance) == (other.value | kTriesInInstance) && one != InstanceId{};
+}
+
 }  // namespace hitless::mailbox

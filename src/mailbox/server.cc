@@ -200,10 +200,15 @@ Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
   const Position& position = service_->store.PositionOf(candidate.application);
   const bool is_worker = candidate.candidacy->worker != WorkerId{};
   if (!is_worker && !position.seats.empty()) return kNever;
+  const InstanceId holder = position.HolderOf(candidate.candidacy->worker);
+  if (IsEarlierTry(candidate.candidacy->instance, holder)) {  // It was held up on a connection that has been given up.
+    candidate.candidacy.reset();
+    return kNever;
+  }
   // An incumbent goes first, because it knows what it has had of the earlier lineage's spool.
   const bool goes_first = position.owner == InstanceId{} && (candidate.candidacy->incumbent || position.generation > 0);
   // It may have become the owner by a bid on a connection that it had already given up.
-  if (position.owner != candidate.instance && !goes_first) {
+  if (!IsEarlierTry(position.owner, candidate.instance) && position.owner != candidate.instance && !goes_first) {
     const OwnerSigns signs = SignsOf(candidate.application, position.owner);
     if (const Instant gone = succession_.GoneAt(signs); now < gone) return gone;
     if (!succession_.IsWitnessed(signs, candidate.heard_before)) return kNever;

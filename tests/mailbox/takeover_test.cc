@@ -140,6 +140,20 @@ TEST_F(Twins, TwinWaitsWhileTheOwnerLivesEvenThroughATakeover) {
   EXPECT_THAT(owner.Receive(), IsEmpty());
 }
 
+TEST_F(Twins, OnlyInstanceIsNotDeposedByItsOwnLateBid) {
+  Application& application = Start();
+  application.strands_next_bid = true;
+  Run(400ms);
+  ASSERT_THAT(application.Receive(), ElementsAre("resumed ''"));
+  application.silent = true;
+  for (int times = 0; times < 30; ++times, Run(10ms)) {
+    a().server.OnBytes(now, application.stranded.first, application.stranded.second);
+  }
+  application.silent = false;
+  Run(100ms);
+  EXPECT_THAT(application.Receive(), IsEmpty());
+}
+
 TEST_F(Twins, GatewaysOwnPauseDeposesNobody) {
   Application& twin = Start();  // so that it is heard first
   twin.silent = true;

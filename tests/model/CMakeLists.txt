@@ -40,6 +40,7 @@ foreach(rule DemotedStandbyKeepsItsCopy DeposedNodeKeepsItsCopy JournalOutlastsK
              OutputWaitsForWhatNeitherFollowerHas EveryCopyIsSpooled JournalStaysUntilTheSpoolIsSynced)
   copies_test(needs_${rule} 2 1 0 ${rule})
 endforeach()
+copies_test(catches_a_forgotten_hand_over 2 0 0 FORGETS_WHAT_IT_HANDED_OVER)
 
 # When a commit may free its messages. The first argument bounds the commits.
 function(commits_test name)
@@ -52,6 +53,13 @@ foreach(defect FREE_AT_ONCE STANDBY_ALONE_REPLICATES COMPACT_AT_ONCE)
   string(TOLOWER ${defect} name)
   commits_test(catches_${name} ${defect})
 endforeach()
+
+# Who owns a mailbox. The first argument bounds each instance's bids.
+model_test(ownership_is_never_revived 4 0 0)
+model_test(catches_bids_that_share_a_name 4 0 0 BIDS_SHARE_A_NAME)
+model_test(catches_an_earlier_try_that_wins 4 0 0 EARLIER_TRY_WINS)
+set_tests_properties(model.ownership_is_never_revived model.catches_bids_that_share_a_name
+                     model.catches_an_earlier_try_that_wins PROPERTIES ENVIRONMENT MODEL=bids)
 
 # For spares.pml the arguments bound the revisions and the spares.
 set(check_spares ${CMAKE_CURRENT_SOURCE_DIR}/check_spares.sh)

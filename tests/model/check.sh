@@ -5,6 +5,7 @@
 #
 # Explores every behaviour of the model within those bounds. It succeeds if none breaks the property; or, with that
 # RULE removed, only if some behaviour does. The model is pair.pml, unless MODEL names another.
+# RULE may also name a DEFECT_ macro, which breaks a rule that the C++ has no single place to assert.
 set -eu
 
 model=$(cd "$(dirname "$0")" && pwd)
@@ -14,7 +15,7 @@ cp "$model"/*.pml "$work"
 cd "$work"
 
 if [ $# -eq 4 ]; then
-  defect=-DWITHOUT_$4 optimise=-O0 verdict='assertion violated'
+  defect="-DWITHOUT_$4 -DDEFECT_$4" optimise=-O0 verdict='assertion violated'
 else
   defect='' optimise=-O1 verdict='errors: 0'
 fi

@@ -193,6 +193,16 @@ inline TakeOver() {
 #endif
 }
 
+/* A switchover to a standby that never hears of it. The former primary is the standby for a moment, and takes over. */
+#define MayHandOverInVain (self.role == PRIMARY && mate.role == STANDBY && epoch < EPOCHS)
+inline HandOverInVain() {
+  EraseJournal();
+  TakeOver();
+#ifndef DEFECT_FORGETS_WHAT_IT_HANDED_OVER
+  mate_had = mate.reached
+#endif
+}
+
 #define MayResume (!ended && self.role == JOINING && recorded_primary == me && journal_is_named && epoch < EPOCHS && \
                    IsWhole(self.journal, self.journal_reached))
 inline Resume() {
@@ -256,6 +266,7 @@ end:
   :: Step(MayFree, Free())
   :: Step(MayBeAdmitted, self.role = STANDBY; mate_had = 0)
   :: Step(MayTakeOver, TakeOver())
+  :: Step(MayHandOverInVain, HandOverInVain())
   :: Step(MayResume, Resume())
   :: Step(MayEnd, End())
   :: Step(MaySpool, Spool())

@@ -33,6 +33,11 @@ Faults::Faults(Site& site)
     repertoire_.insert(repertoire_.end(), 3, &Faults::Crash);
   }
   if (site.plan.config.pair.has_spares()) repertoire_.insert(repertoire_.end(), 3, &Faults::HandBack);
+  if (site.plan.kinds_of_fault) {
+    std::vector<Fault> few(*site.plan.kinds_of_fault);
+    for (Fault& fault : few) fault = repertoire_[dice_.Below(repertoire_.size())];
+    repertoire_ = std::move(few);
+  }
   const size_t kinds = repertoire_.size();
   for (size_t favourites = dice_.Between(0, 3); favourites > 0; --favourites) {
     repertoire_.insert(repertoire_.end(), kinds / 2, Fault(repertoire_[dice_.Below(kinds)]));

@@ -237,6 +237,16 @@ Plan DrawCrews(Dice& dice) {
   return plan;
 }
 
+// With only a few kinds of fault, each meets the others, and itself, far more often than among all kinds.
+Plan DrawSwarm(Dice& dice) {
+  Plan plan = Plan::Draw(dice, dice.OneOf({Class::kRaces, Class::kRaces, Class::kRejoin, Class::kRollback}));
+  plan.races = dice.Percent(70);
+  plan.kinds_of_fault = dice.Between(2, 5);
+  plan.faults = dice.Between(8, 24);
+  if (!plan.rolls_back && dice.Percent(20)) plan.style = Style::kWorkers;
+  return plan;
+}
+
 // Either end of the range, or anything between.
 Duration DrawTimer(Dice& dice, Duration least, Duration most) {
   if (least >= most || dice.Percent(25)) return least;
@@ -313,6 +323,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
   if (kind == Class::kSpares) return DrawSpares(dice);
   if (kind == Class::kWorkers) return DrawWorkers(dice);
   if (kind == Class::kCrews) return DrawCrews(dice);
+  if (kind == Class::kSwarm) return DrawSwarm(dice);
   if (kind == Class::kTimers) return DrawTimers(dice);
   Plan plan;
   plan.kind = kind.value_or(dice.OneOf(

@@ -21,6 +21,7 @@ enum class Class : uint8_t {
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
   kCrews,     // drawn as kMultiple or kRaces, with workers; only on request
+  kSwarm,     // drawn as kRaces, kRejoin or kRollback, with many faults of a few kinds; only on request
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request
 };
 
@@ -53,7 +54,8 @@ struct Plan {
   bool rejoins = false;
   bool half_cuts = false;
   bool races = false;
-  std::optional<uint64_t> cuts;  // for Faults::CutAsNumbered
+  std::optional<size_t> kinds_of_fault;  // at most
+  std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered
 };
 
 }  // namespace hitless::sim

@@ -44,6 +44,10 @@ class Improviser {
   void Fill(AssociationId& id) { id = {1'010'000 + Byte() % 8u}; }
   void Fill(std::string& text) { text = input_.ConsumeBool() ? "app" : "other"; }
   void Fill(Payload& payload) { payload = Payload(Bytes(Byte())); }
+  void Fill(ByteView& bytes) {
+    static constexpr std::array<uint8_t, UINT8_MAX> kZeros{};
+    bytes = ByteView(kZeros).first(Byte());
+  }
   void Fill(IpAddress&) {}
   void Fill(Instant& instant) { instant = Instant(Duration(input_.ConsumeIntegral<int64_t>())); }
   void Fill(Duration& duration) { duration = Duration(input_.ConsumeIntegral<int64_t>()); }

@@ -132,7 +132,7 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, Peer& peer, const pair::
   }
 }
 
-// Each peer in turn, but for those that are known not to answer.
+// Each peer in turn, but for those that are known not to answer. Behind a lossy port they may all seem so for a moment.
 void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate) {
   auto next = peers_.upper_bound(last_in_trial_);
   for (size_t tries = 0; tries < peers_.size(); ++tries, ++next) {
@@ -143,7 +143,8 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
     const Health health = address.health.At(context_.watch);
     const pair::Comparison& comparison = address.mate_has_route ? address.comparison : peer.comparison;
-    if (health == Health::kSilent && (comparison.worse() || comparison.fails_on_both(health, mate))) continue;
+    const bool cut_off = comparison.worse() && !trial_.lossy();
+    if (health == Health::kSilent && (cut_off || comparison.fails_on_both(health, mate))) continue;
     last_in_trial_ = next->first;
     trial_.OnSent({address.route.local, address.route.remote}, address.health.timeout() + context_.mate.allowance());
     return Send(store, *tcb, address, /*full_size=*/true);

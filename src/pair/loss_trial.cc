@@ -88,7 +88,7 @@ void LossTrial::Judge(const Coverage& mate) {
   // A port that loses half is now and then lucky for a while. To begin again would throw away the evidence so far.
   const bool undecided = !lossy_ && mate_lost <= kMostLostIfSound && lost > kMostLostIfSound && 8 * lost >= counted;
   if (undecided && probes.size() < kMostProbesInTrial) return;
-  if (both_lose || (conclusive && lost <= kMostLostIfSound)) lossy_ = false;
+  if (both_lose || counted == 0 || (conclusive && lost <= kMostLostIfSound)) lossy_ = false;
   if (both_lose) rests_until_ = watch_.awake() + kRestIfBothLose;
   suspected_ = !both_lose && lost > kMostLostIfSound;
   trial_.reset();

@@ -55,6 +55,16 @@ def test_a_primary_whose_port_loses_half_gives_way(site):
     _await_flaws(site, "standby-loss")
 
 
+def test_a_verdict_of_loss_stands_while_the_only_peer_seems_silent(site):
+    site.start_peer([2905])
+    site.await_associations(1)
+    _drop(site.b.host, "udp dport 9899 numgen inc mod 4 < 3")
+    _await_flaws(site, "standby-loss")
+    for _ in range(100):
+        time.sleep(0.05)
+        assert json.loads(site.a.get("/status")[1])["flaws"] == ["standby-loss"]
+
+
 def test_a_wrong_name_is_refused_or_leaves_nothing_behind(make_site):
     site = make_site()
     b, right = site.b, site.b.config.read_text()

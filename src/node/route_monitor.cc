@@ -40,7 +40,8 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
 bool RouteMonitor::TrafficHintsAtLoss() {
   if (context_.watch.AwakeSince(hinted_at_) < kBetweenHints) return false;
   const sctp::Counters& counters = context_.counters.sctp;
-  const uint64_t losses = counters.retransmission_timeouts + counters.duplicate_chunks + counters.fast_retransmits;
+  const uint64_t losses = counters.retransmission_timeouts + counters.duplicate_chunks + counters.fast_retransmits +
+                          counters.stubborn_holes;
   if (std::exchange(losses_, losses) == losses) return false;
   hinted_at_ = context_.watch.awake();
   return true;

@@ -90,6 +90,24 @@ TEST_P(Receive, HoleIsReportedOftenEnoughForFastRetransmitWithinOneTurn) {
   EXPECT_EQ(peer.Take(), (Lines{"SACK 0 2-2", "SACK 0 2-3", "SACK 0 2-4", "SACK 0 2-9"}));
 }
 
+TEST_P(Receive, HoleThatStaysOpenIsReportedTooSeldomForThePeerToGiveUp) {
+  Connect();
+  MaybeHandOver();
+  peer.Take();
+  size_t sacks = 0;
+  for (uint32_t number = 2; number <= 1001; ++number) {
+    peer.Send(peer.Data(number, "x"));
+    gateway.Advance(1ms);
+    sacks += peer.Take(kSack).size();
+  }
+  EXPECT_GT(sacks, 45u);
+  EXPECT_LT(sacks, 60u);  // usrsctp gives up at about 90
+  gateway.Advance(40ms);
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 0 2-1001"});
+  peer.Send(peer.Data(1, "x"));
+  EXPECT_EQ(peer.Take(kSack), Lines{"SACK 1001"});
+}
+
 TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
   Connect();
   peer.Send(peer.Data(3, "c"));

@@ -87,6 +87,7 @@ Outcome Receiver::TakeKeptProbe() {
 
 void Receiver::OnPacketEnd(Bundler& bundler) {
   delay_.OnDataPacket(context_.now);
+  if (BrakesSack()) return;
   if (!tcb_.inbound.received.ranges().empty() && gap_sacks_this_turn_ < kGapSacksPerTurn) {
     ++gap_sacks_this_turn_;
     WriteSack(bundler);
@@ -101,6 +102,7 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
     ++context_.counters.neglected_holes;
     sack_due_ = true;
   }
+  if (BrakesSack()) return;
   if (sack_due_ && !data_follows && DelaysSack()) return;
   if (sack_due_ || window_.DeservesUpdate()) WriteSack(bundler);
 }
@@ -108,6 +110,19 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
 bool Receiver::DelaysSack() {
   const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
   return may_wait && delay_.Holds(context_.now, bytes_since_sack_);
+}
+
+// The probation needs to see at once what the peer makes of each SACK.
+bool Receiver::BrakesSack() {
+  braking_ = brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received) && !tcb_.probation.inbound;
+  return braking_;
+}
+
+void Receiver::CountReportOfHole(const Path& path) {
+  const Tsn cumulative = tcb_.inbound.received.cumulative();
+  if (!brake_ || brake_->before_hole() != cumulative) brake_ = std::make_unique<HoleBrake>(cumulative, context_.now);
+  const Duration round_trip = paths_.DestinationOf(path).rto.smoothed_round_trip();
+  context_.counters.stubborn_holes += brake_->OnReported(context_.now, round_trip);
 }
 
 bool Receiver::CanSkipFlush() { return LetsPeerGoOn() && (!sack_due_ || DelaysSack()); }
@@ -123,12 +138,13 @@ void Receiver::WriteSack(Bundler& bundler) {
   for (const wire::Tsn duplicate : duplicates_) {
     if (has_room()) sack.duplicates.push_back(duplicate);
   }
-  const Route route = paths_.RouteOf(reply_path_.Take(paths_, context_.now));
-  sack.Write(bundler.Add(route, wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
+  const Path& path = reply_path_.Take(paths_, context_.now);
+  sack.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kSack, sack.size(), IsSackRoutine()));
+  received.ranges().empty() ? brake_.reset() : CountReportOfHole(path);
   delay_.OnSackSent();
   duplicates_.clear();
   bytes_since_sack_ = 0;
-  sack_due_ = peer_waits_ = false;
+  sack_due_ = peer_waits_ = braking_ = false;
 }
 
 // It is for less than a packet of DATA that came in order, from a peer with plenty of room to go on.

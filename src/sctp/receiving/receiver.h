@@ -3,6 +3,7 @@
 #include "sctp/context/ending.h"
 #include "sctp/multihoming/reply_path.h"
 #include "sctp/packets/bundler.h"
+#include "sctp/receiving/hole_brake.h"
 #include "sctp/receiving/hole_watch.h"
 #include "sctp/receiving/receive_window.h"
 #include "sctp/receiving/sack_delay.h"
@@ -43,7 +44,10 @@ class Receiver {
   bool hides_gaps() const { return hole_watch_.hides_gaps(); }
   // Whether Flush would do nothing before the deadlines, if no DATA followed.
   bool CanSkipFlush();
-  Instant deadline() const { return std::min(hole_watch_.deadline(), delay_.postponed() ? delay_.deadline() : kNever); }
+  Instant deadline() const {
+    return std::min({hole_watch_.deadline(), delay_.postponed() ? delay_.deadline() : kNever,
+                     braking_ ? brake_->NextSackAt(tcb_.inbound.received) : kNever});
+  }
   // Of a SACK that has the usual delay.
   Instant sack_deadline() const { return delay_.postponed() ? kNever : delay_.deadline(); }
 
@@ -58,6 +62,8 @@ class Receiver {
   bool IsSackRoutine() const;
   bool LetsPeerGoOn() const;  // without a SACK
   bool DelaysSack();
+  bool BrakesSack();
+  void CountReportOfHole(const Path& path);
 
   Context& context_;
   const Tcb& tcb_;
@@ -68,10 +74,12 @@ class Receiver {
   SackDelay delay_;
   std::vector<wire::Tsn> duplicates_;
   std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
+  std::unique_ptr<HoleBrake> brake_;       // while there is a hole
   size_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
   bool sack_due_ = false;
   bool peer_waits_ = false;  // for that SACK, as far as we can tell
+  bool braking_ = false;     // that SACK
 };
 
 }  // namespace hitless::sctp

@@ -29,6 +29,7 @@ struct Counters {
   uint64_t refused_chunks = 0;
   uint64_t window_probes_accepted = 0;
   uint64_t neglected_holes = 0;
+  uint64_t stubborn_holes = 0;
   uint64_t retransmitted_chunks = 0;
   uint64_t fast_retransmits = 0;
   uint64_t retransmission_timeouts = 0;
@@ -64,6 +65,8 @@ struct Counters {
           self.window_probes_accepted);
     visit("neglected_holes", "SACKs sent to make a peer retransmit what it seemed to have forgotten",
           self.neglected_holes);
+    visit("stubborn_holes", "Holes that stayed open for many round trips while later DATA arrived",
+          self.stubborn_holes);
     visit("retransmitted_chunks", "DATA chunks sent again", self.retransmitted_chunks);
     visit("fast_retransmits", "Losses found from SACKs", self.fast_retransmits);
     visit("retransmission_timeouts", "Losses found by the retransmission timer", self.retransmission_timeouts);

@@ -219,6 +219,22 @@ TEST_P(Sending, ClosedWindowIsProbedForAsLongAsThePeerAnswersAndResumesAtOnce) {
   EXPECT_EQ(peer.Take(), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
+TEST_P(Sending, ChunkThatIsLostBehindANarrowWindowIsResentEarlyButOnlyOnce) {
+  Connect();
+  MaybeHandOver();
+  peer.window = 0;
+  peer.Send(peer.Sack(0));
+  Send(3);
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+  gateway.Advance(1ms);
+  peer.Send(peer.Sack(1));
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 2"});
+  gateway.Advance(30ms);
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 2"});
+  gateway.Advance(60ms);
+  EXPECT_EQ(peer.Take(kData), Lines{});
+}
+
 TEST_P(Sending, PeerThatRefusesBehindAnOpenWindowIsNotFailed) {
   Connect();
   Send(1);

@@ -122,6 +122,12 @@ void Outstanding::MarkLost(std::optional<size_t> destination) {
   }
 }
 
+bool Outstanding::MarkEarliestLost() {
+  if (size() == 0 || chunks_[0].status != Status::kInFlight) return false;
+  SetStatus(0, Status::kLost);
+  return true;
+}
+
 void Outstanding::ForgetDestinations() {
   MarkLost();
   for (size_t index = 0; index < chunks_.size(); ++index) chunks_[index].destination = 0;

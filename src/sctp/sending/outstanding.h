@@ -47,6 +47,8 @@ class Outstanding {
   void OnGapBlocks(std::span<const wire::GapBlock> gaps, bool count_every_miss, Progress& progress);
   // Gives up on what is in flight on one destination, or on all.
   void MarkLost(std::optional<size_t> destination = std::nullopt);
+  // Returns false if it was not in flight.
+  bool MarkEarliestLost();
   // The destinations have been renumbered.
   void ForgetDestinations();
 

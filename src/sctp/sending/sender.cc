@@ -56,7 +56,15 @@ bool Sender::Flush(Bundler& bundler) {
   if (outstanding_.flight(path.destination) == 0) {
     destination.congestion.OnIdle((context_.now - destination.last_data_at) / destination.rto.value());
   }
-  return SendBurst(bundler, path) == Obstacle::kBurst;
+  const Obstacle obstacle = SendBurst(bundler, path);
+  if (obstacle == Obstacle::kPeer) OnHeldByPeer(destination);
+  return obstacle == Obstacle::kBurst;
+}
+
+void Sender::OnHeldByPeer(const Destination& destination) {
+  const bool is_in_doubt = position_unknown_ || timed_out_ || tcb_.probation.outbound;
+  if (is_in_doubt || outstanding_.chunks_in_flight() > EarlyRetransmit::kMostChunksInFlight) return;
+  if (const auto wait = destination.rto.early_value()) early_.Watch(earliest(), context_.now + *wait);
 }
 
 // Returns what ended the burst.
@@ -112,7 +120,7 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
     if (timed_ && tsn <= timed_->tsn) timed_.reset();  // Karn's rule (RFC 9260, 6.3.1 C5)
   }
   // RFC 9260, 6.3.2 R1, and 7.2.4: the earliest chunk gets a whole timeout each time that it is sent.
-  const bool is_earliest = Previous(tsn) == tcb_.outbound.position().acknowledged;
+  const bool is_earliest = tsn == earliest();
   if (const bool prompted = std::exchange(probe_prompted_, false);
       destination.retransmit_at == kNever || (is_earliest && !prompted)) {
     destination.retransmit_at = context_.now + destination.rto.value();
@@ -125,6 +133,10 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
 void Sender::ExpireTimers() {
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
     if (paths_.destinations()[index].retransmit_at <= context_.now) OnTimeout(index);
+  }
+  if (early_.Expire(earliest(), context_.now) && !timed_out_ && outstanding_.MarkEarliestLost()) {
+    ++context_.counters.fast_retransmits;
+    fast_retransmit_due_ = probe_prompted_ = true;
   }
 }
 
@@ -147,7 +159,7 @@ void Sender::OnTimeout(size_t index) {
 }
 
 Instant Sender::deadline() const {
-  Instant deadline = kNever;
+  Instant deadline = early_.deadline();
   for (const Destination& each : paths_.destinations()) deadline = std::min(deadline, each.retransmit_at);
   return deadline;
 }

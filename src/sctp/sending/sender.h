@@ -3,6 +3,7 @@
 #include "sctp/context/ending.h"
 #include "sctp/multihoming/paths.h"
 #include "sctp/packets/bundler.h"
+#include "sctp/sending/early_retransmit.h"
 #include "sctp/sending/outstanding.h"
 
 namespace hitless::sctp {
@@ -60,6 +61,8 @@ class Sender {
   bool HasRoomForPacket(size_t destination) const;
   void NoteSent(Tsn tsn, size_t size, const Path& path);
   void OnTimeout(size_t destination);
+  void OnHeldByPeer(const Destination& destination);
+  Tsn earliest() const { return tcb_.outbound.position().acknowledged.next(); }
 
   // sender_acknowledgements.cc
   Outcome Acknowledge(wire::Tsn wrapped, const wire::Sack* sack);
@@ -87,8 +90,9 @@ class Sender {
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
   // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.
   bool resend_on_heartbeat_ = false;
-  // Every heartbeat prompts a successor to send its probe again, so that leaves the timer alone.
+  // Every heartbeat prompts a successor to send its probe again, so that leaves the timer alone. So does `early_`.
   bool probe_prompted_ = false;
+  EarlyRetransmit early_;
 };
 
 }  // namespace hitless::sctp

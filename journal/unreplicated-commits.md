@@ -59,6 +59,12 @@ A new primary had assumed that all it inherits has a second copy. This one SACKe
 
 The test for this hung when it met the new takeover, which sweeps only the associations that the last batches touched. A node that was primary a moment ago has no such batches, so it sweeps them all.
 
+## A single gateway that ends its own lineage
+
+`swarm` 252021749 at 38963a6 lost a message that had been in a whole journal. A single gateway learnt that its journal was an old one, and ended its lineage. Its swap lands at once, so it stayed primary for one more turn
+under a record that named another journal. It erased its own as void, and lost power before the spool was written. The assertion that the primary is named in the record had an exception for just that turn. The gateway
+now leaves its role in the same step, and the exception is gone.
+
 ## The excuse for a journal that was put back
 
 `multiple` put old journals back, and one that had all that the record ever heard of passed for the last. No rule can tell it from an honest disk. We could have stopped calling any journal exact, but that takes the claim from every honest one, and it

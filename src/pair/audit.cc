@@ -48,9 +48,7 @@ void Audit::CheckRole() const {
   }
   HITLESS_RULE(DisplacedNodeLeavesItsRole, record().holders.of(self.side) == context_.config.machine);
   if (node_.role() != Role::kPrimary) return;
-  // A single gateway's swap lands at once, so it learns only in its next step that it has ended its own lineage.
-  const bool is_leaving = context_.config.single && record().reason == Reason::kEnded;
-  HITLESS_RULE(PrimaryIsNamedInTheRecord, record().primary == self || is_leaving);
+  HITLESS_RULE(PrimaryIsNamedInTheRecord, record().primary == self);
   if (before_.role == Role::kJoining && record().reason == Reason::kResumed) {
     HITLESS_RULE(OnlyTheNamedJournalIsResumed, before_.remains && before_.remains->mark.Reaches(record().journal));
   }

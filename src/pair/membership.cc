@@ -171,7 +171,11 @@ void Membership::StepAs(role::Standby& standby, const Progress& progress) {
 void Membership::StepAs(role::Primary& primary, const Progress& progress) {
   if (progress.proven_stale) {
     // The lineage must end. A standby that has caught up meanwhile holds the same state, and would only carry it on.
-    if (is_named_primary() && !context_.arbiter.lost()) return context_.arbiter.Swap(Successor(Reason::kEnded));
+    if (is_named_primary() && !context_.arbiter.lost()) {
+      context_.arbiter.Swap(Successor(Reason::kEnded));
+      // A single gateway's swap lands at once. In one more turn as primary it would erase its journal as void.
+      if (is_named_primary()) return;
+    }
     context_.log.Write(Severity::kAlarm, "state_stale",
                        "Others have seen more of this lineage than this node holds, so it ends.");
     return StepAside();

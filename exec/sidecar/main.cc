@@ -162,7 +162,7 @@ int Run(Settings settings) {
   std::string error;
   std::unique_ptr<client::Client> client = client::Client::Open(settings.gateway, error);
   if (!client) return Fail(error);
-  stack.emplace(settings, poller, std::move(client), *static_cast<Commons*>(commons), commons_file.get());
+  stack.emplace(settings, program, poller, std::move(client), *static_cast<Commons*>(commons), commons_file.get());
 
   Supervisor(settings, poller, program, door, *stack).Run(*library);
   program.Signal(SIGKILL);  // what a crash has left of it

@@ -5,11 +5,35 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <filesystem>
 #include <fstream>
 
 #include "channel.h"
 
 namespace hitless::exec {
+namespace {
+
+bool IsThreadBusy(const std::filesystem::path& thread) {
+  std::string stat;
+  std::getline(std::ifstream(thread / "stat"), stat);
+  const size_t name_end = stat.rfind(") ");  // proc(5): the state follows the name.
+  return name_end != std::string::npos && (stat[name_end + 2] == 'R' || stat[name_end + 2] == 'D');
+}
+
+// Threads and processes may end at any moment, and then count as idle.
+bool HasBusyDescendant(const std::filesystem::path& thread) {
+  std::ifstream children(thread / "children");
+  for (pid_t child = 0; children >> child;) {
+    std::error_code error;
+    std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", child), error);
+    for (; threads != std::filesystem::directory_iterator(); threads.increment(error)) {
+      if (IsThreadBusy(threads->path()) || HasBusyDescendant(threads->path())) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Program::Program() {
   sigset_t ours;
@@ -78,6 +102,11 @@ void Program::Signal(int number) const {
   }
   std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
   for (pid_t child = 0; children >> child;) kill(child, number);
+}
+
+// It looks twice, since a thread may wake one that has been looked at already, and then sleep.
+bool Program::IsBusy() const {
+  return HasBusyDescendant("/proc/thread-self") || HasBusyDescendant("/proc/thread-self");
 }
 
 void Program::Reap() {

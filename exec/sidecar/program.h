@@ -21,6 +21,8 @@ class Program {
   // Deals with children that have ended, and passes on what is not a request to stop. Returns whether one came.
   bool OnSignals();
   void Signal(int number) const;
+  // Whether any of its threads runs, or waits for a core or a disk.
+  bool IsBusy() const;
 
   bool has_ended() const { return ended_; }
   bool has_started() const { return started_; }

@@ -32,9 +32,9 @@ uint32_t LastReads::Count(Instant now) {
   return count_;
 }
 
-Stack::Stack(const Settings& settings, Poller& poller, std::unique_ptr<client::Client> client, Commons& commons,
-             int commons_file)
-    : settings_(settings), poller_(poller), commons_(commons), commons_file_(commons_file) {
+Stack::Stack(const Settings& settings, const Program& program, Poller& poller, std::unique_ptr<client::Client> client,
+             Commons& commons, int commons_file)
+    : settings_(settings), program_(program), poller_(poller), commons_(commons), commons_file_(commons_file) {
   poller_.Watch(client->descriptor(), Poller::Source::kGateway);
   uplink_.emplace(std::move(client), counters_);
 }
@@ -161,6 +161,7 @@ void Stack::SettleReads(Socket& socket) {
 void Stack::OnRead(Record& record) {
   if (!record.association) return;
   Association& association = *record.association;
+  if (record.role == Record::Role::kReplayed) last_activity_ = now_;
   if (record.is_message()) {
     ++counters_.messages_read;
     counters_.reads_maybe_repeated += record.maybe_seen && predecessor_vanished_ ? 1 : 0;

@@ -10,6 +10,7 @@
 #include "sidecar/caller.h"
 #include "sidecar/options.h"
 #include "sidecar/poller.h"
+#include "sidecar/program.h"
 #include "sidecar/settings.h"
 #include "sidecar/uplink.h"
 
@@ -38,8 +39,8 @@ class Stack {
     kLeft,
   };
 
-  Stack(const Settings& settings, Poller& poller, std::unique_ptr<client::Client> client, Commons& commons,
-        int commons_file);
+  Stack(const Settings& settings, const Program& program, Poller& poller, std::unique_ptr<client::Client> client,
+        Commons& commons, int commons_file);
 
   // Between two turns, at any time.
   void OnVisit(Visit visit);
@@ -114,6 +115,7 @@ class Stack {
   void StepReplay(Association& association);
   bool Replayed(Association& association, const Write& write);
   void FailReplay(Association& association, std::string_view why);
+  bool HasProgramRested(Duration silence) const;
   Instant StepPhase();
   void BeginServing();
   void BeginSettling(bool program_lives, bool cut_short);
@@ -146,6 +148,7 @@ class Stack {
   void Wake(const std::function<bool(const Waiter&)>& which, int error);
 
   const Settings& settings_;
+  const Program& program_;
   Poller& poller_;
   Commons& commons_;
   int commons_file_;
@@ -163,6 +166,7 @@ class Stack {
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;
+  bool has_replayed_ = false;  // anything, in this succession
   Instant stale_ports_end_ = kNever;
   LastReads last_reads_;
 

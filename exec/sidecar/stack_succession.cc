@@ -4,13 +4,12 @@
 namespace hitless::exec {
 namespace {
 
-// A relay must have all its links before it is given data for them. But one link may never be taken up, so data waits
-// no longer than this after the first has been.
-constexpr Duration kLongestHold = 1s;
-// A program may answer first, and only then act on its answer.
-constexpr Duration kAfterLastReplay = 10ms;
+// A program must have acted on its replays before it is given data. It has once it has read them, has been silent for
+// so long, and has nothing left to run. One that never rests is given data after the longer time.
+constexpr Duration kSilenceAfterReplays = 10ms;
+constexpr Duration kLongestAfterReplays = 1s;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;
-// A program that is to be stopped is done once it has read all that it was given, and has been silent for so long.
+// Likewise for a program that is to be stopped, and must have acted on its last messages.
 constexpr Duration kSilenceWhenDone = 30ms;
 constexpr Duration kLongestDrain = 1s;
 constexpr Duration kLongestSettling = 3s;
@@ -37,6 +36,7 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   will_ = {.settled = false, .ports = predecessors.ports};
   stale_ports_end_ = now_ + settings_.claim_within;
   phase_ = Phase::kReplaying;
+  has_replayed_ = false;
   phase_deadline_ = kNever;
   for (const client::Up& up : resumed.associations) OnUp(up, 0, /*inherited=*/true);
   for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
@@ -80,8 +80,11 @@ void Stack::BreakDisowned() {
   }
 }
 
+// A relay must have all its links before it is given data for them, or it rejects that data. It may take seconds over
+// them: freeDiameterd waits for up to 4 s before it connects. But a program may also connect only once it has data, so
+// the hold ends while there is still time to claim.
 void Stack::NoteClaimed() {
-  if (phase_ == Phase::kReplaying) phase_deadline_ = std::min(phase_deadline_, now_ + kLongestHold);
+  if (phase_ == Phase::kReplaying) phase_deadline_ = std::min(phase_deadline_, now_ + settings_.claim_within / 2);
 }
 
 void Stack::BeginReplay(Association& association) {
@@ -89,12 +92,14 @@ void Stack::BeginReplay(Association& association) {
   if (association.transcript.overflowed()) return FailReplay(association, "cannot be given so long an exchange");
   if (!association.transcript.steps().empty()) {
     association.replay.emplace(association.transcript);
+    has_replayed_ = true;
     association.deadline = now_ + settings_.claim_within;
   }
   StepReplay(association);
 }
 
 void Stack::StepReplay(Association& association) {
+  last_activity_ = now_;
   for (Letter& letter : association.replay ? association.replay->TakeDue() : std::vector<Letter>()) {
     Record record = MessageRecord(*association.socket, association, std::move(letter), /*unordered=*/false);
     record.role = Record::Role::kReplayed;
@@ -104,9 +109,7 @@ void Stack::StepReplay(Association& association) {
   counters_.replays_done += association.replay ? 1 : 0;
   // While others are still being replayed, its announcements may be about those.
   association.deadline = phase_ == Phase::kReplaying ? kNever : now_ + kAnnouncementsFollowWithin;
-  if (awaited_.erase(&association) != 0 && awaited_.empty()) {
-    phase_deadline_ = std::min(phase_deadline_, now_ + (association.replay ? kAfterLastReplay : 0s));
-  }
+  awaited_.erase(&association);
   Pump(association);
 }
 
@@ -139,15 +142,23 @@ void Stack::FailReplay(Association& association, std::string_view why) {
   uplink_->Note(association);
 }
 
+// Silence alone proves nothing on a busy machine, where the program may only be waiting for a core.
+bool Stack::HasProgramRested(Duration silence) const {
+  return unread_.empty() && now_ >= last_activity_ + silence && !program_.IsBusy();
+}
+
 Instant Stack::StepPhase() {
   switch (phase_) {
     case Phase::kReplaying:
-      if (awaited_.empty() && phase_deadline_ > now_ + kAfterLastReplay) phase_deadline_ = now_;
-      if (now_ < phase_deadline_) return phase_deadline_;
+      if (awaited_.empty()) {
+        phase_deadline_ = std::min(phase_deadline_, now_ + kLongestAfterReplays);
+        if (!has_replayed_ || HasProgramRested(kSilenceAfterReplays)) phase_deadline_ = now_;
+      }
+      if (now_ < phase_deadline_) return awaited_.empty() ? now_ + 1ms : phase_deadline_;
       BeginServing();
       return kNever;
     case Phase::kDraining:
-      if (now_ >= phase_deadline_ || (unread_.empty() && now_ >= last_activity_ + kSilenceWhenDone)) {
+      if (now_ >= phase_deadline_ || HasProgramRested(kSilenceWhenDone)) {
         BeginSettling(/*program_lives=*/true, /*cut_short=*/now_ >= phase_deadline_);
       }
       return now_ + 1ms;

@@ -231,3 +231,67 @@ def test_writes_that_meet_the_end_of_their_association_all_come_back(linux, prog
     process.send_signal(signal.SIGCONT)
     notices = [ours.receive() for _ in range(151)]
     assert sorted(int(each[-1]) for each in notices if each[0] == "send_failed") == list(range(150))
+
+
+def test_data_waits_for_a_link_that_the_successor_connects_late(linux, program):
+    port, far_door = next(_ports), linux.socket()
+    far_door.listen(GUEST, port + 1)
+    first = program()
+    door = listen(first, port)
+    peer, _ = visit(linux, port), door.accept()
+    first.machine.socket().call("connect", (GUEST, port + 1))
+    crash(first)
+    peer.send(b"to be relayed")
+
+    second = program()
+    ours = listen(second, port).accept()
+    assert ours.readiness(select.POLLIN, 1.5) == []
+    second.machine.socket().call("connect", (GUEST, port + 1))
+    assert ours.receive() == ("to be relayed", END)
+
+
+# It is silent while it works, as a program is that waits for a core. It echoes data, or says that it came too early.
+SLOW_PROGRAM = f"""
+import select, socket, sys, time
+def work():
+    end = time.monotonic() + 0.2
+    while time.monotonic() < end:
+        pass
+door = socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_SCTP)
+door.bind(("", int(sys.argv[1])))
+door.listen()
+print("ready", flush=True)
+ours = door.accept()[0]
+ours.recv(100)
+ours.send({NG_SETUP_RESPONSE})
+work()
+too_early = select.select([ours], [], [], 0)[0]
+print("open", flush=True)
+while text := ours.recv(100):
+    print("read", flush=True)
+    work()
+    ours.send(b"too early" if too_early else text)
+"""
+
+
+def test_a_program_that_is_still_at_work_is_neither_stopped_nor_given_data_after_its_replay(linux, run):
+    port = next(_ports)
+
+    def start():
+        process = run(sys.executable, "-c", SLOW_PROGRAM, port, options=["--replay", "ngap"])
+        process.read_through(b"ready")
+        return process
+
+    first, peer = start(), visit(linux, port)
+    peer.send(NG_SETUP)
+    assert peer.call("recv", 100) == NG_SETUP_RESPONSE
+    first.read_through(b"open")
+    peer.send(b"last")
+    first.read_through(b"read")
+    first.terminate()
+    assert first.counters()["writes_lost"] == 0
+    assert peer.receive() == ("last", END)
+
+    peer.send(b"first")
+    start()
+    assert peer.receive() == ("first", END)

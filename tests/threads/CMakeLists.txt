@@ -27,9 +27,10 @@ add_executable(raced_hitless $<TARGET_OBJECTS:hitless_cli>)
 target_link_libraries(raced_hitless PRIVATE raced hitless_cli)
 set_target_properties(raced_hitless PROPERTIES OUTPUT_NAME hitless RUNTIME_OUTPUT_DIRECTORY ${folder})
 
-add_executable(raced_tests ../host/packet_threads_test.cc ../host/peer_network_test.cc)
-target_link_libraries(raced_tests PRIVATE raced GTest::gtest_main)
-set_target_properties(raced_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${folder})
+add_executable(threads_tests ../host/packet_threads_test.cc ../host/peer_network_test.cc ../host/stream_thread_test.cc)
+target_link_libraries(threads_tests PRIVATE raced GTest::gtest_main)
+set_target_properties(threads_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${folder})
+add_dependencies(threads_tests raced_hitless hitless-capture hitless-drill-application hitless-judge hitless-peer)
 
 add_test(NAME threads COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/race.sh ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${folder})
 set_tests_properties(threads PROPERTIES RUN_SERIAL ON TIMEOUT 180)

@@ -92,6 +92,21 @@ TEST_P(PacketRings, EachPacketComesOnceByTheRingOrByASocket) {
   }
 }
 
+TEST_P(PacketRings, RingFallsQuietAndWorksAgainAfterItsInterfaceHasBeenDown) {
+  const auto a = StartServing(ConfigOf(Side::kA));
+  const auto ring = OpenRing(Transport::kIp);
+  a_.Run("ip link set eth0 down; ip link set eth0 up");
+  ring->Receive(nullptr);
+  pollfd watched = {ring->descriptor(), POLLIN};
+  ASSERT_EQ(poll(&watched, 1, 0), 0);
+
+  const PeerSocket peer = OpenSocket(peer_, kPeer, Transport::kIp);
+  EXPECT_TRUE(Eventually([&] {
+    Transmit({{RouteOf(kPeer, kA, Transport::kIp), data_}, peer.sender(0)});
+    return !Arrivals(*ring).empty();
+  }));
+}
+
 TEST_P(PacketRings, RingTakesNoFrameOfAVlanThatItsInterfaceCarries) {
   const auto a = StartServing(ConfigOf(Side::kA));
   const auto ring = OpenRing(Transport::kIp);

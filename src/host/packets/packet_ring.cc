@@ -112,7 +112,11 @@ size_t ReceiveRing::Receive(const PacketHandler& handler) {
                          udp ? wire::Load16(frame, sizeof(iphdr)) : uint16_t{0}, transport_},
                         frame.subspan(begin, end - begin)};
   }
-  if (count > 0) handler(std::span(datagrams).first(count));
+  if (count == 0) {
+    ClearError(descriptor());  // An interface that has been down leaves one, which would wake the loop for ever.
+    return 0;
+  }
+  handler(std::span(datagrams).first(count));
   for (size_t i = 0; i < count; ++i)
     std::atomic_ref(slot(i)->tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
   next_ += count;

@@ -190,9 +190,7 @@ void PeerSocket::ReceiveErrors(const std::function<void(const sctp::Datagram&)>&
     on_protocol_unreachable({{local_, destination.address(), 0, transport_}, ByteView(quoted).first(size)});
   }
   // An error for which the queue had no room is still noted here, and would wake the loop for ever.
-  int error = 0;
-  socklen_t error_size = sizeof error;
-  getsockopt(error_taker_.get(), SOL_SOCKET, SO_ERROR, &error, &error_size);
+  ClearError(error_taker_.get());
 }
 
 size_t PeerSocket::Receive(Queue queue, ReceiveSpace& space, const PacketHandler& handler) const {

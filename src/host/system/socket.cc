@@ -33,6 +33,12 @@ bool SetOption(int socket, int level, int option, int value) {
   return setsockopt(socket, level, option, &value, sizeof value) == 0;
 }
 
+void ClearError(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+}
+
 void SetDscp(int socket, uint8_t dscp) {
   if (!SetOption(socket, IPPROTO_IPV6, IPV6_TCLASS, dscp << 2)) SetOption(socket, IPPROTO_IP, IP_TOS, dscp << 2);
 }

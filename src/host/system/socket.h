@@ -38,6 +38,8 @@ class SocketAddress {
 };
 
 bool SetOption(int socket, int level, int option, int value);
+// Forgets the pending error, if there is one. Until then the socket counts as ready.
+void ClearError(int socket);
 // For whichever family the socket is of (RFC 2474).
 void SetDscp(int socket, uint8_t dscp);
 

@@ -23,7 +23,8 @@ foreach(file ${shared})
 endforeach()
 
 set(folder ${PROJECT_BINARY_DIR}/test-bin/threads)
-add_executable(raced_hitless $<TARGET_OBJECTS:hitless_cli>)
+# The linker keeps the first copy of an inline function. An ordinary shared_ptr's atomics would go unseen.
+add_executable(raced_hitless $<TARGET_OBJECTS:raced> $<TARGET_OBJECTS:hitless_cli>)
 target_link_libraries(raced_hitless PRIVATE raced hitless_cli)
 set_target_properties(raced_hitless PROPERTIES OUTPUT_NAME hitless RUNTIME_OUTPUT_DIRECTORY ${folder})
 

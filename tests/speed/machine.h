@@ -7,12 +7,27 @@
 #include <semaphore>
 #include <thread>
 
+#include "host/system/huge_pages.h"
 #include "node/node.h"
 #include "peers.h"
 
 namespace hitless::speed {
 
 inline IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10.0.0.1" : "10.0.0.2"); }
+
+// To the `index`th of those that the process was started on.
+inline void MoveToCore(size_t index) {
+  static const cpu_set_t kAllowed = [] {
+    cpu_set_t allowed;
+    sched_getaffinity(0, sizeof allowed, &allowed);
+    return allowed;
+  }();
+  cpu_set_t one{};
+  for (size_t core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &kAllowed) && index-- == 0) CPU_SET(core, &one);
+  }
+  HITLESS_ASSERT(sched_setaffinity(0, sizeof one, &one) == 0);
+}
 
 // A node on a host that does nothing but copy its input and output. It has a thread of its own, so that a profiler
 // can tell it from the others, but only one of them runs at a time.
@@ -21,6 +36,8 @@ class Machine final : node::Environment {
   enum Phase { kLink, kPackets, kApplication, kTurn, kPhases };
 
   struct Surroundings {
+    bool spread = false;  // each thread has a core
+    bool huge_pages = true;
     Instant now;
     pair::Reading arbiter{.arbiter = 1};
     std::array<Machine*, 2> machines;
@@ -48,7 +65,7 @@ class Machine final : node::Environment {
 
   void Step() {
     go_.release();
-    done_.acquire();
+    Await(done_);
   }
 
   const node::Node& node() const { return node_; }
@@ -71,8 +88,17 @@ class Machine final : node::Environment {
     return time.tv_sec * 1s + time.tv_nsec * 1ns;
   }
 
+  // A core that sleeps may lose its cache.
+  [[gnu::noinline]] void Await(std::binary_semaphore& semaphore) const {
+    if (!surroundings_.spread) return semaphore.acquire();
+    while (!semaphore.try_acquire()) {
+    }
+  }
+
   void Run() {
-    for (go_.acquire(); !stopping_; go_.acquire()) {
+    if (surroundings_.spread) MoveToCore(1 + Index(side_));
+    if (surroundings_.huge_pages) host::ReserveHugePagesForThisThread();
+    for (Await(go_); !stopping_; Await(go_)) {
       Work(surroundings_.now);
       done_.release();
     }
@@ -92,6 +118,7 @@ class Machine final : node::Environment {
     end(kPackets);
     Read(from_application, [&](ByteView bytes) { node_.OnApplicationBytes(now, kApplicationConnection, bytes); });
     end(kApplication);
+    node_.OnHostLoad(load_);
     node_.Turn(now);
     end(kTurn);
   }
@@ -107,9 +134,13 @@ class Machine final : node::Environment {
     std::array<sctp::Datagram, kPacketsPerRead> batch;
     for (size_t at = 0; at < from_peers.size(); at += batch.size()) {
       const size_t count = std::min(batch.size(), from_peers.size() - at);
-      for (size_t i = 0; i < count; ++i) batch[i] = from_peers[at + i];
+      for (size_t i = 0; i < count; ++i) {
+        batch[i] = from_peers[at + i];
+        batch[i].checksum_verified = true;  // by the host's packet threads
+      }
       node_.OnPackets(now, std::span(batch).first(count));
     }
+    load_.packets_received += from_peers.size();
     from_peers.clear();
   }
 
@@ -121,6 +152,7 @@ class Machine final : node::Environment {
   }
   uint64_t Next() override { return generator_(); }
   void SendPacket(const sctp::Datagram& datagram) override {
+    ++load_.packets_sent;
     surroundings_.to_peers.Put(datagram.route, datagram.packet);
   }
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override {
@@ -166,6 +198,7 @@ class Machine final : node::Environment {
   std::mt19937_64 generator_;
   std::vector<std::function<void(Instant)>> news_;
   Bytes from_mate_;
+  node::HostLoad load_;
   node::Node node_;
   bool stopping_ = false;
   std::binary_semaphore go_{0};

@@ -37,12 +37,15 @@ Engine::~Engine() = default;
 
 void Engine::Expect(std::span<const Datagram> datagrams) const {
   const TcbTable& table = parts_->context.store.table();
-  LookAhead<const Tcb> tcbs;
+  absl::InlinedVector<uint64_t, kLookAhead> keys;
   for (const Datagram& datagram : datagrams) {
     if (datagram.packet.size() < wire::CommonHeader::kSize) continue;
     const Incoming incoming{datagram.route, wire::CommonHeader::Read(datagram.packet)};
-    const Tcb* const tcb = table.FindByKey(incoming.identity().key());
-    if (tcbs.Add(tcb)) tcb->PrefetchForPacket();
+    table.ExpectKey(keys.emplace_back(incoming.identity().key()));
+  }
+  LookAhead<const Tcb> tcbs;
+  for (const uint64_t key : keys) {
+    if (const Tcb* const tcb = table.FindByKey(key); tcbs.Add(tcb)) tcb->PrefetchForPacket();
   }
   parts_->roster.ExpectPackets(tcbs);
 }

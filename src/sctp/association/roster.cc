@@ -92,34 +92,52 @@ const Association* Roster::Find(AssociationId id) const {
 }
 
 void Roster::ExpectPackets(const LookAhead<const Tcb>& tcbs) const {
+  const TcbTable& table = context_.store.table();
+  for (const Tcb* tcb : tcbs) {
+    entries_.Prefetch(tcb->id);
+    table.ExpectId(tcb->id);
+    table.ExpectTouch(*tcb);
+    tcb->outbound.PrefetchEnds();
+  }
   LookAhead<const Entry> entries;
   for (const Tcb* tcb : tcbs) {
     if (const Entry* const entry = entries_.Find(tcb->id); entries.Add(entry)) entry->Prefetch();
-    tcb->outbound.PrefetchEnds();
+    tcb->outbound.PrefetchOldestPayloads();
   }
-  for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchOldestPayloads();
   for (const Entry* entry : entries) entry->association.sender().outstanding().Prefetch();
 }
 
 void Roster::ExpectSends(std::span<const AssociationId> ids) const {
+  const TcbTable& table = context_.store.table();
+  for (const AssociationId id : ids) {
+    table.ExpectId(id);
+    entries_.Prefetch(id);
+  }
   LookAhead<const Tcb> tcbs;
   for (const AssociationId id : ids) {
-    if (const Tcb* const tcb = context_.store.table().Find(id); tcbs.Add(tcb)) tcb->PrefetchForPacket();
+    if (const Tcb* const tcb = table.Find(id); tcbs.Add(tcb)) tcb->PrefetchForSend();
     PrefetchLine(entries_.Find(id));
   }
-  for (const Tcb* tcb : tcbs) tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
+  for (const Tcb* tcb : tcbs) {
+    table.ExpectTouch(*tcb);
+    tcb->outbound.sends().Prefetch(tcb->outbound.sends().size());
+  }
 }
 
 void Roster::ExpectQueued() const {
+  const TcbTable& table = context_.store.table();
+  const size_t count = std::min(queue_.size(), kLookAhead);
+  for (size_t i = 0; i < count; ++i) {
+    table.ExpectId(queue_[i].id);
+    entries_.Prefetch(queue_[i].id);
+  }
   LookAhead<const Entry> entries;
-  for (size_t i = 0; i < std::min(queue_.size(), kLookAhead); ++i) {
+  for (size_t i = 0; i < count; ++i) {
     if (const Entry* const entry = entries_.Find(queue_[i].id); entries.Add(entry)) entry->Prefetch();
-    if (const Tcb* const tcb = context_.store.table().Find(queue_[i].id)) tcb->PrefetchForPacket();
+    if (const Tcb* const tcb = table.Find(queue_[i].id)) tcb->PrefetchForPacket();
   }
-  for (const Entry* entry : entries) {
-    entry->association.sender().outstanding().Prefetch();
-    entry->association.sender().ExpectUnsent();
-  }
+  for (const Entry* entry : entries) entry->association.sender().PrefetchQueues();
+  for (const Entry* entry : entries) entry->association.sender().PrefetchUnsent();
 }
 
 void Roster::Enqueue(Entry& entry, AssociationId id) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/names.h"
 #include "sctp/containers/split_map.h"
 
@@ -17,6 +18,8 @@ class IdMap {
     const Shortcut& shortcut = ShortcutTo(id);
     return shortcut.id == id ? shortcut.object : FindTheLongWay(id);
   }
+
+  void Prefetch(AssociationId id) const { PrefetchLine(&ShortcutTo(id)); }
 
   // It must not be there yet.
   T& Add(AssociationId id, std::unique_ptr<T> object) {

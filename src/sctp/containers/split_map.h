@@ -17,6 +17,7 @@ class SplitMap {
     const auto found = part.find(key, hash);
     return found == part.end() ? nullptr : &found->second;
   }
+  void Prefetch(const Key& key) const { parts_[PartOf(key)].prefetch(key); }
   Value& operator[](const Key& key) { return parts_[PartOf(key)][key]; }
   void Erase(const Key& key) { parts_[PartOf(key)].erase(key); }
 

@@ -28,9 +28,18 @@ class Sender {
   Instant deadline() const;
   bool has_unsent() const { return outstanding_.horizon() != tcb_.outbound.position().next; }
   bool has_sent_all() const { return !has_unsent() && !outstanding_.has_lost() && !tcb_.probation.outbound; }
-  void ExpectUnsent() const {
-    if (const QueuedSend* next = tcb_.outbound.SendAt(outstanding_.horizon()))
-      next->send.message.payload.PrefetchBytes();
+  // These ask the cache, in two steps, for what Flush will send. They guess that no send is fragmented.
+  void PrefetchQueues() const {
+    outstanding_.Prefetch();
+    tcb_.outbound.sends().Prefetch(0);
+    tcb_.outbound.sends().Prefetch(std::min(outstanding_.size(), tcb_.outbound.sends().size()));
+  }
+  void PrefetchUnsent() const {
+    constexpr size_t kMost = 4;
+    const Ring<QueuedSend>& sends = tcb_.outbound.sends();
+    for (size_t i = outstanding_.size(); i < std::min(sends.size(), outstanding_.size() + kMost); ++i) {
+      sends[i].send.message.payload.PrefetchBytes();
+    }
   }
   const Outstanding& outstanding() const { return outstanding_; }
 

@@ -14,7 +14,7 @@ PeerAccount* PeerAccounts::Find(const IpAddress& unnamed) const {
 
 AccountTie PeerAccounts::Join(const Affiliation& peer) {
   std::shared_ptr<PeerAccount>& account = peer.name.empty() ? by_address_[peer.origin] : by_name_[peer.name];
-  if (!account) account = std::make_shared<PeerAccount>(PeerAccount{peer});
+  if (!account) account = std::make_shared<PeerAccount>(PeerAccount{.peer = peer});
   if (account->associations++ == 0) ++peers_with_associations_;
   return {account};
 }

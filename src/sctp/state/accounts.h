@@ -53,11 +53,11 @@ struct Unread {
 struct PeerAccount {
   size_t inbound_bytes() const { return held_bytes + unread.bytes; }
 
-  Affiliation peer;
   size_t associations = 0;  // with those that we are still dialling
   size_t held_bytes = 0;
   Unread unread;
   PeerCounters counters;
+  Affiliation peer;
 };
 
 // An association's tie to its account. Ties are equal if they are to the same peer, in whichever copy of the state.

@@ -66,8 +66,12 @@ struct Tcb : Control {
   }
   friend bool operator==(const Tcb&, const Tcb&) = default;
 
-  // These ask the cache for the fields that applying a message's fact reads, and for those that its packet does too.
+  // These ask the cache for the fields that are read to apply a message's fact, to accept a send, and for a packet.
   void PrefetchForFact() const { PrefetchMembers(&state, this + 1); }
+  void PrefetchForSend() const {
+    PrefetchLine(&group.send_buffer);
+    PrefetchForFact();
+  }
   void PrefetchForPacket() const { PrefetchMembers(&peer.limits, this + 1); }
 
   Probation probation;

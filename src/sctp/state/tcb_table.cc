@@ -27,11 +27,15 @@ const Tcb* TcbTable::After(AssociationId id) const {
 }
 
 void TcbTable::Expect(std::span<const AssociationId> ids) const {
+  for (const AssociationId id : ids) ExpectId(id);
   LookAhead<const Tcb> tcbs;
   for (const AssociationId id : ids) {
     if (const Tcb* const tcb = Find(id); tcbs.Add(tcb)) tcb->PrefetchForFact();
   }
-  for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchEnds();
+  for (const Tcb* tcb : tcbs) {
+    ExpectTouch(*tcb);
+    tcb->outbound.PrefetchEnds();
+  }
   for (const Tcb* tcb : tcbs) tcb->outbound.PrefetchOldestPayloads();
 }
 
@@ -49,7 +53,7 @@ Tcb& TcbTable::Put(const Image& image) {
     Unindex(*tcb);
     *tcb = Tcb(image);
   } else {
-    tcb = &by_id_.Add(image.control.id, std::make_unique<Slot>(Slot{Tcb(image), touches_.size()})).tcb;
+    tcb = &by_id_.Add(image.control.id, std::make_unique<Slot>(Slot{Tcb(image), touches_.size()}));
     touches_.push_back({0, tcb->id});
     ids_.insert(tcb->id);
   }
@@ -68,7 +72,7 @@ void TcbTable::Erase(AssociationId id) {
   touches_[slot.place] = touches_.back();
   by_id_.Find(touches_.back().id)->place = slot.place;
   touches_.pop_back();
-  Unindex(slot.tcb);
+  Unindex(slot);
   ids_.erase(id);
   by_id_.Erase(id);
 }

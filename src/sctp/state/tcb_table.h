@@ -28,10 +28,7 @@ struct PeerEndpoint {
 // Owns the TCBs, each at a fixed address, and finds them in every way that is needed.
 class TcbTable {
  public:
-  const Tcb* Find(AssociationId id) const {
-    const Slot* const slot = by_id_.Find(id);
-    return slot ? &slot->tcb : nullptr;
-  }
+  const Tcb* Find(AssociationId id) const { return by_id_.Find(id); }
   Tcb* Find(AssociationId id) { return const_cast<Tcb*>(std::as_const(*this).Find(id)); }
   // A packet is looked up ahead of its turn, for its share and for its reading. Only the first of those hashes its key.
   const Tcb* FindByKey(uint64_t identity_key) const {
@@ -46,6 +43,10 @@ class TcbTable {
   size_t size() const { return ids_.size(); }
   // Each place below size() has one, in no order.
   const Tcb& At(size_t place) const { return *Find(touches_[place].id); }
+  // These ask the cache for what FindByKey, Find and Touch will read. The TCB must be in this table.
+  void ExpectKey(uint64_t identity_key) const { by_key_.Prefetch(identity_key); }
+  void ExpectId(AssociationId id) const { by_id_.Prefetch(id); }
+  void ExpectTouch(const Tcb& tcb) const { PrefetchLine(&touches_[static_cast<const Slot&>(tcb).place]); }
   // Asks the cache for all that the facts of messages will need, of up to kLookAhead associations.
   void Expect(std::span<const AssociationId> ids) const;
 
@@ -61,15 +62,14 @@ class TcbTable {
     Slot* const slot = by_id_.Find(id);
     if (!slot) return nullptr;
     touches_[slot->place].count = ++touch_count_;
-    return &slot->tcb;
+    return slot;
   }
   std::vector<AssociationId> MostRecentlyTouched(size_t limit) const;
   uint64_t touch_count() const { return touch_count_; }
   size_t CountTouchedAfter(uint64_t touch_count) const;
 
  private:
-  struct Slot {
-    Tcb tcb;
+  struct Slot : Tcb {
     size_t place;  // in `touches_`
   };
   struct LastTouch {

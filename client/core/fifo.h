@@ -7,7 +7,8 @@
 namespace hitless::client {
 
 // A queue in one piece of memory. One that is often empty, as ours are, stays in the cache and allocates nothing.
-template <typename T>
+// It keeps room for `kKeptRoom` items however short it gets.
+template <typename T, size_t kKeptRoom = 4096>
 class Fifo {
  public:
   void push_back(T item) { items_.push_back(std::move(item)); }
@@ -31,8 +32,6 @@ class Fifo {
   bool empty() const { return size() == 0; }
 
  private:
-  static constexpr size_t kKeptRoom = 4096;  // items
-
   std::vector<T> items_;
   size_t first_ = 0;
 };

@@ -8,7 +8,7 @@
 
 namespace hitless::client {
 
-// One association's sends that its peer has not confirmed, end to end in the order of their numbers. They are read
+// One association's sends that its peer has not confirmed, in the order of their numbers. They are read
 // again only if the gateway loses its state.
 class UnconfirmedSends {
  public:
@@ -32,12 +32,10 @@ class UnconfirmedSends {
     bool removed;
   };
 
-  Header HeaderAt(size_t offset);
-
-  Fifo<uint8_t> bytes_;  // each header is followed by its payload
+  // These are apart, so that a confirmation reads a cache line or two, and not one for each send.
+  Fifo<Header, 64> headers_;
+  Fifo<uint8_t> payloads_;
   size_t charge_ = 0;
-  RequestNumber last_;
-  size_t last_removed_at_ = 0;  // Sends fail in order, so the next search goes on from here.
 };
 
 }  // namespace hitless::client

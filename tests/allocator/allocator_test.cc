@@ -7,7 +7,6 @@
 #include <random>
 
 #include "base/overloaded.h"
-#include "host/system/huge_pages.h"
 #include "mailbox/delivery.h"
 #include "sctp/state/reassembly_queue.h"
 #include "sctp/state/send_queue.h"
@@ -33,7 +32,6 @@ std::vector<Payload> Fill(size_t size) {
 // Each test measures in a process of its own, whose heap has no past.
 void InFreshProcess(bool (*holds)()) {
   EXPECT_EXIT((TuneAllocator(), _exit(!holds())), testing::ExitedWithCode(0), "");
-  EXPECT_EXIT((TuneAllocator(), ReserveHugePagesForThisThread(), _exit(!holds())), testing::ExitedWithCode(0), "");
 }
 
 TEST(Allocator, FreeingLeavesThePurgeToAnotherThread) {

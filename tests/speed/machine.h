@@ -7,7 +7,6 @@
 #include <semaphore>
 #include <thread>
 
-#include "host/system/huge_pages.h"
 #include "node/node.h"
 #include "peers.h"
 
@@ -37,7 +36,6 @@ class Machine final : node::Environment {
 
   struct Surroundings {
     bool spread = false;  // each thread has a core
-    bool huge_pages = true;
     Instant now;
     pair::Reading arbiter{.arbiter = 1};
     std::array<Machine*, 2> machines;
@@ -97,7 +95,6 @@ class Machine final : node::Environment {
 
   void Run() {
     if (surroundings_.spread) MoveToCore(1 + Index(side_));
-    if (surroundings_.huge_pages) host::ReserveHugePagesForThisThread();
     for (Await(go_); !stopping_; Await(go_)) {
       Work(surroundings_.now);
       done_.release();

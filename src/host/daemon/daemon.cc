@@ -10,7 +10,6 @@
 #include "host/sentinels.h"
 #include "host/system/clock.h"
 #include "host/system/command.h"
-#include "host/system/huge_pages.h"
 #include "host/system/process.h"
 
 namespace hitless::host {
@@ -39,7 +38,6 @@ absl::Status Daemon::Run(int signals) {
   if (absl::Status status = gateway_.Start(); !status.ok()) return status;
   if (absl::Status status = admin_.Start(config_); !status.ok()) return status;
   PinCode();
-  ReserveHugePagesForThisThread();
   const Watch signalled(loop_, signals, Urgency::kControl, [&] { OnSignal(signals); });
   const Sentinels sentinels(gateway_.heartbeats(), config_.node.pair.heartbeat_interval, config_.realtime_priority);
   duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after, log_);

@@ -1,7 +1,5 @@
 #include "host/system/allocator.h"
 
-#include <jemalloc/jemalloc.h>
-
 #include <cstddef>
 #include <cstdint>
 
@@ -18,9 +16,9 @@ const char* malloc_conf =
     "tcache_nslots_small_max:2048,lg_tcache_nslots_mul:5,"
     // However large a free range has become, it is used before fresh memory is.
     "lg_extent_max_active_fit:64";
-}
 
-#pragma weak mallctl
+[[gnu::weak]] int mallctl(const char* name, void* old_value, size_t* old_size, void* new_value, size_t new_size);
+}
 
 namespace hitless::host {
 

@@ -18,6 +18,8 @@ the syncs and the application's reads and writes. These are the parts of the tim
 | The SACKs for replayed DATA, ahead of the application's messages | 3 to 6 | they wait 10 ms for DATA to share a packet with |
 | Slow start of the busiest association, whose round trips were 5 ms long just then | 10 | a first window of one burst |
 | Sifting 60 ms of overheard packets | 1.3 to 1.6 | each is sifted when it is 5 ms old |
+| Answering the heartbeats of the last 40 ms again, at the head of the replay | up to 4 | those that the primary lived to answer are dropped |
+| At high rates, the peers' SACKs waiting behind a replay that went at a fixed pace | 40 for each round trip | the pace doubles with each turn |
 | The first turn's work, before the application was told | 2.7 to 3.9 | the first turn does nothing else |
 | The client library, copying all of its requests four times before it wrote any | 1 to 3; 10 at 240,000/s | pieces of 32 KiB |
 | The journal's snapshot, and the roll call of the associations | 3 | the one starts 10 ms later, the other takes small steps |

@@ -31,9 +31,10 @@ constexpr uint64_t kIdsLeftToPredecessor = 1 << 20;
 // With the gate shut for this long, timers would blame the peers for not answering what has not left.
 constexpr Duration kLongShut = 1s;
 
-// By so many the queue shrinks. In a replay they are few, because the oldest message waits for several turns.
-constexpr int kQueuedPacketsPerTurn = 256;
-constexpr int kReplayedPacketsPerTurn = 128;
+// By so many the queue shrinks. They are few at first, so that after a takeover the first commits do not wait for the
+// whole replay. They double with each turn, because the SACKs for those commits queue up behind it.
+constexpr size_t kFewestQueuedPacketsPerTurn = 128;
+constexpr size_t kMostQueuedPacketsPerTurn = 1024;
 constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move to their sender's own queue
 // One packet that fills a hole releases up to a window of held chunks, which are copied, and restated first to each
 // follower that lacks them. When a network heals, every association gets such a packet at once.
@@ -198,9 +199,9 @@ Instant Primary::ProcessQueued() {
   took_queued_ = false;
   while (wants_input() && shares_.ServeOne(context_.watch.now())) took_queued_ = true;
   const uint64_t& processed = context_.counters.sctp.packets_received;
-  const bool replays = !queued_.empty() && queued_.front().arrival == sctp::Arrival::kReplayed;
-  const uint64_t enough =
-      processed + (replays ? kReplayedPacketsPerTurn : kQueuedPacketsPerTurn) + std::exchange(queued_this_turn_, 0);
+  queued_per_turn_ =
+      queued_.empty() ? 0 : std::clamp(2 * queued_per_turn_, kFewestQueuedPacketsPerTurn, kMostQueuedPacketsPerTurn);
+  const uint64_t enough = processed + queued_per_turn_ + std::exchange(queued_this_turn_, 0);
   for (int count = 0; !queued_.empty() && wants_input(); ++count, queued_.Pop()) {
     if (processed >= enough || count == kQueuedPacketsSortedPerTurn) return context_.watch.now();
     if (count % sctp::kLookAhead == 0) engine_->Expect(queued_.Upcoming());

@@ -103,6 +103,7 @@ class Primary final : private sctp::PacketSink {
   std::optional<sctp::Engine> engine_;
   PacketQueue queued_;  // while nobody's packets can be taken
   size_t queued_this_turn_ = 0;
+  size_t queued_per_turn_ = 0;  // that are processed, on top of those
   FairQueue shares_{log_.replica().associations, context_.counters, context_.environment,
                     std::bind_front(&Primary::Process, this)};
   Bytes relayed_;  // encoded; gathered within a turn, so that the engine can look ahead over them

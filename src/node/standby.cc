@@ -256,8 +256,12 @@ void Standby::HangUp() { context_.link.Close(std::exchange(session_, std::nullop
 
 Standby::Legacy Standby::Promote() {
   if (session_ && !handed_over_) HangUp();
-  return {tail_.Take(std::min(last_batches_.ended_at(), context_.watch.awake()) + kReadingSkew), session_,
-          last_batches_.touch_count(), fed() ? std::nullopt : std::move(unreplicated_)};
+  const AwakeTime awake = context_.watch.awake();
+  const AwakeTime log_ended_at = std::min(last_batches_.ended_at(), awake) + kReadingSkew;
+  const AwakeTime answered_until =
+      context_.mate.stance().keeps_up ? awake - context_.mate.silence() - UsualLag() : kLongAgoAwake;
+  return {tail_.Take(log_ended_at, answered_until), session_, last_batches_.touch_count(),
+          fed() ? std::nullopt : std::move(unreplicated_)};
 }
 
 }  // namespace hitless::node

@@ -39,11 +39,14 @@ class Tail {
     }
   }
 
-  // Those that arrived after `log_ended_at` are not worth a look.
-  PacketQueue Take(AwakeTime log_ended_at) {
+  // What a successor must replay. A packet that arrived after `log_ended_at` cannot be in the log. A heartbeat leaves
+  // no fact, but those before `answered_until` have had their answer, and a second would pass for a long round trip.
+  PacketQueue Take(AwakeTime log_ended_at, AwakeTime answered_until) {
     while (!fresh_.empty()) fresh_.MoveFrontTo(unlogged_);
-    unlogged_.DropIf(
-        [&](const PacketQueue::Entry& entry) { return entry.arrived_at <= log_ended_at && IsLogged(entry); });
+    unlogged_.DropIf([&](const PacketQueue::Entry& entry) {
+      return (entry.arrived_at < answered_until && sctp::IsLoneHeartbeat({entry.route, entry.packet})) ||
+             (entry.arrived_at <= log_ended_at && IsLogged(entry));
+    });
     return std::move(unlogged_);
   }
 

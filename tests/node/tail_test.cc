@@ -27,11 +27,19 @@ TEST_F(Overheard, SuccessorGetsOnlyWhatTheLogLacksInTheOrderOfArrival) {
   tail.Sift(AwakeTime(4ms));
   Log(3);  // late, after it was sifted
   Log(4);
-  PacketQueue replay = tail.Take(AwakeTime(5ms));
+  PacketQueue replay = tail.Take(AwakeTime(5ms), kLongAgoAwake);
   ASSERT_EQ(replay.size(), 2u);
   EXPECT_EQ(replay.front().arrived_at, AwakeTime(2ms));
   replay.Pop();
   EXPECT_EQ(replay.front().arrived_at, AwakeTime(5ms));
+}
+
+TEST_F(Overheard, HeartbeatIsReplayedOnlyIfThePrimaryMayNotHaveAnsweredIt) {
+  const Bytes heartbeat = peer.Build(peer.gateway_tag, peer.Heartbeat());
+  for (const Duration at : {1ms, 9ms}) tail.Keep(AwakeTime(at), {peer.route, heartbeat});
+  const PacketQueue replay = tail.Take(AwakeTime(10ms), AwakeTime(5ms));
+  ASSERT_EQ(replay.size(), 1u);
+  EXPECT_EQ(replay.front().arrived_at, AwakeTime(9ms));
 }
 
 TEST_F(Overheard, OnlyWhatTheLogLackedIsLeftToExpire) {

@@ -180,6 +180,19 @@ TEST_F(Takeover, SuccessorThatMissedNoPacketsNeedNotAskWhereThePeerStands) {
   EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
+TEST_F(Takeover, SuccessorSkipsSlowStartUnlessMoreThanABurstWasWaiting) {
+  for (const int waiting : {10, 30}) {
+    ++peer.port;
+    Connect();
+    for (int count = 0; count < waiting; ++count) gateway.Send(id, Text(std::string(1000, 'x')));
+    TakeOver({.missed_no_packets = true});
+    const auto is_ours = [&](const SentPacket& sent) {
+      return wire::Packet::Parse(sent.bytes)->header.destination_port == peer.port;
+    };
+    EXPECT_EQ(std::ranges::count_if(gateway.sent, is_ours) >= 10, waiting == 10);
+  }
+}
+
 TEST_F(Takeover, DoubtfulDataIsResentAtOnceAndEveryOtherPeerHearsFromUsLater) {
   for (peer.port = 1; peer.port <= 1000; ++peer.port) Connect();
   const auto send_to = [&](size_t first, size_t end) {

@@ -42,7 +42,7 @@ class CongestionWindow {
     size_ = packet_size_;
   }
 
-  void Inherit(uint32_t packets) { size_ = std::max(size_, packets * packet_size_); }
+  void Inherit(uint32_t size) { size_ = std::max(size_, size); }
   void OnNewPath() { size_ = std::max(size_, 4 * packet_size_); }
   void OnIdle(int64_t timeouts_elapsed) {
     for (; timeouts_elapsed > 0 && size_ > Halved(); --timeouts_elapsed) size_ = Halved();

@@ -165,12 +165,18 @@ Instant Sender::deadline() const {
 }
 
 // The path is not new, and the backlog of a takeover would need several round trips of slow start, just when those are
-// longest. If the predecessor kept nothing waiting, the path was not congested, and may have one full burst.
+// longest. A busy predecessor lets messages wait to share packets. If it had no more waiting than one burst, the path
+// was not congested, and may have that burst on top of what it had in flight.
 void Sender::InheritWindow() {
-  constexpr uint64_t kMostJustQueued = 1;
-  if (tcb_.outbound.position().next - outstanding_.horizon() > kMostJustQueued) return;
+  const size_t burst = kMaxBurstPackets * tcb_.max_packet_size();
+  const OutboundPosition& position = tcb_.outbound.position();
+  size_t in_flight = 0, waiting = 0;
+  for (Tsn tsn = position.acknowledged.next(); tsn != position.next; tsn = tsn.next()) {
+    (tsn < position.horizon ? in_flight : waiting) += SizeOf(tcb_.outbound.ChunkAt(tsn));
+    if (waiting > burst) return;
+  }
   Destination& destination = paths_.DestinationOf(paths_.Best());
-  destination.congestion.Inherit(kMaxBurstPackets);
+  destination.congestion.Inherit(static_cast<uint32_t>(in_flight + burst));
   destination.last_data_at = context_.started;  // It shrinks from then on, unless it is used.
 }
 

@@ -40,9 +40,18 @@ FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log
 void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   Flow& flow = FlowOf(datagram);
   flow.used_at = now;
+  MayGo(flow, now, datagram) ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
+}
+
+void FairQueue::OfferOnce(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
+  Flow& flow = FlowOf(datagram);
+  flow.used_at = now;
+  if (MayGo(flow, now, datagram)) Run(flow, now, datagram, arrival);
+}
+
+bool FairQueue::MayGo(const Flow& flow, Instant now, const sctp::Datagram& datagram) const {
   const bool is_next = !flow.waiting || (flow.waiting->inits.empty() && !flow.account && IsInit(datagram));
-  const bool may_go = is_next && HasSlice(flow) && HasRate(flow, now);
-  may_go ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
+  return is_next && HasSlice(flow) && HasRate(flow, now);
 }
 
 FairQueue::Flow& FairQueue::FlowOf(const sctp::Datagram& datagram) {

@@ -29,6 +29,8 @@ class FairQueue {
   FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process);
 
   void Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
+  // For a packet that is worth nothing later. It is dropped if it cannot go at once.
+  void OfferOnce(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
   // Processes a waiting packet, of each sender in turn. Returns false if none may go now.
   bool ServeOne(Instant now);
   // `congested` says that work is queueing up behind the loop. Returns when a waiting packet may go.
@@ -59,6 +61,7 @@ class FairQueue {
   };
 
   Flow& FlowOf(const sctp::Datagram& datagram);
+  bool MayGo(const Flow& flow, Instant now, const sctp::Datagram& datagram) const;
   bool IsAlone(const Flow& flow) const;
   bool HasSlice(const Flow& flow) const;
   bool HasRate(const Flow& flow, Instant now) const;

@@ -61,9 +61,21 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   if (evidence == sctp::Evidence::kPeer) {
     context_.hearing.OnPacket();
     Keep(datagram);
+    return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kReplayed);
   }
-  shares_.Offer(context_.watch.now(), datagram,
-                evidence == sctp::Evidence::kPeer ? sctp::Arrival::kReplayed : sctp::Arrival::kDirect);
+  if (NeedsRelay(datagram)) return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kDirect);
+  // The primary has this one too. If it waited out an avalanche here, a successor would answer it seconds late.
+  shares_.OfferOnce(context_.watch.now(), datagram, sctp::Arrival::kDirect);
+}
+
+bool Standby::IsToUs(const sctp::Datagram& datagram) const {
+  return !context_.config.pair.shadowing ||
+         sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
+}
+
+bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
+  return !context_.config.pair.shadowing ||
+         overhearing_.Relays(datagram, IsToUs(datagram), context_.mate.stance().fitness.coverage);
 }
 
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
@@ -84,17 +96,13 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
     }
     return sctp::work::kPacket;
   }
-  const bool to_us =
-      !shadowing || sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
-  const bool may_speak = to_us && context_.membership.fence() > context_.watch.now();
+  const bool may_speak = IsToUs(datagram) && context_.membership.fence() > context_.watch.now();
   const auto answer = may_speak ? sctp::AnswerHeartbeat(replica_.associations, datagram, answer_) : std::nullopt;
   if (answer) {
     context_.environment.SendPacket(*answer);
     ++context_.counters.heartbeats_answered;
   }
-  if (!shadowing || (!answer && overhearing_.Relays(datagram, to_us, context_.mate.stance().fitness.coverage))) {
-    Relay(datagram, answer.has_value());
-  }
+  if (!shadowing || (!answer && NeedsRelay(datagram))) Relay(datagram, answer.has_value());
   if (!kept) return sctp::work::kPacket + sctp::work::kPacketSent + kStrangersByte * datagram.packet.size();
   return sctp::work::kPacket + sctp::work::kByte * datagram.packet.size() + (answer ? sctp::work::kPacketSent : 0s);
 }

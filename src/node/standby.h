@@ -50,6 +50,9 @@ class Standby {
  private:
   bool Apply(const link::Facts& batch);
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
+  bool IsToUs(const sctp::Datagram& datagram) const;
+  // Whether the primary may not have heard it for itself.
+  bool NeedsRelay(const sctp::Datagram& datagram) const;
   // Answers or relays it, and returns the work that it took.
   Duration Take(const sctp::Datagram& datagram, bool kept);
   void Relay(const sctp::Datagram& datagram, bool answered);

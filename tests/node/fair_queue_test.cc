@@ -93,6 +93,13 @@ TEST_F(Sharing, BurstIsDelayedAndNotLostOrReported) {
   EXPECT_TRUE(log.empty());
 }
 
+TEST_F(Sharing, PacketThatIsOfferedOnceNeverWaits) {
+  const Bytes stray = greedy.Build({7}, greedy.Heartbeat());
+  for (int i = 0; i < 1000; ++i) queue.OfferOnce(now, {greedy.route, stray}, sctp::Arrival::kDirect);
+  for (int turn = 0; turn < 1000; ++turn) Turn();
+  EXPECT_EQ(processed[greedy.route.remote], Share::kSlice / cost);
+}
+
 TEST_F(Sharing, CostlyPacketLeavesADebt) {
   cost = 5 * Share::kSlice;
   Offer(greedy, 2);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -23,7 +24,7 @@ class IdMap {
 
   // It must not be there yet.
   T& Add(AssociationId id, std::unique_ptr<T> object) {
-    if (++size_ > shortcuts_.size() && shortcuts_.size() < kMostShortcuts) shortcuts_.assign(2 * shortcuts_.size(), {});
+    if (++size_ > shortcuts_.size() && shortcuts_.size() < kMostShortcuts) DoubleShortcuts();
     ShortcutTo(id) = {id, object.get()};
     return *(objects_[id] = std::move(object));
   }
@@ -35,7 +36,7 @@ class IdMap {
   }
 
  private:
-  static constexpr size_t kMostShortcuts = 16384;
+  static constexpr size_t kMostShortcuts = 131072;
 
   struct Shortcut {
     AssociationId id;
@@ -46,6 +47,11 @@ class IdMap {
     const std::unique_ptr<T>* const found = objects_.Find(id);
     if (found) ShortcutTo(id) = {id, found->get()};
     return found ? found->get() : nullptr;
+  }
+  void DoubleShortcuts() {
+    for (const Shortcut& shortcut : std::exchange(shortcuts_, std::vector<Shortcut>(2 * shortcuts_.size()))) {
+      if (shortcut.object) ShortcutTo(shortcut.id) = shortcut;
+    }
   }
   Shortcut& ShortcutTo(AssociationId id) const { return shortcuts_[id.value & (shortcuts_.size() - 1)]; }
 

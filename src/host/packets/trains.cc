@@ -125,7 +125,8 @@ void SortForTrains(std::span<const OutgoingPacket*> packets) {
     }
   }
   std::sort(places.begin(), places.begin() + packets.size(), [](const Place& a, const Place& b) {
-    return std::tie(a.round, b.size, a.index) < std::tie(b.round, a.size, b.index);
+    return std::tie(a.round, a.packet->datagram.route.remote, b.size, a.index) <
+           std::tie(b.round, b.packet->datagram.route.remote, a.size, b.index);
   });
   for (size_t index = 0; index < packets.size(); ++index) packets[index] = places[index].packet;
 }

@@ -64,7 +64,12 @@ bool SetRealtimePriority(pthread_t thread, int priority) {
   return pthread_setschedparam(thread, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
-void FavourThreads() { setpriority(PRIO_PROCESS, 0, -10); }
+void FavourThreads() {
+  constexpr int kNiceness = -10;
+  setpriority(PRIO_PROCESS, 0, kNiceness);
+  // Where the kernel groups processes by session, that counts only within the group. A shell's session is not ours.
+  if (getsid(0) == getpid()) std::ofstream("/proc/self/autogroup") << kNiceness;
+}
 
 void UnshareMemory() {
   constexpr size_t kLargestOwnMapping = 16384 * kMiB;  // A sanitizer maps terabytes.

@@ -13,6 +13,8 @@ constexpr Share::Rate kWastersRate = {.percent = 5, .saved_for = kPeerRate.saved
 // Some 4,000 handshakes a second, and as many at once.
 constexpr Share::Rate kSourceRate = {.percent = 10, .saved_for = 1s};
 constexpr Share::Rate kStrangersRate = {.percent = 25, .saved_for = 200ms};
+// The answers to one address then leave together, which costs the sending threads much less.
+constexpr size_t kStrangersPacketsInARow = 8;
 // An application reads all peers' messages in one order. With so many of one peer's unread, others wait behind them.
 constexpr size_t kCrowdingUnread = 4096;
 
@@ -35,12 +37,18 @@ bool IsInit(const sctp::Datagram& datagram) {
 }  // namespace
 
 FairQueue::FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process)
-    : store_(store), counters_(counters), log_(log), process_(std::move(process)), all_strangers_(kStrangersRate) {}
+    : store_(store),
+      counters_(counters),
+      log_(log),
+      process_(std::move(process)),
+      all_strangers_(kStrangersRate, kStrangersSlice) {}
 
 void FairQueue::Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
   Flow& flow = FlowOf(datagram);
   flow.used_at = now;
-  MayGo(flow, now, datagram) ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
+  // Strangers have one slice between them. If newcomers could take it, those that wait would get only what is left.
+  const bool others_wait = !flow.account && strangers_bytes_ > 0;
+  !others_wait&& MayGo(flow, now, datagram) ? Run(flow, now, datagram, arrival) : Defer(flow, now, datagram, arrival);
 }
 
 void FairQueue::OfferOnce(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival) {
@@ -123,7 +131,13 @@ bool FairQueue::ServeOne(Instant now) {
     BytesWaitingLike(flow) -= waiting.bytes();
     waiting.next().Pop();
     BytesWaitingLike(flow) += waiting.bytes();
-    waiting.next().empty() ? flow.waiting.reset() : round_.push_back(&flow);
+    if (waiting.next().empty()) {
+      flow.waiting.reset();
+    } else if (!flow.account && ++waiting.served % kStrangersPacketsInARow != 0) {
+      round_.push_front(&flow);
+    } else {
+      round_.push_back(&flow);
+    }
     return true;
   }
   return false;

@@ -26,6 +26,9 @@ class FairQueue {
  public:
   using Process = std::function<Duration(const sctp::Datagram&, sctp::Arrival)>;  // returns the work
 
+  // Of all strangers together. Most of a handshake's price is paid off the loop, so this too takes it about 1 ms.
+  static constexpr Duration kStrangersSlice = 3 * Share::kSlice;
+
   FairQueue(const sctp::Store& store, Counters& counters, EventLog& log, Process process);
 
   void Offer(Instant now, const sctp::Datagram& datagram, sctp::Arrival arrival);
@@ -43,6 +46,7 @@ class FairQueue {
   struct Waiting {
     PacketQueue inits;
     PacketQueue others;
+    size_t served = 0;
 
     PacketQueue& next() { return inits.empty() ? others : inits; }
     size_t bytes() const { return inits.bytes() + others.bytes(); }

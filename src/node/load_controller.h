@@ -34,10 +34,10 @@ struct TurnShares {
   static constexpr int kPackets = 60;
   static constexpr int kLink = 60;  // It carries the packets that the standby relays.
   static constexpr int kRequests = 35;
-  // A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. The
-  // INIT's wait counts double, so in an avalanche the INITs go first.
+  // A peer takes a slow handshake for the path's round trip, and is then slow to leave that path when it dies. It is
+  // FairQueue that lets the INITs go first.
   static constexpr int kInits = 40;
-  static constexpr int kCookies = 10;
+  static constexpr int kCookies = 40;
 };
 
 // What the node and its host do about the load, in the order in which they come to do it as the load grows.

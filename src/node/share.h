@@ -19,20 +19,21 @@ class Share {
   };
   static constexpr Duration kSlice = 1ms;
 
-  explicit Share(Rate rate) : rate_(rate) {}
+  explicit Share(Rate rate, Duration slice = kSlice) : rate_(rate), slice_(slice) {}
 
   void set_rate(Rate rate) { rate_ = rate; }
-  bool HasSlice(uint64_t turn) const { return slices_spent_ < kSlice * turn; }
+  bool HasSlice(uint64_t turn) const { return slices_spent_ < slice_ * turn; }
   bool HasRate(Instant now) const { return paid_until_ <= now; }
 
   void Charge(Duration work, uint64_t turn, Instant now) {
-    slices_spent_ = std::max<Duration>(slices_spent_, kSlice * (turn - 1)) + work;
+    slices_spent_ = std::max<Duration>(slices_spent_, slice_ * (turn - 1)) + work;
     // Work that was done while the rate did not apply is not held against the sender.
     paid_until_ = std::clamp(paid_until_, now - rate_.saved_for, now) + work * 100 / rate_.percent;
   }
 
  private:
   Rate rate_;
+  Duration slice_;
   Duration slices_spent_{};
   Instant paid_until_ = kLongAgo;
 };

@@ -158,11 +158,19 @@ TEST_F(Sharing, HandshakeWaitsOneTurnBehindAStrangersFlood) {
   EXPECT_EQ(processed[Ip("203.0.113.2")], 1);
 }
 
+TEST_F(Sharing, NoStrangerOvertakesThoseWhoWaitInAnAvalanche) {
+  const auto source = [](uint8_t number) { return *IpAddress::FromBytes(Bytes{10, 0, 0, number}); };
+  for (int turn = 0; turn < 100; ++turn, Turn()) {
+    for (uint8_t number = 0; number < 100; ++number) Forge(source(number), 6);
+  }
+  EXPECT_NEAR(processed[source(0)], processed[source(99)], 16);
+}
+
 TEST_F(Sharing, StrangersTogetherGetOneSliceHoweverManyAddressesTheyUse) {
   for (uint8_t high = 0; high < 100; ++high) {
     for (uint8_t low = 0; low < 100; ++low) Forge(*IpAddress::FromBytes(Bytes{10, 0, high, low}), 1);
   }
-  EXPECT_EQ(processed.size(), Share::kSlice / cost);
+  EXPECT_EQ(processed.size(), FairQueue::kStrangersSlice / cost);
 }
 
 }  // namespace

@@ -60,6 +60,8 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
   const Side other = Other(config_.side);
   // We may never have let go of it, but the peers have heard the mate's claim.
   if (lent && !lends_) changed_[Index(other)] = true;
+  // A mate that returns may have woken as the lone primary that it once was, and claimed our address for a moment.
+  if (!std::exchange(was_linked_, linked) && linked) changed_[Index(config_.side)] = true;
   if (Holds(other) && !mate.holds_own_address) needed_mate_address_at_ = watch_.awake();
   Hold(config_.side, true);
   Hold(other, !lends_ || (Holds(other) && watch_.AwakeSince(needed_mate_address_at_) < kAddressMove));

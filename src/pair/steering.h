@@ -45,6 +45,7 @@ class Steering {
   bool lends_ = false;
   HoldDown hold_down_{config_, watch_};
   bool mate_held_ours_ = false;
+  bool was_linked_ = false;
   AwakeTime linked_at_ = kLongAgoAwake;
   AwakeTime needed_mate_address_at_ = kLongAgoAwake;
   bool on_trial_ = false;  // the address is lent only to find out who has lost the segment

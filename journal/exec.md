@@ -39,6 +39,11 @@ a program that dies in the middle of a message leaves all of it to its successor
   locks call that before a library can be initialised. The drill links the peer's objects again instead.
 - A drill with aborted associations found 8,090 writes that had failed without a notification. They came back from the gateway after their association's `Down`, by when the sidecar had
   forgotten whose they were. It now remembers ended associations for a while.
+- We held a successor's data for at most 1 s after it had taken up its first link. On crowded cores 7 runs of 14 failed: freeDiameterd rejected about 390 requests for want of a route. We suspected the
+  client library's new queues, but `be6f9cf` failed alike. The constant number gave it away. If a peer's thread starts after the daemon has, it waits a random time of up to 4 s before it connects, and the generator
+  is not seeded. The hold is now half of `--claim-within`, and 24 crowded runs lost no request. Two of them stalled for 3.9 s, so the test now takes that wait out of the program. To hold until the claim's deadline
+  would be simpler, but a program that connects only when it has data would then lose its association.
+- We took 10 ms of silence after a replay, and 30 ms before a restart, to mean that the program was done. It may only be waiting for a core, so the sidecar now also looks at the states of its threads.
 
 ## What it costs
 

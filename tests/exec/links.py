@@ -62,7 +62,8 @@ class Relay:
         return True
 
     def report(self):
-        return {"sent": len(self.sent_at), "surprises": self.surprises, "worst_s": self.worst_s, **self.arrivals}
+        surprises = self.surprises[:3]  # One is a failure. With hundreds, the console has hung on the long line.
+        return {"sent": len(self.sent_at), "surprises": surprises, "worst_s": self.worst_s, **self.arrivals}
 
 
 class Asp(Link):

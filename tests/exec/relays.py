@@ -36,6 +36,10 @@ PROMISED_STALL_S = 3
 RELAYS = (("m3ua", 2905, "remote"), ("m3ua", 2906, "twins"), ("diameter", 3868, "remote"), ("diameter", 3869, "twins"))
 # Stock timers would only add seconds of waiting: what is tested here lies behind the gateway.
 GUEST_SETUP = "cd /proc/sys/net/sctp; echo 200 > rto_min; echo 200 > rto_initial; echo 0 > pf_enable"
+# If one of its threads starts late, freeDiameterd waits for a random time of up to 4 s before it connects. Data is held
+# meanwhile, as test_succession.py shows. Here that time is made zero, so that the whole of a stall is ours to answer for.
+NO_RANDOM_WAIT = b"long random(void) { return 0; }"
+PROMPT_DIAMETER = 'LD_PRELOAD="$LD_PRELOAD:$0" exec freeDiameterd "$@"'
 
 
 class Guest(Program):
@@ -107,7 +111,8 @@ class Relay:
         ports = {"port": port, "left": port + 1000, "right": port + 2000, "spare": port + 3000}
         places = {"peer": peer, "gateway": setting.network.service["a"], "folder": setting.folder}
         path.write_text(template.read_text().format(**ports, **places))
-        command = ["osmo-stp" if protocol == "m3ua" else "freeDiameterd", "-c", path]
+        program = ["osmo-stp"] if protocol == "m3ua" else ["sh", "-c", PROMPT_DIAMETER, setting.path("prompt.so")]
+        command = [*program, "-c", path]
         hosts = [pair.topology.application] if placement == "remote" else pair.topology.machines.values()
         cold = protocol == "diameter"  # It gives up a connect that has waited for long.
         self.instances = [UnderExec(setting, pair, host, self.application, command, cold) for host in hosts]
@@ -155,6 +160,7 @@ def make_diameter_files(folder):
         "genpkey -genparam -algorithm DH -pkeyopt group:ffdhe2048 -out dh.pem",
     ):
         subprocess.run(["openssl", *command.split()], cwd=folder, check=True, capture_output=True)
+    subprocess.run("cc -shared -fPIC -o prompt.so -x c -".split(), cwd=folder, check=True, input=NO_RANDOM_WAIT)
 
 
 async def bring_up(setting):

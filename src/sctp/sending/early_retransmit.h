@@ -10,7 +10,8 @@ namespace hitless::sctp {
 // Times one early retransmission of the earliest chunk, while the peer's window holds back what is behind it.
 //
 // So little is in flight then that a loss never draws three SACKs (RFC 5827), and each would stop the whole queue for a
-// timeout. The last chunk has asked for its SACK at once, so a few round trips of silence are evidence enough.
+// timeout. The last chunk has asked for its SACK at once, so a few round trips without progress are evidence
+// enough. A peer that has only refused the chunk gets one probe more.
 class EarlyRetransmit {
  public:
   static constexpr size_t kMostChunksInFlight = 3;
@@ -18,10 +19,9 @@ class EarlyRetransmit {
   void Watch(Tsn earliest, Instant deadline) {
     if (std::exchange(watched_, earliest) != earliest) deadline_ = deadline;
   }
-  void Cancel() { deadline_ = kNever; }
   bool Expire(Tsn earliest, Instant now) {
     if (now < deadline_) return false;
-    Cancel();
+    deadline_ = kNever;
     return watched_ == earliest;
   }
   Instant deadline() const { return deadline_; }

@@ -56,7 +56,6 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
     outstanding_.OnGapBlocks(sack ? sack->gaps : std::span<const wire::GapBlock>(), fast_recovery_until_ && advanced,
                              progress);
   }
-  if (sack && !advanced && sack->gaps.empty()) early_.Cancel();  // The peer may have had no room for it.
   if (sack) OnWindow(sack->window, progress.highest.has_value());
   if (sack || progress.earliest_acknowledged != 0 || outstanding_.size() == 0) position_unknown_ = false;
   if (sack || advanced) paths_.OnPeerHeard();

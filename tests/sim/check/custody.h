@@ -82,6 +82,7 @@ class Custody {
   size_t CountHolders(uint32_t letter) const {
     return std::ranges::count_if(holders_, [&](const auto& holder) { return holder.contains(letter); });
   }
+  bool WasHeldBy(uint32_t letter, Place machine) const { return holders_[Index(machine)].contains(letter); }
   bool WasHeldIn(uint32_t letter, uint64_t lineage) const {
     return std::ranges::any_of(holders_, [&](const auto& holder) {
       return holder.contains(letter) && holder.at(letter).source.lineage.number() == lineage;

@@ -55,6 +55,13 @@ Ledger::Entry& Ledger::Identify(const client::Message& message, bool inbound) {
   return Identify({message.payload, message.payload_protocol, message.stream, message.unordered}, inbound);
 }
 
+void Ledger::OnAcknowledged(uint32_t letter) {
+  book_.OnAcknowledged(entries_[letter].conversation);
+  if (std::exchange(entries_[letter].acknowledged, true)) return;
+  entries_[letter].acknowledged_at = run_.now();
+  if (IsOwed(letter)) on_vouched_for(letter);
+}
+
 void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   Entry& entry = Identify(arrival, false);
   const uint32_t number = entry.letter.number;
@@ -101,7 +108,8 @@ TransactionNumber Ledger::Propose(TransactionNumber parent, Instant owner_since,
                                   std::vector<uint32_t> sends) {
   const TransactionNumber number = next_transaction();
   for (const uint32_t letter : sends) entries_[letter].transaction = number;
-  transactions_.push_back({.parent = parent, .events = std::move(events), .owner_since = owner_since});
+  transactions_.push_back(
+      {.parent = parent, .events = std::move(events), .sends = std::move(sends), .owner_since = owner_since});
   return number;
 }
 
@@ -147,6 +155,13 @@ void Ledger::OnReal(TransactionNumber number) {
     }
     transaction.real = run_.now();
     ConsumeAll(*next);
+  }
+}
+
+void Ledger::OnAccepted(TransactionNumber number) {
+  OnReal(number);
+  for (const uint32_t letter : transactions_[number].sends) {
+    if (!entries_[letter].arrived && !entries_[letter].seen) on_vouched_for(letter);
   }
 }
 

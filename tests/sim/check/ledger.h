@@ -28,10 +28,7 @@ class Ledger : public Witness {
   }
   void OnEstablished(Conversation conversation) override { book_.OnEstablished(conversation); }
   void OnEnded(Conversation conversation, Ending ending) override { book_.OnEnded(conversation, ending); }
-  void OnAcknowledged(uint32_t letter) override {
-    if (!std::exchange(entries_[letter].acknowledged, true)) entries_[letter].acknowledged_at = run_.now();
-    book_.OnAcknowledged(entries_[letter].conversation);
-  }
+  void OnAcknowledged(uint32_t letter) override;
   void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
 
   // The application's side.
@@ -41,6 +38,7 @@ class Ledger : public Witness {
   TransactionNumber Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
                             std::vector<uint32_t> sends);
   void OnReal(TransactionNumber number);
+  void OnAccepted(TransactionNumber number);
   // A worker's transaction replaces the checkpoint of that association, which it believes to name `previous`.
   void OnBuildsOn(TransactionNumber number, client::Association association, TransactionNumber previous) {
     transactions_[number].builds_on.emplace_back(association, previous);
@@ -73,8 +71,11 @@ class Ledger : public Witness {
   std::vector<TransactionNumber> Unnoticed(ByteView checkpoint) const;
   std::vector<uint32_t> ConsumedIn(TransactionNumber number) const;  // letters and notices
 
+  bool IsOwed(uint32_t letter) const;  // to the application
   // A machine no longer has it. That may cost nothing in the end, but only by luck.
   void OnGivenUp(uint32_t letter);
+  // The gateway has vouched for this letter, by a SACK or by accepting it, and it has yet to arrive.
+  std::function<void(uint32_t)> on_vouched_for;
   Custody& custody() { return custody_; }
   const Circumstances& circumstances() const { return circumstances_; }
   AssociationBook& book() { return book_; }
@@ -112,6 +113,7 @@ class Ledger : public Witness {
   struct Transaction {
     TransactionNumber parent = 0;
     std::vector<client::Event> events;
+    std::vector<uint32_t> sends;
     std::optional<Instant> real;  // since when that is known
     Instant owner_since;
     bool written_off = false;

@@ -33,10 +33,13 @@ void Ledger::OnSpooledCheckpoint(ByteView checkpoint) {
   }
 }
 
-void Ledger::OnGivenUp(uint32_t letter) {
+bool Ledger::IsOwed(uint32_t letter) const {
   const Entry& entry = entries_[letter];
-  const bool owed = entry.acknowledged && !entry.arrived && !entry.released && !entry.in_spooled_checkpoint;
-  run_.Require(!owed, "a node has given up its copy of letter {}", letter);
+  return entry.acknowledged && !entry.arrived && !entry.released && !entry.in_spooled_checkpoint;
+}
+
+void Ledger::OnGivenUp(uint32_t letter) {
+  run_.Require(!IsOwed(letter), "a node has given up its copy of letter {}", letter);
 }
 
 Ledger::Reading Ledger::OnSpooled(const client::Spooled& spooled, Instant owner_since) {

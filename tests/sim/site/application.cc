@@ -178,7 +178,7 @@ void Application::OnAccepted(client::Ticket ticket) {
     const Unaccepted& commit = unaccepted_.front();
     const bool written_off = core_.Acceptance(commit.ticket) == client::Status::kStateLost;
     run_.Trace(name_, "transaction {} is {}", commit.transaction, written_off ? "written off" : "accepted");
-    written_off ? ledger_.OnWrittenOff(commit.transaction) : ledger_.OnReal(commit.transaction);
+    written_off ? ledger_.OnWrittenOff(commit.transaction) : ledger_.OnAccepted(commit.transaction);
     had_.insert(commit.messages.begin(), commit.messages.end());
   }
 }

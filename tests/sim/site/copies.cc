@@ -35,13 +35,36 @@ void Copies::Look(Machine& machine) {
 void Copies::OnSpooling(Machine& machine) {
   if (circumstances_.single_faults) return;
   Custody::Holdings holdings = Audit(machine);
-  Custody::Holdings staying;
-  SurveySpools(machine.disk, staying);
-  for (const auto& [segment, file] : machine.disk.files()) {
-    if (!machine.disk.IsBeingRemoved(segment)) SurveySegment(segment, file, staying);
-  }
+  const Custody::Holdings staying = SurveyStaying(machine.disk);
   for (auto& [letter, source] : holdings) source.on_disk = staying.contains(letter);
   ledger_.custody().OnSpooling(machine.place, holdings);
+}
+
+// What is owed may leave the disk only for another machine. Otherwise a power cut in the next moment would lose it, and
+// hardly any run has one just then. That machine may have died already, unless the record says that this one is alone.
+void Copies::OnRemoval(Machine& machine) {
+  if (circumstances_.single_faults || circumstances_.may_do_without_journal) return;
+  Custody::Holdings leaving;
+  for (const auto& [segment, file] : machine.disk.files()) {
+    if (machine.disk.IsBeingRemoved(segment)) SurveySegment(segment, file, leaving);
+  }
+  const auto drop = [&](auto&& is_safe) {
+    std::erase_if(leaving, [&](const auto& one) { return is_safe(one.first); });
+  };
+  drop([&](uint32_t letter) { return !ledger_.IsOwed(letter); });
+  if (leaving.empty()) return;
+  drop([staying = SurveyStaying(machine.disk)](uint32_t letter) { return staying.contains(letter); });
+  const std::optional<pair::Record>& record = arbiter_.reading().record;
+  const bool is_alone = record && !record->standby && record->primary.side == machine.side();
+  for (Machine* other : machines_) {
+    if (other == &machine || leaving.empty()) continue;
+    drop([&, held = Survey(*other)](uint32_t letter) {
+      return held.contains(letter) || (!is_alone && ledger_.custody().WasHeldBy(letter, other->place));
+    });
+  }
+  for (const auto& [letter, source] : leaving) {
+    run_.Require(false, "a node takes letter {} off its disk, and no other has it", letter);
+  }
 }
 
 void Copies::Strike(Machine& machine, const Action& fault) {
@@ -98,6 +121,15 @@ Custody::Holdings Copies::Survey(Machine& machine) {
   }
   ledger_.custody().OnHeld(machine.place, holdings);
   return holdings;
+}
+
+Custody::Holdings Copies::SurveyStaying(Disk& disk) const {
+  Custody::Holdings staying;
+  SurveySpools(disk, staying);
+  for (const auto& [segment, file] : disk.files()) {
+    if (!disk.IsBeingRemoved(segment)) SurveySegment(segment, file, staying);
+  }
+  return staying;
 }
 
 // Each segment by itself, so that whatever node::Recovery passes over counts as given up.
@@ -163,6 +195,20 @@ void Copies::AddConsumed(ByteView checkpoint, Custody::Source source, Custody::H
     source.superseded = has_successor && !next->second.inherited.contains(number);
     for (const uint32_t letter : ledger_.ConsumedIn(number)) Note(holdings, letter, source);
   }
+}
+
+// To look takes long. So it looks whenever a journal is filling, which is when the copies share the work, and otherwise
+// at one letter of some.
+void Copies::CheckSecondCopy(uint32_t letter) {
+  constexpr uint32_t kSampleEvery = 64;
+  if (circumstances_.single_faults || circumstances_.may_do_without_journal || circumstances_.rolled_back) return;
+  if (ledger_.custody().WasReplicated(letter)) return;
+  const auto fills_journal = [](const Machine* machine) {
+    return machine->gateway() && machine->gateway()->status().journal == node::JournalState::kFilling;
+  };
+  if (letter % kSampleEvery != 0 && std::ranges::none_of(machines_, fills_journal)) return;
+  for (Machine* machine : machines_) Audit(*machine);
+  run_.Require(ledger_.custody().WasReplicated(letter), "letter {} is confirmed, and has had no second copy", letter);
 }
 
 // A primary has had every letter that it committed.

@@ -11,11 +11,15 @@ namespace hitless::sim {
 // looks around each fault, and whenever a node is about to do something with its copies.
 class Copies {
  public:
-  Copies(Run& run, const Arbiter& arbiter, Ledger& ledger, Circumstances& circumstances)
-      : run_(run), arbiter_(arbiter), ledger_(ledger), circumstances_(circumstances) {}
+  Copies(Run& run, const Arbiter& arbiter, Ledger& ledger, Circumstances& circumstances,
+         const std::vector<Machine*>& machines)
+      : run_(run), arbiter_(arbiter), ledger_(ledger), circumstances_(circumstances), machines_(machines) {
+    ledger_.on_vouched_for = [this](uint32_t letter) { CheckSecondCopy(letter); };
+  }
 
   void Look(Machine& machine);
   void OnSpooling(Machine& machine);
+  void OnRemoval(Machine& machine);  // of segments of its journal
   // Carries out a fault that may destroy something on the machine.
   void Strike(Machine& machine, const Action& fault);
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
@@ -29,9 +33,11 @@ class Copies {
     std::set<TransactionNumber> inherited;  // of those that were not known to be real
   };
 
+  void CheckSecondCopy(uint32_t letter);
   void CheckDeposed(const Gateway& gateway, const node::Replica& copy);
   Custody::Holdings Audit(Machine& machine);
   Custody::Holdings Survey(Machine& machine);
+  Custody::Holdings SurveyStaying(Disk& disk) const;
   void SurveySegment(uint64_t segment, const Disk::File& file, Custody::Holdings& holdings) const;
   void SurveySpools(Disk& disk, Custody::Holdings& holdings) const;
   void Add(const spool::Copy& copy, Custody::Holdings& holdings) const;
@@ -42,6 +48,7 @@ class Copies {
   const Arbiter& arbiter_;
   Ledger& ledger_;
   Circumstances& circumstances_;
+  const std::vector<Machine*>& machines_;
   std::optional<Lineage> first_lineage_;
   std::map<std::pair<uint64_t, Epoch>, Term> terms_;  // by lineage and epoch
 };

@@ -379,7 +379,10 @@ void Gateway::PrepareJournal(uint64_t segment) {
 }
 
 void Gateway::RemoveJournal(uint64_t first_segment, uint64_t end_segment) {
-  Do(Effect::kJournal, [=, this] { machine_.disk.Remove(first_segment, end_segment); });
+  Do(Effect::kJournal, [=, this] {
+    machine_.disk.Remove(first_segment, end_segment);
+    if (first_segment < end_segment) machine_.around.copies.OnRemoval(machine_);
+  });
 }
 
 void Gateway::OrderSpool(spool::Order order) {

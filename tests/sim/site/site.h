@@ -46,7 +46,7 @@ class Site {
   Segment segment{run, fabric, plan.signaling};
   SideAddresses side_addresses{fabric};
   std::vector<Machine*> machines;
-  Copies copies{run, arbiter, ledger, circumstances};
+  Copies copies{run, arbiter, ledger, circumstances, machines};
   std::deque<Peer> peers;
 
  private:

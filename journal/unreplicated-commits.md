@@ -65,6 +65,23 @@ The test for this hung when it met the new takeover, which sweeps only the assoc
 under a record that named another journal. It erased its own as void, and lost power before the spool was written. The assertion that the primary is named in the record had an exception for just that turn. The gateway
 now leaves its role in the same step, and the exception is gone.
 
+## Checks that do not wait for the loss
+
+Both of those bugs showed only if the power failed within a few milliseconds of the mistake. So the simulator now looks for the mistake itself. A message must have had a second copy when it is SACKed or accepted,
+and may leave a disk only for another machine. We planted each bug again:
+
+| bug | found before | found now |
+| --- | --- | --- |
+| the switchover to a dead standby | by two `multiple` seeds | in 11 of 3,000 `races` seeds |
+| the single gateway | once in 100,000 `swarm` seeds, and never in 80,000 of `rollback` | in 6 of 3,000 `rollback` seeds |
+
+The runs take no longer, because the first check looks at every message only while a journal fills.
+
+## A SHUTDOWN that does not tell all
+
+In `swarm` 266036024 at 1a19d53 a journal had forgotten two sends, of which the peer had the second. The peer was shutting down, and the SACK that showed the gap was lost. Its SHUTDOWN ended the probation, so a forgotten TSN was used again.
+We cannot insist on a SACK: RFC 9260 asks for one after a duplicate, but a stack may answer with SHUTDOWN alone, and every such close would then fail. So the gateway asks 16 times before it uses a new TSN, one round trip each.
+
 ## The excuse for a journal that was put back
 
 `multiple` put old journals back, and one that had all that the record ever heard of passed for the last. No rule can tell it from an honest disk. We could have stopped calling any journal exact, but that takes the claim from every honest one, and it

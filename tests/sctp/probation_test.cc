@@ -41,6 +41,24 @@ TEST_F(OnProbation, NewSendsWaitUntilThePeerHasShownItsPosition) {
   EXPECT_FALSE(condemned());
 }
 
+TEST_F(OnProbation, ShutdownWhoseSackMayHaveBeenLostLetsNoNewSendOut) {
+  Resume();
+  Send(1);
+  peer.Send(peer.Shutdown(0));
+  EXPECT_LT(LastData().tsn, peer.gateway_initial_tsn);
+  peer.Send(peer.Sack(0, {{2, 2}}));
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PeerThatAnswersOnlyWithShutdownIsBelievedInTheEnd) {
+  Resume();
+  Send(1);
+  for (int answers = 0; answers < 15; ++answers) peer.Send(peer.Shutdown(0));
+  EXPECT_EQ(peer.Take(kData).size(), 15u) << "each is a question";
+  peer.Send(peer.Shutdown(0));
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+}
+
 TEST_F(OnProbation, OldSendsAreResentFirstAndNewOnesWaitForAllOfThem) {
   Send(3);
   Resume();

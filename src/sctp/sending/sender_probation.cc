@@ -8,6 +8,7 @@ namespace {
 
 // So far back that no packet under this TSN can still be about, and so it never has two contents.
 constexpr uint32_t kQuestionBehind = 1 << 24;
+constexpr uint8_t kBareShutdownsToBelieve = 16;
 
 }  // namespace
 
@@ -36,11 +37,19 @@ bool Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
     context_.Condemn(tcb_, "has acknowledged sends that we do not remember");
     return false;
   }
-  // A peer that is shutting down may answer DATA with nothing but SHUTDOWN, unless it has gaps to report (RFC
-  // 9260, 9.2).
-  const bool tells_all = sack || tcb_.state >= State::kShutdownReceived;
-  if (tells_all && cumulative.next() == horizon) context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+  if (cumulative.next() == horizon && (sack || IsShutdownWholeAnswer())) {
+    context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+  }
   return true;
+}
+
+// A peer that is shutting down may answer DATA with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2).
+// But the SACK that reports them can be lost by itself. So before any new TSN is used, we ask many times.
+bool Sender::IsShutdownWholeAnswer() {
+  if (tcb_.state < State::kShutdownReceived) return false;
+  if (!has_unsent() || ++bare_shutdowns_ >= kBareShutdownsToBelieve) return true;
+  question_due_ = true;
+  return false;
 }
 
 }  // namespace hitless::sctp

@@ -24,7 +24,9 @@ round trips needed to clear 610 messages (L is how many packets one SACK may add
 | --- | --- |
 | only the first SACK of a turn counts, L = 1 | 14 |
 | all count if the window limited the last sending, L = 1 | 8 |
-| the same with L = 2 (kept) | 7 |
+| the same with L = 2 | 7 |
+
+L is now 8, for peers that SACK [less often than every second packet](hot-standby.md#the-busiest-associations-window).
 
 The same trap lies on the receiving side: one SACK a turn would give a bulk sender one step of growth a turn, and a
 burst behind a lost packet one miss instead of three. So those two cases get more SACKs. That was reasoned, not measured.

@@ -8,9 +8,17 @@ namespace {
 CongestionWindow GrownTo20400() {
   CongestionWindow window(1000);
   window.set_limiting(true);
-  for (int i = 0; i < 8; ++i) window.OnAcknowledged(5000);
+  for (int i = 0; i < 8; ++i) window.OnAcknowledged(2000);
   window.OnAcknowledged(400);
   return window;
+}
+
+TEST(CongestionWindow, SlowStartCountsUpToEightPacketsForOneSack) {
+  CongestionWindow window = GrownTo20400();
+  window.OnAcknowledged(5000);
+  EXPECT_EQ(window.size(), 25'400u);
+  window.OnAcknowledged(20'000);
+  EXPECT_EQ(window.size(), 33'400u);
 }
 
 TEST(CongestionWindow, LossHalvesItAndThenItGrowsByOnePacketAWindow) {

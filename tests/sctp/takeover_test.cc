@@ -180,8 +180,8 @@ TEST_F(Takeover, SuccessorThatMissedNoPacketsNeedNotAskWhereThePeerStands) {
   EXPECT_EQ(peer.Take(kData), (Lines{"DATA 1", "DATA 2", "DATA 3"}));
 }
 
-TEST_F(Takeover, SuccessorSkipsSlowStartUnlessMoreThanABurstWasWaiting) {
-  for (const int waiting : {10, 30}) {
+TEST_F(Takeover, SuccessorSkipsSlowStartUnlessALongQueueWasWaiting) {
+  for (const int waiting : {100, 200}) {
     ++peer.port;
     Connect();
     for (int count = 0; count < waiting; ++count) gateway.Send(id, Text(std::string(1000, 'x')));
@@ -189,7 +189,7 @@ TEST_F(Takeover, SuccessorSkipsSlowStartUnlessMoreThanABurstWasWaiting) {
     const auto is_ours = [&](const SentPacket& sent) {
       return wire::Packet::Parse(sent.bytes)->header.destination_port == peer.port;
     };
-    EXPECT_EQ(std::ranges::count_if(gateway.sent, is_ours) >= 10, waiting == 10);
+    EXPECT_EQ(std::ranges::count_if(gateway.sent, is_ours) >= 10, waiting == 100);
   }
 }
 

@@ -20,8 +20,8 @@ class CongestionWindow {
 
   void OnAcknowledged(uint32_t bytes) {
     if (size_ <= threshold_) {
-      // L is 2, so that the window doubles in a round trip although the peer acknowledges every second packet.
-      if (limiting_) size_ += std::min(bytes, 2 * packet_size_);
+      // L is 8 (RFC 9406, 4.3), so that the window doubles in a round trip although a busy peer sends few SACKs.
+      if (limiting_) size_ += std::min(bytes, 8 * packet_size_);
       return;
     }
     partial_bytes_acknowledged_ = std::min(partial_bytes_acknowledged_ + bytes, limiting_ ? UINT32_MAX : size_);

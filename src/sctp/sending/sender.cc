@@ -165,18 +165,18 @@ Instant Sender::deadline() const {
 }
 
 // The path is not new, and the backlog of a takeover would need several round trips of slow start, just when those are
-// longest. A busy predecessor lets messages wait to share packets. If it had no more waiting than one burst, the path
-// was not congested, and may have that burst on top of what it had in flight.
+// longest. A busy predecessor lets messages wait to share packets. If it had no more waiting than that explains, the
+// path was not congested, and may have one burst on top of what it had in flight.
 void Sender::InheritWindow() {
-  const size_t burst = kMaxBurstPackets * tcb_.max_packet_size();
+  constexpr size_t kMostLingering = 128 * kKiB;  // 25 ms at 5 MB/s
   const OutboundPosition& position = tcb_.outbound.position();
   size_t in_flight = 0, waiting = 0;
   for (Tsn tsn = position.acknowledged.next(); tsn != position.next; tsn = tsn.next()) {
     (tsn < position.horizon ? in_flight : waiting) += SizeOf(tcb_.outbound.ChunkAt(tsn));
-    if (waiting > burst) return;
+    if (waiting > kMostLingering) return;
   }
   Destination& destination = paths_.DestinationOf(paths_.Best());
-  destination.congestion.Inherit(static_cast<uint32_t>(in_flight + burst));
+  destination.congestion.Inherit(static_cast<uint32_t>(in_flight + kMaxBurstPackets * tcb_.max_packet_size()));
   destination.last_data_at = context_.started;  // It shrinks from then on, unless it is used.
 }
 

@@ -203,9 +203,11 @@ void Faults::CutPaths(Machine& machine) {
   Announce(fault, cut.side ? &machine : nullptr);
   run_.Trace("fault", "network {}, {} peers, inbound {}, outbound {}", cut.network ? int(*cut.network) : -1,
              cut.peers.size(), cut.inbound, cut.outbound);
+  if (!cut.side) strandings_.OnCut(*cut.network, cut.inbound);
   // Long ones matter most here: a short one passes for loss.
-  MendAfter(dice_.Percent(50) ? dice_.Between(3s, 6s) : DrawLength(), [this, mend = site_.segment.Begin(cut)] {
+  MendAfter(dice_.Percent(50) ? dice_.Between(3s, 6s) : DrawLength(), [this, cut, mend = site_.segment.Begin(cut)] {
     run_.Trace("fault", "the cut of paths is mended");
+    if (!cut.side) strandings_.OnMended(*cut.network);
     mend();
   });
 }

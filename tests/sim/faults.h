@@ -1,6 +1,6 @@
 #pragma once
 
-#include "site/site.h"
+#include "site/strandings.h"
 
 namespace hitless::sim {
 
@@ -63,6 +63,7 @@ class Faults {
   Site& site_;
   Run& run_;
   Dice& dice_;
+  Strandings strandings_{site_};
   bool mostly_long_;
   std::vector<Fault> repertoire_;
   size_t unmended_ = 0;

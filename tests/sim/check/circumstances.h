@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/time.h"
+#include "peer/witness.h"
 
 namespace hitless::sim {
 
@@ -40,6 +41,12 @@ struct Circumstances {
   // No stall counts while a reader has stopped or an application is down: see Site::StopClock.
   int clock_stops = 0;
   Instant flowing_since;
+  // Nor does one of a conversation whose peer sends only to a network that has failed: see Strandings.
+  struct Stranding {
+    Instant until;
+    bool stops_sacks = false;  // too, and so the outbound letters
+  };
+  std::map<Conversation, Stranding> strandings;
 
   bool MayBeForgotten(Instant revealed) const { return forgotten_from <= revealed && revealed <= forgotten_until; }
   // The news that a lineage is lost also covers what its primary, cut off, goes on to do.

@@ -80,7 +80,7 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   };
   while (previous != 0 && !precedes(entries_[previous])) previous = entries_[previous].previous;
   run_.Require(previous == 0 || entries_[previous].arrived, "promise 2: letter {} overtook {}", number, previous);
-  CheckStall(entry);
+  CheckStall(entry, conversation);
 }
 
 void Ledger::OnSeen(const client::Event& event) {
@@ -92,7 +92,7 @@ void Ledger::OnSeen(const client::Event& event) {
   run_.Trace("ledger", "letter {} is seen{}", number, event.maybe_seen ? ", maybe again" : "");
   CheckName(entry, message->name);
   book_.Bind(entry.conversation, message->association);
-  entry.seen ? run_.Count("application: saw a message again") : CheckStall(entry);
+  entry.seen ? run_.Count("application: saw a message again") : CheckStall(entry, entry.conversation);
   entry.seen = true;
   entry.first_seen_by = kLongAgo;
   // Not "the first to see it": a paused instance may get round to an early offer after its successor has had a later
@@ -222,9 +222,14 @@ void Ledger::ConsumeFailure(const client::SendFailed& failure, const Occasion& o
   OnReal(entry.transaction);
 }
 
-void Ledger::CheckStall(const Entry& entry) {
+void Ledger::CheckStall(const Entry& entry, Conversation conversation) {
   if (!circumstances_.timed || circumstances_.clock_stops > 0) return;
-  const Duration stall = run_.now() - std::max(entry.written, circumstances_.flowing_since);
+  Instant since = std::max(entry.written, circumstances_.flowing_since);
+  if (const auto found = circumstances_.strandings.find(conversation); found != circumstances_.strandings.end()) {
+    const Circumstances::Stranding& stranding = found->second;
+    if (entry.conversation != 0 || stranding.stops_sacks) since = std::clamp(stranding.until, since, run_.now());
+  }
+  const Duration stall = run_.now() - since;
   worst_stall_ = std::max(worst_stall_, stall);
   run_.Require(stall <= kLongestStall, "promise 3: letter {} stalled for {:.0f} ms", entry.letter.number,
                Milliseconds(stall));

@@ -135,7 +135,7 @@ class Ledger : public Witness {
   void CheckNotice(const Entry& entry, const client::SendFailed& failure);
   void ConsumeMessage(const client::Message& message, const Occasion& occasion);
   void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
-  void CheckStall(const Entry& entry);
+  void CheckStall(const Entry& entry, Conversation conversation);
   bool IsDestroyed(const Entry& entry) const;
   bool IsInboundSettled(const Entry& entry) const;
   bool IsOutboundSettled(const Entry& entry) const;

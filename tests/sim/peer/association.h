@@ -42,6 +42,11 @@ class PeerAssociation {
   bool trusts_every_path() const {
     return std::ranges::all_of(paths_, [](const PeerPath& path) { return path.confirmed && path.errors == 0; });
   }
+  const std::vector<PeerPath>& paths() const { return paths_; }
+  // Whether it would send, or has in flight, a packet whose path and time of sending `match`.
+  bool ReliesOn(const auto& match) const {
+    return match(paths_[ActivePath(paths_)], run_.now()) || sender_.HasInFlight(match);
+  }
   size_t queued() const { return sender_.queued(); }
   std::optional<Ending> ending() const { return ending_; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/strong.h"
@@ -25,6 +26,11 @@ class PeerSender {
   void ExpireTimers();
   std::optional<Chunk> NextChunk(size_t path);
   Instant deadline() const;
+  bool HasInFlight(const auto& match) const {
+    return std::ranges::any_of(fragments_, [&](const Fragment& fragment) {
+      return fragment.in_flight && match(paths_[fragment.path], fragment.sent);
+    });
+  }
   size_t queued() const { return fragments_.size(); }
 
  private:

@@ -57,3 +57,8 @@ In the drill, with 30% of the link's frames dropped for 4 s and no fallback, the
 
 One `hitch` seed in 200,000 lost its standby although `link.fallback` was on. The log had just begun its way back to a link of 20 ms when that link stalled. It was moved again after 150 ms, and the move takes five round trips, which
 the 250 ms did not leave. With fallback on, a log may now stand still for six round trips more. That changes nothing on a cable, and the limit of 400 ms on one commit still holds.
+
+## A backlog that was let in
+
+One `noisy` seed lost its standby 90 ms after admitting it. A surge had just begun on a link of 8 Mbit/s. The oldest batch had waited only 44 ms, so the mate seemed to keep up, but the backlog was more than 400 ms of the link.
+Back-pressure would have prevented that, but it does not act for a mate that is catching up. A mate is now admitted only at a moment when its backlog is within the limit that back-pressure keeps.

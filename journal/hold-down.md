@@ -21,29 +21,52 @@ The drill then showed that one fault is enough. After a switchover the peers wri
 | --- | --- |
 | Hold the address until the operator says so | The standby can test its way only from that address, so the pair would never again be protected unattended. |
 | Lend it for a fixed short trial every second or two | A hook may need 5 s to move an address, so that trial could never succeed. And each trial costs the missed peers a timeout. |
-| **Trials that grow rarer, and longer only while nobody answers** | The wait doubles from 2 s to 60. A trial ends 400 ms after the first answer. Without one it lasts a third of the wait, up to 6 s. |
+| Trials that grow rarer, and longer while nobody answers | Built in `4252e82`. A first trial had no limit, and later ones lasted up to 6 s. A standby that hears its segment but no peer cannot be told from a slow hook, so it kept the address all that time. |
+| **Trials that grow rarer, each as long as the address needs to move** | The wait doubles from 2 s to 60. A trial ends 400 ms after the first answer. Without one it lasts 0.7 s on a segment, 1.7 s with BGP and 5.7 s with a hook. |
 | A primary that misses some peers also gives way | It would cure most of what is left. But one peer could then move the primary about, by answering only the other machine. |
 
-The address is held down only after the standby has once used it, so a slow hook at a rejoin sets nothing off. It goes back at once if the primary needs the standby's paths. A standby that has lost the whole segment finds its return by ARP, and waits for no trial.
+The address goes back at once if the primary needs the standby's paths. A standby that has lost the whole segment finds its return by ARP, and waits for no trial.
 
 ## Numbers
 
-| | before | after |
-| --- | --- | --- |
-| biased seeds that fail | 103 of 60,000 | @AFTER@ |
-| the drill: worst wait of `bare` peers, ms | 15,177 | @DRILL@ |
+In the drill, the worst wait of `bare` peers fell from 15,177 ms to @DRILL@.
+
+The seeds were counted again with a new bias: four in five peers have RFC 9260's timers, adoption is mostly on, and there are three faults, about half of them cuts of paths. The classes are `single` and `hitch`.
+
+| with | seeds that failed |
+| --- | --- |
+| the hold-down | 13 of about 70,000 |
+| and announcements when the fence opens, in the model | 18 of about 95,000 |
+| and brisk probes, repeated SACKs and repeated relays | 9 of about 110,000, seven of them on two networks |
+| and a [stranded peer](#a-peer-that-is-stranded) timed apart | 1 of about 145,000 |
 
 The price is that the pair may call itself unprotected after a cut has ended, for about as long as the cut lasted and at most a minute. The standby is in sync meanwhile, and would take over.
 
+## The other order
+
+When the *primary* misses a peer, nothing keeps that peer from taking the primary's address for dead. If the standby then missed it too, the verdict took up to 1.6 s, and the peer's first repeat came after 1 s. Its second came after 3.
+Probing every peer faster would cost every pair all the time. So a machine probes briskly, every 150 ms, only a peer that its mate has missed. It goes on for twice as long as that lasted, up to a minute, because the peer's heartbeats have backed off
+about as far. Its own verdict then takes under 0.8 s.
+
+## A peer that is stranded
+
+One signaling network fails a second or two after the other was mended. No machine can be reached on the failed one, and the peer does not try the mended one until its own heartbeat there is due. All that it sends is lost, whatever the gateway does.
+Promise 3 does not cover a network, but the simulator demanded its 3 s there.
+
+We could have delayed the second fault, but then nothing would test that the association survives it. So the faults are as they were, and that association's 3 s begin when the peer sends where it can be heard. The review of this change narrowed it three times.
+It holds only for a peer with RFC 9260's timers that has sent no heartbeat to the mended network. The cut must stop what the peer sends. And it covers our messages only if the peer has no confirmed address to which it could send their SACKs.
+
 ## What is left
 
-- One signaling network fails a second after the other was mended. No machine can be reached on the failed one, and the peer does not try the mended one until its own heartbeat there is due. No gateway can shorten that.
-- The primary misses a peer, and a second later the standby does. The standby's verdict takes up to 1.6 s, and the peer's first repeat comes after 1 s.
+The primary misses a peer. The peer's next heartbeat to that address is lost in a takeover, so it goes on shunning the address. Then the new primary misses the peer too. Only moving both addresses to the standby within a second would help.
 
-## Two more causes, found on the way
+## More causes, found on the way
 
 - **A SACK took a dead path.** A duplicate had put the live path in doubt, and the dead one had no error against it. The live one answered its heartbeat 20 ms later, but the SACK was not repeated. The peer timed out, tried the dead network, and waited 4.9 s.
-  A SACK that was diverted is now repeated when a heartbeat's answer changes the choice.
+  A SACK that was diverted, or whose path has since failed, is now repeated when a heartbeat's answer changes the choice.
+- **Relayed DATA was lost with the link's session.** When the log moved to the other network, what the standby had relayed into the old session was gone, and cost the peer a timeout. The standby now keeps DATA that has not turned up in the log, and relays it again in a new session.
+- **A dead standby kept its address.** It died within the 300 ms in which both machines hold the address. The primary had never let go, so it announced nothing, and the peers remembered the standby's claim. The primary now announces whenever a loan ends.
+- **The model lost an announcement.** The host announces its addresses when its fence opens, and the simulator's did not.
 - **We aborted a peer that was answering every heartbeat.** Its SACKs went to the only address that it trusted, which was cut off. We bear with that while one of our paths has failed, but *failed* meant six timeouts with back-off. The association's
   own count ran out first. Two timeouts are now enough.
 

@@ -21,7 +21,10 @@ class Watch {
   void Advance(Instant now) {
     if (now <= now_) return;
     awake_ += std::min(now - now_, longest_step_);
-    if (now - now_ > longest_step_ + kLongPause) woke_at_ = awake_;
+    if (now - now_ > longest_step_ + kLongPause) {
+      woke_at_ = awake_;
+      pause_ended_at_ = now;
+    }
     now_ = now;
   }
 
@@ -29,11 +32,13 @@ class Watch {
   AwakeTime awake() const { return awake_; }
   Duration AwakeSince(AwakeTime earlier) const { return awake_ - earlier; }
   bool has_just_woken() const { return awake_ < woke_at_ + kLongPause; }
+  Instant pause_ended_at() const { return pause_ended_at_; }
 
  private:
   Instant now_;
   AwakeTime awake_;
   AwakeTime woke_at_ = kLongAgoAwake;
+  Instant pause_ended_at_ = kLongAgo;  // the same moment
   Duration longest_step_;
 };
 

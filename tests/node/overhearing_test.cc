@@ -21,5 +21,12 @@ TEST(Overhearing, RelaysEvenLoggedDataFromAPeerThatDoesNotAnswerThePrimary) {
   EXPECT_TRUE(overhearing.Relays(data, /*to_own_address=*/false, primary));
 }
 
+TEST(Overhearing, RelaysACookieAckWhereverItWasSent) {
+  sctp::testing::Gateway gateway{sctp::testing::ListeningConfig()};
+  sctp::testing::ScriptedPeer peer{gateway};
+  const Bytes packet = peer.Build(peer.gateway_tag, peer.Plain(wire::ChunkType::kCookieAck));
+  EXPECT_TRUE(Overhearing().Relays({peer.route, packet}, /*to_own_address=*/false, {}));
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -242,6 +242,17 @@ TEST_P(Dialing, UnknownParameterIsReportedBehindTheCookie) {
   EXPECT_EQ(peer.taken.size(), 1u);
 }
 
+TEST_P(Dialing, CookieIsEchoedAtOnceTheWayThatDataComesThroughTheMate) {
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Take();
+  peer.Send(peer.Data(1, "hello"));
+  EXPECT_EQ(peer.Take(), Lines{});
+  peer.Send(peer.Data(1, "hello"), Arrival::kRelayed);
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+}
+
 TEST_P(Dialing, HeartbeatThatOvertakesTheCookieAckIsAnswered) {
   StartDialing();
   peer.Take();

@@ -93,6 +93,10 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
       echoed && chunk.type() == ChunkType::kData && attempt != attempts_.end()) {
     attempt->second.forgiven = attempt->second.transmissions;
   }
+  // Its COOKIE ACK should have been here sooner than this, so only the way through the mate may work.
+  if (echoed && chunk.type() == ChunkType::kData && incoming.through_mate()) {
+    Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kCookieEcho, tcb.peer_cookie);
+  }
   if (chunk.type() == ChunkType::kInitAck && !echoed) {
     OnInitAck(tcb, incoming);
   } else if (chunk.type() == ChunkType::kCookieAck && echoed) {

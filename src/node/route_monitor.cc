@@ -10,7 +10,7 @@ using pair::Health;
 constexpr Duration kBetweenSteps = 12ms;
 constexpr Duration kBetweenHints = 1s;
 constexpr size_t kAssociationsPerStep = 64;
-constexpr int kPeersPerStep = 16;
+constexpr size_t kPeersPerStep = 16;
 // Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
 constexpr size_t kMostPeers = 1024;
 
@@ -25,15 +25,22 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
   Discover(store.table());
-  int probed = 0;
-  for (auto& [name, peer] : peers_) {
-    if (!IsDue(peer, mate)) continue;
-    ProbeRound(store, peer, mate);
-    if (++probed == kPeersPerStep) break;
-  }
+  ProbeThoseDue(store, mate);
   if (TrafficHintsAtLoss() || context_.hearing.inquiring()) trial_.Suspect();
   if (trial_.Step(mate)) ProbeForTrial(store, mate);
   Publish();
+}
+
+// It goes on from where it stopped, so that peers that are probed briskly cannot starve the others.
+void RouteMonitor::ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate) {
+  auto next = peers_.upper_bound(last_probed_);
+  for (size_t looked = 0, probed = 0; looked < peers_.size() && probed < kPeersPerStep; ++looked, ++next) {
+    if (next == peers_.end()) next = peers_.begin();
+    if (!IsDue(next->second, mate)) continue;
+    ProbeRound(store, next->second, mate);
+    last_probed_ = next->first;
+    ++probed;
+  }
 }
 
 // A pair with few peers sends so few probes that loss may miss them all for seconds.
@@ -75,6 +82,7 @@ void RouteMonitor::Discover(const sctp::TcbTable& table) {
     if (found == peers_.end())
       found = peers_.emplace(name, Peer{{pair::Comparison::Subject::kPeer, name}, tcb.id}).first;
     Peer& peer = found->second;
+    if (peer.probed_at == kLongAgoAwake) peer.moment = pair::MomentInSecond(context_.environment.Next());
     if (std::exchange(peer.seen_in_pass, pass_) != pass_ || (coins & 1) != 0) peer.association = tcb.id;
     if (peers_.size() > kMostPeers) peers_.erase(std::prev(peers_.end()));
   }
@@ -111,6 +119,7 @@ Health RouteMonitor::HealthOf(const Peer& peer) const {
 bool RouteMonitor::IsDue(const Peer& peer, const pair::Coverage& mate) const {
   const Duration since = context_.watch.AwakeSince(peer.probed_at);
   return peer.comparison.IsDue(HealthOf(peer), mate, since) ||
+         peer.moment.HasPassed(peer.probed_at, context_.watch.awake()) ||
          std::ranges::any_of(peer.addresses, [&](const Address& address) {
            return address.mate_has_route && address.comparison.IsDue(address.health.At(context_.watch), mate, since);
          });

@@ -33,6 +33,7 @@ class RouteMonitor {
     AssociationId association;  // any of its own will do
     uint64_t seen_in_pass = 0;
     AwakeTime probed_at = kLongAgoAwake;
+    pair::MomentInSecond moment;
     bool silent = false;
     std::vector<Address> addresses;
   };
@@ -40,6 +41,7 @@ class RouteMonitor {
   void Discover(const sctp::TcbTable& table);
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
   bool IsDue(const Peer& peer, const pair::Coverage& mate) const;
+  void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
   void ProbeRound(const sctp::Store& store, Peer& peer, const pair::Coverage& mate);
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
   void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
@@ -54,6 +56,7 @@ class RouteMonitor {
   AwakeTime stepped_at_ = kLongAgoAwake;
   size_t next_place_ = 0;  // in the table of associations
   uint64_t pass_ = 0;
+  IpAddress last_probed_;
   IpAddress last_in_trial_;
   uint64_t losses_ = 0;  // that the engine has seen
   AwakeTime hinted_at_ = kLongAgoAwake;

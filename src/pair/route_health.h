@@ -33,6 +33,25 @@ class RouteHealth {
   Duration round_trip_{};
 };
 
+// When in each second a peer gets its routine probe. If all got theirs together, a cut just after that would go unseen
+// for a second, however many peers it took. By then their first repeats have been lost too.
+class MomentInSecond {
+ public:
+  MomentInSecond() = default;
+  explicit MomentInSecond(uint64_t random) : offset_(random % Duration(1s).count()) {}
+
+  bool HasPassed(AwakeTime probed_at, AwakeTime now) const {
+    return now >= probed_at + kLeastPause && SecondOf(now) != SecondOf(probed_at);
+  }
+
+ private:
+  static constexpr Duration kLeastPause = 100ms;  // so that it adds no round to a dispute
+
+  int64_t SecondOf(AwakeTime time) const { return (time.time_since_epoch() + offset_) / 1s; }
+
+  Duration offset_{};
+};
+
 // Compares the two machines' health towards one thing, which is a peer or one of its addresses.
 //
 // The two notice a peer's failure, and its return, at different times. So a verdict takes many rounds of probes in

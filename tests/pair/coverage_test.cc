@@ -76,6 +76,17 @@ TEST_F(Covering, PeerThatAnswersGetsOneProbeASecond) {
   EXPECT_EQ(ours_.probes, 10);
 }
 
+TEST(MomentInSecond, SpreadsPeersThatWereProbedTogetherAndAddsNoProbes) {
+  for (const Duration offset : {200ms, 500ms, 800ms}) {
+    const MomentInSecond moment(offset.count());
+    std::vector<Duration> probes;
+    for (AwakeTime probed_at(10s), now = probed_at; now < AwakeTime(13s); now += 10ms) {
+      if (moment.HasPassed(probed_at, now)) probes.push_back((probed_at = now) - AwakeTime(10s));
+    }
+    EXPECT_EQ(probes, (std::vector<Duration>{1s - offset, 2s - offset, 3s - offset}));
+  }
+}
+
 TEST_F(Covering, PeerThatOnlyTheMateReachesIsMissedWithinTwoSecondsAndSteadily) {
   Run(10ms);
   ours_.is_answered = [](bool) { return false; };

@@ -7,6 +7,8 @@ namespace {
 
 // A new standby has flaws until its first tests are done, and those are not worth a line in the log.
 constexpr Duration kReportFlawsAfter = 100ms;
+// One peer can bring that about by answering only the other machine, and must not be able to keep the role moving.
+constexpr Duration kBetweenGivingWayForSome = 10min;
 
 }  // namespace
 
@@ -49,6 +51,8 @@ void SelfTest::FollowRecord() {
   const auto role = IsPaired() ? std::optional(context_.membership.role()) : std::nullopt;
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
+  if (gave_way_ && role == pair::Role::kStandby && context_.coverage.misses_peers)
+    gave_way_at_ = context_.watch.awake();
   context_.hearing.Retest();
   if (!role) routes_.Forget();
   if (former || role != pair::Role::kStandby) return;
@@ -147,7 +151,12 @@ pair::Flaws SelfTest::flaws() const {
 }
 
 bool SelfTest::gives_way() const {
-  return paired_as_ == pair::Role::kPrimary && context_.mate.alive() && flaws().call_for_giving_way();
+  if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
+  const pair::Config& config = context_.config.pair;
+  const bool may_for_some =
+      config.adoption && !config.shadowing && context_.watch.AwakeSince(gave_way_at_) >= kBetweenGivingWayForSome;
+  const pair::Flaws found = flaws();
+  return found.call_for_giving_way() || (may_for_some && found.call_for_giving_way_with_adoption());
 }
 
 }  // namespace hitless::node

@@ -58,6 +58,7 @@ class SelfTest {
   pair::Flaws reported_;
   AwakeTime as_reported_at_ = kLongAgoAwake;
   bool gave_way_ = false;
+  AwakeTime gave_way_at_ = kLongAgoAwake;  // while it missed some peers
 };
 
 }  // namespace hitless::node

@@ -77,6 +77,8 @@ class Flaws {
   bool disqualify_standby() const;
   // Whether the pair would do better with the roles swapped.
   bool call_for_giving_way() const;
+  // The same, if a standby that misses some peers loses its address to the primary.
+  bool call_for_giving_way_with_adoption() const { return Has(Flaw::kPrimarySomePeers) && !disqualify_standby(); }
   std::string ToString() const;
 
   friend bool operator==(const Flaws&, const Flaws&) = default;

@@ -264,6 +264,13 @@ TEST(Flaws, PrimaryGivesWayForAnApplicationOnlyToAStandbyThatLacksNothing) {
   EXPECT_FALSE(Flaws(lonely, cut_off).call_for_giving_way());
   EXPECT_TRUE(Flaws(cut_off, lonely).call_for_giving_way());
   EXPECT_FALSE(Flaws(cut_off, cut_off).call_for_giving_way());
+
+  Fitness misses_some = fit;
+  misses_some.coverage.misses_peers = true;
+  EXPECT_FALSE(Flaws(misses_some, fit).call_for_giving_way());
+  EXPECT_TRUE(Flaws(misses_some, fit).call_for_giving_way_with_adoption());
+  EXPECT_FALSE(Flaws(misses_some, misses_some).call_for_giving_way_with_adoption());
+  EXPECT_FALSE(Flaws(misses_some, lonely).call_for_giving_way_with_adoption());
 }
 
 }  // namespace

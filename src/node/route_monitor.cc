@@ -176,7 +176,9 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
     trial_.OnAnswer({answer.local, answer.remote}, answer.asked_at, answer.full_size);
     address.health.OnAnswer(context_.watch, answer.asked_at, answer.full_size);
+    address.comparison.OnAnswer(address.health.At(context_.watch));
   }
+  peer->second.comparison.OnAnswer(HealthOf(peer->second));
 }
 
 // It takes most of the peers to show that the port is at fault, so that no one of them can move the primary about.

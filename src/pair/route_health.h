@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/address.h"
 #include "pair/coverage.h"
@@ -65,6 +66,10 @@ class Comparison {
   // Whether it is time to probe, if the last round was `since` ago.
   bool IsDue(Health ours, const Coverage& mate, Duration since) const;
   void OnRound(Health ours, const Coverage& mate);
+  // An answer ends a verdict at once. Otherwise one probe lost before the next round would bring it back.
+  void OnAnswer(Health ours) {
+    if (ours == Health::kSound && std::exchange(worse_, false)) rounds_worse_ = 0;
+  }
   void FillIn(Health ours, Coverage& coverage) const;
 
   bool fails_on_both(Health ours, const Coverage& mate) const {

@@ -63,6 +63,7 @@ class Covering : public testing::Test {
     tester.health.OnSent(watch_, 0s, full_size);
     if (!tester.is_answered(full_size)) return;
     tester.health.OnAnswer(watch_, watch_.now(), full_size);
+    tester.comparison.OnAnswer(tester.health.At(watch_));
     tester.trial.OnAnswer({{}, kPeerAddress}, watch_.now(), full_size);
   }
 };
@@ -98,6 +99,16 @@ TEST_F(Covering, PeerThatOnlyTheMateReachesIsMissedWithinTwoSecondsAndSteadily) 
   EXPECT_EQ(mates_.changes_of_verdict, 0);
   ours_.is_answered = [](bool) { return true; };
   Run(600ms);
+  EXPECT_FALSE(ours_.coverage.misses_peers);
+}
+
+TEST_F(Covering, OneLostProbeDoesNotBringBackAVerdictThatAnAnswerHasEnded) {
+  ours_.is_answered = [](bool) { return false; };
+  Run(3s);
+  ours_.is_answered = [](bool) { return true; };
+  while (ours_.health.At(watch_) != Health::kSound) Run(4ms);
+  ours_.health.OnSent(watch_, 0s, /*full_size=*/true);
+  Run(100ms);
   EXPECT_FALSE(ours_.coverage.misses_peers);
 }
 

@@ -1,7 +1,7 @@
 # The address of a standby that misses some peers
 
 **Decision.** With adoption, the primary takes the standby's address when the standby misses peers that the primary reaches, and not only when it has lost the whole segment. It lends the address back for a short trial after 2 s, and
-then ever more rarely. A primary that misses some peers keeps its role and its address, as before.
+then ever more rarely. A primary that misses some peers gives way, at most once in ten minutes, so that the same happens to its address.
 
 ## The problem
 
@@ -23,7 +23,7 @@ The drill then showed that one fault is enough. After a switchover the peers wri
 | Lend it for a fixed short trial every second or two | A hook may need 5 s to move an address, so that trial could never succeed. And each trial costs the missed peers a timeout. |
 | Trials that grow rarer, and longer while nobody answers | Built in `4252e82`. A first trial had no limit, and later ones lasted up to 6 s. A standby that hears its segment but no peer cannot be told from a slow hook, so it kept the address all that time. |
 | **Trials that grow rarer, each as long as the address needs to move** | The wait doubles from 2 s to 60. A trial ends 400 ms after the first answer. Without one it lasts 0.7 s on a segment, 1.7 s with BGP and 5.7 s with a hook. |
-| A primary that misses some peers also gives way | It would cure most of what is left. But one peer could then move the primary about, by answering only the other machine. |
+| **A primary that misses some peers also gives way** | Rejected at first, because one peer could then move the primary about, by answering only the other machine. It is [now done, with a limit](#the-other-order). |
 
 The address goes back at once if the primary needs the standby's paths. A standby that has lost the whole segment finds its return by ARP, and waits for no trial.
 
@@ -48,6 +48,15 @@ When the *primary* misses a peer, nothing keeps that peer from taking the primar
 Probing every peer faster would cost every pair all the time. So a machine probes briskly, every 150 ms, only a peer that its mate has missed. It goes on for twice as long as that lasted, up to a minute, because the peer's heartbeats have backed off
 about as far. Its own verdict then takes under 0.8 s.
 
+That was not enough. In 5 of about 130,000 biased seeds a message still waited 3 to 5 s, and four of them told one story. The peer's one heartbeat after the cut was lost in a takeover or a trial, so it went on shunning the address, and then the new primary missed it.
+The invariant that we lacked is this: *with adoption, both addresses are held by a machine that reaches every peer, if there is one.* So a primary that misses some peers now gives way to a standby with no flaw. A switchover is hitless, and each machine makes
+one for this reason at most once in ten minutes, so a hostile peer gains little. In the drill, when the primary lost a quarter of the `bare` peers for 10 s, the worst wait fell from @OLDP@ ms to @NEWP@.
+
+## Probes that came all at once
+
+We expected the hold-down to bring the drill to about 1 s. It gave 3,048, 3,053 and 3,099 ms. All peers had been discovered together, so all were probed in the same moment of each second. A cut just after that went unseen for a second, and the peers' first repeat was lost.
+Each peer now has its own moment in the second. That costs no more probes, and a cut of many peers is found in about 0.7 s.
+
 ## A peer that is stranded
 
 One signaling network fails a second or two after the other was mended. No machine can be reached on the failed one, and the peer does not try the mended one until its own heartbeat there is due. All that it sends is lost, whatever the gateway does.
@@ -58,7 +67,7 @@ It holds only for a peer with RFC 9260's timers that has sent no heartbeat to th
 
 ## What is left
 
-The primary misses a peer. The peer's next heartbeat to that address is lost in a takeover, so it goes on shunning the address. Then the new primary misses the peer too. Only moving both addresses to the standby within a second would help.
+A cut of a single peer still takes up to 1.6 s to find, unless the mate has lately missed that peer. A peer without quick failover may lose its first repeat in that time. Probing every peer four times a second would cure it, at four times the probes for every pair.
 
 ## More causes, found on the way
 
@@ -66,6 +75,8 @@ The primary misses a peer. The peer's next heartbeat to that address is lost in 
   A SACK that was diverted, or whose path has since failed, is now repeated when a heartbeat's answer changes the choice.
 - **Relayed DATA was lost with the link's session.** When the log moved to the other network, what the standby had relayed into the old session was gone, and cost the peer a timeout. The standby now keeps DATA that has not turned up in the log, and relays it again in a new session.
 - **A dead standby kept its address.** It died within the 300 ms in which both machines hold the address. The primary had never let go, so it announced nothing, and the peers remembered the standby's claim. The primary now announces whenever a loan ends.
+- **A dial waited for its COOKIE ACK.** The peer had the association and sent DATA, but the primary could not hear it. The COOKIE ECHO is now repeated at once the way that the DATA came, and a shadowing standby relays every COOKIE ACK.
+- **A node that had just woken ignored fresh heartbeats** for half a second, in case they had waited through its pause. It now answers them once a new probe of its own has come back.
 - **The model lost an announcement.** The host announces its addresses when its fence opens, and the simulator's did not.
 - **We aborted a peer that was answering every heartbeat.** Its SACKs went to the only address that it trusted, which was cut off. We bear with that while one of our paths has failed, but *failed* meant six timeouts with back-off. The association's
   own count ran out first. Two timeouts are now enough.

@@ -29,7 +29,7 @@ The address goes back at once if the primary needs the standby's paths. A standb
 
 ## Numbers
 
-In the drill, the worst wait of `bare` peers fell from 15,177 ms to @DRILL@.
+In the drill, the worst wait of `bare` peers fell from 15,177 ms to 1,030, 2,027 and 2,032 ms in three runs, once the [probes were spread](#probes-that-came-all-at-once).
 
 The seeds were counted again with a new bias: four in five peers have RFC 9260's timers, adoption is mostly on, and there are three faults, about half of them cuts of paths. The classes are `single` and `hitch`.
 
@@ -50,7 +50,7 @@ about as far. Its own verdict then takes under 0.8 s.
 
 That was not enough. In 5 of about 130,000 biased seeds a message still waited 3 to 5 s, and four of them told one story. The peer's one heartbeat after the cut was lost in a takeover or a trial, so it went on shunning the address, and then the new primary missed it.
 The invariant that we lacked is this: *with adoption, both addresses are held by a machine that reaches every peer, if there is one.* So a primary that misses some peers now gives way to a standby with no flaw. A switchover is hitless, and each machine makes
-one for this reason at most once in ten minutes, so a hostile peer gains little. In the drill, when the primary lost a quarter of the `bare` peers for 10 s, the worst wait fell from @OLDP@ ms to @NEWP@.
+one for this reason at most once in ten minutes, so a hostile peer gains little. In the drill, when the primary lost a quarter of the `bare` peers for 10 s, the worst wait fell from 15,312 ms, in one run, to 2,023, 2,031 and 2,041.
 
 ## Probes that came all at once
 

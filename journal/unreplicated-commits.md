@@ -73,9 +73,12 @@ and may leave a disk only for another machine. We planted each bug again:
 | bug | found before | found now |
 | --- | --- | --- |
 | the switchover to a dead standby | by two `multiple` seeds | in 11 of 3,000 `races` seeds |
-| the single gateway | once in 100,000 `swarm` seeds, and never in 80,000 of `rollback` | in 6 of 3,000 `rollback` seeds |
+| the single gateway | once in 100,000 `swarm` seeds, and never in 70,000 of `rollback` | in 6 of 3,000 `rollback` seeds |
 
 The runs take no longer, because the first check looks at every message only while a journal fills.
+
+The second check found a third bug within minutes (`races` 270050932). With `journal.always`, a primary's disk was slow and its standby dead while the arbiter was away. One swap then gave up both, and the whole journal
+was erased. A journal is now struck only by a swap that keeps the standby.
 
 ## A SHUTDOWN that does not tell all
 

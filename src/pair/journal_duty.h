@@ -17,6 +17,9 @@ class JournalDuty {
   // The journal to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
+  bool CanSpare(bool has_standby) const {
+    return has_standby || (context_.config.journal_optional && !context_.config.single);
+  }
   // A record that names this voids the present journal.
   uint64_t next_id() const { return next_id_; }
 
@@ -25,9 +28,6 @@ class JournalDuty {
 
   void OnVoided();
   Disk Judge(const std::optional<JournalProgress>& journal, bool has_standby);
-  bool CanSpare(bool has_standby) const {
-    return has_standby || (context_.config.journal_optional && !context_.config.single);
-  }
   uint64_t named_id() const { return context_.arbiter.record()->journal.id; }
 
   const Context context_;

@@ -34,7 +34,9 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   }
   // A journal is void from the swap that lets us stop writing it.
   const bool relieved = desired.standby && !gating_.admitted() && !context_.config.journal_always;
-  if (relieved || journal_.to_be_struck()) desired.journal = {journal_.next_id()};
+  // The swap that drops the standby must leave the journal, which may then be the only second copy.
+  const bool struck = journal_.to_be_struck() && journal_.CanSpare(desired.standby.has_value());
+  if (relieved || struck) desired.journal = {journal_.next_id()};
   vacancy_.Amend(desired);
   return desired;
 }

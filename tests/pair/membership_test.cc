@@ -264,6 +264,17 @@ TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups)
   EXPECT_NE(world_.store.record->journal.id, journal);
 }
 
+TEST_F(Pair, SlowJournalIsNotGivenUpTogetherWithTheStandby) {
+  a_->config.journal_always = true;
+  const uint64_t journal = world_.store.record->journal.id;
+  a_->disk_delay = 2 * a_->config.slow_journal;
+  b_->running = false;
+  Flip(a_->reaches_arbiter, 1s);
+  Run(1s);
+  EXPECT_FALSE(world_.store.record->standby);
+  EXPECT_EQ(world_.store.record->journal.id, journal);
+}
+
 TEST_F(Pair, JournalThatStoodInDuringTheDisksRestGoesOnWhenTheStandbyReturns) {
   a_->config.journal_always = true;
   Flip(a_->disk_full, 5ms);

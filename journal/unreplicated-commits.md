@@ -78,7 +78,8 @@ and may leave a disk only for another machine. We planted each bug again:
 The runs take no longer, because the first check looks at every message only while a journal fills.
 
 The second check found a third bug within minutes (`races` 270050932). With `journal.always`, a primary's disk was slow and its standby dead while the arbiter was away. One swap then gave up both, and the whole journal
-was erased. A journal is now struck only by a swap that keeps the standby.
+was erased. A journal is now struck only by a swap that keeps the standby. We then read every other place that erases one, and found that a primary erased its journal as it handed over, before it
+knew that its successor lived. It now waits for the successor's first batch.
 
 ## A SHUTDOWN that does not tell all
 

@@ -154,6 +154,7 @@ Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
   if (standby() && replica_->whole && !kept_.empty()) FreeReplacedCopies();
+  if (standby() && standby()->PollSuccessorAlive()) EraseJournal();  // Until then it may be the only second copy.
 
   context_.requests_wait = server_.RequestsWait();
   const Instant load_deadline = context_.load.BeginTurn(now);

@@ -90,7 +90,6 @@ void Node::BecomeStandby() {
   standby()->SetUnreplicated(former->unreplicated());
   context_.environment.Dispose(std::move(former));  // The successor is waiting for this turn to end.
   context_.link.CloseAllBut(standby()->session());
-  EraseJournal();
 }
 
 Node::Work Node::TakeWork() { return std::exchange(work_, Joining{}); }

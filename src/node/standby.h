@@ -37,6 +37,8 @@ class Standby {
 
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
+  // True once, when the successor has fed a former primary.
+  bool PollSuccessorAlive() { return fed() && std::exchange(unreplicated_, std::nullopt); }
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
   struct Legacy {

@@ -152,6 +152,30 @@ TEST_F(SecondCopy, OutlastsACatchUpThatNeverEndsAndThenGoesToTheSpool) {
   EXPECT_TRUE(pair.journal(Side::kA).contains(journal.rbegin()->first)) << "until the spool is safe";
 }
 
+class JournalBesideAStandby : public SecondCopy {
+ protected:
+  JournalBesideAStandby() : SecondCopy(/*journal_always=*/true) {}
+};
+
+TEST_F(JournalBesideAStandby, OutlastsASwitchoverToADeadStandby) {
+  const uint64_t whole = pair.journal(Side::kA).rbegin()->first;
+  pair.Kill(Side::kB);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
+  for (; pair.node(Side::kA).status().journal != JournalState::kComplete; pair.RunFor(1ms)) {
+    ASSERT_TRUE(pair.journal(Side::kA).contains(whole));
+  }
+  EXPECT_FALSE(pair.journal(Side::kA).contains(whole));
+}
+
+TEST_F(JournalBesideAStandby, IsErasedOnceTheSuccessorFeedsTheFormerPrimary) {
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(100ms);
+  Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
+  pair.RunFor(100ms);
+  EXPECT_TRUE(pair.journal(Side::kA).empty());
+}
+
 // The application consumes all that was offered, in two commits. Its association's Up is the first delivery.
 class UnreplicatedCommit : public SecondCopy {
  protected:

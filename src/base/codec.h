@@ -259,7 +259,7 @@ template <typename Variant>
 std::optional<Variant> DecodeRecord(const RawRecord& raw) {
   std::optional<Variant> decoded;
   VisitRecord<Variant>(raw, [&]<typename T>(T&& record) {
-    decoded.emplace(std::in_place_type<T>, std::move(record));
+    decoded.emplace(std::in_place_type<T>, std::forward<T>(record));
     return true;
   });
   return decoded;

@@ -11,7 +11,7 @@ constexpr uint8_t kFirstMailboxType = 64;
 
 template <typename Fact>
 bool DecodeAndApply(const RawRecord& raw, auto& store) {
-  return VisitRecord<Fact>(raw, [&](auto&& fact) { return store.Apply(std::move(fact)); });
+  return VisitRecord<Fact>(raw, [&]<typename T>(T&& fact) { return store.Apply(std::forward<T>(fact)); });
 }
 
 // The facts of messages begin with their association's id. Whatever another begins with is merely a useless hint.

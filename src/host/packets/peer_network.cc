@@ -1,7 +1,6 @@
 #include "host/packets/peer_network.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "host/config/parts.h"
 #include "host/kernel/layout.h"
@@ -48,7 +47,9 @@ absl::Status PeerNetwork::Open(const Config& config) {
 
 absl::Status PeerNetwork::OpenRings(const Config& config) {
   for (const kernel::Layout& layout : kernel::LayOut(KernelPart(config))) {
-    for (const IpNetwork& network : layout.service | std::views::join) {
+    std::vector<IpNetwork> networks = layout.service[0];
+    networks.insert(networks.end(), layout.service[1].begin(), layout.service[1].end());
+    for (const IpNetwork& network : networks) {
       for (const auto transport : {sctp::Transport::kUdp, sctp::Transport::kIp}) {
         const PeerSocket* const socket = Find(network.address, transport);
         if (!socket || rings_.contains(socket) || network.address.family() != Family::kIpv4) continue;

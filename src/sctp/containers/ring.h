@@ -37,7 +37,9 @@ class Ring {
   const T& back() const { return (*this)[size_ - 1]; }
 
   // The index may be size(), for the slot that the next PushBack will take.
-  void Prefetch(size_t index) const { PrefetchLine(slots_.get() + SlotOf(index)); }
+  void Prefetch(size_t index) const {
+    if (slots_) PrefetchLine(slots_.get() + SlotOf(index));
+  }
 
   void PushBack(T value) {
     MakeRoom();

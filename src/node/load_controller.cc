@@ -10,13 +10,15 @@ namespace {
 constexpr Duration kSampleEvery = 5ms;
 constexpr Duration kSmoothOver = 100ms;
 constexpr double kHeavyRate = 90'000;
-constexpr double kRateOfFullLinger = 2 * kHeavyRate;
+constexpr double kVeryHeavyRate = 2 * kHeavyRate;
+constexpr double kRateOfLongestWaits = 2.5 * kHeavyRate;
 // Each round of input wakes the mate, an application and a packet thread, which costs as much as ten messages do.
 // The end of a wait for more costs a wake-up too, so it pays only if more is likely to come.
 constexpr double kRateWorthGathering = 4000;
 constexpr Duration kLightGather = 250us;
-constexpr Duration kHeavyGather = 1ms;
-constexpr Duration kLingerAtHighRates = 3ms;
+constexpr Duration kHeavyGather = 500us;
+constexpr Duration kLingerAtHighRates = 3500us;
+constexpr Duration kExtraSackDelayAtHighRates = 15ms;
 // Longer than a gathering, so the loop does not sleep between two rounds. Under heavy load a sleep is rare anyway.
 constexpr Duration kPoll = kLightGather + 50us;
 // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under heavy
@@ -70,16 +72,22 @@ void LoadController::MeasureRate(Instant now) {
   rate_ += (1000 * std::max(received, sent) / passed_ms - rate_) * passed_ms / (passed_ms + Milliseconds(kSmoothOver));
 }
 
+Duration LoadController::GrowWithRate(double from_rate, Duration longest) const {
+  const double share = std::clamp((rate_ - from_rate) / (kRateOfLongestWaits - from_rate), 0.0, 1.0);
+  return std::chrono::duration_cast<Duration>(share * longest);
+}
+
 void LoadController::Decide() {
   pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
   pace_.gather = pace_.heavy ? kHeavyGather : rate_ >= kRateWorthGathering ? kLightGather : 0us;
   pace_.poll = !pace_.heavy && rate_ >= kRateWorthGathering ? kPoll : 0us;
   pace_.wait_for_company = pace_.heavy ? 0ms : kWaitForCompany;
-  const double excess = std::clamp((rate_ - kHeavyRate) / (kRateOfFullLinger - kHeavyRate), 0.0, 1.0);
-  pace_.linger = input_wait() >= kLingerIfInputWaits
-                     ? std::min(input_wait(), kLongestLinger)
-                     : std::chrono::duration_cast<Duration>(excess * kLingerAtHighRates);
+  pace_.linger = input_wait() >= kLingerIfInputWaits ? std::min(input_wait(), kLongestLinger)
+                                                     : GrowWithRate(kHeavyRate, kLingerAtHighRates);
   pace_.linger = std::min(pace_.linger, linger_limit_);
+  // A SACK lingers too, and the peer waits for the sum.
+  pace_.extra_sack_delay =
+      std::min(GrowWithRate(kVeryHeavyRate, kExtraSackDelayAtHighRates), kLongestLinger - pace_.linger);
 
   using enum Pace::Requests;
   pace_.requests = commit_.link_half_full                              ? kOneReadNowAndThen

@@ -54,6 +54,7 @@ struct Pace {
   bool offloads_receiving = false;  // Other threads read the peers' packets.
   bool heavy = false;               // The host batches what it can, though a light load would gain nothing by it.
   Duration linger{};                // An association's output waits so long, to share packets.
+  Duration extra_sack_delay{};      // A routine SACK waits so much longer than usual.
   Requests requests = Requests::kAll;
   bool congested = false;  // A peer that causes more than its share of work is held to it.
   bool rations_cookies = false;
@@ -87,6 +88,7 @@ class LoadController {
 
  private:
   void MeasureRate(Instant now);
+  Duration GrowWithRate(double from_rate, Duration longest) const;
   void Decide();
 
   HostLoad host_;

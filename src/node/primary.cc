@@ -220,6 +220,7 @@ Instant Primary::FlushEngine() {
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();
+  engine_->ExtendSackDelay(pace.extra_sack_delay);
   return pace.runs_engine ? engine_->Flush(context_.watch.now(), pace.linger) : kNever;
 }
 

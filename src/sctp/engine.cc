@@ -108,6 +108,8 @@ Instant Engine::Flush(Instant now, Duration linger) {
 
 void Engine::LimitWindows(std::optional<size_t> bytes) { parts_->context.window_limit = bytes.value_or(SIZE_MAX); }
 
+void Engine::ExtendSackDelay(Duration extra) { parts_->context.extra_sack_delay = extra; }
+
 void Engine::Reconfigure(Instant now) {
   parts_->context.now = now;
   ++parts_->context.changes;

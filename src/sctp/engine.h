@@ -58,6 +58,8 @@ class Engine {
 
   // From the next SACK on, no peer is offered more than this. It must hold a few packets.
   void LimitWindows(std::optional<size_t> bytes);
+  // A routine SACK may wait so much longer than usual, for DATA to share its packet.
+  void ExtendSackDelay(Duration extra);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
 

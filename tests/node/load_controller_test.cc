@@ -71,6 +71,16 @@ TEST_F(Load, ABurstIsReadByOtherThreadsAtOnceButOnlyALastingRateMakesOutputLinge
   EXPECT_EQ(pace_.linger, 0s);
 }
 
+TEST_F(Load, SacksWaitLongerOnlyAtTheHighestRatesAndNotOnTopOfTheLongestLinger) {
+  Run(1s, 170);
+  EXPECT_EQ(pace_.extra_sack_delay, 0s);
+  Run(1s, 300);
+  EXPECT_EQ(pace_.extra_sack_delay, 15ms);
+  host_.requests_wait = 1s;
+  Run(1ms, 300);
+  EXPECT_EQ(pace_.linger + pace_.extra_sack_delay, 25ms);
+}
+
 TEST_F(Load, OutputLingersWhileInputIsBehindButNotForLong) {
   host_.requests_wait = 12ms;
   Run(1ms);

@@ -62,6 +62,21 @@ TEST_P(Receive, OnlyABusyPeersSackWaitsForCompany) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 105"});
 }
 
+TEST_P(Receive, AnExtendedDelayTakesInQuieterPeersAndStillEnds) {
+  Connect();
+  MaybeHandOver();
+  gateway.engine().ExtendSackDelay(15ms);
+  for (uint32_t number = 1; number <= 50; ++number) {
+    gateway.Advance(40ms);
+    peer.Take();
+    peer.Send(peer.Data(number, "routine"));
+  }
+  gateway.Advance(24ms);
+  EXPECT_EQ(peer.Take(), Lines{});
+  gateway.Advance(3ms);
+  EXPECT_EQ(peer.Take(), Lines{"SACK 50"});
+}
+
 TEST_P(Receive, BulkDataIsSackedEverySecondPacket) {
   Connect();
   MaybeHandOver();

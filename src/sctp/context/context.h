@@ -46,6 +46,7 @@ struct Context {
   Bytes packet;                    // the one being built
   size_t narrow_windows = 0;       // receive windows last advertised as less than half open
   size_t window_limit = SIZE_MAX;  // while the link cannot take all that the peers would send
+  Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   bool condemned = false;
   RecentShutdowns shutdowns{started};

@@ -109,7 +109,7 @@ void Receiver::Flush(Bundler& bundler, bool data_follows) {
 
 bool Receiver::DelaysSack() {
   const bool may_wait = IsSackRoutine() || (delay_.postponed() && LetsPeerGoOn());
-  return may_wait && delay_.Holds(context_.now, bytes_since_sack_);
+  return may_wait && delay_.Holds(context_.now, bytes_since_sack_, context_.extra_sack_delay);
 }
 
 // The probation needs to see at once what the peer makes of each SACK.

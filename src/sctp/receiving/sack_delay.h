@@ -18,9 +18,11 @@ class SackDelay {
     last_packet_at_ = now;
   }
 
-  // Whether the SACK that is due for `bytes` of DATA should wait. The first call starts the clock.
-  bool Holds(Instant now, size_t bytes) {
-    if (deadline_ == kNever) deadline_ = usual_gap_ < kBusyGap ? now + kDelay : now;
+  // Whether the SACK that is due for `bytes` of DATA should wait. The first call starts the clock. A gateway that is
+  // short of time for its packets gives some `extra`, which makes the wait worth while for quieter peers too.
+  bool Holds(Instant now, size_t bytes, Duration extra) {
+    const Duration delay = kDelay + extra;
+    if (deadline_ == kNever) deadline_ = usual_gap_ < kDelaysInBusyGap * delay ? now + delay : now;
     return now < deadline_ && bytes < kMostBytes;
   }
   // The next SACK is to wait, whatever this peer's habits.
@@ -38,7 +40,7 @@ class SackDelay {
  private:
   static constexpr size_t kMostBytes = 1000;  // so that a peer whose window is down to one packet can go on
   static constexpr Duration kDelay = 10ms;
-  static constexpr Duration kBusyGap = 25ms;
+  static constexpr double kDelaysInBusyGap = 2.5;
   static constexpr Duration kLongestGap = 200ms;
 
   Instant last_packet_at_ = kLongAgo;

@@ -34,5 +34,32 @@ TEST(PacketThreads, OneDispatchIsEnoughWhateverTheThreadsAreDoing) {
   }
 }
 
+TEST(PacketThreads, AnotherThreadHelpsOnlyWhenAllAreBehindAndTheLeaseHolds) {
+  Semaphore reading, may_go_on;
+  std::atomic<size_t> taken = 0;
+  const auto read_slowly = [&](ReceiveSpace&) {
+    reading.Release();
+    may_go_on.Acquire();
+    return false;
+  };
+  PacketThreads threads(
+      1, [&](const SendOutcome& outcome) { taken += outcome.taken; }, read_slowly);
+  for (int count = 0; count < 4000; ++count) threads.queue(0).Add({{.packet = AsBytes("packet")}});
+  threads.queue(0).Submit();
+  EXPECT_FALSE(threads.Help()) << "one of the threads is asleep";
+
+  threads.SetReceiving(true);
+  reading.Acquire();
+  threads.set_fence(Now());
+  EXPECT_FALSE(threads.Help());
+  EXPECT_EQ(taken, 0u);
+  threads.set_fence(kNever);
+  EXPECT_TRUE(threads.Help());
+  EXPECT_GT(taken, 0u);
+
+  threads.SetReceiving(false);
+  may_go_on.Release();
+}
+
 }  // namespace
 }  // namespace hitless::host

@@ -36,7 +36,7 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
       peers_(
           config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
-      connections_(config.shards, loop, log, *this),
+      connections_(config.shards, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
       node_(config.node, *this, Now()) {}
 
 absl::Status Gateway::Start() {

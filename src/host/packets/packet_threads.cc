@@ -1,6 +1,7 @@
 #include "host/packets/packet_threads.h"
 
 #include <bit>
+#include <utility>
 
 #include "host/kernel/lapse.h"
 #include "host/system/clock.h"
@@ -13,6 +14,8 @@ constexpr unsigned kQueuesPerThread = 2;
 // A packet costs from 1 to 20 µs, by the card and the peer. So work is measured in time, and not counted.
 constexpr Duration kWorthWakingFor = 50us;
 constexpr Duration kWorkPerThread = 100us;
+// The helper's own work waits meanwhile, so it is spared what the threads will soon have done anyway.
+constexpr Duration kWorthHelpingWith = 1ms;
 constexpr Duration kCallersLongestWork = 1ms;
 // Reading goes first: a packet that is not read is lost, whereas a backlog of output makes the engine bundle more.
 constexpr int kReadsPerSend = 8;
@@ -53,6 +56,11 @@ bool PacketThreads::Dispatch() {
     if (Now() >= until) return false;
   }
   return true;
+}
+
+bool PacketThreads::Help() {
+  const bool all_awake = std::cmp_equal(std::popcount(awake_.load()), threads_.size());
+  return all_awake && UnclaimedWork() > kWorthHelpingWith && SendSome(helpers_next_queue_);
 }
 
 void PacketThreads::SetReceiving(bool receiving) {

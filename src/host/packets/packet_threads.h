@@ -30,6 +30,9 @@ class PacketThreads {
   // millisecond at most, and must call again at once if this returns false.
   bool Dispatch();
 
+  // For one other thread, which has a moment to spare. It sends some packets if these threads are all behind.
+  bool Help();
+
   // When the kernel will begin to drop our packets, unless the lease is renewed first. Around that time they are kept
   // back, and then wait for Dispatch again. After more than a brief lapse they are thrown away.
   void set_fence(Instant deadline) { fence_ = deadline; }
@@ -60,6 +63,7 @@ class PacketThreads {
   std::deque<SendQueue> queues_;
   std::vector<std::optional<uint64_t>> served_at_last_look_;
   unsigned callers_next_queue_ = 0;
+  unsigned helpers_next_queue_ = 0;
   std::atomic<Instant> fence_ = kNever;
   std::atomic<bool> in_trains_ = false;
   std::atomic<bool> receiving_ = false;

@@ -22,12 +22,13 @@ Urgency UrgencyOf(Party party) { return party == Party::kMate ? Urgency::kContro
 
 }  // namespace
 
-Connections::Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer)
+Connections::Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer,
+                         StreamThread::SpareWork spare_work)
     : loop_(loop),
       log_(log),
       observer_(observer),
       doorkeeper_(log, [this](Doorkeeper::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {
-  if (shards > 1) thread_.emplace();
+  if (shards > 1) thread_.emplace(std::move(spare_work));
 }
 
 ConnectionId Connections::OpenLink(pair::Network network) {

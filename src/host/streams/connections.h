@@ -27,7 +27,8 @@ class Connections {
   };
 
   // With one shard the loop serves every connection itself.
-  Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer);
+  Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer,
+              StreamThread::SpareWork spare_work = {});
 
   Doorkeeper& doorkeeper() { return doorkeeper_; }
 

@@ -18,7 +18,8 @@ constexpr size_t kHelping = 256 * kKiB;
 
 }  // namespace
 
-StreamThread::StreamThread() : wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+StreamThread::StreamThread(SpareWork spare_work)
+    : spare_work_(std::move(spare_work)), wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   HITLESS_ASSERT(wake_.valid());
   thread_ = std::thread([this] { Run(); });
   pthread_setname_np(thread_.native_handle(), "streams");
@@ -58,7 +59,7 @@ void StreamThread::Run() {
     last = stopping_;
     AdmitArrivals();
     lent_ -= std::erase_if(loans_, [&](Loan& loan) { return Serve(loan); });
-    if (!stopping_) Wait();
+    if (!stopping_) Wait(/*briefly=*/spare_work_ && spare_work_());
   }
 }
 
@@ -79,9 +80,9 @@ bool StreamThread::Serve(Loan& loan) {
   return stream.TryGiveBack(loan.full);
 }
 
-void StreamThread::Wait() {
+void StreamThread::Wait(bool briefly) {
   const Instant now = Now();
-  Instant deadline = now + (loans_.empty() ? 1h : kLookEvery);
+  Instant deadline = briefly ? now : now + (loans_.empty() ? 1h : kLookEvery);
   watched_.assign({{wake_.get(), POLLIN}});
   for (const Loan& loan : loans_) {
     const Carrier& carrier = loan.stream->carrier();

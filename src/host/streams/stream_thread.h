@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <functional>
 #include <thread>
 #include <vector>
 
@@ -14,7 +15,10 @@ namespace hitless::host {
 // at the network's pace, and cost the loop one copy.
 class StreamThread {
  public:
-  StreamThread();
+  // Does a little work that is not the streams', if there is any, and says whether there was.
+  using SpareWork = std::function<bool()>;
+
+  explicit StreamThread(SpareWork spare_work = {});
   ~StreamThread();
 
   // It must have been lent. An urgent one is served before the others in each round.
@@ -36,8 +40,9 @@ class StreamThread {
   void AdmitArrivals();
   // Returns whether the loan has ended.
   bool Serve(Loan& loan);
-  void Wait();
+  void Wait(bool briefly);
 
+  const SpareWork spare_work_;
   FileDescriptor wake_;
   Mutex mutex_;
   std::vector<Loan> arrivals_;

@@ -83,8 +83,10 @@ bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
 }
 
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
-// not. So a machine that half works plays dead, to those who have the primary's address to turn to.
+// not. So a machine that half works plays dead, to those who have the primary's address to turn to. With adoption it
+// has its address only for a trial, in which the verdict may be stale.
 bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
+  if (context_.config.pair.adoption && !context_.config.pair.shadowing) return false;
   if (!context_.coverage.half_works || !context_.mate.stance().fitness.reaches_all_peers()) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
   return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));

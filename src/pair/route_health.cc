@@ -74,7 +74,8 @@ bool Comparison::IsSilent(const IpAddress& address, const Coverage& to) {
 // The node that does better probes briskly too, so that it notices in time if the peer has failed.
 bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const {
   const Health mates = mate.testing ? HealthOf(mate) : ours;
-  if (worse_) return since >= kPauseOnceWorse;
+  // An answer ends the verdict at once, or the next late probe would bring it back.
+  if (worse_) return ours == Health::kSound || since >= kPauseOnceWorse;
   // One lost probe is soon made good, or the mate would take it for a failure of the peer's.
   if (ours > mates || (ours != Health::kSound && rounds_failing_ < kQuickRetries)) return since >= kPauseInDispute;
   if (ours < mates && rounds_better_ < kRoundsToVerdict) return since >= 2 * kPauseInDispute;

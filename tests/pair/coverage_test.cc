@@ -129,6 +129,15 @@ TEST_F(Covering, PeerThatMayStillShunTheMateIsMissedBeforeItsFirstRepeat) {
   EXPECT_EQ(ours_.probes + mates_.probes, 20);
 }
 
+TEST_F(Covering, AnswerEndsTheVerdictAtOnce) {
+  ours_.is_answered = [](bool) { return false; };
+  Run(2s);
+  ASSERT_TRUE(ours_.comparison.worse());
+  ours_.health.OnAnswer(watch_, watch_.now(), /*full_size=*/true);
+  Run(4ms);
+  EXPECT_FALSE(ours_.comparison.worse());
+}
+
 TEST_F(Covering, PeerThatFailsAndReturnsCountsAgainstNeitherWheneverEachNotices) {
   for (Duration length = 100ms; length < 4s; length += 130ms) {
     ours_.is_answered = mates_.is_answered = [](bool) { return false; };

@@ -34,17 +34,20 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kKeys, standby.digests.keys != primary.digests.keys);
 }
 
-bool Flaws::disqualify_standby() const {
+bool Flaws::disqualify_standby() const { return cripple_standby() || Has(Flaw::kStandbySomePeers); }
+
+bool Flaws::cripple_standby() const {
   return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys) ||
-         Has(Flaw::kStandbySomePeers) || Has(Flaw::kStandbyLoss);
+         Has(Flaw::kStandbyLoss);
 }
 
 // Without the peers every association ends, so any standby that reaches them is better. Without an application, or
-// with loss, messages only wait, so the standby must lack nothing. Neither rule can send the role back again. A primary
-// that misses only some peers sends to those through the standby.
+// with loss, messages only wait, so the standby must be able to serve. Neither rule can send the role back again. A
+// primary that misses only some peers sends to those through the standby. So that flaw stops no swap, or else one peer
+// could keep a broken primary in its role by ignoring the standby's probes.
 bool Flaws::call_for_giving_way() const {
   if (Has(Flaw::kPrimaryPeers)) return !Has(Flaw::kStandbyPeers);
-  return (Has(Flaw::kPrimaryApplication) || Has(Flaw::kPrimaryLoss)) && !disqualify_standby();
+  return (Has(Flaw::kPrimaryApplication) || Has(Flaw::kPrimaryLoss)) && !cripple_standby();
 }
 
 std::string Flaws::ToString() const {

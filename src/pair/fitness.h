@@ -84,6 +84,8 @@ class Flaws {
   friend bool operator==(const Flaws&, const Flaws&) = default;
 
  private:
+  bool cripple_standby() const;
+
   std::bitset<kFlawNames.size()> bits_;
 };
 

@@ -184,6 +184,17 @@ class Probing : public testing::Test {
   Prober standby_{Hearing(watch_)};
 };
 
+TEST(GivingWay, PeerThatIgnoresTheStandbyDoesNotKeepABrokenPrimaryInItsRole) {
+  const Fitness sound{.reach = Reach::kAnswered, .misses_application = false};
+  Fitness standby = sound, without_application = sound, lossy = sound;
+  standby.coverage.misses_peers = without_application.misses_application = lossy.coverage.half_works = true;
+  for (const Fitness& broken : {without_application, lossy}) {
+    EXPECT_TRUE(Flaws(broken, standby).call_for_giving_way());
+    EXPECT_FALSE(Flaws(standby, broken).call_for_giving_way());
+  }
+  EXPECT_FALSE(Flaws(sound, standby).call_for_giving_way());
+}
+
 // As when sixty peers are found silent, one after another.
 TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
   Run(1s, 10);

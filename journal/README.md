@@ -51,6 +51,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
 - [peers-timers](peers-timers.md): What a gateway can truthfully do about the peer's timers, and what it cannot.
 - [avalanche](avalanche.md): 128,000 handshakes at once, and why we aborted some of them.
+- [early-retransmit](early-retransmit.md): Losses behind a peer's narrow window, which added up to long waits.
 - [forgotten-holes](forgotten-holes.md): A peer that forgets to fill a hole, and how to remind it.
 - [drill](drill.md): Making the faults real, and checking the drill against a stack that we did not write.
 - [lean-load](lean-load.md): A cheap peer and a network of cards, so that high rates measure the gateway and not the rig.

@@ -24,7 +24,7 @@ With 60 peers that is 120 packets a second for the pair, or 1.4 Mbit/s each way.
 Each node tells its mate what fails, as a Bloom filter of 32 bytes. A false match can only hide a difference. A peer's failure reaches the two nodes at different times, so a verdict takes ten rounds
 of 50 ms in which one does worse, and the node that does better probes briskly meanwhile. One probe that the mate happens to lose takes back three rounds, and not the verdict. It must retry that probe at once, or the verdict flaps, as a unit test showed.
 
-Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and eight answers in a row end it early.
+Loss needs a count, because half of the probes still succeed. A lost probe begins a trial of 32, spread over the peers, and twelve answers in a row end it early.
 So does a retransmission, once a second at most: without that, 2 of 45,000 simulated runs stalled for over 3 s, both with a single peer. Three things must not pass for loss:
 
 - **A peer that is cut off.** A loss counts only if that address has answered a later probe.
@@ -34,6 +34,32 @@ So does a retransmission, once a second at most: without that, 2 of 45,000 simul
 The end of a cut also passed for a fault of size, when a small probe happened to be the first through. Together these caused a needless verdict in 6 of 600 `single` seeds. A full-size probe must now fail between two small ones that are answered.
 
 It takes most of the peers to convict a port of dropping large packets. In the first version one was enough, which would have let a single peer move the primary back and forth.
+
+A trial that ended undecided after 32 probes used to begin again. Leaving out the losses that no answer has followed yet biases the count, so that happened often, and one run took 2.8 s to give way.
+Now the trial goes on, to 128. Of the ports that lost half, 3.7% were reported later than 2 s before, in 3,000 seeds, and about 2.9% after, in 12,000. Most of the rest had not yet lost a probe.
+
+Behind a lossy port every peer seems silent now and then. The trial then had nobody to ask and forgot its verdict, so 331 of 3,000 runs said "protected" again during the fault. It now goes on asking, and 38 do.
+
+## What the new probes broke
+
+**A cut-off primary gave way late.** Each peer that was found silent asked for a probe at once, and each such probe began the inquiry's round again. The simulator has four peers at most, and showed nothing.
+With sixty, giving way took 0.35 to 0.9 s, and a run with the rogue waited 1,951 ms. **A wrong guess** was that busy turns kept suspending the inquiry; a trace showed none. It takes 0.21 to 0.23 s again, and that seed waits 721 ms.
+
+**One peer could keep a broken primary in its role.** By ignoring the standby's probes it gave the standby a flaw, and a primary without its application gave way only to a flawless one.
+
+We also suspected false verdicts on routed sites with one-way cuts. Two drills with each of the four such cuts, with and without adoption, showed none.
+
+## A peer that gave up first
+
+With the primary's MTU at 1,300 and 300 messages a second on one association, usrsctp aborted 0.4 s into the fault. Small packets kept arriving, and each drew a SACK that showed the hole. usrsctp resends for every third one, and allows 30 sends.
+
+| option | |
+| --- | --- |
+| Give way sooner | The deadline shrinks with the peer's rate, to 30 round trips. No verdict is safe in that time. Not built |
+| Hide the gap blocks | That is reneging, and the peer resends everything. Not built |
+| **Space out the SACKs once the hole has outlived 30 of them and eight round trips** | The peer's sends last for 2 s, and a short timer fires first and tries the other address |
+
+On one seed with six such faults, three associations ended before, and none after. The worst wait was 935 ms. The cost is that an association whose retransmission is lost too moves one congestion window in 40 ms until the hole is filled.
 
 ## Giving way was not enough
 

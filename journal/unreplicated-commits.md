@@ -94,6 +94,11 @@ is the commonest spool. That fault is a rollback by any definition, so only the 
 We looked for a way to tell the application of an association that was opened in the forgotten moment. Its packets look like those of any association that has ended, and its tag is drawn before there is any state. A notice after every
 resumption would say nothing. It stays within the one exception.
 
+## A gate that stays shut
+
+A lone primary whose disk hangs releases nothing. Its retransmission timers ran all the same, and counted against the peers what had never left. The engine's timers and sending now rest once output has waited for a second while none has left.
+`Primary.BlamesNoPeerForTheTimeThatItsGateIsShut` hangs the disk for 30 s.
+
 ## A class that aims at races
 
 Each of these took three faults within a few round trips, which `multiple` draws by luck. `races` draws 6 to 16 faults, most of them within 50 ms of a change of role.

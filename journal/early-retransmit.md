@@ -20,3 +20,5 @@ In `ports` the worst had waited 2,577 ms. By the slope of that tail, about one r
 | **A probe only while the peer's window holds us back** | The last chunk has the I bit then, so a SACK is due at once. Ordinary traffic never arms it |
 
 **A wrong guess:** that a SACK without progress shows a refusal, and should call the probe off. With shadowing a SACK often comes twice, and one run still waited 2,428 ms. Without that rule the same seed waited 1,141.
+
+**Another:** that the smoothed round trip would do. A fault holds the gate for 0.2 s, and that one sample kept the estimate too high to be of use. A run waited 2,408 ms that way. The wait is now three times the latest sample.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "sctp/types/config.h"
 
@@ -18,11 +17,6 @@ class RetransmissionTimeout {
     constexpr uint32_t kEnoughDoublings = 20;
     const Duration first = Bounded(smoothed_ == Duration{} ? group_->rto_initial : Estimate());
     return Bounded(first * (1 << std::min(timeouts, kEnoughDoublings)));
-  }
-  // How long a SACK may take that was asked for at once, if that is known and well under the timeout.
-  std::optional<Duration> early_value() const {
-    const Duration wait = std::max(2 * Estimate(), kLeastEarly);
-    return smoothed_ != Duration{} && wait < value_ ? std::optional(wait) : std::nullopt;
   }
   Duration smoothed_round_trip() const { return smoothed_; }
 
@@ -44,7 +38,6 @@ class RetransmissionTimeout {
 
  private:
   static constexpr Duration kGranularity = 1ms;
-  static constexpr Duration kLeastEarly = 30ms;
   static constexpr Duration kLongest = 1h;
 
   Duration Estimate() const { return smoothed_ + 4 * std::max(variation_, kGranularity); }

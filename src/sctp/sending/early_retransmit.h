@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "base/time.h"
@@ -16,18 +17,28 @@ class EarlyRetransmit {
  public:
   static constexpr size_t kMostChunksInFlight = 3;
 
-  void Watch(Tsn earliest, Instant deadline) {
-    if (std::exchange(watched_, earliest) != earliest) deadline_ = deadline;
+  // Only the latest counts. One stall of the gate would inflate a smoothed value for a long time.
+  void OnRoundTrip(Duration round_trip) {
+    wait_ = std::chrono::ceil<Wait>(std::max<Duration>(kRoundTrips * round_trip, kLeastWait));
+  }
+  void Watch(Tsn earliest, Instant now) {
+    if (wait_ > 0s && std::exchange(watched_, Wrap(earliest)) != Wrap(earliest)) deadline_ = now + wait_;
   }
   bool Expire(Tsn earliest, Instant now) {
     if (now < deadline_) return false;
     deadline_ = kNever;
-    return watched_ == earliest;
+    return watched_ == Wrap(earliest);
   }
   Instant deadline() const { return deadline_; }
 
  private:
-  Tsn watched_{};
+  using Wait = std::chrono::duration<int32_t, std::milli>;  // Every association has one, so it is kept small.
+
+  static constexpr int kRoundTrips = 3;
+  static constexpr Duration kLeastWait = 30ms;
+
+  Wait wait_{};
+  wire::Tsn watched_{};
   Instant deadline_ = kNever;
 };
 

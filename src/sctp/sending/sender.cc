@@ -57,14 +57,14 @@ bool Sender::Flush(Bundler& bundler) {
     destination.congestion.OnIdle((context_.now - destination.last_data_at) / destination.rto.value());
   }
   const Obstacle obstacle = SendBurst(bundler, path);
-  if (obstacle == Obstacle::kPeer) OnHeldByPeer(destination);
+  if (obstacle == Obstacle::kPeer) OnHeldByPeer();
   return obstacle == Obstacle::kBurst;
 }
 
-void Sender::OnHeldByPeer(const Destination& destination) {
+void Sender::OnHeldByPeer() {
   const bool is_in_doubt = position_unknown_ || timed_out_ || tcb_.probation.outbound;
   if (is_in_doubt || outstanding_.chunks_in_flight() > EarlyRetransmit::kMostChunksInFlight) return;
-  if (const auto wait = destination.rto.early_value()) early_.Watch(earliest(), context_.now + *wait);
+  early_.Watch(earliest(), context_.now);
 }
 
 // Returns what ended the burst.

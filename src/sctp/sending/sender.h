@@ -70,7 +70,7 @@ class Sender {
   bool HasRoomForPacket(size_t destination) const;
   void NoteSent(Tsn tsn, size_t size, const Path& path);
   void OnTimeout(size_t destination);
-  void OnHeldByPeer(const Destination& destination);
+  void OnHeldByPeer();
   Tsn earliest() const { return tcb_.outbound.position().acknowledged.next(); }
 
   // sender_acknowledgements.cc

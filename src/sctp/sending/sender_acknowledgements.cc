@@ -89,6 +89,7 @@ void Sender::OnProgress(const Outstanding::Progress& progress) {
   if (progress.highest) timed_out_ = resend_on_heartbeat_ = false;
   if (timed_ && outstanding_.IsAcknowledged(timed_->tsn)) {
     paths_.destinations()[timed_->destination].rto.Measure(context_.now - timed_->sent_at);
+    early_.OnRoundTrip(context_.now - timed_->sent_at);
     timed_.reset();
   }
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {

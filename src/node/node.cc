@@ -205,7 +205,7 @@ void Node::Steer() {
       primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
     steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
-                  context_.hearing.unanswered_for(), context_.coverage);
+                  context_.hearing.unanswered_for(), self_test_.has_flaw());
   }
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));

@@ -24,6 +24,7 @@ class SelfTest {
   // None, unless the standby is in sync.
   pair::Flaws flaws() const;
   bool gives_way() const;
+  bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
   // For steering. A primary that does not probe has no reason to doubt itself.
   bool hears_peers() const { return !tests_peers() || context_.hearing.just_answered(); }
 

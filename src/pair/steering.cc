@@ -22,7 +22,7 @@ void Steering::OnRoleChanged(Role role, Reason reason) {
   if (role == Role::kPrimary) hold_down_.Begin(reason == Reason::kGaveWay);
 }
 
-void Steering::Step(bool linked, bool hears_peers, Duration unanswered, const Coverage& coverage) {
+void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw) {
   const bool serving = role_ == Role::kPrimary || following();
   if (!serving) {
     Hold(config_.side, false);
@@ -31,7 +31,7 @@ void Steering::Step(bool linked, bool hears_peers, Duration unanswered, const Co
     Hold(config_.side, true);
     Hold(Other(config_.side), config_.shadowing);
   } else if (role_ == Role::kPrimary) {
-    hold_down_.Step(mate_.stance(), unanswered >= kPeersPatience || coverage.misses_peers || coverage.half_works);
+    hold_down_.Step(mate_.stance(), unanswered >= kPeersPatience || has_flaw);
     StepPrimary(linked, hears_peers, unanswered);
   } else {
     StepFollower();

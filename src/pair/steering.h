@@ -18,8 +18,8 @@ class Steering {
 
   void OnRoleChanged(Role role, Reason reason);
   // `linked`: relayed packets would reach the primary. `hears_peers`: some have just answered this machine.
-  // `unanswered`: for how long it has been probing them in vain.
-  void Step(bool linked, bool hears_peers, Duration unanswered, const Coverage& coverage);
+  // `unanswered`: for how long it has been probing them in vain. `has_flaw`: it misses some of them, or an application.
+  void Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw);
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
 
   bool Holds(Side side) const { return holds_[Index(side)]; }

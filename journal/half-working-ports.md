@@ -46,6 +46,7 @@ Behind a lossy port every peer seems silent now and then. The trial then had nob
 With sixty, giving way took 0.35 to 0.9 s, and a run with the rogue waited 1,951 ms. **A wrong guess** was that busy turns kept suspending the inquiry; a trace showed none. It takes 0.21 to 0.23 s again, and that seed waits 721 ms.
 
 **One peer could keep a broken primary in its role.** By ignoring the standby's probes it gave the standby a flaw, and a primary without its application gave way only to a flawless one.
+With the rogue and a cut of the management network, messages waited for the whole cut, 4,077 ms. The same seed now waits 411 ms. With adoption the standby must also be lent its address for that.
 
 We also suspected false verdicts on routed sites with one-way cuts. Two drills with each of the four such cuts, with and without adoption, showed none.
 
@@ -65,6 +66,7 @@ On one seed with six such faults, three associations ended before, and none afte
 
 **A wrong guess:** that a standby which stops answering heartbeats would be left by the peers. With that, the outside check still saw a wait of 3,750 ms. We take it that small DATA got through and kept the path active at the peer,
 while each large packet waited for a timeout. So the standby now ignores all that comes from a peer which has the primary's address to turn to.
+With adoption it does not, since it then has its address only for a trial. Its verdict may be stale by then, and a stock peer once waited 3.1 s at such a trial, on a starved machine.
 
 | worst wait, with 8 peers and messages of up to 70 KB | large frames dropped | half lost |
 | --- | --- | --- |

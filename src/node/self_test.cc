@@ -94,7 +94,7 @@ void SelfTest::TestPeers(const sctp::Store& store) {
 void SelfTest::TestApplications() {
   const pair::ApplicationSet heard =
       server_.HeardSince(context_.watch.now() - context_.config.pair.application_silence());
-  const pair::ApplicationSet mates = mate_fitness().applications;
+  const auto mates = context_.mate.alive() ? std::optional(mate_fitness().applications) : std::nullopt;
   audience_.Step(tests_applications() ? heard : heard | audience_.heard(), mates);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "pair/fitness.h"
 #include "pair/watch.h"
 
@@ -13,11 +15,12 @@ class Audience {
  public:
   explicit Audience(const Watch& watch) : watch_(watch) {}
 
-  // Each set has the applications that a node has heard within Config::application_silence.
-  void Step(ApplicationSet ours, ApplicationSet mates) {
-    if (mates & ~std::exchange(mates_, mates)) mate_gained_at_ = watch_.awake();
+  // Each set has the applications that a node has heard within Config::application_silence. A mate that is silent has
+  // none, but they are not new to it when it is heard again.
+  void Step(ApplicationSet ours, std::optional<ApplicationSet> mates) {
+    if (mates && (*mates & ~std::exchange(mates_, *mates))) mate_gained_at_ = watch_.awake();
     ours_ = ours;
-    if ((mates & ~ours) == 0) {
+    if ((mates.value_or(0) & ~ours) == 0) {
       misses_ = false;
       complete_at_ = watch_.awake();
     } else if (watch_.AwakeSince(complete_at_) >= kPatience && watch_.AwakeSince(mate_gained_at_) >= kTimeToConnect) {

@@ -250,7 +250,7 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
 TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {
   Watch watch(Instant{1000s}, 4ms);
   Audience audience(watch);
-  const auto misses_after = [&](Duration duration, ApplicationSet ours, ApplicationSet mates) {
+  const auto misses_after = [&](Duration duration, ApplicationSet ours, std::optional<ApplicationSet> mates) {
     for (const Instant end = watch.now() + duration; watch.now() < end; watch.Advance(watch.now() + 1ms)) {
       audience.Step(ours, mates);
     }
@@ -262,6 +262,8 @@ TEST(Audience, ApplicationThatIsLostIsMissedSoonAndOneThatIsNewIsGivenTime) {
   EXPECT_FALSE(misses_after(1s, 0, 0));
   EXPECT_FALSE(misses_after(1400ms, 0, 1));
   EXPECT_TRUE(misses_after(200ms, 0, 1));
+  EXPECT_FALSE(misses_after(10ms, 0, std::nullopt));
+  EXPECT_TRUE(misses_after(300ms, 0, 1)) << "a moment's silence of the mate does not make its application new";
 }
 
 TEST(Flaws, PrimaryGivesWayForAnApplicationOnlyToAStandbyThatLacksNothing) {

@@ -194,6 +194,18 @@ TEST_P(Sending, SilentPeerFailsAndEverySendComesBack) {
   EXPECT_EQ(outcomes, (std::vector{kUnknown, kUnknown, kUnknown, kNeverSent, kNeverSent}));
 }
 
+TEST_P(Sending, ProbeOfAClosedWindowThatGetsNoAnswerCountsAgainstItsPath) {
+  Connect();
+  MaybeHandOver();
+  peer.window = 0;
+  peer.Send(peer.Sack(0));
+  Send(1);
+  size_t probes = 0;
+  for (int step = 0; step < 500 && probes < 2; ++step, gateway.Advance(10ms)) probes += peer.Take(kData).size();
+  ASSERT_EQ(probes, 2u);
+  EXPECT_EQ(Status().paths[0].state, PathState::kPotentiallyFailed);
+}
+
 TEST_P(Sending, ClosedWindowIsProbedForAsLongAsThePeerAnswersAndResumesAtOnce) {
   Connect();
   MaybeHandOver();

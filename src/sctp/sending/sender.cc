@@ -92,6 +92,7 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
   fast_retransmit_due_ = false;
   paths_.DestinationOf(path).congestion.set_limiting(obstacle == Obstacle::kCongestion || obstacle == Obstacle::kBurst);
   if (!last) return obstacle;
+  refused_ = false;  // A peer that refuses these too will say so. Silence means that the path has failed.
 
   // RFC 9260, 6.1: if we may have to wait for the SACK, the peer must not sit on it for 200 ms.
   last->immediate = recovering || obstacle != Obstacle::kNothingToSend || !HasRoomForPacket(index) ||

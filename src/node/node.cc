@@ -189,7 +189,8 @@ Instant Node::Flush() {
 pair::Progress Node::GatherProgress() const {
   pair::Progress progress = primary() ? primary()->progress() : pair::Progress{};
   if (standby()) progress.linked = standby()->linked();
-  progress.fed = standby() && standby()->fed();
+  // Even the first batch may be applied only in part, if a fact in it does not fit.
+  progress.fed = standby() && (standby()->fed() || (replica_->associations.founded() && !replica_->whole));
   progress.whole = replica_->whole;
   progress.testimony = self_test_.testimony();
   progress.proven_stale = server_.saw_later_state() || (primary() && primary()->engine().condemned());

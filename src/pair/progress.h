@@ -44,7 +44,7 @@ struct Progress {
   std::optional<JournalProgress> journal;    // of a primary
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
-  bool fed = false;                          // of a follower: it has applied a batch of the present epoch
+  bool fed = false;                          // of a follower: it has applied facts of the present epoch
   bool proven_stale = false;                 // an application or a peer has seen more than this state holds, or its end
 };
 

@@ -246,6 +246,23 @@ TEST(Standby, RelaysAgainTheDataThatALostSessionTookWithIt) {
   EXPECT_GT(pair.sacks, sacks);
 }
 
+TEST(Standby, CatchesUpAgainAfterAFactInItsFirstBatchDidNotFit) {
+  fuzz::SmallPair pair;
+  bool spoiled = false;
+  bool facts_follow = false;  // They are sent apart from their record's head.
+  pair.on_link = [&](Bytes& bytes) {
+    if (spoiled || bytes.size() <= kRecordLengthSize) return;
+    if (!std::exchange(facts_follow, bytes[kRecordLengthSize] == link::Facts::kType)) return;
+    size_t last_size = 0;
+    for (ByteView rest = bytes; const auto fact = TakeRecord(rest);) last_size = fact->encoded_size();
+    bytes.at(bytes.size() - last_size + kRecordLengthSize) = 200;  // No fact has this type.
+    spoiled = true;
+  };
+  pair.Form();
+  EXPECT_TRUE(spoiled);
+  EXPECT_EQ(pair.node(Side::kB).role(), pair::Role::kStandby);
+}
+
 TEST(Standby, LeavesUnansweredTheHeartbeatsThatMayHaveWaitedThroughALongPause) {
   fuzz::SmallPair pair;
   pair.Form();

@@ -73,7 +73,7 @@ def parse_fault(line):
 
 def _instructions(setting, topology, pair):
     outside = f"/proc/{setting.sandbox.outer_pid}"
-    enter = f"nsenter -t {setting.sandbox.outer_pid} -m -w{os.getcwd()}"
+    enter = f"nsenter -t {setting.sandbox.outer_pid} -m -p -w{os.getcwd()}"
     if not setting.sandbox.privileged:
         enter += " -U --preserve-credentials"
     a, b = setting.network.service.values()

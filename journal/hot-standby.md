@@ -57,9 +57,32 @@ The first sync need not wait for the snapshot. A live fact has its association r
   To keep that state right while the log changes the associations would need a second path for every fact.
 - **Attaching during the swap.** The library would write its requests to both machines, with two cursors and a way to call one off. The application's first bytes now come 1 to 2 ms after the
   swap, and the loop is replaying meanwhile.
-- **A reserve of touched heap.** It was written, and dropped when [the loop's heap got huge pages](steady-path.md).
 
-## A deviation
+## The busiest association's window
 
-A successor's first congestion window is 16 packets, where RFC 9260 has about three for a new path. It applies only if the successor has missed no packet, and the predecessor had
-no message waiting for its window. It halves with each timeout in which it is not used. We have not measured it on a thin path to the peers.
+At 400,000 messages/s and more, most messages were late by 50 ms after a power cut, and one association's by 115 to 306. Its capture showed a congestion window that began at three packets and grew by two or three steps
+in each round trip of 20 ms. There were two causes.
+
+- A successor inherited a window only if its predecessor had kept no message waiting, which we took for the sign of an uncongested path. But a busy predecessor makes messages wait, so that they share packets.
+  So the very associations that needed a window got none.
+- Slow start counted at most two packets for a SACK. The drill's lean peers send one SACK for each batch that they read, so the window grew in a straight line. usrsctp SACKs every second packet, and gains nothing from the cure.
+
+A successor's first window is now 16 packets more than its predecessor had in flight, if no more than 128 KiB were waiting. One SACK counts for up to eight packets, the figure of RFC 9406 for a sender that does not pace.
+These are the worst waits of outbound messages that were due in the first 250 ms after the cut, at 500,000/s, with two seeds on a busy host:
+
+| the successor inherits if | packets for a SACK | ms |
+| --- | --- | --- |
+| one burst or less was waiting (26a1a92) | 2 | 125, 121 |
+| **128 KiB or less were waiting** | **8** | 54, 68 |
+
+We did not try the two changes apart. Replicating the window itself would be exact, but costs a fact or a field on the hot path; it was not built.
+
+**This departs from RFC 9260,** which starts a new path with about three packets. It applies only if the successor has missed no packet, and the window halves with each timeout in which it is not used.
+We have not measured it on a thin path to the peers.
+
+## Handshakes that the standby had only overheard
+
+With shadowing, 128,000 associations and a power cut 4 s after the last had opened, the successor sent 4,500 COOKIE ACKs before its first DATA. The standby had heard every handshake, and kept each in the strangers' queue,
+which it works off at the pace that protects the link. It was still doing so, and at the takeover what it had just taken out passed for recent. Freeing the rest of that queue took another 6 ms.
+
+Charging less for a packet that is not relayed would have let a flood push the peers' packets out of the tail. So a stranger's packet that the primary hears too is now kept only if it can go at once.

@@ -75,3 +75,28 @@ the association's life, and so stall a second longer at a failure. The gain woul
 in the first minutes after an avalanche. A stateful firewall would drop the packet, too.
 
 So this stall is explained and not cut. It shrinks by 55 ms for each microsecond saved on a handshake, and the peers' heartbeats wear the estimate down over some minutes.
+
+## The order of an avalanche
+
+[Fair shares](fair-shares.md) made `many-associations` fail two runs of three. By RFC 9260's formulas, the peer's estimate after a handshake is 1.4 times the INIT's wait and 1.1 times the cookie's, so we took both from the capture. There were three causes.
+
+1. **Newcomers overtook.** All strangers share one slice of a turn. A packet whose sender had nothing waiting took it at once, and the senders with a backlog got what was left. So half of the cookies waited 108 ms or less, and
+   some for the whole avalanche, 549 ms. Now no stranger goes ahead while another waits.
+2. **The turns were small.** Cookies were read for a tenth of a turn, and the slice held 55 of them, so the loop was a fifth idle with thousands waiting. Cookies now get as long as INITs, the slice is three times as large,
+   and eight packets of one sender are served in a row, so that their answers leave together.
+3. **The gateway's niceness counted for nothing.** Where the kernel groups processes by session, it counts only within the group. Without cores of their own, the sending threads spent half of their time preempted by the peers that they had woken.
+   A gateway that leads its session now sets the group's niceness too.
+
+| 50,000 handshakes | the longest wait of an INIT, ms | of a cookie | worst stall, ms |
+| --- | --- | --- | --- |
+| 16 shared cores, 174bd3d | 62 | 909 | 3,253 |
+| the same, with the first two cures | 56, 76 | 602, 611 | not run |
+| the same, with all three (31c36e6) | 49 | 466 | 2,659 |
+| 32 cores, 6 for each machine, before the cures | 171, 72 | 675, 549 | 2,850, 2,683 |
+| the same with all three (0268e13), on a host that took the cores away for a tenth of the time | 48, 72 | 529, 523 | 2,729, 2,750 |
+
+The waits are now even, but the runs on 32 cores show no gain in the stall, and their hosts differed. The parts of the second cure were within the noise one by one. Together they cut the cookies' wait at 128,000 handshakes from
+893 and 1,035 ms to 780 and 848. We also tried real-time priority for the sending threads, without any of the cures. It gave 530 ms twice, and we dropped it, because those threads could then hold up the loop.
+
+**128,000 still miss the 3 s:** 7.5 s over UDP and 7.7 s over IP on that last host, where the slowest cookie waited 1.6 and 1.7 s. After a second the peers repeat their cookies, which adds half as many again. To pass, the pair would have to
+open about 65,000 associations a second, and it opened about 45,000 there. The loop's profile is flat: page faults 10%, reading 7%, writing to the link and the application 12%, and no function of ours above 4%.

@@ -86,3 +86,17 @@ With shadowing, 128,000 associations and a power cut 4 s after the last had open
 which it works off at the pace that protects the link. It was still doing so, and at the takeover what it had just taken out passed for recent. Freeing the rest of that queue took another 6 ms.
 
 Charging less for a packet that is not relayed would have let a flood push the peers' packets out of the tail. So a stranger's packet that the primary hears too is now kept only if it can go at once.
+
+## Measured
+
+`tools/speed.py faults faults,ip` at 31c36e6, with the seeds 9151 to 9153, four cores for each machine and no whole-program optimisation. Builds and other tests shared the host and its disk.
+Each figure is the worst wait from a fault until the next, in ms, so it includes half a second on the journal alone, and the rejoin.
+
+| | UDP: median | the worst | IP: median | the worst |
+| --- | --- | --- | --- | --- |
+| 30 power cuts | 28 | 106, 58, 30 | 27 | 208, 95, 93, 32 |
+| 9 kills | 16 | 40, 17, 17 | 8 | 11 |
+| 9 switchovers | 5 | 7 | 4 | 6 |
+
+We did not keep those runs. In the runs that we kept, the takeover of a kill stalled messages for 6 to 8 ms, and the longer waits began 50 ms or more after it. One was 342 ms, with output leaving in bursts 50 ms apart.
+We take that for the shared disk, and have not shown it. On another host, whose cores were taken away for about a tenth of the time, 30 power cuts took 30 to 52 ms, 9 kills 11 to 44, and 9 switchovers 15 to 35.

@@ -95,7 +95,7 @@ So this stall is explained and not cut. It shrinks by 55 ms for each microsecond
 | 32 cores, 6 for each machine, before the cures | 171, 72 | 675, 549 | 2,850, 2,683 |
 | the same with all three (0268e13), on a host that took the cores away for a tenth of the time | 48, 72 | 529, 523 | 2,729, 2,750 |
 
-The waits are now even, but the runs on 32 cores show no gain in the stall, and their hosts differed. The parts of the second cure were within the noise one by one. Together they cut the cookies' wait at 128,000 handshakes from
+The waits are now even, but the runs on 32 cores show no gain in the stall, and their hosts differed. The parts of the second cure were within the noise one by one. With the first, they cut the longest wait of 128,000 lean peers' cookies from
 893 and 1,035 ms to 780 and 848. We also tried real-time priority for the sending threads, without any of the cures. It gave 530 ms twice, and we dropped it, because those threads could then hold up the loop.
 
 **128,000 still miss the 3 s:** 7.5 s over UDP and 7.7 s over IP on that last host, where the slowest cookie waited 1.6 and 1.7 s. After a second the peers repeat their cookies, which adds half as many again. To pass, the pair would have to

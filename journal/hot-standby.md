@@ -99,4 +99,5 @@ Each figure is the worst wait from a fault until the next, in ms, so it includes
 | 9 switchovers | 5 | 7 | 4 | 6 |
 
 We did not keep those runs. In the runs that we kept, the takeover of a kill stalled messages for 6 to 8 ms, and the longer waits began 50 ms or more after it. One was 342 ms, with output leaving in bursts 50 ms apart.
-We take that for the shared disk, and have not shown it. On another host, whose cores were taken away for about a tenth of the time, 30 power cuts took 30 to 52 ms, 9 kills 11 to 44, and 9 switchovers 15 to 35.
+We take that for the shared disk. In ten more kills we traced the syncs: the two longest waits, of 14 and 16 ms, began with syncs of 12 and 11 ms. One of 11 ms had no slow sync.
+On another host, whose cores were taken away for about a tenth of the time, 30 power cuts took 30 to 52 ms, 9 kills 11 to 44, and 9 switchovers 15 to 35.

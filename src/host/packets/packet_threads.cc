@@ -53,7 +53,7 @@ size_t PacketThreads::backlog() const {
 bool PacketThreads::Dispatch() {
   if (has_threads() && (awake_ != 0 || UnclaimedWork() > kWorthWakingFor)) return WakeOneIfNeeded(), true;
   for (const Instant until = Now() + kCallersLongestWork; SendSome(callers_next_queue_);) {
-    if (Now() >= until) return false;
+    if (Now() >= until) return backlog() == 0;
   }
   return true;
 }

@@ -19,8 +19,6 @@ constexpr Duration kLightGather = 250us;
 constexpr Duration kHeavyGather = 500us;
 constexpr Duration kLingerAtHighRates = 3500us;
 constexpr Duration kExtraSackDelayAtHighRates = 15ms;
-// Longer than a gathering, so the loop does not sleep between two rounds. Under heavy load a sleep is rare anyway.
-constexpr Duration kPoll = kLightGather + 50us;
 // A peer measures the round trip by our SACKs, and after a failure it resends only what is older than that. Under heavy
 // load every peer has company for its packets anyway.
 constexpr Duration kWaitForCompany = 4ms;
@@ -80,7 +78,6 @@ Duration LoadController::GrowWithRate(double from_rate, Duration longest) const 
 void LoadController::Decide() {
   pace_.heavy = rate_ >= (pace_.heavy ? 0.8 : 1) * kHeavyRate;
   pace_.gather = pace_.heavy ? kHeavyGather : rate_ >= kRateWorthGathering ? kLightGather : 0us;
-  pace_.poll = !pace_.heavy && rate_ >= kRateWorthGathering ? kPoll : 0us;
   pace_.wait_for_company = pace_.heavy ? 0ms : kWaitForCompany;
   pace_.linger = input_wait() >= kLingerIfInputWaits ? std::min(input_wait(), kLongestLinger)
                                                      : GrowWithRate(kHeavyRate, kLingerAtHighRates);

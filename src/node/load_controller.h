@@ -48,7 +48,6 @@ struct Pace {
   // Handshakes that are rationed get one read this often.
   static constexpr Duration kRationEvery = 4ms;
 
-  Duration poll{};                  // A host that may spin looks for input this long before it sleeps.
   Duration wait_for_company{};      // A packet in no hurry waits so long for another to the same peer.
   Duration gather{};                // The host takes packets and requests at most this often.
   bool offloads_receiving = false;  // Other threads read the peers' packets.

@@ -33,13 +33,6 @@ TEST_F(Load, InputGathersOnlyIfMoreIsLikelyToCome) {
   EXPECT_GT(pace_.gather, 0s);
 }
 
-TEST_F(Load, AnIdleHostDoesNotSpin) {
-  Run(1s, 45);
-  EXPECT_GT(pace_.poll, pace_.gather);
-  Run(1s, 1);
-  EXPECT_EQ(pace_.poll, 0s);
-}
-
 TEST_F(Load, AtTheRatedLoadNobodyWaits) {
   EXPECT_EQ(Run(1s, 45), 1000);
   EXPECT_FALSE(pace_.heavy || pace_.offloads_receiving || pace_.congested);

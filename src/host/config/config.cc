@@ -39,7 +39,6 @@ void ReadProcess(Section& file, Config& config) {
   }
   config.shards = DefaultShards();
   config.shards_given = file.Read("shards", config.shards, 1, kMaxShards);
-  file.Read("busy_poll", config.busy_poll);
   file.Read("packet_rings", config.packet_rings);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});

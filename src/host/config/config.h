@@ -100,7 +100,6 @@ struct Config {
   std::filesystem::path run_dir = "/run/hitless";
   unsigned shards = 1;
   bool shards_given = false;
-  bool busy_poll = false;
   bool packet_rings = false;
   int realtime_priority = 10;
   LogFormat log_format = LogFormat::kText;

@@ -75,17 +75,7 @@ void Daemon::Adopt(const Config& reloaded) {
   log_.Write(Severity::kInfo, "reloaded", "Read the configuration again.");
 }
 
-// A core that has gone to sleep is slow to wake, and its waker pays too. Returns whether anything is ready.
-bool Daemon::Poll(Instant due, Instant load_due) {
-  const Instant until = std::min(due, Now() + gateway_.node().pace().poll);
-  for (Instant now = Now(); now < until; now = Now()) {
-    if (loop_.Wait(now, now < load_due ? Urgency::kControl : gateway_.heed())) return true;
-  }
-  return false;
-}
-
 void Daemon::Wait(Instant due, Instant load_due) {
-  if (config_.busy_poll && Poll(due, load_due)) return;
   // A timer that falls due meanwhile waits too, since a turn of its own would cost as much as one with load.
   if (Now() < std::min(due, load_due) && loop_.Wait(load_due, Urgency::kControl)) return;
   loop_.Wait(due, gateway_.heed());

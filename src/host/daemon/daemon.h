@@ -47,7 +47,6 @@ class Daemon {
  private:
   static constexpr Duration kLoopPatience = 2s;
 
-  bool Poll(Instant due, Instant load_due);
   void Wait(Instant due, Instant load_due);
   void OnSignal(int signals);
   void BeginStopping();

@@ -25,6 +25,9 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [link-transport](link-transport.md): A link that bears loss and distance: CUBIC, BBR, several streams and our own datagrams, all measured.
 - [back-pressure](back-pressure.md): Making messages wait before giving up the standby, knowing for how long, and moving a log that stands still.
 - [packet-io](packet-io.md): What a packet costs, and batched system calls against io_uring: both built and measured.
+- [packet-rings](packet-rings.md): Packet rings against ordinary sockets: both built and measured, and why sockets are the default.
+- [latency-and-cpu](latency-and-cpu.md): The p99 against processor time at the rated load, spinning, and what an idle pair spends.
+- [load-controller](load-controller.md): One place for the rules about load, a measurement for each kind of thread, and ThreadSanitizer.
 - [event-loop](event-loop.md): A loop that must never look dead: its priority, its turns, and letting input gather.
 - [death-watch](death-watch.md): Telling the mate at once when only the process has died.
 - [paths](paths.md): Two signaling networks, and paths that run through the standby: what has a timer, which way a SACK goes, and how the judge still knows a stale primary.

@@ -27,4 +27,6 @@ The gateway needs no new state, and no frame changes. An older library keeps its
 
 - A commit that is made while `Lost` waits is written off, and its sends come back. They came after the next `Resumed`. A worker that then committed them named an association that was not in its share, and was refused for ever.
   This was a known flaw that we had thought harmless. They now come with the other notices of the loss, and the checker has lost two special cases.
+- A worker that had had requests accepted by a successor, which then died, came back to the deposed primary. That compared them with the mailbox's count, not the seat's, and so did not learn that it was stale.
+  It refused the worker's next request as malformed (`crews` 306116277 at df56773).
 - A commit that named one association once for each of 439 events was refused, because the library counted each event once for every later one.

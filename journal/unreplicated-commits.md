@@ -102,4 +102,4 @@ A lone primary whose disk hangs releases nothing. Its retransmission timers ran 
 ## A class that aims at races
 
 Each of these took three faults within a few round trips, which `multiple` draws by luck. `races` draws 6 to 16 faults, most of them within 50 ms of a change of role.
-`swarm` has more faults still, of only a few kinds in each run. `crews` gives workers the faults of `multiple`, and found [three bugs](late-bids.md) that no other class had.
+`swarm` has more faults still, of only a few kinds in each run. `crews` gives workers the faults of `multiple`, and found [four bugs](late-bids.md) that no other class had.

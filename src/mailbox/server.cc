@@ -157,7 +157,9 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   if (!service_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
 
   const Position& position = service_->store.PositionOf(connection.application);
-  const bool ahead = attach.received > position.offered || attach.accepted > position.last_request;
+  // A worker's requests are counted by its seat, which may be far behind the mailbox's count.
+  const Share share = position.HolderOf(attach.worker) == attach.instance ? position.ShareOf(attach.worker) : Share{};
+  const bool ahead = attach.received > position.offered || attach.accepted > position.LastRequestOf(share);
   if (ahead) {
     saw_later_state_ = true;
     log_.Write(Severity::kAlarm, "stale_state",

@@ -107,6 +107,19 @@ TEST_F(Workers, LateBidDoesNotReviveTheShareOfOneThatMissedItsDeposition) {
   EXPECT_THAT(a().replica->Confirm(id), ElementsAre("one=1"));
 }
 
+TEST_F(Workers, OneThatHasSeenMoreOfItsOwnSeatShowsTheStateToBeStale) {
+  Staff(2, 2);
+  for (int count = 0; count < 10; ++count) workers.back().application->Send(FirstOf(workers.back()), "busy");
+  Run();
+  auto earlier = a().replicated();
+  workers.front().application->Send(FirstOf(workers.front()), "forgotten");
+  Run();
+  machines[0].silent = true;
+  b().Serve(now, kFirst, {2}, std::move(earlier));
+  Run();
+  EXPECT_TRUE(b().server.saw_later_state());
+}
+
 TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
   Staff(1, 1);
   for (int count = 0; count < 500; ++count) a().replica->Arrive(ids.front(), "one");

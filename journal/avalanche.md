@@ -100,3 +100,12 @@ The waits are now even, but the runs on 32 cores show no gain in the stall, and 
 
 **128,000 still miss the 3 s:** 7.5 s over UDP and 7.7 s over IP on that last host, where the slowest cookie waited 1.6 and 1.7 s. After a second the peers repeat their cookies, which adds half as many again. To pass, the pair would have to
 open about 65,000 associations a second, and it opened about 45,000 there. The loop's profile is flat: page faults 10%, reading 7%, writing to the link and the application 12%, and no function of ours above 4%.
+On 16 shared cores, where the peers are slower, one run over UDP took 3.9 s.
+
+### A failure that we have not explained
+
+At 306773c, on 16 shared cores, seed 9171 stalled for 2,734 ms and seed 9172 for 6,835. That run had an ordinary p99, so few associations waited so long, and we did not keep it. To get a capture we ran its avalanche 14 times more,
+and the whole workload once. No handshake packet was repeated, the slowest cookie waited 375 to 543 ms, and the whole run stalled for 2,536 ms. That does not clear it.
+
+Such a wait fits a peer that believes in a round trip of over 2 s, as after a lost INIT or INIT ACK. In 9 of the 14 avalanches the loop logged turns of 10 to 13 ms, with the time that it woke late. A longer one could let the lease lapse
+or cause a takeover, and lose handshakes that way. That is a guess, and the place to begin.

@@ -107,5 +107,5 @@ On 16 shared cores, where the peers are slower, one run over UDP took 3.9 s.
 At 306773c, on 16 shared cores, seed 9171 stalled for 2,734 ms and seed 9172 for 6,835. That run had an ordinary p99, so few associations waited so long, and we did not keep it. To get a capture we ran its avalanche 14 times more,
 and the whole workload once. No handshake packet was repeated, the slowest cookie waited 375 to 543 ms, and the whole run stalled for 2,536 ms. That does not clear it.
 
-Such a wait fits a peer that believes in a round trip of over 2 s, as after a lost INIT or INIT ACK. In 9 of the 14 avalanches the loop logged turns of 10 to 13 ms, with the time that it woke late. A longer one could let the lease lapse
+Such a wait fits a peer that believes in a round trip of over 2 s, as after a lost INIT or INIT ACK. In 10 of the 14 avalanches the loop logged turns of 10 to 13 ms, with the time that it woke late. A longer one could let the lease lapse
 or cause a takeover, and lose handshakes that way. That is a guess, and the place to begin.

@@ -56,7 +56,8 @@ class TwoNetworks : public ::testing::Test, protected GatewayAndPeer {
     peer.SendWithTag({}, peer.Init());
     peer.Take();
     std::vector<IpAddress> named;
-    for (const wire::Parameter parameter : wire::Init::Parse(peer.Last(kInitAck)).value().parameters) {
+    const wire::Init init_ack = wire::Init::Parse(peer.Last(kInitAck)).value();
+    for (const wire::Parameter parameter : init_ack.parameters) {
       if (const auto address = wire::ParseAddress(parameter)) named.push_back(*address);
     }
     return named;

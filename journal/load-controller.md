@@ -43,6 +43,13 @@ On the loop, 1 ms would show in the p99, and 20 ms would close the fence.
 These drills ran no hook and freed no large copy, so they show nothing for `hook` or `disposal`. [An earlier measurement](event-loop.md#the-allocator) is of freeing a copy. `log`, `chores` and `hook` stay for a reason that no drill of a healthy site shows:
 they wait for another program, which may never answer. We considered one thread for all of them, but then a role hook that takes its 10 s would hold up the steering hook in a takeover.
 
+## With every core busy
+
+We ran `drill/busy.toml` twice for ten minutes, at half scale with seed 7301, on six cores that each had a busy loop. Neither run had a takeover or lost a message.
+
+- The first failed. By mistake, simulations shared the machine for four minutes, and then a drill of `surge` for 11 s. During that drill messages waited up to 6.6 s, and the standby was dropped for 3.2 s.
+- The second had the machine to itself, and passed. Its worst wait was 53 ms.
+
 ## ThreadSanitizer
 
 `tests/threads` compiles only the code that several threads run, without optimisation, which takes about 100 s of one core. It runs the tests of the packet and stream threads, and a drill with a switchover, a backlog, a kill and a rejoin.

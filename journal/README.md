@@ -8,6 +8,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [hot-standby](hot-standby.md): Where the milliseconds of a takeover went, what a standby now has ready, and what it still does not do early.
 - [payload-replication](payload-replication.md): Replicate payloads before the SACK, or SACK once the application has committed: both built and measured.
 - [more-load](more-load.md): Doubling the highest load: the cost of each peer, cache misses, and a collapse that we misread.
+- [highest-rate](highest-rate.md): Towards 600,000 messages a second, where the packets are the limit: fewer of them, and a third sender.
 - [overload](overload.md): Who waits when there is too much, and why it must not be the peers' packets.
 - [fair-shares](fair-shares.md): What a peer is, and how one that floods or hoards is kept from harming the others.
 - [one-log](one-log.md): Why there is one log and one state-machine thread, and not one for each shard.
@@ -61,6 +62,8 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [judge](judge.md): Judging 100 million messages in seconds.
 - [reference-peer](reference-peer.md): The test peer, whose code is frozen, and the faults that we found in it first.
 - [engine-speed](engine-speed.md): What the SCTP engine costs for each message.
+- [steady-path](steady-path.md): A shorter way for the ordinary message, and the huge pages that we built and removed.
+- [streams-thread](streams-thread.md): One thread for the busy connections, and a busy application that decodes for itself.
 - [exec](exec.md): Running programs that were written for sockets, and handing their associations to a successor.
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [workers](workers.md): Sharing the associations among several instances, a generation at a time.

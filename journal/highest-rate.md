@@ -1,7 +1,7 @@
 # Towards 600,000 messages a second
 
 **Decision.** At the highest rates the gateway makes fewer packets: a routine SACK waits up to 25 ms for DATA to travel with, and DATA lingers for 3.5 ms. The thread of the streams sends packets
-when the two packet threads are behind. @RESULT@
+when the two packet threads are behind. The pair now carries 600,000 messages a second through a power cut on both transports, but its p99 is over 10 ms from about 400,000.
 
 The drills are `tools/speed.py steady=N`: 5 s of `surge`'s traffic, every message judged, with four cores for each gateway on an otherwise idle virtual machine of 32. A figure is one run unless it says otherwise.
 
@@ -58,4 +58,24 @@ for 1,104 · 936 · 983 ms with it, and for 1,001 · 1,109 · 990 without (16 co
 
 ## Where it stands
 
-@TABLE@
+These are three seeds, at 1cf4556 and in turn with `4f1461a`. No message was wrong in any run, and no takeover was needless.
+
+| ms | messages/s | UDP | IP |
+| --- | --- | --- | --- |
+| p99 of `4f1461a` | 400,000 | 15 · 14 · 8.8 | 4,077 · 3,708 · 3,808 |
+| p99 | 400,000 | 11 · 9.0 · 18 | 22 · 9.7 · 8.0 |
+| | 500,000 | **979** · 9.5 · 15 | 23 · 34 · 21 |
+| | 600,000 | 31 · 14 · 12 | 26 · 47 · 31; with `packet_rings` 18 · 19 · 10.3 |
+| median | 600,000 | 6.9 · 6.7 · 6.4 | 9.1 · 10.2 · 8.7 |
+| worst stall of a run with a power cut and shadowing | 400,000 | 90 · 94 · 61 | 131 · 81 · 82 |
+| | 600,000 | 115 · 137 · 119 | 166 · 187 · 130 |
+
+**The target is missed.** Over UDP at 400,000/s the pair is no better than `4f1461a`, whose median is lower in two runs of three. The gain is over IP, and in what the pair can carry at all.
+The p99 is set by a few pauses of 20 to 100 ms in each run. We have not found how many of them are the host's. The run of 979 ms had a median of 156, and was not kept.
+
+On 16 cores of a shared host, 300,000/s had a p99 of 6.6 · 5.3 · 146 ms over UDP and 7.1 · 5.4 · 6.1 over IP (c23daa2's changes). In the bad run the generator itself was 12 ms late.
+An earlier build fell behind at 800,000/s, and at 600,000/s with `--cards`. In both cases the loop was saturated. With `--cards` it shares its core with a receive queue.
+
+```sh
+tools/speed.py --seed 201 steady=400 steady=400,ip steady=600 steady=600,ip struck=600 struck=600,ip    # 8 s each
+```

@@ -19,7 +19,7 @@ That work is 0.8 to 1.0 µs a message, nearly as much as the loop's own. At 600,
 A stream is lent above 40 MB/s or with 192 KB waiting, and taken back below 30 MB/s. The rated load is 20 MB/s, so it pays for no hand-over. The two threads share only a queue of plain bytes in each direction.
 The loop copies a slice out of that queue before it parses it, because one large copy fetches another core's lines faster than a parser's small reads do.
 
-We did not measure this change alone in a drill. [The highest rate](highest-rate.md) has the sum.
+[The highest rate](highest-rate.md) has what the pair carries with it.
 
 ## The library
 

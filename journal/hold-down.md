@@ -52,6 +52,8 @@ That was not enough. In 5 of about 130,000 biased seeds a message still waited 3
 The invariant that we lacked is this: *with adoption, both addresses are held by a machine that reaches every peer, if there is one.* So a primary that misses some peers now gives way to a standby with no flaw. A switchover is hitless, and each machine makes
 one for this reason at most once in ten minutes, so a hostile peer gains little. In the drill, when the primary lost a quarter of the `bare` peers for 10 s, the worst wait fell from 15,312 ms, in one run, to 2,023, 2,031 and 2,041.
 
+With this and the mends below, none of about 240,000 biased seeds of `single`, `hitch` and `spares` failed, at `0e82a39`.
+
 ## Probes that came all at once
 
 We expected the hold-down to bring the drill to about 1 s. It gave 3,048, 3,053 and 3,099 ms. All peers had been discovered together, so all were probed in the same moment of each second. A cut just after that went unseen for a second, and the peers' first repeat was lost.

@@ -7,7 +7,7 @@ target_link_libraries(hitless_client_core PUBLIC hitless_mailbox)
 # libhitless.so, which exports the C and C++ interfaces and nothing else.
 file(GLOB library_sources CONFIGURE_DEPENDS posix/*.cc c/*.cc)
 add_library(hitless_client SHARED ${library_sources})
-set_target_properties(hitless_client PROPERTIES OUTPUT_NAME hitless SOVERSION 1
+set_target_properties(hitless_client PROPERTIES OUTPUT_NAME hitless SOVERSION 2
                                                 LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(hitless_client PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
 target_link_libraries(hitless_client PRIVATE hitless_client_core OpenSSL::SSL Threads::Threads)

@@ -82,7 +82,7 @@ class Backlog {
 
 // The messages are consumed and their echoes accepted in one step. If a twin has taken over, it does them instead.
 Status Commit(Client& client, std::vector<Message>& echoes, Backlog& backlog) {
-  for (auto patience = 0ms;;) {
+  for (auto timeout = 0ms;;) {
     for (const Message& echo : echoes) {
       if (backlog.Has(echo.association)) backlog.Add(echo);
     }
@@ -90,10 +90,10 @@ Status Commit(Client& client, std::vector<Message>& echoes, Backlog& backlog) {
     backlog.Limit(client);
     std::vector<Outgoing> sends;
     for (const Message& echo : echoes) sends.push_back(echo.AsOutgoing());
-    const Result result = client.Commit(sends, backlog.Checkpoint(), patience);
+    const Result result = client.Commit(sends, backlog.Checkpoint(), timeout);
     if (result.status != Status::kQueueFull) return result.status;
     if (result.full != 0) backlog.Open(result.full);
-    patience = result.full != 0 ? 0ms : 10ms;  // The library as a whole is worth waiting for.
+    timeout = result.full != 0 ? 0ms : 10ms;  // The library as a whole is worth waiting for.
   }
 }
 

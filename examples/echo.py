@@ -61,16 +61,16 @@ def abort(client, association):
 
 def commit(client, echoes, echoed, backlog):
     """The messages are consumed and their echoes accepted in one step."""
-    patience = 0
+    timeout = 0
     while True:
         try:
             echoes = backlog.take_from(echoes)
             backlog.limit(client)
-            return client.commit(echoes, b" ".join(b"%d" % each for each in (echoed, *backlog.queues)), patience)
+            return client.commit(echoes, b" ".join(b"%d" % each for each in (echoed, *backlog.queues)), timeout)
         except hitless.QueueFull as full:
             if full.association:
                 backlog.queues[full.association] = collections.deque()
-            patience = 0 if full.association else 0.01  # The library as a whole is worth waiting for.
+            timeout = 0 if full.association else 0.01  # The library as a whole is worth waiting for.
 
 
 def read_spool(client):

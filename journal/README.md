@@ -46,7 +46,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [half-dead](half-dead.md): Machines that fail halfway, witnesses before a swap, and a standby that proves that it could serve.
 - [witnesses-and-handshakes](witnesses-and-handshakes.md): Faults that strike while an association opens or closes.
 - [half-working-ports](half-working-ports.md): A port that loses packets or drops large ones, and a standby that reaches only some peers.
-- [probation](probation.md): Noticing a journal that is a moment old, with the peers as witnesses.
+- [probation](probation.md): Noticing a WAL that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
 - [etcd-on-two-cores](etcd-on-two-cores.md): the same on a small etcd, whose load turned out not to be the limit.

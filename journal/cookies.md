@@ -11,7 +11,7 @@ association had closed, would deliver that DATA twice. RFC 9260 allows that with
 | option | |
 | --- | --- |
 | Wall-clock time in the cookie | Safety would rest on two clocks agreeing |
-| A replicated clock that ticks by facts | Writes to the journal while nothing happens |
+| A replicated clock that ticks by facts | Writes to the WAL while nothing happens |
 | Tombstones for one cookie lifetime | Their number has no bound under heavy churn, and bounding it would be unsafe |
 | **A stamp of (epoch, time since that primary began), 4,096 tombstones, and a floor** | |
 

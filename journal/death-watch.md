@@ -28,6 +28,6 @@ that was granted to an earlier process of that side is still waited out. The arb
 
 On a slower host the first packet took 11 to 20 ms, and the stall was 30 to 54.
 
-**The target of 15 ms is missed.** The record has changed 2 to 4 ms after the kill. On a busy machine another 8 ms passed before the first packet, largely in the first sync of a new journal file. The backlog
+**The target of 15 ms is missed.** The record has changed 2 to 4 ms after the kill. On a busy machine another 8 ms passed before the first packet, largely in the first sync of a new WAL file. The backlog
 then takes 15 to 25 ms more: the application must attach again, and its messages leave among [the sweep's](worst-stall.md#the-sweep-held-up-the-backlog). A standby that had its file and its engine ready would
 save some of that. It is not built.

@@ -29,11 +29,11 @@ machines. All figures here are from virtual machines of 8 cores, whose processor
 We had taken the 100 ms stalls for pauses of the machine, "a pause like any other". They are not: seven cores ran on. No
 one limit suits all three kinds, but each leaves its own evidence.
 
-## A late loop: sentinels
+## A late loop: backup heartbeat threads
 
-Two threads, each bound to a core, repeat the loop's last heartbeat once it is two intervals old (`host/sentinels.h`). The
-mate believes repeats for `patience_ms`, 250, and then takes the loop for hung. So heartbeats still prove that the data
-path runs, within that bound. Power loss, a kill and a pause silence the sentinels too, and are found at the short limit.
+Two threads, each bound to a core, repeat the loop's last heartbeat once it is two intervals old (`host/backup_heartbeats.h`). The
+mate believes repeats for `max_timeout_ms`, 250, and then takes the loop for hung. So heartbeats still prove that the data
+path runs, within that bound. Power loss, a kill and a pause silence the backup heartbeat threads too, and are found at the short limit.
 
 **Why a repeat, and not a message of its own.** Signing one would take OpenSSL and so the allocator, which is one of the
 things that hold the loop up. A repeat is a copy and a system call. It cannot renew a lease, as it echoes nothing new, so
@@ -44,16 +44,16 @@ The loop's thread of either node was stopped by a debugger for 40 to 140 ms, twe
 | | takeovers | worst stall, ms |
 | --- | --- | --- |
 | before (42f56a4) | 12 | 413 |
-| with sentinels | 0 | 160 |
+| with backup heartbeat threads | 0 | 160 |
 
-Each sentinel wakes about 235 times a second and uses 0.4 to 0.55% of a core. The cost falls with the rate of heartbeats,
+Each backup heartbeat thread wakes about 235 times a second and uses 0.4 to 0.55% of a core. The cost falls with the rate of heartbeats,
 and a process that is confined to one core has only one. The simulator holds loops up too: with the bound taken out, 2
 seeds of 1,000 break the 3 s promise. The SPIN model needed no change, since any of its timeouts may already fire at any time.
 
-## A network or host that stalls: an allowance
+## A network or host that stalls: an extra timeout
 
 The limit grows after silences that were no failure, up to the same 250 ms, and fades in at most ten minutes
-(`pair/allowance.h`). Each node tells the other, so a restart forgets nothing. `hitless status` shows the present limit.
+(`pair/adaptive_timeout.h`). Each node tells the other, so a restart forgets nothing. `hitless status` shows the present limit.
 
 **Not every survived silence may count.** That was the first idea, but a pause of 120 ms would then make the next real
 takeover slower than the 100 ms that we promise. So there are two rules:
@@ -64,7 +64,7 @@ takeover slower than the 100 ms that we promise. So there are two rules:
 - **A near miss** of any cause, up to twice the configured limit, makes the limit twice that silence: 80 ms at most. We had
   left this out as needless, until the probe showed the rationing above, 3 ms short of a takeover.
 
-A closed link connection cancels the allowance, since the network has just delivered it: a crashed process is found at
+A closed link connection cancels the extra timeout, since the network has just delivered it: a crashed process is found at
 the short limit anywhere. We did not make it end the wait altogether. The lease must be waited out anyway, so that would
 save only the swap, and a reset connection would become a takeover.
 
@@ -87,9 +87,9 @@ We feared that a lease of 20 ms would lapse under load, and had a longer one des
 fence. It did not lapse once in nine runs at 2.5 and 3.7 times the rated load, some of them overloaded, so that was not
 built. With every core busy it lapsed 4 to 89 times in half an hour, and that [was not harmless](fence.md). Lower than 20 is within the rationing's reach. During an upgrade the longer of the two nodes' limits holds.
 
-**The rest of a takeover** is 8 to 12 ms. We had blamed the swap and the journal's first sync, but each takes only about 2 ms.
+**The rest of a takeover** is 8 to 12 ms. We had blamed the swap and the WAL's first sync, but each takes only about 2 ms.
 A trace showed three turns of replay, of up to 4 ms each, with the first commit waiting for the end of the third. Shorter turns
-gained less than we expected, because the work is the same. What is left is restating 2,000 associations to the journal.
+gained less than we expected, because the work is the same. What is left is restating 2,000 associations to the WAL.
 
 | three seeds each, ms | takeover at da5e44e | at a9d3ed7 | worst stall of each run at da5e44e | at a9d3ed7 |
 | --- | --- | --- | --- | --- |
@@ -129,20 +129,20 @@ the order to strike, which takes up to 0.3 s to carry out.
 | --- | --- | --- | --- |
 | the primary loses power, is paused, is partitioned, loses power | passed | none | takeovers in 88, 83, 148 and 240 ms; worst stall 805 ms |
 | the same, another seed | passed | none | 90, 99, 103 and 120 ms; worst stall 769 ms |
-| the standby loses power, then the lone primary for 5 s | **failed** on one wait | one drop of the standby, for 36 ms | It resumed from its journal, and nothing was lost. The wait was the outage itself, 4,990 ms, and our workload had left the limit at 3 s |
+| the standby loses power, then the lone primary for 5 s | **failed** on one wait | one drop of the standby, for 36 ms | It resumed from its WAL, and nothing was lost. The wait was the outage itself, 4,990 ms, and our workload had left the limit at 3 s |
 | eight minutes without a fault, on three machines (4a8b795) | passed | none | the limit had risen to 234 ms; the longest silence was 65 ms |
 
 The one drop came 22 s after that pair had first started. The old detector dropped its standby twice in three minutes of the last kind of run.
 
 **The failed run's workload was wrong.** The 3 s promise is for the failure of one machine. With both off for 5 s no gateway
 can keep it, which is why `workloads/last-machine.toml` has always allowed 30 s. The run stays failed and was not judged again.
-It was also too easy: the application kept up, so the journal held next to nothing that it had not already been given.
+It was also too easy: the application kept up, so the WAL held next to nothing that it had not already been given.
 
 ### Again, at 87ee4f6
 
 Five other machines of 8 cores, MTU 1500, rated load, default settings, fresh seeds. The first kind of run has the same limits as
 above: 1 s of stall, no restart, four takeovers, redundant in 3 s. The second is `workloads/last-machine.toml` itself, with its faults
-struck by hand, `stop-reading` included. The power now goes with no cut before it, so the journal has no quiet moment in which
+struck by hand, `stop-reading` included. The power now goes with no cut before it, so the WAL has no quiet moment in which
 to sync. To keep the dead machine silent, a rule drops its unreachables, resets and FINs until its gateway listens again.
 
 | run | seed | verdict | needless changes | |
@@ -153,7 +153,7 @@ to sync. To keep the dead machine silent, a rule drops its unreachables, resets 
 | the same | 888801 | passed | none | worst stall 11.6 s |
 | the same, to try the procedure, on an earlier build (fd91271) | 555001 | passed | none | worst stall 6.6 s |
 
-In each `last-machine` the primary resumed from its journal, all 2,000 restarts were reported, and nothing confirmed was lost.
+In each `last-machine` the primary resumed from its WAL, all 2,000 restarts were reported, and nothing confirmed was lost.
 Takeovers came 282 to 788 ms after the noted times, which says little: a fault bit 0.2 s later at the soonest, a power loss 0.6 s.
 
 **Nothing was wrong with the test that failed here.** From the capture, the arbiter's record and the logs:
@@ -168,7 +168,7 @@ Takeovers came 282 to 788 ms after the noted times, which says little: a fault b
 
 With no takeover, the last fault hit the standby. It stalled a message for 1,238 ms, over the limit too.
 
-The allowance did not cover it: that is earned by late heartbeats, and a log that is late earns none. It was the second needless
+The extra timeout did not cover it: that is earned by late heartbeats, and a log that is late earns none. It was the second needless
 drop to come just before a partition ([the first](soak-and-fleet.md#separate-machines)). [The cause was BBR](late-standby.md), these hosts' default for TCP, which
 every ten seconds or more sends four segments a round trip for 200 ms. The link no longer uses it, and a log that stands still is now given 250 ms. We tried
 400, and gave it up: `carrier` peers left the primary's address meanwhile.

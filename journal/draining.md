@@ -1,7 +1,7 @@
 # Draining 4 GB, and a catch-up that did not end
 
 **Decision.** Messages for an application do not wait in the output gate. The gateway commits how far it has offered the mailbox, and then
-sends straight from the mailbox as fast as the application reads. The journal is not compacted while the state shrinks, and a catch-up may
+sends straight from the mailbox as fast as the application reads. The WAL is not compacted while the state shrinks, and a catch-up may
 fall further behind when the state is large.
 
 A mate that already holds the payloads now [reuses them](rejoining.md).
@@ -33,13 +33,13 @@ fit the cache. It is the same way for every delivery, and it also does without t
 
 It has a price. "Offered" can now be well past what the application got, by up to the 65,536 that may be uncommitted. So after
 a crash with a backlog, a successor sees more messages flagged as maybe seen than it did, if they are large or its buffer is small. And an
-application that has only been working off a backlog is no witness against a rolled-back journal; its requests still are, and so are [the peers](probation.md).
+application that has only been working off a backlog is no witness against a rolled-back WAL; its requests still are, and so are [the peers](probation.md).
 
 ## Work that was thrown away
 
 By itself that gained nothing that we could measure. The same runs showed two kinds of waste.
 
-- **The journal compacted itself in the middle of the drain,** at 300 to 435 MB/s, because half of what it described had gone.
+- **The WAL compacted itself in the middle of the drain,** at 300 to 435 MB/s, because half of what it described had gone.
   It copied 2 GB that were about to go too. Compaction now waits while the state shrinks by more than its slack in a second.
 - **The catch-up was abandoned,** up to three times, when the peers' burst put it 64 MB behind. That threw away a gigabyte
   to save 64 MB. The limit now grows by a sixteenth of the state. That backlog used to be held twice, in the feed and in the

@@ -48,11 +48,11 @@ would go wrong as soon as two overlap on one host.
 
 ## Losing power
 
-Killing the processes is not enough. The page cache would keep what the journal never synced, so a journal that forgot
+Killing the processes is not enough. The page cache would keep what the WAL never synced, so a WAL that forgot
 `fsync` would pass. Each disk is therefore an ext4 of its own, stopped with `EXT4_IOC_SHUTDOWN` and no log flush; a
 test sees an unsynced line vanish. The price is a slower sync: 1.5 ms through the loop device against 0.38 ms on the
 disk beneath, so a lone primary looks a little worse here than it would on that disk. A tmpfs beneath would have hidden
-the cost of the journal altogether.
+the cost of the WAL altogether.
 
 Rather than list what a reboot forgets, the drill moves the host's interfaces to a new namespace. With the remount that
 takes 90 to 170 ms, which is the shortest power cut that it can stage. At first this was done at once. But it takes the

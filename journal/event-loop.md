@@ -3,7 +3,7 @@
 **Decision.** The loop runs at a raised ordinary priority, and takes real-time priority for 10 s whenever it has been delayed. Its turns are
 bounded by the clock, and not by counts. Under load it lets input gather for half a millisecond between turns, which saves CPU.
 
-Until it had [sentinels](detection.md), 32 ms of the loop's silence was a takeover. All traffic still waits for it, so its
+Until it had [backup heartbeat threads](detection.md), 32 ms of the loop's silence was a takeover. All traffic still waits for it, so its
 longest stall matters more than its speed. Drills are as described in [packet-io](packet-io.md); "crowded" is the same kind
 of machine with a load average of 30 to 100.
 
@@ -61,7 +61,7 @@ We had expected mimalloc to win, as it frees across threads without a lock. But 
 allocated, which would have caused a takeover in every run. jemalloc costs 19% more memory at this message size.
 It had stalls of its own when gigabytes drained: see [held-state](held-state.md#the-allocator).
 
-## The journal's files
+## The WAL's files
 
 An append of 16 KB and `fdatasync`, p50 and p99 in ms, two runs:
 

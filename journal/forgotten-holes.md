@@ -47,7 +47,7 @@ that nothing follows. The peer's next message reveals it; in the drill there was
 ## A wait that only looked like one: late answers to heartbeats
 
 `wide-area` failed about one run in four. An inbound message waited 2.1 to 3.0 s, always just after a primary that had been paused for 4 s came back.
-**We guessed, wrongly,** that this was a forgotten hole and that 2 s of patience was too long. But the gap blocks were never withdrawn in the two captures that we read. They showed this:
+**We guessed, wrongly,** that this was a forgotten hole and that a timeout of 2 s was too long. But the gap blocks were never withdrawn in the two captures that we read. They showed this:
 
 1. The peers' heartbeats had waited in the paused machine's socket. Once it followed the new primary it answered them, some 2,700 in 90 ms.
 2. A peer takes the time in the answer for a round trip: 2.7 s in seed 42432. The answer also brings it back to that path.
@@ -56,7 +56,7 @@ that nothing follows. The peer's next message reveals it; in the drill there was
 
 | option | |
 | --- | --- |
-| Less patience with a hole | Not built. The peer's timer was not what was missing, and it would pass over the same chunk again |
+| A shorter timeout with a hole | Not built. The peer's timer was not what was missing, and it would pass over the same chunk again |
 | Judge each heartbeat by the kernel's time of arrival | Not built. It costs every packet something, and is wrong when the whole virtual machine was paused |
 | **A follower that wakes from a pause of over 0.5 s ignores heartbeats for 0.5 s** | To the peers the pause is only that much longer. Reading the backlog took 0.15 s. DATA is relayed as ever |
 

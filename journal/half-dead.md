@@ -82,10 +82,10 @@ A machine that starts as a lone primary's side takes its predecessor for dead, a
 | --- | --- |
 | Name the machine in the record | A machine that was wiped or replaced has a new name, and a cloned one has the old name |
 | Have every primary rewrite the record every few seconds | 80 writes a second for 300 pairs, for ever, to catch a rare mistake |
-| **Knock: write the record again with a mark, and wait for one poll** | It costs nothing at rest, and 1.5 s at a fresh start |
+| **Knock: write the record again with a mark, and wait for one poll** | It costs nothing at rest, and 1.5 s at a cold start |
 
 The plain knock is unsafe, which we saw before we built it. The standby's promise is tied to one record, and any later record releases it. A third party's knock would release a standby whose primary had gone on alone.
-So a promise is now tied to the record's *edition*, which a knock does not change. `model.catches_knock_ends_promise` shows the counterexample.
+So a promise is now tied to the record's *edition*, which a knock does not change. `model.catches_knock_ends_failsafe` shows the counterexample.
 
 ## Fences under a wrong name
 

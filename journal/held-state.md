@@ -16,7 +16,7 @@ limit on memory. On slower machines, 18 of 51 runs of `out-of-order-1` failed.
 ## Every hole fills at once
 
 The loop limits a turn by the clock, which it reads between batches of packets. That assumes that a packet is cheap. But
-one that fills a hole releases up to a window, which is copied into messages, and first restated to the journal and to a
+one that fills a hole releases up to a window, which is copied into messages, and first restated to the WAL and to a
 mate that is catching up. When a network heals, a batch is full of such packets.
 
 Now the primary takes no more packets in a turn once 512 KB has left the reassembly queues. One run each:
@@ -136,7 +136,7 @@ with 12 to 15 s before, so we suspected the pieces, and ran one seed on both ver
 | `89386d1` | 25.8 | 24.5 | 28.2 | 36.3 | 20.4 | 17.7 |
 
 So the machines had become slower, and not the code. But the loop is saturated while it drains 4 GB beside live traffic, a
-journal and a catch-up, and its profile is flat: 28% our own code, 28% the kernel, 16% copying and 18% TLS. We found nothing cheap to take out.
+WAL and a catch-up, and its profile is flat: 28% our own code, 28% the kernel, 16% copying and 18% TLS. We found nothing cheap to take out.
 That was the wrong place to look: see [draining](draining.md).
 
 At `a32efc6` all 48 runs passed again, and those are now in the table. With 4 GB, takeovers took 26 to 43 ms and redundancy 8 to 18 s. Memory rose from 85% of

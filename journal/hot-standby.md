@@ -22,7 +22,7 @@ the syncs and the application's reads and writes. These are the parts of the tim
 | At high rates, the peers' SACKs waiting behind a replay that went at a fixed pace | 40 for each round trip | the pace doubles with each turn |
 | The first turn's work, before the application was told | 2.7 to 3.9 | the first turn does nothing else |
 | The client library, copying all of its requests four times before it wrote any | 1 to 3; 10 at 240,000/s | pieces of 32 KiB |
-| The journal's snapshot, and the roll call of the associations | 3 | the one starts 10 ms later, the other takes small steps |
+| The WAL's snapshot, and the roll call of the associations | 3 | the one starts 10 ms later, the other takes small steps |
 | Pages that the death watch's fork had left shared: each first write interrupts four cores | 1 to 2 | they are written once, after the fork |
 | ARP, on a standby that had just booted | 5 to 7 | the self-test probes every peer |
 | In a switchover, destroying the engine before the last facts were written | 1 | another thread does it |
@@ -32,7 +32,7 @@ The swap itself waited for the embedded arbiter's sync, and SQLite's log was a g
 
 ## What the first sync must wait for
 
-Nothing leaves before the journal has the facts that it reveals, and that stays. So we made the sync cheap. This is ext4 on a loop device, with appends of 64 KiB, in ms:
+Nothing leaves before the WAL has the facts that it reveals, and that stays. So we made the sync cheap. This is ext4 on a loop device, with appends of 64 KiB, in ms:
 
 | the file | first sync | later ones |
 | --- | --- | --- |
@@ -47,7 +47,7 @@ first write to an allocated extent changes it too.
 The file has its final name from the start, since a rename would need the folder synced. Recovery already took trailing zeros for a clean end, so the format has not changed, and a segment of
 nothing but zeros is an empty one. The simulator's disk prepares segments too. The segment grows in pieces of 512 KiB, so a takeover waits for one piece at most.
 
-The first sync need not wait for the snapshot. A live fact has its association restated first in any case. The price of starting 10 ms later is that the journal is whole 10 ms later.
+The first sync need not wait for the snapshot. A live fact has its association restated first in any case. The price of starting 10 ms later is that the WAL is whole 10 ms later.
 
 ## What we did not build
 
@@ -90,7 +90,7 @@ Charging less for a packet that is not relayed would have let a flood push the p
 ## Measured
 
 `tools/speed.py faults faults,ip` at 31c36e6, with the seeds 9151 to 9153, four cores for each machine and no whole-program optimisation. Builds and other tests shared the host and its disk.
-Each figure is the worst wait from a fault until the next, in ms, so it includes half a second on the journal alone, and the rejoin.
+Each figure is the worst wait from a fault until the next, in ms, so it includes half a second on the WAL alone, and the rejoin.
 
 | | UDP: median | the worst | IP: median | the worst |
 | --- | --- | --- | --- | --- |

@@ -58,7 +58,7 @@ that are not empty, which in ordinary running is none.
   time, and cut it to 0.4 s. That was not the cause: the test had tampered with a row that names an address, whose zeros read
   as DATA. The shorter allowance stays. Within it, early DATA from the next primary is caught only if the old primary speaks
   on that association again.
-- With twins, wiping both machines, or letting one start afresh, broke the chain of checkpoints, and the judge struck out all that
+- With twins, wiping both machines, or letting one make a cold start, broke the chain of checkpoints, and the judge struck out all that
   came before: 5,241 "forgotten" commits in a run that had kept its promises. Where restarts are allowed a chain may now begin anew, and
   the checkpoint of state that comes back later settles its last commits.
 - At 100,000 messages/s each way on a busy machine, the application reported itself up to 170 ms late. Timing its calls showed

@@ -30,9 +30,9 @@ On the loop, 1 ms would show in the p99, and 20 ms would close the fence.
 
 | thread | pieces | median, ms | longest, ms |
 | --- | --- | --- | --- |
-| `journal` | 9,725 | 1.07 | 23 |
-| `journal-remove` | 19 | 0.41 | 84 |
-| `doorkeeper` | 138 | 1.62 | 14 |
+| `wal` | 9,725 | 1.07 | 23 |
+| `wal-remove` | 19 | 0.41 | 84 |
+| `acceptor` | 138 | 1.62 | 14 |
 | `arbiter` | 355 | 0.11 | 24 |
 | `kernel` | 350 | 0.11 | 10 |
 | `admin` | 327 | 0.19 | 84 |

@@ -25,9 +25,9 @@ packet of DATA, in order, with no I bit and a wide window.
 | --- | --- | --- |
 | no waiting | 29.6 | 1.81 |
 | a SACK waits up to 4 ms | 25.4 | 1.83 |
-| and UDP trains | 27.1 | 1.98 |
-| trains, up to 8 ms | 25.6 | 2.29 |
-| trains, 4 ms, and a second sender only beyond 24 waiting peers, not 12 | 23.7 | 2.12 |
+| and UDP GSO batches | 27.1 | 1.98 |
+| GSO batches, up to 8 ms | 25.6 | 2.29 |
+| GSO batches, 4 ms, and a second sender only beyond 24 waiting peers, not 12 | 23.7 | 2.12 |
 
 At first we did not use SCTP's own delayed SACK. An association at the rated load has a message every 70 ms on average, so it would
 have had to wait tens of milliseconds to save anything, and a peer resends after a failure only what is older than its
@@ -35,14 +35,14 @@ estimate of the round trip. A peer has a message every 2 ms. The wait turned out
 
 Input now gathers for 500 µs and not 400. With 600 the CPU was 21.4 against 22.8, and the p99 2.18 against 1.90.
 
-## Trains
+## GSO batches
 
 With `UDP_SEGMENT`, packets for one peer go through the kernel as one. They must be of one size, but for the last. Padding
 them would have put chunks on the wire that no peer asked for, so they are sorted instead, keeping each association's order.
 
 At the rated load that saves nothing (above). At 300,000/s, with two sending threads, it halved the system's sends, from
-180,000 a second to 75,000, and the p99 from 83 ms to 39. Its price is that tcpdump on the gateway sees a train as one
-broken packet. So trains run only above 100,000 packets a second, and `hitless capture` uncouples them by their checksums.
+180,000 a second to 75,000, and the p99 from 83 ms to 39. Its price is that tcpdump on the gateway sees a GSO batch as one
+broken packet. So GSO batches run only above 100,000 packets a second, and `hitless capture` uncouples them by their checksums.
 
 Our first version served 40 packets of a peer in each round, and starved the busiest peer. It is 128.
 
@@ -78,7 +78,7 @@ the peers' timeouts behind them.
 | Keeping the helpers off the loop's core (ab906ac) | p99 17, 31 and 25 ms with it, and 30, 26 and 23 without. |
 | Huge pages for the heap | Better in most of the first comparisons. After the look-ahead, no clear gain, and a fault can stall. |
 | Reading packets before applications, when behind | p50 1,128 and 986 ms at 400,000/s, against 686 and 470. See above. |
-| Real-time scheduling after a delay of 3 ms | It was harmful: at 200,000/s a p99 of 45 ms, against 8.9 without. Our own helpers set it off, and then waited behind the loop. Now that [sentinels](detection.md) vouch for a late loop, it takes 10 ms. |
+| Real-time scheduling after a delay of 3 ms | It was harmful: at 200,000/s a p99 of 45 ms, against 8.9 without. Our own helpers set it off, and then waited behind the loop. Now that [backup heartbeat threads](detection.md) vouch for a late loop, it takes 10 ms. |
 | Three senders and a receiver on four cores | One thread too many. Four shards are now the loop, two senders, and a receiver that sends when it has time. |
 | One sender, with `shards = 3` | The smoothest of all at 300,000/s, but a p50 of 5.7 ms and a p99 of 19. |
 

@@ -8,7 +8,7 @@ The bugs are a search and replace in a table, so that `make test` can tell at on
 | bug | why nothing noticed | what does now |
 | --- | --- | --- |
 | no `fdatasync` | The drill's backlog fitted in the library's buffer, so the application had the messages whatever became of the disk. | The drill's backlog is now larger than that buffer. A unit test also sees the sync itself. |
-| output ignores the journal beside a mate | It shows only if both machines die within one sync. | A disk that hangs, and a SACK that must wait for it. |
+| output ignores the WAL beside a mate | It shows only if both machines die within one sync. | A disk that hangs, and a SACK that must wait for it. |
 | an admission in flight is ignored | It needs a swap that lands late, and a takeover in between. | The rule itself is asserted, with the swap held back. |
 | admission before the mate holds all that was released | The tests' follower always held everything. | It can now be told not to. |
 | a takeover that does not wait out the lease | A silent primary's lease ends just when it is suspected, so the wait was always zero. | A primary that asks to be replaced, and is still heard. |

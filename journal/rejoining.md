@@ -8,7 +8,7 @@ sends only those that differ.
 
 At 4f1461a a node that lost its role threw its state away within 10 ms, and then took a whole snapshot. That had two costs.
 
-- The primary's journal had only begun to fill, so for seconds SACKed messages were in one process's memory alone. `link-then-power` lost 66,315 of them
+- The primary's WAL had only begun to fill, so for seconds SACKed messages were in one process's memory alone. `link-then-power` lost 66,315 of them
   and `pause-then-kill` 90,177, with both disks intact.
 - A pause of 300 ms with 4 GB held left the pair unprotected for about 30 s on a link of 1 Gbit/s. In `hiccup-then-crash` the next
   ordinary crash restarted all 2,000 associations.
@@ -33,7 +33,7 @@ admitted it and the record that had dropped it. The change of role cleared the d
 ## Who says what is valid
 
 The plan was for the primary to know where each history had branched, to name what its predecessor had passed on, and to add a hash as a check.
-That needs a bound for every queue at every takeover, carried through any number of epochs and through the journal. It also needs a way
+That needs a bound for every queue at every takeover, carried through any number of epochs and through the WAL. It also needs a way
 back for a range that fails the check.
 
 We turned it round, as rsync does. The joiner lists ranges with their digests, and the primary names only those whose digests it finds in its own queues. No history is
@@ -50,7 +50,7 @@ The old and the new copy together always have everything, and the spool takes bo
 That was true of bytes, and we took it to be true of messages. But a spool holds only whole messages, and a range may end between two fragments of one that waits behind a hole. Half-way through a rejoin
 neither copy then had that message. One `rejoin` seed in 200,000 showed it (31069866 at 2de11f0). The old copy now keeps its own bytes of any message that reaches outside a range.
 
-The same reasoning found a second case, which no seed had. A dropped standby has a message's first fragments, and the last one goes to a journal that is still filling. The message is acknowledged, and
+The same reasoning found a second case, which no seed had. A dropped standby has a message's first fragments, and the last one goes to a WAL that is still filling. The message is acknowledged, and
 is whole only in the primary's memory. So a snapshot now sends the other fragments with the one that completes a message (`Snapshot::CompleteMessages`).
 
 We first meant to drop whatever the old mailbox has behind a reused range, as it is past the branch. But a deposed primary may have assembled a message there

@@ -20,7 +20,7 @@ Three things count as "behind a hole", and each used to be treated in its own wa
 | | before | how it failed |
 | --- | --- | --- |
 | what a salvaging node releases when it closes an association | released by a primary that knew of no successor, never by a standby | the standby lost SACKed messages even when its mate had plainly nothing |
-| what follows the missing part of a journal that was still filling | the gap counted as committed | the library's cursor passed deliveries that the other copy had (seed 29905) |
+| what follows the missing part of a WAL that was still filling | the gap counted as committed | the library's cursor passed deliveries that the other copy had (seed 29905) |
 | a deposed primary's unreplicated tail | handed over, and repeated later if the successor's copy came | it had closed an association and skipped a message (19399), or opened one under an id that the successor had given to another peer (269190) |
 
 To find the tail, the primary notes in its log how far each mailbox is committed (`node/settlement.h`). The note rides on
@@ -39,7 +39,7 @@ only turn a wrong order into a loss: it does not say when a hole may be given up
 off shows nothing, and a million seeds of multiple faults still had several messages out of order or crossed. Now a primary
 that had a standby assumes that it may have had a successor.
 
-**Cut every tail.** In a journal the mark is a batch late, so the last acknowledged messages would go with it. A tail of
+**Cut every tail.** In a WAL the mark is a batch late, so the last acknowledged messages would go with it. A tail of
 nothing but messages is in stream order, and stands unless a successor is known.
 
 ## What no rule can do
@@ -49,7 +49,7 @@ with 2, it should not have been. The two cases look alike until the mate returns
 
 - State that was shared with the mate keeps 3 back, and the association's `Down` says that messages may be missing. If the
   mate returns with its copy, nothing is lost. If it returns empty, 3 is.
-- A lone primary's state gives 3. That is wrong only if the journal is an old one and the arbiter has forgotten so. Message 2
+- A lone primary's state gives 3. That is wrong only if the WAL is an old one and the arbiter has forgotten so. Message 2
   is then dropped when it comes, and the order still holds.
 
 Stream order alone does not force that loss: once the mate has come back empty, 2 is gone, and 3 could follow with a notice. It is forced

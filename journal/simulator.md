@@ -56,7 +56,7 @@ which drills rarely reach. The seeds are those of the day, and give different ru
 | 2149, 104706 | A primary whose packets to the peers were lost, but which still heard them, never gave way: a stall as long as the cut. | Only answers to its own packets now show that the network works. Without any, it gives an adopted address back, so that the standby can probe. |
 | 46, 121, 967, 22538 | A node salvaged, and told the application that all was lost, while a paused or restarting primary went on with the lineage. | The lineage is first ended by a swap. |
 | 36496, 6545 | A node threw away the only copy, because the record named a node that had just died. | It keeps its state until it can follow. It also takes the primary's restored record from the arbiter itself. |
-| 1750, 18675 | A single gateway that crashed while handing over *resumed* from the journal of its hand-over. | A journal that is written during a hand-over has no id, so it can never be resumed. |
+| 1750, 18675 | A single gateway that crashed while handing over *resumed* from the WAL of its hand-over. | A WAL that is written during a hand-over has no id, so it can never be resumed. |
 | 8236, 84850, 13011 | A deposed primary's unreplicated deliveries had numbers that its successor had used for others, so messages were skipped. | The library rewinds on meeting a later epoch; a former primary's state keeps its epoch until it has been fed. |
 | 3330 | SACKed messages behind a hole were released at salvage, and the library ignored them. | The copy that may be the last releases them first. |
 | 44866 | The refusal of an INIT waited a second at the barrier, and then aborted the association that the repeated INIT had opened. | The barrier drops a refusal that a handshake has overtaken. |
@@ -66,7 +66,7 @@ which drills rarely reach. The seeds are those of the day, and give different ru
 | 44625, 4974, 152729 | An old bid for a mailbox passed for ownership of it. | The instance draws a new name after a bid that it has given up. |
 | 96563 | A bid on a connection that the library had given up won the mailbox, and the same instance then waited for itself to go away. | The instance is now admitted to the mailbox that it has won. |
 | 1395, 35041, 57022, 3300, 809, 89833 | A node waited for the application, which waited for a node. | Six different waits; `Core::BreakDeadlock` ends those that nothing else can. |
-| 1621, 6035, 18358, 28155, 29749, 44905 | After an arbiter's reset, the nodes followed different realms for ever, or an ended lineage came back. | A record of another realm always wins, and a node that is handing over yields to nobody. |
+| 1621, 6035, 18358, 28155, 29749, 44905 | After an arbiter's reset, the nodes followed different clusters for ever, or an ended lineage came back. | A record of another cluster always wins, and a node that is handing over yields to nobody. |
 | 53032 | A late heartbeat brought a dead process back to life for a moment, and a node gave up its state to follow it. | The former process is remembered. |
 | 11617, 1869 | A deposed primary blamed the peer for acknowledging its successor's DATA, and called a send never sent that the successor had sent. | From salvaged state, these become the gateway's failure and an unknown outcome. |
 
@@ -120,7 +120,7 @@ behind a hole only while the application cannot hear its mate; it used to be exc
 - That excuse now also covers a primary which had a standby. The alternative is a message out of order.
 - `Lost` covers what a primary that is cut off does after its lineage has ended, and a late `Up`.
 - The only instance may be deposed, and an association may outlive its `Down`, if an ended lineage is served for as long as the
-  library waits, or if two realms serve at once.
+  library waits, or if two clusters serve at once.
 - A peer may see a restart of an association that carried nothing, if the gateway had given up on a dial.
 - A message may overtake one that another instance has seen. That one must still be consumed in the end.
 - In the noisy class, a fault that was delayed until the load had cost the pair its standby counts as a second one.
@@ -141,7 +141,7 @@ as the host does, and three ways of destroying the last copy went unnoticed.
 
 A second reader went through them, and narrowed four. A failed dial excuses only an association that it overlapped. A delayed
 fault counts as a second one only if the pair is still unprotected. A forgotten association excuses only what was sent before
-the rollback. And a retired node's journal counts as gone only if it was gone when the node retired. Then bugs were planted,
+the rollback. And a retired node's WAL counts as gone only if it was gone when the node retired. Then bugs were planted,
 one at a time:
 
 | planted | seeds that failed | unit tests that failed |
@@ -149,7 +149,7 @@ one at a time:
 | no probation after a resumption | 187 of 1,500 (`rollback`) | not run |
 | the library reports no failures when it gives up a lineage | 92 of 1,500 | not run |
 | every salvaged copy has the last word | 5 of 16,500 | 5 |
-| a retired node erases its journal before it has written another | 2 of 16,500; **none** before that check was narrowed | not run |
+| a retired node erases its WAL before it has written another | 2 of 16,500; **none** before that check was narrowed | not run |
 | a copy that was shared never has the last word | none of 20,000 | 1 |
 | the library does not say `Lost`, but still issues each notice | none of 1,500 | 9 |
 
@@ -165,11 +165,11 @@ changed, and each mend has a directed test that fails without it.
 | seeds | what happened | mend |
 | --- | --- | --- |
 | 14546 | A paused primary woke, opened an association from a queued cookie that its successor had redeemed too, and died. By its return the lineage had ended, and the record no longer showed a successor. So its tail was delivered. | The record keeps the epoch of the last takeover. Distrusting every such tail would have lost acknowledged messages where there was no successor. |
-| 751989 | An old journal was resumed, and took new messages under numbers that the application had had. At salvage the library skipped the first, though it was acknowledged and there. Only a second copy gave that away. | A salvaged store says how far it remembers offering, and the library goes back there. |
-| 49415, 581249 | The journal had a dial at its COOKIE ECHO. In the lost moment it had carried messages. Resumed, it failed, and applications are not told of failed dials. | Such a dial ends with an `Up` and a `Down`. |
+| 751989 | An old WAL was resumed, and took new messages under numbers that the application had had. At salvage the library skipped the first, though it was acknowledged and there. Only a second copy gave that away. | A salvaged store says how far it remembers offering, and the library goes back there. |
+| 49415, 581249 | The WAL had a dial at its COOKIE ECHO. In the lost moment it had carried messages. Resumed, it failed, and applications are not told of failed dials. | Such a dial ends with an `Up` and a `Down`. |
 | 289901, 463905, 478330, 552871 | The answer to a forgotten SHUTDOWN came only after the probation had ended, and then for ever. | The fourth such answer ends that association. |
 | 229830 (`multiple`) | A message that a primary had inherited counted as its own unreplicated tail, and was kept back. | Inherited deliveries never count as part of the tail. |
-| 63691 (`multiple`) | A node was back in a realm that it had once given up, and would not learn the record from its standby. After a wipe of the arbiter the two never agreed. | It refuses only a realm that it is not in. |
+| 63691 (`multiple`) | A node was back in a cluster that it had once given up, and would not learn the record from its standby. After a wipe of the arbiter the two never agreed. | It refuses only a cluster that it is not in. |
 
 With those (609c66c), 7 of 780,000 `rollback` seeds failed, none of 360,000 `multiple`, and none of 180,000 of any class.
 At 15dbdf8, 600,000 of any class passed, and 2 of 600,000 fresh `rollback` seeds failed. One is of the first kind below. In the other
@@ -183,7 +183,7 @@ unproven, so a loss went unreported. A resumption now only adds to the probation
 | check | change | why |
 | --- | --- | --- |
 | A message is not consumed again after a confirmed commit | New. It excuses a damaged disk, a lost or reset arbiter, a commit that was carried over to another lineage or never accepted, and a primary that retires beside a standby that had promised | The promise is new |
-| A send that is listed as never sent does not arrive | Excused if the notice fell within what a rollback forgot | No journal or peer can show it, and failures.md has always said so. It was most of the one `rollback` seed in 100,000 |
+| A send that is listed as never sent does not arrive | Excused if the notice fell within what a rollback forgot | No WAL or peer can show it, and failures.md has always said so. It was most of the one `rollback` seed in 100,000 |
 | A message behind a hole may be kept back if the state was shared | Shared from the swap that proposes an admission, not from its answer | The swap may have landed unseen |
 
 ## Still open
@@ -192,7 +192,7 @@ unproven, so a loss went unreported. A resumption now only adds to the probation
   failures.md then listed (353987, 560124782, 560440792, 560443646). The check does not excuse them. In 560399772 a
   message is lost with notice while a retired node restarts, we think behind a hole. So we think of 1322395, where the instance cannot hear the mate.
   Four more repeats (560613510, 560690541, 590149050, 600241686) and a restart after a dial that failed (590079035) were not traced.
-- At a32efc6, of 100,000 new seeds of each class and of the mix, two failed, both by such a repeat after a fresh start: 7071711 of the mix,
+- At a32efc6, of 100,000 new seeds of each class and of the mix, two failed, both by such a repeat after a cold start: 7071711 of the mix,
   with twins, and `multiple` 7379821, with neither twins nor a failed arbiter.
 - About one `single` run in a million stalls for a little over 3 s with no failover at all: a backlog of 19 KB messages crosses
   a peer's 8 KB window at one chunk for each round trip. The check and the workload are unchanged.

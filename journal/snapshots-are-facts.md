@@ -1,21 +1,21 @@
 # A snapshot is facts, mixed into the live log
 
 **Decision.** A snapshot is a stream of facts that restate the store, mixed into the live log. Control state goes first, and held payloads
-follow from newest to oldest, paced by the delay that they cause. So the primary never pauses, and one mechanism serves a mate, the journal
+follow from newest to oldest, paced by the delay that they cause. So the primary never pauses, and one mechanism serves a mate, the WAL
 and its compaction.
 
 A node that still holds a copy now [catches up by difference](rejoining.md).
 
-**The problem.** Three things need a copy of a running store of up to 4 GB: a mate that rejoins, the journal when the
-mate is dropped, and the journal's compaction. The thread that makes the copy also makes the heartbeats, so it can never
-stop for more than a few milliseconds. And output must wait for the journal from its first moment, long before it holds
+**The problem.** Three things need a copy of a running store of up to 4 GB: a mate that rejoins, the WAL when the
+mate is dropped, and the WAL's compaction. The thread that makes the copy also makes the heartbeats, so it can never
+stop for more than a few milliseconds. And output must wait for the WAL from its first moment, long before it holds
 everything, because that moment is the takeover.
 
 **Options considered.**
 
 - *fork() and write the child's memory.* Copying the page tables of gigabytes is itself a pause of the order of the
   failure detector's limit, and the simulator could not run it.
-- *Association by association, whole, filtering the log for those not yet sent.* Simple for the mate. For the journal,
+- *Association by association, whole, filtering the log for those not yet sent.* Simple for the mate. For the WAL,
   an association's output would wait until its turn in the walk: seconds, with full windows.
 - *The same, but sending an association whole on first touch.* At a takeover all are touched at once, so this is the
   whole 4 GB in one go.
@@ -41,7 +41,7 @@ used 25% of the link (307 MB in 10 s): one such batch takes 4.2 ms to serialise,
 another had not after 22 s. We suspected the pacer, but its unit test shows it taking what is left. The snapshot had long
 been sent. What remained was the backlog of the live log from a burst, which drains only at the spare rate, and which described
 messages that had all been consumed. So a mate that is too late to be a standby now starts again once its backlog is twice
-the size of a new snapshot. That is the journal's rule for compaction. An abandoned catch-up also no longer lengthens the
+the size of a new snapshot. That is the WAL's rule for compaction. An abandoned catch-up also no longer lengthens the
 wait before the mate is admitted as standby, since it had held up nobody.
 
 At first the rule acted at once, and that was a mistake. On a link with a round trip of 60 ms, TCP's slow start alone makes
@@ -56,7 +56,7 @@ through a rolling upgrade, and we did not build it.
 **A link that is not the limit.** With two cores for each machine a snapshot goes at 400 to 900 MB/s, and keeps both loops
 busy. On our virtual machines it drops to about 250 MB/s after 2 GB, with the mate 80% in the kernel; touching fresh huge pages
 is as slow for any program there, so we take it for the host's page faults. We tried prefetching the payloads, and holding
-back the journal's snapshot while the mate's could use the loop. Seconds to redundancy with 1 GB, the mean of eight runs on
+back the WAL's snapshot while the mate's could use the loop. Seconds to redundancy with 1 GB, the mean of eight runs on
 six machines: 1.76 as it is, 1.73 prefetching, 1.64 holding back, 1.57 with both. Runs differ by more than that, and neither was kept.
 
 When 4 GB of holes fill before the mate has them, each message is restated as it is assembled, faster than the mate takes it.
@@ -64,6 +64,6 @@ At 64 MB of backlog ([now more](draining.md)) the catch-up is abandoned, and it 
 a turn cut the abandoned attempts from 22 in six runs to 6, but not the time: 16.1 s against 16.7. Making the peers wait for
 the mate might, but that is just what a catch-up must not do.
 
-**What remains.** From the drop of the mate until the journal's snapshot is whole, the oldest held payloads have one
+**What remains.** From the drop of the mate until the WAL's snapshot is whole, the oldest held payloads have one
 copy. That is milliseconds at rated load and seconds with full windows. A crash in that time is salvaged and reported,
 never resumed.

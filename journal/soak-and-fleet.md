@@ -14,7 +14,7 @@ The failures were of these kinds:
 | --- | --- | --- |
 | gap-SACKed messages lost when their association failed | the engine discarded what waited behind the hole | they are delivered before the failure |
 | the gateway dials, and the standby's address is never confirmed | the first primary dialed before its standby had joined, so the peer's only heartbeat to it went unanswered, in 30 of 30 associations | a primary that inherits nothing waits 1.5 s before it dials |
-| after a fresh start, usrsctp accepts sends and never transmits them | it was restarted by our INIT with data outstanding | the same wait was too short for slow timers; see [twins-after-a-loss](twins-after-a-loss.md) |
+| after a cold start, usrsctp accepts sends and never transmits them | it was restarted by our INIT with data outstanding | the same wait was too short for slow timers; see [twins-after-a-loss](twins-after-a-loss.md) |
 | a peer aborts its own graceful close | usrsctp's shutdown guard is five times RTO.Max, 0.6 s for `carrier`, and the close met a stall | none |
 | a `stock` peer stalls for 3.08 s on an association that opened as the primary died | probably RTO.Initial, as it has no round-trip sample yet. Run again, the same seed missed that moment and passed | none |
 | with local twins and every copy destroyed, a deposed twin wakes and takes over from its stale position | by design; see [twins-after-a-loss](twins-after-a-loss.md) | the judge follows it |
@@ -68,7 +68,7 @@ to hold up one path for longer than 250 ms, and often for longer than 32. Clocks
 | default timers, a third of rated load; power loss, pause, partition | **failed** | four needless changes of primary, which cost little. But the standby was also dropped needlessly, 0.25 s before the primary was partitioned, so nobody could take over and all 660 associations restarted. Nothing was lost |
 | default timers, a third of rated load; both machines lose power in turn | **failed** on a stall of 31 s | the standby won a takeover in the instant between losing its link and losing power, and so held the only state until it came back 30 s later. Nothing was lost |
 | `suspect_after_ms = 250`, `slow_standby_ms = 800`, rated load; power loss, pause, partition | passed | 4.5 million messages, worst stall 819 ms, redundant again in 0.2 s. One needless takeover during set-up meant that the power loss hit the standby; the other two hit the primary |
-| the same timers and load; the standby loses power, then the lone primary for 5 s | passed | it resumed from its journal. The peers had given up; every failure was reported and nothing confirmed was lost |
+| the same timers and load; the standby loses power, then the lone primary for 5 s | passed | it resumed from its WAL. The peers had given up; every failure was reported and nothing confirmed was lost |
 | the same timers and load; the primary loses power, is paused, is partitioned, loses power | **failed** on 22 ICMP unreachables | a virtual machine's "power loss" left its kernel answering, and here there is no fence. Otherwise as the next, with a worst stall of 808 ms |
 | the same, but each power loss begins 0.2 to 0.3 s after the machine is cut off, so that it is silent | passed | all four faults hit the primary. 5.1 million messages, takeovers in 352 to 439 ms, worst stall 733 ms, redundant again within 0.35 s |
 

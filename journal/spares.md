@@ -33,7 +33,7 @@ while it was paused, and a process that runs removes the addresses itself. The f
 
 - A fence guards both sides' service addresses. The closed one that a machine leaves as node a would stop it from ever serving as node b, so a machine that loses its side removes it.
 - The old machine's copy belongs to a lineage that lives on. Spooled like any other, it would be offered to applications when that lineage ended, perhaps months later. So it is marked provisional, and the next whole copy on that machine removes it.
-- A primary restores a wiped arbiter only with its mate's agreement. If the lost store had taken a claim that the primary never saw, the primary would ignore the one mate that it has. So while the arbiter has strayed, any machine is heard.
+- A primary restores a wiped arbiter only with its mate's agreement. If the lost store had taken a claim that the primary never saw, the primary would ignore the one mate that it has. So while the arbiter has been reset, any machine is heard.
 - The simulator found a pair that stayed unprotected for good, in 3 of 20,000 seeds. The arbiter was wiped just after a side had been given back, and before its machine had seen so. That machine waited for a record, and the
   primary waited for a mate before it would restore one. A side's own machine now goes back if the record stays lost. Two more seeds failed because the checker counted only machines A and B as holders of a copy.
 - The model found that a machine can be given its own side back just as it claims another. We left that: it serves one, and the other is offered again.
@@ -49,7 +49,7 @@ Going back by itself works only for a machine that has seen the record. About on
 | A lone primary restores the record alone | It may have been deposed in the lost store. That needs a new rule in the model. |
 | The primary posts its offer in a form that counts as no record | Chosen. Nodes already take a record that was written to another store for none, so the model's rules stand. Spares claim it by a swap, so only one comes. |
 
-The primary posts the offer after twice `afresh_after_ms`, by when a holder that lives would have written something. We first removed the old way back as needless. One seed in 150,000 then showed an idle machine and a dead primary, so it is back, with twice the wait.
+The primary posts the offer after twice `cold_start_after_ms`, by when a holder that lives would have written something. We first removed the old way back as needless. One seed in 150,000 then showed an idle machine and a dead primary, so it is back, with twice the wait.
 
 ## Measurements
 

@@ -26,11 +26,11 @@ million messages.
 
 **Who skips is the library's matter,** since only it knows whether it has seen where the mailbox stood. An owner that survives reads
 on from its own cursor, as before. To a new instance, what may be spent is a hole like [any other](salvage.md): if the primary returns
-with its journal, that fills it exactly. If that journal was still filling, its last commit says where to read the stale copy from.
+with its WAL, that fills it exactly. If that WAL was still filling, its last commit says where to read the stale copy from.
 
 **A survivor may be wrong about being one.** A twin that slept with its machine does not know that it was deposed, and the node that
 could tell it is gone. So the record also names the last instances that lost their mailbox, and every `Role` repeats them. That costs a
-lone primary one swap, beside its journal's sync, before a new owner hears anything.
+lone primary one swap, beside its WAL's sync, before a new owner hears anything.
 
 **Without the arbiter** the primary goes on and says so (`ahead_of_record`). A standby that has promised cannot tell "the primary
 died" from "I was cut off, the primary went on, and then died". To skip would lose messages after two failures, to save a repeat after
@@ -41,15 +41,15 @@ three. To make the primary wait would undo the promise. So that repeat remains.
 Its check now forbids consuming a message again after a confirmed commit, flagged or not. With the skipping taken out, 4 of 8,000 seeds
 fail it. With it in, the first 200,000 seeds showed:
 
-- **A node's own journal can be the stale copy,** with no damage to the disk: the journal was void once the standby was admitted, and a
-  power loss undid its removal. The record now keeps the last journal of a lineage that has ended, and any other or shorter one is spent.
+- **A node's own WAL can be the stale copy,** with no damage to the disk: the WAL was void once the standby was admitted, and a
+  power loss undid its removal. The record now keeps the last WAL of a lineage that has ended, and any other or shorter one is spent.
 - **A standby skipped what nobody had committed.** Heartbeats do not carry this part of the record, and it had kept that of an earlier
   one, from before its admission. It now salvages only on the arbiter's own word, and a record that names a standby has no horizons.
 
 Later ranges showed two more, each in some 100,000 seeds:
 
-- **The first mend lost a good journal's messages.** On the mate's word for the end of the lineage, the last journal looked like none, and so
-  like another. A paused mate's record, older than the journal, did the same. Only the arbiter's own word now counts, and unknown is not spent.
+- **The first mend lost a good WAL's messages.** On the mate's word for the end of the lineage, the last WAL looked like none, and so
+  like another. A paused mate's record, older than the WAL, did the same. Only the arbiter's own word now counts, and unknown is not spent.
 - **An owner that was deposed while the pair was protected** was in no record, and outlived both copies. The standby now keeps the
   names too, from the log, and its takeover records them.
 

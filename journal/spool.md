@@ -12,8 +12,8 @@ record](spent-copies.md), and three timers in the customer's process to break de
 
 ## The choices
 
-**One format, and no rename.** The plan was that a journal becomes a spool by a rename. Then every reader, `hitless spool` too, must replay facts into a whole store, and
-there are two formats. But a rename has a merit: it works on a full disk, so what was durable stays durable. We keep that merit in another way. The journal's segments stay
+**One format, and no rename.** The plan was that a WAL becomes a spool by a rename. Then every reader, `hitless spool` too, must replay facts into a whole store, and
+there are two formats. But a rename has a merit: it works on a full disk, so what was durable stays durable. We keep that merit in another way. The WAL's segments stay
 where they are until the spool is synced, and recovery returns a copy for each lineage that it finds.
 
 **The node does not wait.** The plan had it rejoin once the spool was synced. That needs a role, and holds up the new lineage for as long as a slow disk takes. The copy stays in memory until the
@@ -40,20 +40,20 @@ shrank is the number of rules: the role, the record's horizons, and sixteen docu
 
 ## What the stricter checks found
 
-The simulator now looks into each machine's memory, journal and spools around every fault. A message is excused only if a fault took it from each machine that had it. With that check 33,000 seeds passed at once, and we believed them.
+The simulator now looks into each machine's memory, WAL and spools around every fault. A message is excused only if a fault took it from each machine that had it. With that check 33,000 seeds passed at once, and we believed them.
 
-`link-then-power` then lost 1,538 messages. While the link was cut, 170 ms of traffic waited in the gate. When the standby was dropped, the gate opened as soon as the new journal had synced its *first* batch. Those messages were older
-than the journal and newer than the standby's copy, so they were acknowledged with one copy. Now the journal is first given what the standby never confirmed.
+`link-then-power` then lost 1,538 messages. While the link was cut, 170 ms of traffic waited in the gate. When the standby was dropped, the gate opened as soon as the new WAL had synced its *first* batch. Those messages were older
+than the WAL and newer than the standby's copy, so they were acknowledged with one copy. Now the WAL is first given what the standby never confirmed.
 
 The simulator had missed it twice over. It excused a message that had only ever been in one memory, and its states were so small that a snapshot fitted in one batch. With both mended it found the same hole in a
-takeover, about once in 15,000 seeds: the first turn replayed packets before the journal had begun. It found it once more where the standby had restarted. It still does not find the first case in 12,000 seeds, so
+takeover, about once in 15,000 seeds: the first turn replayed packets before the WAL had begun. It found it once more where the standby had restarted. It still does not find the first case in 12,000 seeds, so
 that one has a test of its own, and a rule in the model.
 
-Two bugs that we then planted, a kept copy thrown away and a journal removed before its spool was synced, passed 8,000 seeds. A copy that is given up costs a message only if the other
+Two bugs that we then planted, a kept copy thrown away and a WAL removed before its spool was synced, passed 8,000 seeds. A copy that is given up costs a message only if the other
 is lost in the next few milliseconds. So the simulator no longer waits for that: giving up a copy of a message that is still owed fails the run at once. The two now fail 31 and 2 of 3,000 seeds.
 
-The model, once it had the rule for an exact journal and its bound of four revisions, a crash and a reset, showed why the record must be the arbiter's own word of late. On an older
-revision, a node calls a journal exact although its lineage was revived and went on. The code already waited for that word.
+The model, once it had the rule for an exact WAL and its bound of four revisions, a crash and a reset, showed why the record must be the arbiter's own word of late. On an older
+revision, a node calls a WAL exact although its lineage was revived and went on. The code already waited for that word.
 
 `rollback` showed that the next TSN in order proves nothing about a forgotten gap block. An association that fails within 8,192 TSNs of a resumption now says that messages may be missing.
 
@@ -65,20 +65,20 @@ at any later time. What holds is the order of the owners. The first owner's read
 The seed did point to a real hole. An application that committed what it had made of some messages and then released them could lose both, if it had been deposed: the commit was never accepted, but the release was carried out. A release now waits
 for the requests before it.
 
-Five `rollback` seeds seemed to take a journal off the disk before its spool was there. In each, the node had ordered the removal some milliseconds before the lineage ended, when both machines had a whole copy, and the disk was slow. The checker now leaves out
+Five `rollback` seeds seemed to take a WAL off the disk before its spool was there. In each, the node had ordered the removal some milliseconds before the lineage ended, when both machines had a whole copy, and the disk was slow. The checker now leaves out
 removals that are already in the disk's queue. The one seed that did give up a message is in [rejoining](rejoining.md#moving-and-not-sharing).
 
-The checker had excused every spool's claim to be exact once any old journal had been put back. Without that excuse 2 of 12,000 seeds failed. In both, a lone primary could not reach the arbiter, so the record's mark stood at the journal's start, and the old copy
-reached it. Only an application that has seen more can tell, and the library now does. The other way out is never to call a journal exact, which would take the claim from every honest disk too. The excuse now covers only that lineage, and only a copy that reaches the mark.
+The checker had excused every spool's claim to be exact once any old WAL had been put back. Without that excuse 2 of 12,000 seeds failed. In both, a lone primary could not reach the arbiter, so the record's mark stood at the WAL's start, and the old copy
+reached it. Only an application that has seen more can tell, and the library now does. The other way out is never to call a WAL exact, which would take the claim from every honest disk too. The excuse now covers only that lineage, and only a copy that reaches the mark.
 
 A later batch found an association that never sent again (`multiple` 54024668 at 34340a8). A successor resends its probe on each heartbeat from the peer, and each resend restarted the timer. With heartbeats more frequent than
 the timeout, a probe on a dead path never timed out, and so never took another path. Those resends now leave the timer alone.
 
 Two seeds lost a message outright (one is `multiple` 52029265 at 34340a8). The link failed in the middle of a switchover, so the new primary had a standby in the record, and no feed to it. When that standby was dropped,
-there was no list of what it had missed, and the journal's first batch let the SACKs out. Such a primary now collects its facts all the same.
+there was no list of what it had missed, and the WAL's first batch let the SACKs out. Such a primary now collects its facts all the same.
 
 A million more seeds lost three messages in one way (`rejoin` 61029858 and 61035979, `multiple` 61961794, at 9323041). A primary applied a commit, which freed its messages, and failed before the commit reached the standby.
-The standby took over and lost power while its journal was filling. So one copy had the commit and the other had neither that nor the message, and the library announced the checkpoint of the later epoch: the one without.
+The standby took over and lost power while its WAL was filling. So one copy had the commit and the other had neither that nor the message, and the library announced the checkpoint of the later epoch: the one without.
 We could keep each message until its commit is replicated, but that puts a second cursor on the path of every message. Instead, when no copy is exact, the library announces the checkpoint of the copy that has gone
 furthest in the same owner's requests. A message that another copy still has then comes again, under its name and marked as maybe seen. That failed if another instance had claimed the mailbox meanwhile, and
 [has been replaced](unreplicated-commits.md).

@@ -43,9 +43,9 @@ The rules about copies stand in `node/`, where a copy changes hands. Two of them
 Each of the 34 rules, and each of the library's 8, has a planted bug that must be stopped by that very assertion. At the first try 37 of 42 were. One bug was stopped by an earlier assertion, three needed the simulator
 and not the unit tests, and one needed a new test: no run had ever shown a primary a follower from another epoch.
 
-**The rules found a real bug in their first 72,000 seeds,** seven times. With `journal.always`, a disk that has been given up rests for a while. If the standby was lost during that rest, the journal stood in. If the standby
-then returned, the rest resumed, and the primary stopped a journal that the record still named. The model shows that this can lose messages, if the journal outlives its removal and both machines then fail. No checker had seen it.
-A journal that is needed now ends the rest.
+**The rules found a real bug in their first 72,000 seeds,** seven times. With `wal.always`, a disk that has been given up rests for a while. If the standby was lost during that rest, the WAL stood in. If the standby
+then returned, the rest resumed, and the primary stopped a WAL that the record still named. The model shows that this can lose messages, if the WAL outlives its removal and both machines then fail. No checker had seen it.
+A WAL that is needed now ends the rest.
 
 ## Timers
 
@@ -53,10 +53,10 @@ The class `timers` draws each timer from its legal range, with a quarter of the 
 
 | what was accepted | what happened | now |
 | --- | --- | --- |
-| `slow_standby_ms` and `patience_ms` both of a few ms | Ordinary load dropped the standby, in about 1 run of 250. | One of them must be 150 ms. |
-| `patience_ms` near zero, with `link.fallback` | The log moved between the networks every 5 ms, and never flowed. | A move is given 150 ms at least. |
+| `slow_standby_ms` and `max_timeout_ms` both of a few ms | Ordinary load dropped the standby, in about 1 run of 250. | One of them must be 150 ms. |
+| `max_timeout_ms` near zero, with `link.fallback` | The log moved between the networks every 5 ms, and never flowed. | A move is given 150 ms at least. |
 | `arbiter.poll_ms` below the arbiter's round trip | A spare asked again before each answer, took none for current, and never claimed a side. | It waits for the timeout. |
-| `afresh_after_ms` below `suspect_after_ms` | By reading: a node could give up a mate that still counted as alive. | It must be twice as long. |
+| `cold_start_after_ms` below `suspect_after_ms` | By reading: a node could give up a mate that still counted as alive. | It must be twice as long. |
 
 It also showed two faults of the simulator. A dial can fail while its COOKIE ECHO waits in the gate, and the checker took the peer's later ABORT for unexplained. And the step that brings in a spare's spool could stop the wrong machine, for ever.
 

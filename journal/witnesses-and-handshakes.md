@@ -35,7 +35,7 @@ Each row is 600,000 new seeds of `cuts`, and adds to the one before. The rate be
 | the COOKIE ACK and the probe share a packet, and closing associations are a last resort | 4 | 13 | Kept |
 
 **A wrong guess:** that whatever a standby holds is committed. A primary that has just handed over holds more than its successor got. A standby that has promised will never serve what it holds,
-and with `journal.always` the disk must have it too. In each case the COOKIE ACK told the peer of an association that the pair then did not have.
+and with `wal.always` the disk must have it too. In each case the COOKIE ACK told the peer of an association that the pair then did not have.
 
 ## The invariant
 

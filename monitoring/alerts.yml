@@ -61,11 +61,11 @@ groups:
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} does not hear its mate on the {{ $labels.network }} network."
 
-      - alert: HitlessJournalFailed
-        expr: increase(hitless_journal_failures_total[1m]) > 0
+      - alert: HitlessWalFailed
+        expr: increase(hitless_wal_failures_total[1m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its journal."
+          summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its WAL."
 
       - alert: HitlessSpoolFailed
         expr: max by (pair, node) (hitless_spools{state="in-memory"}) + max by (pair, node) (hitless_spools_damaged) > 0

@@ -4,7 +4,7 @@
     tools/speed.py [--bin DIR] [--seed N] TRIAL...
 
 Run it on two builds in turn to compare them. It needs about 24 cores. A trial is one of these words, to which
-`,ip`, `,cards`, `,baseline` or a key of the configuration, such as `,shards=2`, may be added:
+`,ip`, `,cards`, `,baseline` or a key of the configuration, such as `,io_threads=2`, may be added:
 
     faults      ten power cuts, three kills and three switchovers at rated load, with shadowing
     rated       the rated load, or two thirds of it for the baseline, which holds no more
@@ -25,7 +25,7 @@ ROOT = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(ROOT / "drill"))
 from hitless_drill.subjects.configuration import toml_text  # noqa: E402
 
-PATIENCE_S = 45
+TIMEOUT_S = 45
 WITNESSES = 6
 OF_WORKLOAD = ("ip", "shadowing")  # The other variants are options of the drill.
 RAMP = [[0, 0.5, 0.2]]  # A load that comes on all at once would be the p99 of so short a run.
@@ -93,7 +93,7 @@ def play(trial, options, folder):
     workload.setdefault("peers", {})["transport"] = "ip" if "ip" in variants else "udp"
     file, report = folder / f"{kind}.toml", folder / "report.json"
     file.write_text(toml_text(workload))
-    command = ["timeout", workload["duration_s"] + PATIENCE_S, options.drill, file, "--json", report]
+    command = ["timeout", workload["duration_s"] + TIMEOUT_S, options.drill, file, "--json", report]
     command += ["--cores", 4, "--seed", options.seed, *map(option_of, set(variants) - set(OF_WORKLOAD))]
     command += ["--lean", WITNESSES] if kind in ("steady", "struck") else []
     command += ["--bin", options.bin] if options.bin and "baseline" not in variants else []

@@ -54,7 +54,7 @@ Options ToOptions(const hitless_options& given) {
                   .report_acceptance = (given.flags & HITLESS_REPORT_ACCEPTANCE) != 0};
   for (size_t i = 0; i < given.endpoint_count; ++i) options.endpoints.push_back(text(given.endpoints[i]));
   if (given.receive_buffer != 0) options.receive_buffer = given.receive_buffer;
-  if (given.patience_ms != 0) options.patience = std::chrono::milliseconds(given.patience_ms);
+  if (given.silence_timeout_ms != 0) options.silence_timeout = std::chrono::milliseconds(given.silence_timeout_ms);
   return options;
 }
 

@@ -93,7 +93,8 @@ Instant Core::Flush(Instant now) {
   return deadline;
 }
 
-// Epochs order the lineages of one realm. Nothing orders two realms, so we stay with ours for as long as it is served.
+// Epochs order the lineages of one cluster. Nothing orders two clusters, so we stay with ours for as long as it is
+// served.
 //
 // There is no way back to a lineage that has ended. If one is all that is on offer, its node is told so, and begins
 // another. So neither ever waits for the other.
@@ -105,7 +106,7 @@ void Core::FollowLineages(Instant now) {
     const bool only_offer = !current_ || (link.IsAlive(now) && std::ranges::none_of(links_, serves_ours));
     if (HasEnded(lineage)) {
       if (only_offer) link.ReportLineageEnded();
-    } else if (only_offer || lineage.realm == current_->lineage().realm) {
+    } else if (only_offer || lineage.cluster_id == current_->lineage().cluster_id) {
       MoveOn(now, lineage);
     }
   }
@@ -113,7 +114,7 @@ void Core::FollowLineages(Instant now) {
 
 bool Core::HasEnded(const Lineage& lineage) const {
   const auto is_no_earlier = [&](const Lineage& other) {
-    return other.realm == lineage.realm && other.first_epoch >= lineage.first_epoch;
+    return other.cluster_id == lineage.cluster_id && other.first_epoch >= lineage.first_epoch;
   };
   return (current_ && is_no_earlier(current_->lineage())) || std::ranges::any_of(ended_, is_no_earlier);
 }

@@ -46,18 +46,18 @@ void Link::ReportLineageEnded() {
 
 Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
   // If we were not running ourselves, the silence proves nothing.
-  if (now > std::exchange(last_flush_, now) + options_.patience / 2) last_heard_ = now;
-  if (state_ != State::kClosed && !local_ && now >= last_heard_ + options_.patience) HangUp(now, 0s);
+  if (now > std::exchange(last_flush_, now) + options_.silence_timeout / 2) last_heard_ = now;
+  if (state_ != State::kClosed && !local_ && now >= last_heard_ + options_.silence_timeout) HangUp(now, 0s);
   if (state_ == State::kClosed) {
     if (now < dial_at_) return dial_at_;
     state_ = State::kDialling;
     last_heard_ = now;
     transport_.Dial(endpoint_);
   }
-  if (state_ == State::kDialling) return now + options_.patience / 4;
+  if (state_ == State::kDialling) return now + options_.silence_timeout / 4;
 
   const Duration interval = std::clamp(role_.ping_interval, frame::kPingInterval,
-                                       std::max<Duration>(frame::kPingInterval, options_.patience / 4));
+                                       std::max<Duration>(frame::kPingInterval, options_.silence_timeout / 4));
   // Among requests too, so that the gateway can tell how long those have waited.
   if (announced_ != instance || echoed_ != role_.stamp || now >= pinged_at_ + interval) {
     echoed_ = role_.stamp;

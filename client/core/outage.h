@@ -15,7 +15,7 @@ class Outage {
       return std::exchange(told_, false) ? std::optional(Reachability{.reachable = true}) : std::nullopt;
     }
     since_ = std::min(since_, now);
-    if (now - since_ < kDialsInVain * options.patience || std::exchange(told_, true)) return std::nullopt;
+    if (now - since_ < kDialsInVain * options.silence_timeout || std::exchange(told_, true)) return std::nullopt;
     std::string reason;
     for (size_t index = 0; index < links.size(); ++index) {
       reason += (index == 0 ? "" : "; ") + options.endpoints[index] + ": " + Trouble(now, links[index]);

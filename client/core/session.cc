@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMaxBacklog = 32 * kMiB;
 constexpr size_t kMinReceiveBuffer = 4 * kKiB;
 // A node with an earlier epoch is usually a stale primary, which cannot answer. But it may have restarted from an old
-// journal, and only our Attach can tell it so.
+// WAL, and only our Attach can tell it so.
 constexpr Duration kWaitForLatestEpoch = 2s;
 
 }  // namespace

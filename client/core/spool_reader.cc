@@ -101,7 +101,7 @@ void SpoolReader::Announce(const Session& owner) {
   may_have_been_read_ = !is_first;
   const bool damaged = std::ranges::any_of(sources_, &SpoolSource::damaged);
   const LostOwnership* const loss = FindLoss();
-  // A journal that was put back can pass for the last, but not with an instance that has seen more.
+  // A WAL that was put back can pass for the last, but not with an instance that has seen more.
   exact_ = summary.exact && !damaged && !(loss && loss->accepted > summary.last_request);
   Spooled spooled{.lineage = lineage_.number(),
                   .checkpoint = summary.checkpoint,

@@ -267,7 +267,7 @@ std::unique_ptr<Client> Client::Open(const Options& options, std::string& error)
     return fail("the application needs a name of 1 to 255 bytes");
   }
   if (options.endpoints.empty()) return fail("at least one endpoint is needed");
-  if (options.patience < 2 * frame::kRoleInterval) return fail("the patience must be at least 100 ms");
+  if (options.silence_timeout < 2 * frame::kRoleInterval) return fail("the silence timeout must be at least 100 ms");
   std::unique_ptr<Sockets> sockets = Sockets::Open(options, error);
   if (!sockets) return nullptr;
   Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));

@@ -20,7 +20,7 @@ class Trial:
     subject: str
     workload: dict
     options: tuple = ()
-    patience_s: float = 90  # Beyond the workload's duration: for setting up, draining and judging.
+    timeout_s: float = 90  # Beyond the workload's duration: for setting up, draining and judging.
     weighs_held: bool = False
 
 
@@ -41,7 +41,7 @@ def play(trial, drill, log):
     with tempfile.TemporaryDirectory() as name, open(log, "w") as output:
         file, report, status = (Path(name) / each for each in (f"{trial.case}.toml", "report.json", "status.jsonl"))
         file.write_text(toml_text(trial.workload))
-        limit_s = trial.workload.get("duration_s", 30) + trial.patience_s
+        limit_s = trial.workload.get("duration_s", 30) + trial.timeout_s
         command = ["timeout", "--foreground", limit_s, *drill, file, *trial.options, "--json", report]
         command += ["--status", status] if trial.weighs_held else []
         exit_status = subprocess.run(list(map(str, command)), stdout=output, stderr=output).returncode

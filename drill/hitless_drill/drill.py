@@ -18,8 +18,8 @@ from .subjects.pair import Pair
 from .waiting import require, sleep_until, until
 from .workload import profiles, schedule
 
-_SETUP_PATIENCE_S = 30
-_DRAIN_PATIENCE_S = 4
+_SETUP_TIMEOUT_S = 30
+_DRAIN_TIMEOUT_S = 4
 _POLL_S = 0.25
 _FLEET_POLL_S = 1
 _HASTY_POLL_S = 0.03  # While the drill is waiting for the answers.
@@ -158,7 +158,7 @@ class Drill:
         wanted = self.setting.workload.peers.associations
         while (so_far := up()) < wanted:
             complaint = f"With {so_far} of {wanted} associations up, no further one came up"
-            await require(lambda: up() > so_far, self.topology.programs, complaint, _SETUP_PATIENCE_S)
+            await require(lambda: up() > so_far, self.topology.programs, complaint, _SETUP_TIMEOUT_S)
 
     async def _measure(self):
         """Returns the processor time that each machine's gateway used under load."""
@@ -187,22 +187,22 @@ class Drill:
         live = [player for player in self._players if player.running]
         await until(lambda: all(player.status_asked_ns > began_ns for player in live), 2)
         while not (now := self.tally()).balanced:
-            if not await until(lambda: self.tally() != now, self._drain_patience_s(now)):
+            if not await until(lambda: self.tally() != now, self._drain_timeout_s(now)):
                 break
         workload = self.setting.workload
         if workload.peers.churn_per_s:  # The counts do not show a close that has only its handshake left to do.
             await asyncio.sleep(
-                _DRAIN_PATIENCE_S if workload.network.loss_percent else 0.2 + workload.network.delay_ms / 200
+                _DRAIN_TIMEOUT_S if workload.network.loss_percent else 0.2 + workload.network.delay_ms / 200
             )
         limit_s = workload.expect.redundant_s
         if limit_s and self.setting.subject == "pair":  # A machine that came back late has its full time too.
             await until(lambda: not (self.subject.is_in("resyncing") or self.subject.awaits_spare()), limit_s)
 
-    def _drain_patience_s(self, now):
+    def _drain_timeout_s(self, now):
         """A late message must not be taken for a lost one. But once something has died, the counts may never agree."""
         workload = self.setting.workload
-        longest_s = _DRAIN_PATIENCE_S + max(map(profiles.longest_timeout_s, workload.peers.profile))
-        allowed_s = _DRAIN_PATIENCE_S + workload.expect.max_stall_ms / 1000
+        longest_s = _DRAIN_TIMEOUT_S + max(map(profiles.longest_timeout_s, workload.peers.profile))
+        allowed_s = _DRAIN_TIMEOUT_S + workload.expect.max_stall_ms / 1000
         if now.up < workload.peers.associations:
             return allowed_s
         undisturbed = not now.lost_associations and all(each.running and each.lives == 1 for each in self._players)
@@ -219,7 +219,7 @@ class Drill:
 
     async def _tear_down(self):
         """The capture ends first, so that it does not record the farewells."""
-        await self._capture.stop(patience_s=60)
+        await self._capture.stop(timeout_s=60)
         for server in self.subject.servers.values():
             server.kill()
         for host in self.topology.hosts:

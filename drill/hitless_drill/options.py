@@ -79,7 +79,7 @@ def _add_separate_machines(group):
     step = group.add_mutually_exclusive_group().add_argument
     step("--as", dest="address", metavar="ADDRESS", help="runs the plan's roles for this address, into --keep")
     step("--gather", type=Path, metavar="FAULTS", help="judges --keep, into which every machine's has been copied")
-    group.add_argument("--disk", type=_output, metavar="DIR", help="for the journals and the arbiter's data")
+    group.add_argument("--disk", type=_output, metavar="DIR", help="for the WALs and the arbiter's data")
 
 
 def _check_combinations(options, refuse):
@@ -135,7 +135,7 @@ def _output(text):
 def _override(text):
     name, equals, value = text.partition("=")
     if not equals:
-        raise argparse.ArgumentTypeError("must be KEY=VALUE, such as shards=4 or journal.always=true")
+        raise argparse.ArgumentTypeError("must be KEY=VALUE, such as io_threads=4 or wal.always=true")
     try:
         return name, tomllib.loads(f"value = {value}")["value"]
     except tomllib.TOMLDecodeError:

@@ -11,7 +11,7 @@
 #include "base/payload.h"
 #include "base/time.h"
 
-// The encoding of everything that is ours: facts, the link, the journal and the application protocol.
+// The encoding of everything that is ours: facts, the link, the WAL and the application protocol.
 //
 // A structure lists its fields once, for both directions:
 //

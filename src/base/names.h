@@ -16,14 +16,16 @@ constexpr unsigned Index(Side side) { return static_cast<unsigned>(side); }
 // Grows by one with each change of primary.
 using Epoch = Strong<struct EpochTag, uint32_t>;
 
-// An unbroken history of associations, handed from primary to primary. Starting afresh begins a new one.
+// An unbroken history of associations, handed from primary to primary. A cold start begins a new one.
 struct Lineage {
-  uint32_t realm = 0;  // drawn at random when there is no record to continue; epochs compare only within a realm
+  uint32_t cluster_id = 0;  // drawn at random when there is no record to continue; epochs compare only within a cluster
   Epoch first_epoch;
 
-  uint64_t number() const { return uint64_t{realm} << 32 | first_epoch.value; }  // as applications and operators see it
+  uint64_t number() const {
+    return uint64_t{cluster_id} << 32 | first_epoch.value;
+  }  // as applications and operators see it
   friend bool operator==(const Lineage&, const Lineage&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.realm, self.first_epoch); }
+  static void Fields(auto& self, auto&& visit) { visit(self.cluster_id, self.first_epoch); }
 };
 
 // Never reused, and unlikely to recur in another lineage. A peer's restart ends one association and opens another.

@@ -25,7 +25,7 @@ void AddRows(const Json& association, Table& table) {
                                     SizeText(association.at("queued_bytes")),
                                     cell("sends_to"),
                                     association.at("probed") ? "yes" : "no",
-                                    association.at("exposed") ? "EXPOSED" : cell("cover"),
+                                    association.at("exposed") ? "EXPOSED" : cell("failover_method"),
                                     TimeText(association.at("stall_ms").get<int64_t>() * 1ms)};
   for (const Json& path : association.at("paths")) {
     std::vector<std::string>& row = table.emplace_back(before);
@@ -37,7 +37,7 @@ void AddRows(const Json& association, Table& table) {
 
 void Print(const Json& associations) {
   Table table = {{"ID", "NAME", "APPLICATION", "STATE", "PORTS", "LOCAL", "PEER", "PATH", "RTT", "INBOUND", "OUTBOUND",
-                  "SENDS TO", "PROBED", "COVER", "STALL"}};
+                  "SENDS TO", "PROBED", "FAILOVER", "STALL"}};
   std::set<std::string> remedies;
   for (const Json& association : associations) {
     AddRows(association, table);

@@ -93,8 +93,8 @@ class ControlSocket {
   absl::Status Open(const std::filesystem::path& path) {
     sockaddr_un address = {.sun_family = AF_UNIX};
     path.native().copy(address.sun_path, sizeof address.sun_path - 1);
-    const timeval patience = {.tv_sec = 2};
-    setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+    const timeval timeout = {.tv_sec = 2};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
     if (connect(socket_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0 && !Answer().empty()) {
       return absl::OkStatus();
     }

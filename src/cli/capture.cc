@@ -7,9 +7,9 @@
 #include "cli/selection.h"
 #include "host/system/clock.h"
 #include "host/system/process.h"
+#include "wire/gso_batch.h"
 #include "wire/ip.h"
 #include "wire/packet.h"
-#include "wire/train.h"
 
 // The packets are copied by the kernel to this process, so the gateway's loop has no part in it and cannot be slowed.
 namespace hitless::cli {
@@ -42,7 +42,7 @@ bool BelongsTo(const std::set<Flow>& flows, ByteView packet) {
 
 // The frame as it will cross the wire, which may be as several.
 std::vector<Bytes> AsSent(ByteView frame, size_t link_header) {
-  std::vector<Bytes> frames = wire::UncoupleTrain(frame, link_header);
+  std::vector<Bytes> frames = wire::UncoupleGsoBatch(frame, link_header);
   if (frames.empty()) frames.emplace_back(frame.begin(), frame.end());
   return frames;
 }

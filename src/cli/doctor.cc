@@ -28,7 +28,7 @@ class Examination {
     CheckSettings(self(), "gateway", "run `hitless reload`, or restart it");
     if (paired()) CheckSettings(mate(), "mate", "give both machines the same file, but for `node`");
     if (self().status.ok()) CheckGateway(*self().status);
-    CheckCover();
+    CheckFailoverMethods();
   }
 
   const Json& findings() const { return findings_; }
@@ -132,14 +132,14 @@ class Examination {
     const uintmax_t room = std::filesystem::space(config_.state_dir, error).available;
     if (error) return Note("disk", Verdict::kWarning, config_.state_dir.string() + ": " + error.message());
     const Json status = self().status.value_or(Json::object());
-    if (status.value("journal", "") == "failed") {
-      return Note("disk", Verdict::kFailed, "the journal has failed; the gateway's log says why");
+    if (status.value("wal", "") == "failed") {
+      return Note("disk", Verdict::kFailed, "the WAL has failed; the gateway's log says why");
     }
-    // The journal grows to twice what is held, and its successor is written before it is removed.
+    // The WAL grows to twice what is held, and its successor is written before it is removed.
     const uint64_t held = status.value("inbound_bytes", uint64_t{0}) + status.value("outbound_bytes", uint64_t{0});
-    const uint64_t needed = 3 * held + config_.node.journal_slack;
-    Expect("disk", room >= needed, SizeText(room) + " free for the journal", Verdict::kFailed,
-           fmt::format("{} has {} free, and the journal may need {}", config_.state_dir.string(), SizeText(room),
+    const uint64_t needed = 3 * held + config_.node.wal_slack;
+    Expect("disk", room >= needed, SizeText(room) + " free for the WAL", Verdict::kFailed,
+           fmt::format("{} has {} free, and the WAL may need {}", config_.state_dir.string(), SizeText(room),
                        SizeText(needed)));
   }
 
@@ -207,20 +207,21 @@ class Examination {
            "unprotected: " + Text(status.at("why_unprotected")));
   }
 
-  void CheckCover() {
-    const absl::StatusOr<Json> cover = pair_.Cover();
-    if (!cover.ok()) return Note("cover", Verdict::kWarning, std::string(cover.status().message()));
+  void CheckFailoverMethods() {
+    const absl::StatusOr<Json> methods = pair_.FailoverMethods();
+    if (!methods.ok()) return Note("failover", Verdict::kWarning, std::string(methods.status().message()));
     // With two networks, one can be dead while every association still has a path from each machine.
-    for (const auto& [address, reach] : cover->at("reach").items()) {
+    for (const auto& [address, reach] : methods->at("reach").items()) {
       Expect("paths", reach.at("reached") != 0,
              fmt::format("{} reaches the peers of {} of its {} associations", address, Text(reach.at("reached")),
                          Text(reach.at("associations"))),
              Verdict::kWarning,
              address + " reaches no peer; check its network, and the routes to the peers from there");
     }
-    if (cover->at("exposed") == 0) Note("cover", Verdict::kOk, "no association is exposed");
-    for (const Json& each : cover->at("remedies")) {
-      Note("cover", Verdict::kWarning, fmt::format("{} exposed: {}", Text(each.at("count")), Text(each.at("remedy"))));
+    if (methods->at("exposed") == 0) Note("failover", Verdict::kOk, "no association is exposed");
+    for (const Json& each : methods->at("remedies")) {
+      Note("failover", Verdict::kWarning,
+           fmt::format("{} exposed: {}", Text(each.at("count")), Text(each.at("remedy"))));
     }
   }
 

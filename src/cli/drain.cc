@@ -8,11 +8,11 @@
 namespace hitless::cli {
 namespace {
 
-constexpr Duration kPatience = 5s;
+constexpr Duration kTimeout = 5s;
 
 // A new primary takes a moment to settle, and to learn where its peers send.
 absl::StatusOr<Duration> AwaitSafeToStop(Pair& pair) {
-  for (const Instant give_up = host::Now() + kPatience;; std::this_thread::sleep_for(50ms)) {
+  for (const Instant give_up = host::Now() + kTimeout;; std::this_thread::sleep_for(50ms)) {
     pair.Refresh();
     const absl::StatusOr<Duration> cost = pair.CostOfStopping(pair.nodes.front());
     if (cost.ok() || host::Now() > give_up) return cost;

@@ -23,14 +23,15 @@ Summary Summarize(const FleetMember& member) {
   if (!primary.ok()) return {Health::kDown, std::string(primary.status().message())};
 
   const Json& status = *(*primary)->status;
-  const Json cover = member.pair.Cover().value_or(Json());
-  const Json exposed = cover.contains("exposed") ? cover["exposed"] : Json();
+  const Json methods = member.pair.FailoverMethods().value_or(Json());
+  const Json exposed = methods.contains("exposed") ? methods["exposed"] : Json();
   if (!status.at("protected")) return {Health::kUnprotected, status.at("why_unprotected"), status, exposed};
   const auto maintained =
       std::find_if(member.pair.nodes.begin(), member.pair.nodes.end(), std::mem_fn(&Node::in_maintenance));
   const std::string remark = maintained == member.pair.nodes.end() ? "" : maintained->name + " is in maintenance";
   if (exposed == 0) return {Health::kProtected, remark, status, exposed};
-  return {Health::kExposed, exposed.is_null() ? "its cover is unknown" : "see its `hitless status`", status, exposed};
+  return {Health::kExposed, exposed.is_null() ? "its peers' failover methods are unknown" : "see its `hitless status`",
+          status, exposed};
 }
 
 Json Describe(const FleetMember& member, const Summary& summary, const std::vector<FleetSpare>& spares) {

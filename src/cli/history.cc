@@ -28,7 +28,7 @@ Outcome History(const host::Config& config, Format format) {
     const Json primary = ended ? Json() : Json(config.machines.at(Index(record.primary.side)).name);
     const std::string why(host::arbiter::NameOf(record.reason));
     const bool inherited =
-        !ended && record.reason != pair::Reason::kFirstStart && record.reason != pair::Reason::kAfresh;
+        !ended && record.reason != pair::Reason::kFirstStart && record.reason != pair::Reason::kColdStart;
     json.push_back({{"epoch", record.epoch.value},
                     {"began", began},
                     {"primary", primary},

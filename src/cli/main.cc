@@ -223,7 +223,7 @@ class CommandLine {
                  [this](Config config) { return Status(config, watch_, format()); }, About::kPair))
         ->add_flag("-w,--watch", watch_, "Show it again every second");
     WithSelection(Add(
-        "associations", "List associations: paths, queues, round trips, and what covers each.",
+        "associations", "List associations: paths, queues, round trips, and how each would fail over.",
         [this](Config config) { return Associations(config, selection_, format()); }, About::kPair));
     WithJson(Add(
         "history", "List the latest epochs: when each began, why, and how long it lasted.",
@@ -382,7 +382,7 @@ int BecomeSidecar(char** arguments) {
 
 int main(int count, char** arguments) {
   if (count > 1 && std::string_view(arguments[1]) == "exec") return hitless::cli::BecomeSidecar(arguments + 1);
-  // A gateway must outlive whoever reads its log, and a journal that reaches a size limit.
+  // A gateway must outlive whoever reads its log, and a WAL that reaches a size limit.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   return static_cast<int>(hitless::cli::CommandLine().Execute(count, arguments));

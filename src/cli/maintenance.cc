@@ -8,7 +8,7 @@
 namespace hitless::cli {
 namespace {
 
-constexpr Duration kHandOverPatience = 5s;
+constexpr Duration kHandOverTimeout = 5s;
 
 std::optional<std::string> ObjectionTo(const Pair& pair) {
   const Node& self = pair.nodes.front();
@@ -29,7 +29,7 @@ Outcome Maintenance(const host::Config& config, const std::optional<std::string>
   }
   const Json request = reason ? Json{{"reason", *reason}} : Json::object();
   if (const auto reply = self.client.Command("/maintenance", request.dump()); !reply.ok()) return reply.status();
-  const Instant give_up = host::Now() + kHandOverPatience;
+  const Instant give_up = host::Now() + kHandOverTimeout;
   for (; reason && self.Is("primary") && !ObjectionTo(pair) && host::Now() < give_up; pair.Refresh()) {
     std::this_thread::sleep_for(10ms);
   }

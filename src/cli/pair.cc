@@ -10,9 +10,9 @@
 namespace hitless::cli {
 namespace {
 
-constexpr Duration kSwitchoverPatience = pair::kSwitchoverTimeout + kPromisedStall;
+constexpr Duration kSwitchoverTimeout = pair::kSwitchoverTimeout + kPromisedStall;
 constexpr Duration kSwitchoverPoll = 5ms;
-constexpr Duration kSelfTestPatience = 1s;
+constexpr Duration kSelfTestTimeout = 1s;
 constexpr Duration kSelfTestPoll = 25ms;
 
 // The fleet's commands look into the statuses of hundreds of gateways, and one odd answer must not end them.
@@ -79,7 +79,7 @@ void Pair::Refresh() {
 }
 
 void Pair::AwaitSelfTests() {
-  const Instant give_up = host::Now() + kSelfTestPatience;
+  const Instant give_up = host::Now() + kSelfTestTimeout;
   while (std::any_of(nodes.begin(), nodes.end(), std::mem_fn(&Node::has_only_flaws)) && host::Now() < give_up) {
     std::this_thread::sleep_for(kSelfTestPoll);
     Refresh();
@@ -98,9 +98,9 @@ absl::StatusOr<const Node*> Pair::Primary() const {
   return absl::FailedPreconditionError(fmt::format("no primary answers ({})", fmt::join(others, "; ")));
 }
 
-absl::StatusOr<Json> Pair::Cover() const {
+absl::StatusOr<Json> Pair::FailoverMethods() const {
   const absl::StatusOr<const Node*> primary = Primary();
-  return primary.ok() ? ParseReply((*primary)->client.Query("/cover")) : primary.status();
+  return primary.ok() ? ParseReply((*primary)->client.Query("/failover-methods")) : primary.status();
 }
 
 absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
@@ -115,14 +115,14 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
       std::none_of(nodes.begin(), nodes.end(), [](const Node& each) { return each.Is("standby"); })) {
     return absl::FailedPreconditionError("it is the primary and no standby answers, so the pair may be unprotected");
   }
-  // The primary would go on waiting for this standby, if it could neither drop it nor rely on its promise.
+  // The primary would go on waiting for this standby, if it could neither drop it nor rely on failsafe mode.
   const Json& status = *(*primary)->status;
-  if (!status.at("standby").is_null() && !status.at("arbiter_reachable") && !status.at("promised")) {
+  if (!status.at("standby").is_null() && !status.at("arbiter_reachable") && !status.at("failsafe")) {
     return absl::FailedPreconditionError("the primary cannot reach the arbiter");
   }
-  const absl::StatusOr<Json> cover = Cover();
-  if (!cover.ok()) return cover.status();
-  const Json& loss = cover->at("if_lost").at(node.name);
+  const absl::StatusOr<Json> methods = FailoverMethods();
+  if (!methods.ok()) return methods.status();
+  const Json& loss = methods->at("if_lost").at(node.name);
   const Duration stall = loss.at("worst_stall_ms").get<int64_t>() * 1ms;
   if (loss.at("exposed") == 0) return stall;
   return absl::FailedPreconditionError(
@@ -143,7 +143,7 @@ absl::StatusOr<Json> Pair::SwitchOver(bool force) {
   const auto begun = predecessor.client.Command(force ? "/switchover/force" : "/switchover");
   if (!begun.ok()) return begun.status();
 
-  for (const Instant give_up = host::Now() + kSwitchoverPatience; host::Now() < give_up;
+  for (const Instant give_up = host::Now() + kSwitchoverTimeout; host::Now() < give_up;
        std::this_thread::sleep_for(kSwitchoverPoll)) {
     Refresh();
     if (successor.Is("primary") && successor.status->at("epoch") > old_epoch) return successor.status;

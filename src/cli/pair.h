@@ -34,8 +34,8 @@ struct Pair {
   static Pair Around(const host::Config& config);  // this machine first; both have been asked
   void Refresh();
 
-  absl::StatusOr<const Node*> Primary() const;  // if both claim to be, the one with the later epoch
-  absl::StatusOr<Json> Cover() const;           // the primary's /cover
+  absl::StatusOr<const Node*> Primary() const;   // if both claim to be, the one with the later epoch
+  absl::StatusOr<Json> FailoverMethods() const;  // the primary's /failover-methods
 
   // Fails, with the reason, unless `node` can be stopped without breaking the promises. Returns the stall to expect.
   absl::StatusOr<Duration> CostOfStopping(const Node& node) const;

@@ -10,8 +10,8 @@
 namespace hitless::cli {
 namespace {
 
-constexpr Duration kSettlePatience = 5s;
-constexpr Duration kStartPatience = 15s;  // for this machine's gateway to be running; catching up may take any time
+constexpr Duration kSettleTimeout = 5s;
+constexpr Duration kStartTimeout = 15s;  // for this machine's gateway to be running; catching up may take any time
 
 absl::Status Refusal(const host::Config& config, std::string_view why) {
   return absl::FailedPreconditionError(fmt::format("Node {} was not given back: {}.", config.self().name, why));
@@ -23,7 +23,7 @@ absl::Status RelieveSpare(Pair& pair, bool force) {
   absl::Status risk = pair.CostOfStopping(holder).status();
   if (!holder.Is("primary") || (!risk.ok() && !force)) return force ? absl::OkStatus() : risk;
   if (absl::Status status = pair.SwitchOver(force).status(); !status.ok()) return status;
-  for (const Instant give_up = host::Now() + kSettlePatience; !force; std::this_thread::sleep_for(50ms)) {
+  for (const Instant give_up = host::Now() + kSettleTimeout; !force; std::this_thread::sleep_for(50ms)) {
     pair.Refresh();
     risk = pair.CostOfStopping(holder).status();
     if (risk.ok() || host::Now() > give_up) return risk;
@@ -70,7 +70,7 @@ Outcome Reclaim(const host::Config& config, bool force, Format format) {
       return Refusal(config, std::string(status.message()));
   }
   Node self{config.self().name, host::AdminClient::Local(config)};
-  for (const Instant give_up = host::Now() + kStartPatience; !self.status.ok(); self.Refresh()) {
+  for (const Instant give_up = host::Now() + kStartTimeout; !self.status.ok(); self.Refresh()) {
     if (host::Now() > give_up)
       return absl::DeadlineExceededError("It was begun, but this machine's gateway has not started.");
     std::this_thread::sleep_for(50ms);

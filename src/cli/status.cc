@@ -32,7 +32,7 @@ std::vector<std::string> NodeRow(const Node& node) {
           list(heard, single ? "-" : "NOWHERE"),
           single ? "-" : arbiter,
           status.at("fence") ? "on" : "off",
-          Text(status.at("journal")),
+          Text(status.at("wal")),
           Text(status.at("version"))};
 }
 
@@ -62,17 +62,19 @@ void PrintLoad(const Json& status) {
                                        SizeText(status.at("inbound_bytes")), SizeText(status.at("outbound_bytes"))));
 }
 
-void PrintCover(const Json& cover) {
-  for (const auto& [name, count] : cover.at("covered").items()) {
-    if (count != 0) PrintRow("covered", fmt::format("{} by {}", Text(count), name));
+void PrintFailoverMethods(const Json& methods) {
+  for (const auto& [name, count] : methods.at("by_method").items()) {
+    if (count != 0) PrintRow("failover", fmt::format("{} by {}", Text(count), name));
   }
-  if (cover.value("opening", 0) != 0) PrintRow("NOT UP", Text(cover.at("opening")) + " dials have had no answer yet");
-  if (cover.at("unprobed") != 0) PrintRow("unprobed", Text(cover.at("unprobed")) + " have not reached both addresses");
-  if (cover.at("exposed") == 0) PrintRow("exposed", "0");
-  for (const Json& each : cover.at("remedies")) {
+  if (methods.value("opening", 0) != 0)
+    PrintRow("NOT UP", Text(methods.at("opening")) + " dials have had no answer yet");
+  if (methods.at("unprobed") != 0)
+    PrintRow("unprobed", Text(methods.at("unprobed")) + " have not reached both addresses");
+  if (methods.at("exposed") == 0) PrintRow("exposed", "0");
+  for (const Json& each : methods.at("remedies")) {
     PrintRow("EXPOSED", fmt::format("{}: {}", Text(each.at("count")), Text(each.at("remedy"))));
   }
-  for (const auto& [node, loss] : cover.at("if_lost").items()) {
+  for (const auto& [node, loss] : methods.at("if_lost").items()) {
     const Duration stall = loss.at("worst_stall_ms").get<int64_t>() * 1ms;
     if (stall > 0s) PrintRow("if lost", fmt::format("{}: peers stall for up to about {}", node, TimeText(stall)));
   }
@@ -92,7 +94,7 @@ void Print(const Pair& pair, const Json& self, bool away) {
                                                       : "UNPROTECTED: " + Text(self.at("why_unprotected"));
   fmt::print("{}, epoch {} ({}): {}\n\n", Text(self.at("pair")), Text(self.at("epoch")), Text(self.at("reason")),
              standing);
-  Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "JOURNAL", "VERSION"}};
+  Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "WAL", "VERSION"}};
   for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
   if (!away) table[1][0] += " (here)";
   PrintTable(table);
@@ -106,14 +108,15 @@ void Print(const Pair& pair, const Json& self, bool away) {
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (primary.ok()) PrintLoad(*(*primary)->status);
   for (const Node& node : pair.nodes) PrintSpools(node);
-  self.at("cover").is_null() ? PrintRow("cover", "unknown: the primary does not answer") : PrintCover(self.at("cover"));
+  self.at("failover_method").is_null() ? PrintRow("failover", "unknown: the primary does not answer")
+                                       : PrintFailoverMethods(self.at("failover_method"));
 }
 
 // This machine's status, with its mate's and the primary's census inside it.
 absl::StatusOr<Json> Combine(const Pair& pair) {
   absl::StatusOr<Json> self = pair.nodes.front().status;
   if (!self.ok()) return self;
-  (*self)["cover"] = pair.Cover().value_or(Json());
+  (*self)["failover_method"] = pair.FailoverMethods().value_or(Json());
   (*self)["mate"] = pair.nodes.size() > 1 ? pair.nodes.back().status.value_or(Json()) : Json();
   return self;
 }

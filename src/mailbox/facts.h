@@ -103,7 +103,7 @@ struct Returned {
   std::string application;
   AssociationId association;
   sctp::Send send;
-  bool may_have_left = false;  // it may be the repeat of a request that a journal has forgotten
+  bool may_have_left = false;  // it may be the repeat of a request that a WAL has forgotten
   static void Fields(auto& self, auto&& visit) {
     visit(self.application, self.association, self.send, Appended(self.may_have_left));
   }

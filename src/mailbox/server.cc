@@ -250,11 +250,11 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
   Begin(connection, attach, Share{}, first_owner);
 }
 
-// A journal may have forgotten what was offered to the last owner.
+// A WAL may have forgotten what was offered to the last owner.
 void Server::BeforeOwnerChanges(const std::string& application) {
   ++counters_.owner_changes;
   const DeliveryNumber inherited = last_inherited_[application];
-  if (service_->first_since_journal && inherited > service_->store.PositionOf(application).offered) {
+  if (service_->first_since_wal && inherited > service_->store.PositionOf(application).offered) {
     service_->recorder.Record(Offered{application, inherited});
   }
 }

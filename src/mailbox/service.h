@@ -40,9 +40,9 @@ struct Service {
   sctp::Store& associations;
   Recorder& recorder;
   sctp::Engine& engine;
-  // Set if the state is from a journal, which may have forgotten offering what it holds, or sending to associations
+  // Set if the state is from a WAL, which may have forgotten offering what it holds, or sending to associations
   // before this.
-  std::optional<AssociationId> first_since_journal;
+  std::optional<AssociationId> first_since_wal;
   std::optional<Lineage> former;  // the lineage that this one replaced
 };
 

@@ -10,8 +10,8 @@ struct Config {
   pair::Config pair;
   sctp::Config sctp;
   pair::Digests digests;
-  // The journal is rewritten once it is this much larger than twice what it describes.
-  size_t journal_slack = 64 * kMiB;
+  // The WAL is rewritten once it is this much larger than twice what it describes.
+  size_t wal_slack = 64 * kMiB;
   // Steps are counted as well as bytes, because one that finds nothing to restate still takes time.
   int snapshot_steps_per_turn = 8192;
 };

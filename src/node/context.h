@@ -4,8 +4,8 @@
 #include "node/counters.h"
 #include "node/link.h"
 #include "node/load_controller.h"
-#include "pair/hearing.h"
 #include "pair/membership.h"
+#include "pair/reachability_probe.h"
 #include "pair/steering.h"
 
 namespace hitless::node {
@@ -23,11 +23,11 @@ struct Context {
   pair::Mate mate{config.pair, watch, environment.Next()};
   pair::Arbiter arbiter{config.pair, watch, environment};
   pair::Membership membership{{config.pair, watch, mate, arbiter, environment, environment}};
-  pair::Hearing hearing{watch};
+  pair::ReachabilityProbe reachability{watch};
   pair::Coverage coverage;
   pair::Steering steering{config.pair, watch, mate};
   Link link{environment};
-  // Of the journal. Segments before the first are of an ended lineage, and stay until its spool is safe.
+  // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
   uint64_t first_segment = 0;
   uint64_t next_segment = 1;
   LoadController load;

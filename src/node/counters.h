@@ -41,9 +41,9 @@ struct Counters {
   uint64_t link_batches = 0;
   uint64_t link_bytes = 0;
   uint64_t link_resumptions = 0;
-  uint64_t journal_bytes = 0;
-  uint64_t journal_segments = 0;
-  uint64_t journal_failures = 0;
+  uint64_t wal_bytes = 0;
+  uint64_t wal_segments = 0;
+  uint64_t wal_failures = 0;
   uint64_t packets_relayed = 0;
   uint64_t packets_sent_through_mate = 0;
   uint64_t packets_replayed = 0;
@@ -68,9 +68,9 @@ struct Counters {
     visit("link_batches", "Batches of facts sent to the mate", self.link_batches);
     visit("link_bytes", "Bytes of facts sent to the mate", self.link_bytes);
     visit("link_resumptions", "Times that the log went on over a new connection", self.link_resumptions);
-    visit("journal_bytes", "Bytes written to the journal", self.journal_bytes);
-    visit("journal_segments", "Journal segments begun", self.journal_segments);
-    visit("journal_failures", "Journal writes that failed", self.journal_failures);
+    visit("wal_bytes", "Bytes written to the WAL", self.wal_bytes);
+    visit("wal_segments", "WAL segments begun", self.wal_segments);
+    visit("wal_failures", "WAL writes that failed", self.wal_failures);
     visit("packets_sent_through_mate", "Packets that the primary had the standby send", self.packets_sent_through_mate);
     visit("packets_relayed", "Peers' packets relayed to the primary", self.packets_relayed);
     visit("packets_replayed", "Peers' packets kept as standby and processed at takeover", self.packets_replayed);

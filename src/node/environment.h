@@ -43,14 +43,14 @@ class Environment : public EventLog, public Random {
 
   virtual void AskArbiter(const pair::ArbiterRequest& request) = 0;
 
-  // Journal operations take effect in order. The first append to a segment creates it; segment numbers grow.
-  // Node::OnJournalSynced(ticket) follows once this append and all before it are durable. After a failure
-  // (Node::OnJournalFailed) nothing more is written to that segment, and none of its later tickets is reported.
-  virtual void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) = 0;
+  // WAL operations take effect in order. The first append to a segment creates it; segment numbers grow.
+  // Node::OnWalSynced(ticket) follows once this append and all before it are durable. After a failure
+  // (Node::OnWalFailed) nothing more is written to that segment, and none of its later tickets is reported.
+  virtual void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) = 0;
   // A hint that `segment` will be the next, and that its first syncs must be quick. It may then exist before its first
   // append, and zeros may follow its last.
-  virtual void PrepareJournal(uint64_t segment) = 0;
-  virtual void RemoveJournal(uint64_t first_segment, uint64_t end_segment) = 0;
+  virtual void PrepareWal(uint64_t segment) = 0;
+  virtual void RemoveWal(uint64_t first_segment, uint64_t end_segment) = 0;
 
   // For the machine's spool::Shelf, which carries out orders in turn. Node::OnSpoolReport follows each.
   virtual void OrderSpool(spool::Order order) = 0;

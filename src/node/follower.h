@@ -10,7 +10,7 @@
 
 namespace hitless::node {
 
-// The primary's view of one follower, the mate or the journal: the live log with a snapshot mixed in.
+// The primary's view of one follower, the mate or the WAL: the live log with a snapshot mixed in.
 //
 // A snapshot is facts too, which restate what the follower lacks. Control state goes first, and held payloads behind
 // it. The live log is never filtered or held back: a fact about something not yet restated has that restated first.

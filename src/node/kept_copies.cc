@@ -14,7 +14,7 @@ void KeptCopies::Keep(std::unique_ptr<Replica> copy) {
   HITLESS_ASSERT(copies_.empty() || copies_.back()->lineage == copy->lineage);
   copies_.push_back(std::move(copy));
   // Each catch-up that is abandoned leaves part of a copy. On a link that is too thin they never stop, and memory must.
-  // The first copy stays, as it alone may hold what the primary's journal lacks.
+  // The first copy stays, as it alone may hold what the primary's WAL lacks.
   while (IsTooMuch()) {
     environment_.Write(Severity::kAlarm, "partial_copy_dropped",
                        "Catch-ups keep failing, and there is no room for all that they have left. Check the link.");

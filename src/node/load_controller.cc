@@ -45,7 +45,7 @@ constexpr size_t kStopEngineAt = 2 * kPauseInputAt;
 constexpr Duration kLookAtBacklogEvery = 200us;
 
 // By what waits to be committed.
-constexpr size_t kJournalLimit = 8 * kMiB;
+constexpr size_t kWalLimit = 8 * kMiB;
 constexpr size_t kGateLimit = 32 * kMiB;
 
 }  // namespace
@@ -92,13 +92,12 @@ void LoadController::Decide() {
                                                                        : kAll;
 
   const bool pauses_engine = host_.unsent_packets >= kPauseEngineAt && !engine_is_owed_a_turn_;
-  pace_.congested = pauses_engine || commit_.link_half_full || commit_.journal_bytes >= kJournalLimit / 8;
+  pace_.congested = pauses_engine || commit_.link_half_full || commit_.wal_bytes >= kWalLimit / 8;
   pace_.rations_cookies = host_.unsent_packets >= kRationCookiesAt;
   pace_.rations_inits = host_.unsent_packets >= kRationInitsAt;
   // With the gate shut for this long, timers would only add retransmissions of what has not left.
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
-  pace_.processes_packets =
-      !commit_.link_full && commit_.journal_bytes < kJournalLimit && commit_.gate_bytes < kGateLimit;
+  pace_.processes_packets = !commit_.link_full && commit_.wal_bytes < kWalLimit && commit_.gate_bytes < kGateLimit;
   pace_.reads_input = host_.unsent_packets < kPauseInputAt;
 }
 

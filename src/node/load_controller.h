@@ -22,7 +22,7 @@ struct CommitLoad {
   // The link's backlog is past half of its limit, or past the limit, which replication::BackPressure sets by its rate.
   bool link_half_full = false;
   bool link_full = false;
-  size_t journal_bytes = 0;
+  size_t wal_bytes = 0;
   size_t gate_bytes = 0;
 
   friend bool operator==(const CommitLoad&, const CommitLoad&) = default;

@@ -22,7 +22,7 @@ void Node::Recover(uint64_t segment, ByteView piece) {
 
 void Node::OnSegmentUnreadable() { std::get<Joining>(work_).recovery->OnUnreadable(); }
 
-// A node writes to the journal of a new lineage only once it has given up the old one. So all but the last have ended.
+// A node writes to the WAL of a new lineage only once it has given up the old one. So all but the last have ended.
 void Node::FinishRecovery(Joining& joining) {
   std::vector<Recovery::Found> found = std::exchange(joining.recovery, nullptr)->Finish();
   if (found.empty()) return;
@@ -74,14 +74,14 @@ void Node::OnArbiterReply(Instant now, const pair::ArbiterReply& reply) {
   context_.arbiter.OnReply(reply);
 }
 
-void Node::OnJournalSynced(Instant now, uint64_t ticket) {
+void Node::OnWalSynced(Instant now, uint64_t ticket) {
   context_.watch.Advance(now);
-  if (journal()) journal()->OnSynced(ticket);
+  if (wal()) wal()->OnSynced(ticket);
 }
 
-void Node::OnJournalFailed(Instant now, uint64_t segment, std::string_view why) {
+void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {
   context_.watch.Advance(now);
-  if (journal()) journal()->OnFailed(segment, why);
+  if (wal()) wal()->OnFailed(segment, why);
 }
 
 void Node::OnSpoolReport(Instant now, const spool::Report& report) {
@@ -154,7 +154,7 @@ Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
   if (standby() && replica_->whole && !kept_.empty()) FreeReplacedCopies();
-  if (standby() && standby()->PollSuccessorAlive()) EraseJournal();  // Until then it may be the only second copy.
+  if (standby() && standby()->PollSuccessorAlive()) EraseWal();  // Until then it may be the only second copy.
 
   context_.requests_wait = server_.RequestsWait();
   const Instant load_deadline = context_.load.BeginTurn(now);
@@ -206,7 +206,7 @@ void Node::Steer() {
       primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
     steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
-                  context_.hearing.unanswered_for(), self_test_.has_flaw());
+                  context_.reachability.unanswered_for(), self_test_.has_flaw());
   }
   for (const Side side : kSides) {
     if (steering.PollChanged(side)) context_.environment.HoldAddresses(side, steering.Holds(side));
@@ -216,16 +216,16 @@ void Node::Steer() {
 }
 
 void Node::SpeakToMateAndArbiter() {
-  if (in_maintenance_ && !context_.mate.stance().in_maintenance) Switchover(context_.watch.now());
+  if (in_maintenance_ && !context_.mate.node_status().in_maintenance) Switchover(context_.watch.now());
   while (const auto request = context_.arbiter.PollRequest()) context_.environment.AskArbiter(*request);
 
-  pair::Stance stance = context_.membership.stance();
-  context_.steering.FillIn(stance);
-  stance.keeps_up = primary() && primary()->keeps_up();
-  stance.fitness = self_test_.fitness();
-  stance.gives_way = self_test_.gives_way();
-  stance.in_maintenance = in_maintenance_;
-  const auto heartbeat = context_.mate.PollHeartbeat(stance);
+  pair::NodeStatus node_status = context_.membership.node_status();
+  context_.steering.FillIn(node_status);
+  node_status.keeps_up = primary() && primary()->keeps_up();
+  node_status.fitness = self_test_.fitness();
+  node_status.gives_way = self_test_.gives_way();
+  node_status.in_maintenance = in_maintenance_;
+  const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
 }
@@ -274,6 +274,6 @@ bool Node::IsSafe(const Receipt& receipt) const {
 
 const sctp::Store& Node::store() const { return replica_->associations; }
 
-Journal* Node::journal() const { return primary() ? primary()->journal() : nullptr; }
+Wal* Node::wal() const { return primary() ? primary()->wal() : nullptr; }
 
 }  // namespace hitless::node

@@ -13,7 +13,7 @@
 
 namespace hitless::node {
 
-class Journal;
+class Wal;
 class Primary;
 class Recovery;
 class Standby;
@@ -28,7 +28,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   Node(Config config, Environment& environment, Instant now);
   ~Node() override;
 
-  // Before anything else: the journal's segments in ascending order, each in pieces of any size, and at least one.
+  // Before anything else: the WAL's segments in ascending order, each in pieces of any size, and at least one.
   void Recover(uint64_t segment, ByteView piece);
   // The disk would not give up the rest of the segment that is being recovered.
   void OnSegmentUnreadable();
@@ -39,8 +39,8 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   void OnHeartbeat(Instant now, pair::Network network, ByteView heartbeat);
   void OnSegmentAnswered(Instant now);
   void OnArbiterReply(Instant now, const pair::ArbiterReply& reply);
-  void OnJournalSynced(Instant now, uint64_t ticket);
-  void OnJournalFailed(Instant now, uint64_t segment, std::string_view why);
+  void OnWalSynced(Instant now, uint64_t ticket);
+  void OnWalFailed(Instant now, uint64_t segment, std::string_view why);
   void OnSpoolReport(Instant now, const spool::Report& report);
 
   // Dialled or accepted, once it is authenticated.
@@ -132,7 +132,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   Work TakeWork();
   void BeginCatchingUp();
   void FreeReplacedCopies();
-  void EraseJournal();
+  void EraseWal();
   void CheckCopyIsKept(const Replica* copy, Role former) const;
   void SpoolCopies(pair::LineageEnd end);
   void DiscardState();
@@ -143,7 +143,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   void CountUnprotectedTime();
   std::optional<std::string> WhyUnprotected() const;
   std::optional<std::string> WhyOutOfSync() const;
-  Journal* journal() const;
+  Wal* wal() const;
   replication::OutputGate& gate();  // of a node that serves applications
 
   // Each is null in any other role.

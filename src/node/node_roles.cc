@@ -21,9 +21,9 @@ const char* Explain(pair::Reason reason) {
     case pair::Reason::kGaveWay:
       return "the primary giving way to a fitter standby";
     case pair::Reason::kResumed:
-      return "the primary resuming from its journal";
-    case pair::Reason::kAfresh:
-      return "a fresh start, which inherited no association";
+      return "the primary resuming from its WAL";
+    case pair::Reason::kColdStart:
+      return "a cold start, which inherited no association";
     case pair::Reason::kEnded:
       return "the end of a lineage that nobody could continue";
   }
@@ -52,7 +52,7 @@ void Node::ChangeRole(Role former) {
       break;
     case Role::kStandby:
       if (former == Role::kPrimary) BecomeStandby();
-      Journal::Prepare(context_);
+      Wal::Prepare(context_);
       break;
     case Role::kPrimary:
       BecomePrimary(former);
@@ -101,19 +101,19 @@ void Node::StopWork() {
 
 void Node::BeginCatchingUp() {
   kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
-  if (kept_.empty()) EraseJournal();  // Nothing could be read from it.
+  if (kept_.empty()) EraseWal();  // Nothing could be read from it.
   work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
 }
 
-// The journal, if there is one, holds the same as one of the kept copies, or less.
+// The WAL, if there is one, holds the same as one of the kept copies, or less.
 void Node::FreeReplacedCopies() {
   kept_.ReplaceWith(*replica_);
-  EraseJournal();
+  EraseWal();
 }
 
-void Node::EraseJournal() {
-  HITLESS_RULE(JournalOutlastsKeptCopies, kept_.empty() || replica_->whole);
-  Journal::Erase(context_);
+void Node::EraseWal() {
+  HITLESS_RULE(WalOutlastsKeptCopies, kept_.empty() || replica_->whole);
+  Wal::Erase(context_);
 }
 
 void Node::SpoolCopies(pair::LineageEnd end) {
@@ -142,7 +142,7 @@ void Node::DiscardState() {
     Work work;
   };
   context_.link.CloseAllBut(std::nullopt);
-  EraseJournal();
+  EraseWal();
   context_.environment.Dispose(
       std::make_shared<Garbage>(Garbage{std::exchange(replica_, std::make_unique<Replica>()), TakeWork()}));
 }

@@ -12,7 +12,8 @@ Status Node::status() const {
                                          : standby() ? standby()->session()
                                                      : std::nullopt;
   const std::optional<pair::Record>& record = context_.arbiter.record();
-  const uint64_t promise = primary() ? context_.mate.stance().promise : context_.membership.stance().promise;
+  const uint64_t failsafe_on =
+      primary() ? context_.mate.node_status().failsafe_on : context_.membership.node_status().failsafe_on;
   const auto link =
       primary() && session ? std::optional(context_.environment.Measure(session->connection)) : std::nullopt;
   return {
@@ -28,9 +29,9 @@ Status Node::status() const {
       .link = link,
       .link_warning = link ? WarnOfLink(*link, primary()->pressed_lately()) : std::nullopt,
       .arbiter_reachable = context_.arbiter.known() && !context_.arbiter.lost(),
-      .promised = record && record->standby && promise == record->edition(),
+      .failsafe = record && record->standby && failsafe_on == record->edition(),
       .holds_addresses = {context_.steering.Holds(Side::kA), context_.steering.Holds(Side::kB)},
-      .journal = journal() ? journal()->state() : JournalState::kOff,
+      .wal = wal() ? wal()->state() : WalState::kOff,
       .associations = replica_->associations.associations(),
       .inbound_bytes = replica_->associations.inbound_bytes(),
       .outbound_bytes = replica_->associations.outbound_bytes(),

@@ -21,7 +21,7 @@ constexpr Duration kBeforeFirstDial = 1500ms;
 // comes well before its first timeout, in case the network has not heeded the adoption.
 constexpr Duration kBeforeSteeringIfAdopted = 500ms;
 
-// The messages that have piled up in a takeover go first. The journal still gets all that they touch.
+// The messages that have piled up in a takeover go first. The WAL still gets all that they touch.
 constexpr Duration kBeforeFirstSnapshot = 10ms;
 
 // A former primary that is only cut off goes on opening associations, which an application may find in its
@@ -41,14 +41,14 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 
 sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const Standby::Legacy& legacy,
-                         bool from_journal) {
+                         bool from_wal) {
   using enum pair::Reason;
-  const bool inherits_nothing = reason == kFirstStart || reason == kAfresh;
+  const bool inherits_nothing = reason == kFirstStart || reason == kColdStart;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
-          .expects_leftovers = reason == kAfresh,
-          .from_journal = from_journal,
-          .missed_no_packets = (config.shadowing && !from_journal) || (reason == kSwitchover && legacy.session),
+          .expects_leftovers = reason == kColdStart,
+          .from_wal = from_wal,
+          .missed_no_packets = (config.shadowing && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after};
 }
@@ -56,34 +56,33 @@ sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const 
 }  // namespace
 
 Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
-                 std::optional<replication::Position> journal_after)
+                 std::optional<replication::Position> wal_after)
     : context_(context), term_(context.membership.term()), log_(replica), queued_(std::move(legacy.packets)) {
   replica.lineage = term_.lineage;
   replica.epoch = term_.epoch;
   if (!std::exchange(replica.whole, true)) log_.Record(sctp::BeginLineage(context_.environment));
-  if (journal_after) {
+  if (wal_after) {
     replica.associations.PutOnProbation();
     replica.associations.SkipForgottenIds(context_.environment);
-    first_since_journal_ = replica.associations.next_id();
+    first_since_wal_ = replica.associations.next_id();
   }
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
   } else if (term_.standby) {
     unsent_.emplace(log_, replication::Position{});
   }
-  // Before any input, so that the journal hears as live facts all that the first output reveals.
-  if (journal_after || rules().journal())
-    StartJournal(term_.journal.id, journal_after.value_or(replication::Position{}));
-  if (journal_ && legacy.unreplicated) journal_->RestateFirst(*std::move(legacy.unreplicated));
+  // Before any input, so that the WAL hears as live facts all that the first output reveals.
+  if (wal_after || rules().wal()) StartWal(term_.wal.id, wal_after.value_or(replication::Position{}));
+  if (wal_ && legacy.unreplicated) wal_->RestateFirst(*std::move(legacy.unreplicated));
   if (term_.reason == pair::Reason::kTakeover) {
-    if (journal_) journal_->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
+    if (wal_) wal_->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
     log_.Record(sctp::Founded{replica.associations.secret(), replica.associations.next_id() + kIdsLeftToPredecessor});
   }
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_.config.pair, legacy, journal_after.has_value()));
+                  StartupFor(term_.reason, context_.config.pair, legacy, wal_after.has_value()));
 }
 
 mailbox::Service Primary::service() {
@@ -93,7 +92,7 @@ mailbox::Service Primary::service() {
           .associations = log_.replica().associations,
           .recorder = log_,
           .engine = *engine_,
-          .first_since_journal = first_since_journal_,
+          .first_since_wal = first_since_wal_,
           .former = term_.former ? std::optional(term_.former->lineage) : std::nullopt};
 }
 
@@ -116,7 +115,7 @@ Duration Primary::Process(const sctp::Datagram& datagram, sctp::Arrival arrival)
   const sctp::Store& store = log_.replica().associations;
   const size_t held = store.held_bytes();
   const sctp::Evidence evidence = engine_->OnPacket(context_.watch.now(), datagram, arrival);
-  if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.hearing.OnPacket();
+  if (arrival == sctp::Arrival::kDirect && evidence != sctp::Evidence::kNone) context_.reachability.OnPacket();
   assembled_this_turn_ += held - std::min(held, store.held_bytes());
   ReportLoad();
   return engine_->work() - work_before;
@@ -232,12 +231,12 @@ Instant Primary::EndTurn() {
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
   if (mate_) mate_->EndTurn(mate_gates());
-  if (journal_) journal_->EndTurn();
+  if (wal_) wal_->EndTurn();
   const bool released = Release();
   ReportLoad();
 
   const bool more = (released && gate_.CanRelease(Committed())) || (mate_ && mate_->follower().wants_turn()) ||
-                    (journal_ && journal_->follower().wants_turn()) || (!queued_.empty() && wants_input());
+                    (wal_ && wal_->follower().wants_turn()) || (!queued_.empty() && wants_input());
   const Instant deferred_due = shares_.EndTurn(context_.watch.now(), context_.load.pace().congested);
   return more ? context_.watch.now() : wants_input() ? deferred_due : kNever;
 }
@@ -252,15 +251,15 @@ void Primary::PassBarrier() {
 }
 
 void Primary::MatchFollowersToRules() {
-  const std::optional<uint64_t> wanted = rules().journal();
-  if (journal_ && journal_->id() != wanted) {
-    journal_.reset();
-    Journal::Erase(context_);
+  const std::optional<uint64_t> wanted = rules().wal();
+  if (wal_ && wal_->id() != wanted) {
+    wal_.reset();
+    Wal::Erase(context_);
   }
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
-  if (wanted && !journal_) {
-    StartJournal(*wanted, {});
-    if (was_gated) journal_->RestateFirst(unreplicated());
+  if (wanted && !wal_) {
+    StartWal(*wanted, {});
+    if (was_gated) wal_->RestateFirst(unreplicated());
   }
   if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
   if (mate_ && rules().Dismisses(mate_->incarnation())) {
@@ -274,8 +273,8 @@ Unreplicated Primary::unreplicated() const {
   return follower ? Unreplicated::In(follower->feed()) : Unreplicated{};
 }
 
-void Primary::StartJournal(uint64_t id, replication::Position after) {
-  journal_.emplace(context_, log_, replication::JournalName{id, term_.lineage, term_.epoch}, after);
+void Primary::StartWal(uint64_t id, replication::Position after) {
+  wal_.emplace(context_, log_, replication::WalName{id, term_.lineage, term_.epoch}, after);
 }
 
 LogIndex Primary::Committed() const {
@@ -283,7 +282,7 @@ LogIndex Primary::Committed() const {
   if (const auto& gating = rules().gating_mate()) {
     committed = mate_ && mate_->incarnation() == *gating ? mate_->follower().Holds() : LogIndex{};
   }
-  return journal_ ? std::min(committed, journal_->Holds()) : committed;
+  return wal_ ? std::min(committed, wal_->Holds()) : committed;
 }
 
 bool Primary::Release() {
@@ -294,7 +293,7 @@ bool Primary::Release() {
   if (!leased) return false;
 
   const LogIndex committed = Committed();
-  const bool neither_has_all = journal_ && journal_->follower().lacks_unreplicated();
+  const bool neither_has_all = wal_ && wal_->follower().lacks_unreplicated();
   HITLESS_RULE(OutputWaitsForWhatNeitherFollowerHas, !neither_has_all || committed == LogIndex{});
   const auto waited = gate_.Release(committed, now,
                                     Overloaded{[&](const replication::ToPeer& out) { Transmit(out.datagram); },
@@ -331,12 +330,12 @@ void Primary::Transmit(sctp::Datagram datagram) {
 }
 
 bool Primary::MateServes() const {
-  const pair::Stance& mate = context_.mate.stance();
+  const pair::NodeStatus& mate = context_.mate.node_status();
   return session() && context_.mate.WorksBothWays(session()->network) && mate.speaks && mate.holds_own_address;
 }
 
 bool Primary::IsMateCutOff() const {
-  const pair::Fitness& mate = context_.mate.stance().fitness;
+  const pair::Fitness& mate = context_.mate.node_status().fitness;
   return mate.reach == pair::Reach::kCutOff || (mate.coverage.half_works && !context_.coverage.has_fault());
 }
 
@@ -352,7 +351,7 @@ std::optional<Session> Primary::HandOver() {
 pair::Progress Primary::progress() const {
   pair::Progress progress;
   if (mate_) progress.follower = mate_->progress(released_);
-  if (journal_) progress.journal = journal_->progress();
+  if (wal_) progress.wal = wal_->progress();
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
 }
@@ -365,7 +364,7 @@ bool Primary::keeps_up() const {
 void Primary::ReportLoad() {
   context_.load.OnCommitLoad({.link_half_full = mate_gates() && mate_->back_pressure().HoldsRequests(mate_->backlog()),
                               .link_full = mate_gates() && mate_->back_pressure().HoldsPackets(mate_->backlog()),
-                              .journal_bytes = journal_ ? journal_->follower().feed().backlog() : 0,
+                              .wal_bytes = wal_ ? wal_->follower().feed().backlog() : 0,
                               .gate_bytes = gate_.bytes()});
 }
 

@@ -2,9 +2,9 @@
 
 #include "mailbox/server.h"
 #include "node/fair_queue.h"
-#include "node/journal.h"
 #include "node/mate_feed.h"
 #include "node/standby.h"
+#include "node/wal.h"
 #include "replication/barrier.h"
 
 namespace hitless::node {
@@ -16,9 +16,8 @@ namespace hitless::node {
 //                `--> output ----------> gate ----------> peers and applications
 class Primary final : private sctp::PacketSink {
  public:
-  // `journal_after` is where the journal ends that `replica` was recovered from, if it was.
-  Primary(Context& context, Replica& replica, Standby::Legacy legacy,
-          std::optional<replication::Position> journal_after);
+  // `wal_after` is where the WAL ends that `replica` was recovered from, if it was.
+  Primary(Context& context, Replica& replica, Standby::Legacy legacy, std::optional<replication::Position> wal_after);
   Primary(const Primary&) = delete;
   ~Primary() override { context_.load.OnCommitLoad({}); }
 
@@ -59,7 +58,7 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex latest() const { return log_.latest(); }
   replication::LogIndex Committed() const;
   sctp::Engine& engine() { return *engine_; }
-  Journal* journal() { return journal_ ? &*journal_ : nullptr; }
+  Wal* wal() { return wal_ ? &*wal_ : nullptr; }
 
  private:
   void Send(const sctp::Datagram& datagram) override { gate_.Hold(replication::ToPeer{datagram}); }
@@ -78,7 +77,7 @@ class Primary final : private sctp::PacketSink {
   void Dismiss(ConnectionId id, std::string reason);
   void PassBarrier();
   void MatchFollowersToRules();
-  void StartJournal(uint64_t id, replication::Position after);
+  void StartWal(uint64_t id, replication::Position after);
   // Returns whether any output left.
   bool Release();
   void Transmit(sctp::Datagram datagram);
@@ -94,9 +93,9 @@ class Primary final : private sctp::PacketSink {
   std::optional<MateFeed> mate_;
   // Collects the facts that a standby has missed, if the link to it was lost in the change of roles.
   std::optional<Follower> unsent_;
-  std::optional<Journal> journal_;
-  bool gated_on_mate_ = term_.standby.has_value();    // in the last turn
-  std::optional<AssociationId> first_since_journal_;  // if the replica was recovered from one
+  std::optional<Wal> wal_;
+  bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
+  std::optional<AssociationId> first_since_wal_;    // if the replica was recovered from one
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::LogIndex released_;

@@ -13,7 +13,7 @@ void Recovery::Read(uint64_t segment, ByteView piece) {
 
 void Recovery::Take(const replication::SegmentHeader& header) {
   DropUnreliedOn();
-  const pair::JournalMark begins_after{header.name.id, header.after.value};
+  const pair::WalMark begins_after{header.name.id, header.after.value};
   const bool whole = latest_ && latest_->replica->whole;
   const bool continues = whole && !damaged_ && latest_->remains.mark == begins_after;
   // A later epoch is a resumption. Its images carry the probation, but come too late for what is here already.
@@ -32,7 +32,7 @@ void Recovery::Take(const replication::SegmentHeader& header) {
   latest_->replica->epoch = header.name.epoch;
 }
 
-void Recovery::Take(const replication::JournalBatch& batch) {
+void Recovery::Take(const replication::WalBatch& batch) {
   vouched_ = std::max(vouched_, batch.durable);
   misfit_ = misfit_ || !latest_->replica->Apply(batch.facts);
   if (!misfit_) latest_->remains.mark.position = batch.position.value;
@@ -43,20 +43,20 @@ void Recovery::EndSegment() {
   const Ending ending = std::exchange(misfit_, false) ? Ending::kCorrupt : reader_->ending();
   if (ending == Ending::kCorrupt) {
     damaged_ = true;
-    log_.Write(Severity::kAlarm, "journal_corrupt",
-               fmt::format("Segment {} of the journal is corrupt. Check the disk.", reader_->segment()));
+    log_.Write(Severity::kAlarm, "wal_corrupt",
+               fmt::format("Segment {} of the WAL is corrupt. Check the disk.", reader_->segment()));
   } else if (ending == Ending::kTorn) {
-    log_.Write(Severity::kAlarm, "journal_torn",
-               fmt::format("Segment {} of the journal ends in a torn write, which is left out.", reader_->segment()));
+    log_.Write(Severity::kAlarm, "wal_torn",
+               fmt::format("Segment {} of the WAL ends in a torn write, which is left out.", reader_->segment()));
   }
   reader_.reset();
 }
 
 // A segment that follows a gap, and never became whole, was either not yet synced or the retry after a failed write.
-// No output has relied on it, so the journal ends before the gap.
+// No output has relied on it, so the WAL ends before the gap.
 void Recovery::DropUnreliedOn() {
   if (earlier_.empty() || !earlier_.back().remains.sound || latest_->replica->whole || damaged_) return;
-  const pair::JournalMark end = earlier_.back().remains.mark;
+  const pair::WalMark end = earlier_.back().remains.mark;
   if (latest_->remains.mark.id != end.id || vouched_.value > end.position) return;
   latest_ = std::move(earlier_.back());
   earlier_.pop_back();
@@ -68,7 +68,7 @@ std::vector<Recovery::Found> Recovery::Finish() {
   if (!latest_) return {};
   latest_->remains.sound = latest_->replica->whole && !damaged_;
   if (!latest_->replica->whole) {
-    log_.Write(Severity::kAlarm, "journal_incomplete", "The journal's snapshot is not whole, so it cannot be resumed.");
+    log_.Write(Severity::kAlarm, "wal_incomplete", "The WAL's snapshot is not whole, so it cannot be resumed.");
   }
   while (latest_->remains.sound && !earlier_.empty() && earlier_.back().remains.lineage == latest_->remains.lineage) {
     latest_->first_segment = earlier_.back().first_segment;

@@ -9,7 +9,7 @@
 
 namespace hitless::node {
 
-// Rebuilds what the journal holds, and says how far it can be trusted. Whether it is still *current* is for the
+// Rebuilds what the WAL holds, and says how far it can be trusted. Whether it is still *current* is for the
 // arbiter's record to say.
 class Recovery {
  public:
@@ -28,7 +28,7 @@ class Recovery {
 
  private:
   void Take(const replication::SegmentHeader& header);
-  void Take(const replication::JournalBatch& batch);
+  void Take(const replication::WalBatch& batch);
   void EndSegment();
   void DropUnreliedOn();
 

@@ -14,7 +14,7 @@ struct SnapshotEnded {
 struct Replica;
 using EarlierCopies = std::span<const std::unique_ptr<Replica>>;
 
-// All durable state. The primary's, the standby's and one recovered from the journal are the same thing.
+// All durable state. The primary's, the standby's and one recovered from the WAL are the same thing.
 struct Replica {
   Replica() { mailboxes.Bind(associations); }
   Replica(const Replica&) = delete;

@@ -26,7 +26,7 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
   stepped_at_ = context_.watch.awake();
   Discover(store.table());
   ProbeThoseDue(store, mate);
-  if (TrafficHintsAtLoss() || context_.hearing.inquiring()) trial_.Suspect();
+  if (TrafficHintsAtLoss() || context_.reachability.inquiring()) trial_.Suspect();
   if (trial_.Step(mate)) ProbeForTrial(store, mate);
   Publish();
 }
@@ -156,14 +156,15 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const bool cut_off = comparison.worse() && !trial_.lossy();
     if (health == Health::kSilent && (cut_off || comparison.fails_on_both(health, mate))) continue;
     last_in_trial_ = next->first;
-    trial_.OnSent({address.route.local, address.route.remote}, address.health.timeout() + context_.mate.allowance());
+    trial_.OnSent({address.route.local, address.route.remote},
+                  address.health.timeout() + context_.mate.extra_timeout());
     return Send(store, *tcb, address, /*full_size=*/true);
   }
   trial_.Forget();
 }
 
 void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size) {
-  address.health.OnSent(context_.watch, context_.mate.allowance(), full_size);
+  address.health.OnSent(context_.watch, context_.mate.extra_timeout(), full_size);
   context_.environment.SendPacket(prober_.AskAt(store, tcb, address.route, context_.watch.now(), full_size));
   ++context_.counters.probes_sent;
 }
@@ -203,7 +204,7 @@ void RouteMonitor::Publish() {
     answering += health != Health::kSilent;
     only_small += has_only_small;
     // It may be the first sign that this machine has lost them all.
-    if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.hearing.ProbeNow();
+    if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.reachability.ProbeNow();
   }
   coverage.half_works = trial_.lossy() || (worse_by_size && 2 * only_small > answering);
   context_.coverage = coverage;

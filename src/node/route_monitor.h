@@ -9,8 +9,8 @@
 
 namespace hitless::node {
 
-// Sends every address of every peer a full-size probe each second, and keeps Context::coverage true. pair::Hearing is
-// much quicker, but notices only a machine that no peer answers at all.
+// Sends every address of every peer a full-size probe each second, and keeps Context::coverage true.
+// pair::ReachabilityProbe is much quicker, but notices only a machine that no peer answers at all.
 class RouteMonitor {
  public:
   RouteMonitor(Context& context, sctp::Prober& prober) : context_(context), prober_(prober) {}

@@ -16,7 +16,7 @@ void SelfTest::OnPacket(const sctp::Store& store, const sctp::Datagram& datagram
   prober_.NoteCaller(datagram);
   const std::optional<sctp::Prober::Answer> answer = prober_.Answered(store, datagram);
   if (!answer) return;
-  if (!answer->full_size) context_.hearing.OnAnswer(answer->asked_at);
+  if (!answer->full_size) context_.reachability.OnAnswer(answer->asked_at);
   routes_.OnAnswer(*answer);
 }
 
@@ -24,10 +24,10 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   reads_packets_ = reads_packets;
   reads_requests_ = reads_packets && reads_requests;
   const bool has_established = prober_.Survey(store);
-  if (!std::exchange(has_established_, has_established) && has_established) context_.hearing.ProbeNow();
+  if (!std::exchange(has_established_, has_established) && has_established) context_.reachability.ProbeNow();
   FollowRecord();
   CallWitnesses();
-  tests_peers() ? TestPeers(store) : context_.hearing.Suspend();
+  tests_peers() ? TestPeers(store) : context_.reachability.Suspend();
   tests_peers() && CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
   TestApplications();
   Report();
@@ -36,7 +36,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
 void SelfTest::CallWitnesses() {
   const Instant called_at = context_.membership.witnesses().called_at();
   if (std::exchange(witnesses_called_at_, called_at) == called_at) return;
-  context_.hearing.ProbeNow();
+  context_.reachability.ProbeNow();
   server_.AskAll(context_.watch.now());
 }
 
@@ -53,10 +53,10 @@ void SelfTest::FollowRecord() {
   if (role == former) return;
   if (gave_way_ && role == pair::Role::kStandby && context_.coverage.misses_peers)
     gave_way_at_ = context_.watch.awake();
-  context_.hearing.Retest();
+  context_.reachability.Retest();
   if (!role) routes_.Forget();
   if (former || role != pair::Role::kStandby) return;
-  context_.hearing.Forget();
+  context_.reachability.Forget();
   audience_.Distrust();
 }
 
@@ -65,24 +65,24 @@ bool SelfTest::CanProbe() const {
 }
 
 void SelfTest::TestPeers(const sctp::Store& store) {
-  pair::Hearing& hearing = context_.hearing;
-  const pair::Stance& mate = context_.mate.stance();
+  pair::ReachabilityProbe& reachability = context_.reachability;
+  const pair::NodeStatus& mate = context_.mate.node_status();
   const bool can_probe = CanProbe();
   // A primary whose lease has lapsed is waiting for its standby, which says nothing about the peers.
-  if (!can_probe && paired_as_ == pair::Role::kPrimary) return hearing.Suspend();
+  if (!can_probe && paired_as_ == pair::Role::kPrimary) return reachability.Suspend();
 
   const uint64_t packets_sent = context_.counters.sctp.packets_sent;
-  hearing.OnTraffic(packets_sent - std::exchange(packets_sent_, packets_sent));
-  if (!std::exchange(could_probe_, can_probe) && can_probe) hearing.ProbeNow();
+  reachability.OnTraffic(packets_sent - std::exchange(packets_sent_, packets_sent));
+  if (!std::exchange(could_probe_, can_probe) && can_probe) reachability.ProbeNow();
   // With adoption, the primary must find out which of the two has lost the segment.
-  if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) hearing.ProbeNow();
-  if (context_.config.pair.shadowing) hearing.CompareShadows(mate.fitness);
+  if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) reachability.ProbeNow();
+  if (context_.config.pair.shadowing) reachability.CompareShadows(mate.fitness);
 
-  const size_t peers = hearing.Poll(mate_fitness(), context_.mate.allowance());
+  const size_t peers = reachability.Poll(mate_fitness(), context_.mate.extra_timeout());
   if (peers == 0) return;
-  const bool insist = context_.membership.witnesses().in_doubt() || hearing.long_overdue();
+  const bool insist = context_.membership.witnesses().in_doubt() || reachability.long_overdue();
   const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), insist);
-  if (probes.empty()) return hearing.OnNobodyToAsk();
+  if (probes.empty()) return reachability.OnNobodyToAsk();
   if (!can_probe) return;  // They count as unanswered.
   // A lone peer is asked several times, or a few lost packets in a row would pass for a cut.
   const size_t packets = std::max(peers, probes.size());
@@ -116,11 +116,11 @@ void SelfTest::Report() {
 }
 
 pair::Testimony SelfTest::testimony() const {
-  const pair::Hearing& hearing = context_.hearing;
+  const pair::ReachabilityProbe& reachability = context_.reachability;
   const bool holds_address = context_.steering.Holds(context_.config.pair.side);
   const bool asks_peers = tests_peers() && holds_address && prober_.knows_a_peer();
-  return {.peers_answer_in = asks_peers ? hearing.round_trip() : Duration::max(),
-          .peers_proven_at = hearing.proven_at(),
+  return {.peers_answer_in = asks_peers ? reachability.round_trip() : Duration::max(),
+          .peers_proven_at = reachability.proven_at(),
           .holds_address = holds_address,
           .can_probe = CanProbe(),
           .reads_applications = tests_applications(),
@@ -132,17 +132,17 @@ pair::Fitness SelfTest::fitness() const {
                         .misses_application = audience_.misses_application(),
                         .digests = context_.config.digests,
                         .coverage = context_.coverage};
-  context_.hearing.FillIn(fitness);
+  context_.reachability.FillIn(fitness);
   return fitness;
 }
 
 pair::Fitness SelfTest::mate_fitness() const {
-  return context_.mate.alive() ? context_.mate.stance().fitness : pair::Fitness{};
+  return context_.mate.alive() ? context_.mate.node_status().fitness : pair::Fitness{};
 }
 
 pair::Flaws SelfTest::flaws() const {
   if (!IsPaired()) return {};
-  const pair::Stance& mate = context_.mate.stance();
+  const pair::NodeStatus& mate = context_.mate.node_status();
   if (context_.membership.role() != pair::Role::kPrimary) return {mate.fitness, fitness()};
   pair::Fitness standby = mate.fitness;
   if (mate.role == pair::Role::kCatchingUp)

@@ -26,7 +26,7 @@ class SelfTest {
   bool gives_way() const;
   bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
   // For steering. A primary that does not probe has no reason to doubt itself.
-  bool hears_peers() const { return !tests_peers() || context_.hearing.just_answered(); }
+  bool hears_peers() const { return !tests_peers() || context_.reachability.just_answered(); }
 
  private:
   void FollowRecord();

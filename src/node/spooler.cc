@@ -9,12 +9,12 @@ constexpr Duration kInspectEvery = 1s;
 
 Spooler::Spooler(Context& context) : context_(context) {}
 
-void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_journal) {
+void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal) {
   EndTurn();  // The shelf must have read its folder first.
   last_ = last_.next();
   Consignment& consignment = unsafe_[last_];
-  consignment.first_segment = std::exchange(context_.first_segment, end_of_journal);
-  consignment.end_segment = end_of_journal;
+  consignment.first_segment = std::exchange(context_.first_segment, end_of_wal);
+  consignment.end_segment = end_of_wal;
   spool::Keep order{last_, {context_.environment.Next()}};
   for (Ended& ended : copies) {
     const std::shared_ptr<const Replica> copy = std::move(ended.copy);
@@ -32,7 +32,7 @@ void Spooler::OnReport(const spool::Report& report) {
   listed_ = report.seen;
   for (const spool::Consignment number : report.safe) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
-    context_.environment.RemoveJournal(safe.first_segment, safe.end_segment);
+    context_.environment.RemoveWal(safe.first_segment, safe.end_segment);
   }
 }
 
@@ -47,7 +47,7 @@ void Spooler::OnWholeCopy(const Lineage& lineage) {
 void Spooler::EndTurn() {
   // Whoever else removes segments begins at `first_segment`.
   for (const auto& [number, consignment] : unsafe_) {
-    HITLESS_RULE(JournalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
+    HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
   }
   const bool due = listed_ ? !spools_.empty() && context_.watch.awake() >= inspected_at_ + kInspectEvery
                            : inspected_at_ == kLongAgoAwake;

@@ -7,7 +7,7 @@
 namespace hitless::node {
 
 // The node's side of the spools. It hands the copies of an ended lineage to the shelf, and keeps what stands in for
-// them until the shelf has them safe: their journal's segments, and their share of the receive memory. So the node
+// them until the shelf has them safe: their WAL's segments, and their share of the receive memory. So the node
 // itself can go on to the next lineage at once.
 class Spooler {
  public:
@@ -19,8 +19,8 @@ class Spooler {
 
   explicit Spooler(Context& context);
 
-  // Takes the journal's segments before `end_of_journal` too.
-  void Keep(std::vector<Ended> copies, uint64_t end_of_journal);
+  // Takes the WAL's segments before `end_of_wal` too.
+  void Keep(std::vector<Ended> copies, uint64_t end_of_wal);
   void OnReport(const spool::Report& report);
   // The node follows that lineage, and has all of it.
   void OnWholeCopy(const Lineage& lineage);

@@ -24,7 +24,7 @@ constexpr Duration kReadingSkew = 1ms;
 constexpr Duration kStrangersByte = 30ns;
 constexpr int kMissedPerTurn = 256;
 constexpr Duration kRedialAfter = 20ms;
-constexpr Duration kSessionPatience = 1s;
+constexpr Duration kSessionTimeout = 1s;
 constexpr Duration kReturnToLinkAfter = 2s;
 
 // On the wire, this tells what a follower sends for its primary from what a stale primary would send by the same port,
@@ -58,12 +58,12 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   // slow to resend whatever it then loses on it. Without an answer it only asks again.
   // What has waited is behind us once we have read the answer to a probe that left after the pause.
   const pair::Watch& watch = context_.watch;
-  if (watch.has_just_woken() && context_.hearing.proven_at() < watch.pause_ended_at() &&
+  if (watch.has_just_woken() && context_.reachability.proven_at() < watch.pause_ended_at() &&
       sctp::IsLoneHeartbeat(datagram))
     return;
   if (evidence == sctp::Evidence::kPeer && ShouldDriveAway(datagram)) return;
   if (evidence == sctp::Evidence::kPeer) {
-    context_.hearing.OnPacket();
+    context_.reachability.OnPacket();
     Keep(datagram);
     return shares_.Offer(context_.watch.now(), datagram, sctp::Arrival::kReplayed);
   }
@@ -79,7 +79,7 @@ bool Standby::IsToUs(const sctp::Datagram& datagram) const {
 
 bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
   return !context_.config.pair.shadowing ||
-         overhearing_.Relays(datagram, IsToUs(datagram), context_.mate.stance().fitness.coverage);
+         overhearing_.Relays(datagram, IsToUs(datagram), context_.mate.node_status().fitness.coverage);
 }
 
 // A peer stays on a path for as long as some of its packets get through, and waits out a timeout for each that does
@@ -87,7 +87,7 @@ bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
 // has its address only for a trial, in which the verdict may be stale.
 bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
   if (context_.config.pair.adoption && !context_.config.pair.shadowing) return false;
-  if (!context_.coverage.half_works || !context_.mate.stance().fitness.reaches_all_peers()) return false;
+  if (!context_.coverage.half_works || !context_.mate.node_status().fitness.reaches_all_peers()) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
   return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));
 }
@@ -131,7 +131,7 @@ void Standby::Forward(const link::Emit& emit) {
 void Standby::TrimTail() {
   const AwakeTime awake = context_.watch.awake();
   tail_.Sift(awake - UsualLag());
-  if (!linked() || !context_.mate.stance().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
+  if (!linked() || !context_.mate.node_status().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
   const bool shadowing = context_.config.pair.shadowing;
   tail_.Expire(awake - context_.mate.silence() - kTailMargin, [&](const sctp::Datagram& datagram) {
     if (!sctp::HasNewData(replica_.associations, datagram)) return;
@@ -258,7 +258,7 @@ void Standby::TendSession() {
     const bool bad = !context_.mate.WorksBothWays(session_->network) || context_.mate.LogAvoids(session_->network);
     const bool overtaken =
         best && best != session_->network && (bad || watch.AwakeSince(link_failed_at_) >= kReturnToLinkAfter);
-    if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionPatience) return;
+    if (!overtaken && watch.AwakeSince(session_worked_at_) < kSessionTimeout) return;
     HangUp();
   }
   if (!best || dismissed_ || watch.AwakeSince(dialled_at_) < kRedialAfter) return;
@@ -273,7 +273,7 @@ Standby::Legacy Standby::Promote() {
   const AwakeTime awake = context_.watch.awake();
   const AwakeTime log_ended_at = std::min(last_batches_.ended_at(), awake) + kReadingSkew;
   const AwakeTime answered_until =
-      context_.mate.stance().keeps_up ? awake - context_.mate.silence() - UsualLag() : kLongAgoAwake;
+      context_.mate.node_status().keeps_up ? awake - context_.mate.silence() - UsualLag() : kLongAgoAwake;
   return {tail_.Take(log_ended_at, answered_until), session_, last_batches_.touch_count(),
           fed() ? std::nullopt : std::move(unreplicated_)};
 }

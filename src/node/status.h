@@ -13,7 +13,7 @@ namespace hitless::node {
 
 using Role = pair::Role;
 
-enum class JournalState { kOff, kFilling, kComplete, kFailed };
+enum class WalState { kOff, kFilling, kComplete, kFailed };
 
 // A sender that causes more than its share of work.
 struct Offender {
@@ -32,14 +32,14 @@ struct Status {
   pair::Flaws flaws;  // if nothing else is wrong
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
-  Duration suspects_after{};         // as configured, and the allowance for a network that stalls
+  Duration suspects_after{};         // as configured, and the extra timeout for a network that stalls
   std::optional<pair::Network> log_network;
   std::optional<transport::Quality> link;  // of the log's connection, as its sender sees it
   std::optional<std::string> link_warning;
   bool arbiter_reachable = false;
-  bool promised = false;  // the standby will not promote until the arbiter is back
+  bool failsafe = false;  // the standby will not promote until the arbiter is back
   std::array<bool, 2> holds_addresses{};
-  JournalState journal = JournalState::kOff;
+  WalState wal = WalState::kOff;
 
   size_t associations = 0;
   size_t inbound_bytes = 0;

@@ -9,8 +9,8 @@ namespace hitless::node {
 
 // The messages that a dropped standby never confirmed, and whose SACKs therefore still wait in the gate.
 //
-// The journal that stands in for it begins after them, and its snapshot may take seconds to come to them. So they are
-// restated first, and until then the journal lets no output through. Everything older is in the standby's copy.
+// The WAL that stands in for it begins after them, and its snapshot may take seconds to come to them. So they are
+// restated first, and until then the WAL lets no output through. Everything older is in the standby's copy.
 struct Unreplicated {
   static Unreplicated In(const replication::Feed& feed);
 

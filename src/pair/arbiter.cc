@@ -12,7 +12,7 @@ constexpr int kOutagePerBackoff = 4;
 }  // namespace
 
 void Arbiter::Swap(Record replacement) {
-  if (stray_) return;
+  if (after_reset_) return;
   if (!record() && unreachable_since_) return;  // nothing is at stake yet, so this can wait for a read to get through
   replacement.sequence = sequence() + 1;
   replacement.knocked = false;
@@ -32,18 +32,18 @@ void Arbiter::Restore(Record replacement) {
   replacement.knocked = false;
   replacement.CountRestoration();
   replacement.sequence = sequence() + 2;  // above any swap that the former store took unseen
-  if (stray_) Propose(*stray_, replacement);
+  if (after_reset_) Propose(*after_reset_, replacement);
 }
 
 void Arbiter::PostOffer() {
-  if (!stray_ || stray_->record || swap_ || unreachable_since_) return;
+  if (!after_reset_ || after_reset_->record || swap_ || unreachable_since_) return;
   Record offer = *record();
   offer.arbiter = Record::kOfNoStore;
   offer.standby.reset();
   offer.holders.vacant = true;
   offer.knocked = false;
   swap_ = Begin();
-  proposal_ = {swap_->id, *stray_, offer};
+  proposal_ = {swap_->id, *after_reset_, offer};
 }
 
 void Arbiter::Propose(const Reading& expected, Record replacement) {
@@ -124,26 +124,26 @@ void Arbiter::OnReply(const ArbiterReply& reply) {
   if (Continues(reading, request)) {
     if (!record() || (reading.record && reading.record->sequence > sequence())) Accept(reading);
     if (reading == trusted_) {
-      hearsay_ = false;
-      stray_.reset();
+      unconfirmed_ = false;
+      after_reset_.reset();
       confirmed_at_ = std::max(confirmed_at_, request.asked_at);
     }
   } else if (request.known_sequence == sequence()) {
     // Nothing that the former store still says may be heard. Our swaps stay unsettled: the mate may have seen one land.
-    if (!stray_) {
+    if (!after_reset_) {
       swap_.reset();
       read_.reset();
       proposal_.reset();
     }
-    if (stray_ != reading) stray_changed_at_ = watch_.awake();
-    stray_ = reading;
+    if (after_reset_ != reading) stray_changed_at_ = watch_.awake();
+    after_reset_ = reading;
   }
 }
 
 // An arbiter that a whole fleet has fallen upon answers everything late. A node that waited for a prompt answer would
 // go on asking, and help to keep it that slow. So a late one counts, if all that it does is to continue what we trust.
 void Arbiter::OnLateReply(const ArbiterReply& reply) {
-  if (!reply.reading || !reply.reading->record || !record() || stray_) return;
+  if (!reply.reading || !reply.reading->record || !record() || after_reset_) return;
   const Reading& reading = *reply.reading;
   if (reading.arbiter == trusted_.arbiter && reading.record->arbiter == reading.arbiter && IsLater(reading)) {
     Accept(reading);
@@ -151,16 +151,16 @@ void Arbiter::OnLateReply(const ArbiterReply& reply) {
 }
 
 bool Arbiter::IsLater(const Reading& reading) const {
-  return reading.record->lineage.realm == record()->lineage.realm && reading.record->sequence > sequence();
+  return reading.record->lineage.cluster_id == record()->lineage.cluster_id && reading.record->sequence > sequence();
 }
 
 bool Arbiter::Continues(const Reading& reading, const Pending& request) const {
   if (!record()) return true;
   if (!reading.record) return request.known_sequence == 0;
-  if (reading.record->lineage.realm != record()->lineage.realm) return false;
-  // Only a restore, to which both nodes have agreed, puts a later record of our realm into another store.
-  if (stray_) {
-    return reading == trusted_ || (reading.arbiter == stray_->arbiter && reading.record->sequence > sequence());
+  if (reading.record->lineage.cluster_id != record()->lineage.cluster_id) return false;
+  // Only a restore, to which both nodes have agreed, puts a later record of our cluster into another store.
+  if (after_reset_) {
+    return reading == trusted_ || (reading.arbiter == after_reset_->arbiter && reading.record->sequence > sequence());
   }
   return reading.arbiter == trusted_.arbiter && reading.record->sequence >= request.known_sequence;
 }
@@ -169,7 +169,7 @@ void Arbiter::Learn(const Reading& reading) {
   if (!reading.record || (record() && !IsLater(reading))) return;
   if (!record()) confirmed_at_ = kLongAgo;  // All that the arbiter has confirmed is that it holds none.
   Accept(reading);
-  hearsay_ = true;
+  unconfirmed_ = true;
 }
 
 void Arbiter::Accept(const Reading& reading) {
@@ -177,11 +177,11 @@ void Arbiter::Accept(const Reading& reading) {
   const bool only_knocked = record() && reading.record && reading.record->edition() == record()->edition() &&
                             reading.record->lineage == record()->lineage;
   trusted_ = reading;
-  hearsay_ = false;
+  unconfirmed_ = false;
   accepted_at_ = watch_.awake();
   if (!only_knocked) changed_at_ = accepted_at_;
   unsettled_.clear();
-  stray_.reset();
+  after_reset_.reset();
 }
 
 bool Arbiter::MayNameStandby() const {

@@ -22,7 +22,7 @@ class Arbiter {
   void Swap(Record replacement);
   // The same, to write the record again with nothing changed but Record::knocked.
   void Knock();
-  // The same for an arbiter that has strayed, once both nodes agree on what it should say.
+  // The same for an arbiter that has been reset, once both nodes agree on what it should say.
   void Restore(Record replacement);
   // Tells the spares, in a store that has lost the record, that the other side is vacant. Nothing is restored by it.
   void PostOffer();
@@ -49,14 +49,14 @@ class Arbiter {
   Duration unchanged_for() const { return watch_.AwakeSince(changed_at_); }
   Duration knocked_for() const { return record() && record()->knocked ? watch_.AwakeSince(accepted_at_) : 0s; }
   // We have record() only on the mate's word.
-  bool hearsay() const { return hearsay_; }
+  bool unconfirmed() const { return unconfirmed_; }
   // When the latest request was made that found the arbiter holding record().
   Instant confirmed_at() const { return confirmed_at_; }
 
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
-  const std::optional<Reading>& stray() const { return stray_; }
-  Duration stray_unchanged_for() const { return stray_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
-  bool lost() const { return unreachable_since_ || stray_; }
+  const std::optional<Reading>& after_reset() const { return after_reset_; }
+  Duration stray_unchanged_for() const { return after_reset_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
+  bool lost() const { return unreachable_since_ || after_reset_; }
 
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
   bool unsettled() const { return !unsettled_.empty(); }
@@ -85,8 +85,8 @@ class Arbiter {
   Random& random_;
 
   Reading trusted_;
-  bool hearsay_ = false;
-  std::optional<Reading> stray_;
+  bool unconfirmed_ = false;
+  std::optional<Reading> after_reset_;
   AwakeTime stray_changed_at_ = kLongAgoAwake;
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;

@@ -23,7 +23,7 @@ class Audience {
     if ((mates.value_or(0) & ~ours) == 0) {
       misses_ = false;
       complete_at_ = watch_.awake();
-    } else if (watch_.AwakeSince(complete_at_) >= kPatience && watch_.AwakeSince(mate_gained_at_) >= kTimeToConnect) {
+    } else if (watch_.AwakeSince(complete_at_) >= kTimeout && watch_.AwakeSince(mate_gained_at_) >= kTimeToConnect) {
       misses_ = true;
     }
   }
@@ -34,7 +34,7 @@ class Audience {
   bool misses_application() const { return misses_; }
 
  private:
-  static constexpr Duration kPatience = 250ms;  // TCP takes 200 ms to make good a lost segment.
+  static constexpr Duration kTimeout = 250ms;  // TCP takes 200 ms to make good a lost segment.
   // An application that has just started, or has got its network back, finds the two nodes at different times.
   static constexpr Duration kTimeToConnect = 1500ms;
 

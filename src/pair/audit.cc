@@ -8,7 +8,7 @@ namespace hitless::pair {
 void Audit::BeforeStep() {
   before_ = {.role = node_.role(),
              .incarnation = node_.self().incarnation,
-             .promise = node_.promise(),
+             .failsafe_on = node_.failsafe_on(),
              .remains = node_.remains()};
 }
 
@@ -19,7 +19,7 @@ void Audit::AfterStep() {
   CheckPromise();
   CheckNewSwap();  // before the gating, so that a bad swap is reported as that
   if (node_.primary()) CheckGating(*node_.primary());
-  journal_ = node_.primary() ? node_.primary()->journal() : std::nullopt;
+  wal_ = node_.primary() ? node_.primary()->wal() : std::nullopt;
   if (node_.joining() && node_.joining()->end) CheckSpool(*node_.joining()->end);
 }
 
@@ -35,7 +35,7 @@ void Audit::CheckKnowledge() {
   const Arbiter& arbiter = context_.arbiter;
   if (swapped_on_ != arbiter.reading()) swapped_on_.reset();
   HITLESS_RULE(OnlyALaterRecordSettlesASwap, !swapped_on_ || arbiter.unsettled());
-  if (!arbiter.record() || arbiter.hearsay() || context_.config.single) return;
+  if (!arbiter.record() || arbiter.unconfirmed() || context_.config.single) return;
   HITLESS_RULE(RestoredRecordIsNotTrusted, record().arbiter == arbiter.reading().arbiter);
 }
 
@@ -50,25 +50,25 @@ void Audit::CheckRole() const {
   if (node_.role() != Role::kPrimary) return;
   HITLESS_RULE(PrimaryIsNamedInTheRecord, record().primary == self);
   if (before_.role == Role::kJoining && record().reason == Reason::kResumed) {
-    HITLESS_RULE(OnlyTheNamedJournalIsResumed, before_.remains && before_.remains->mark.Reaches(record().journal));
+    HITLESS_RULE(OnlyTheNamedWalIsResumed, before_.remains && before_.remains->mark.Reaches(record().wal));
   }
 }
 
 void Audit::CheckGating(const PrimaryRules& primary) const {
-  if (record().standby && !primary.holds_promise()) {
+  if (record().standby && !primary.mate_in_failsafe()) {
     HITLESS_RULE(OutputWaitsForTheNamedStandby, primary.gating_mate() == record().standby->incarnation);
   }
   HITLESS_RULE(OutputWaitsWhileAnAdmissionMayLand, primary.gating_mate() || !context_.arbiter.MayNameStandby());
-  HITLESS_RULE(NamedJournalIsWritten, journal_ != record().journal.id || primary.journal() == journal_);
+  HITLESS_RULE(NamedWalIsWritten, wal_ != record().wal.id || primary.wal() == wal_);
 }
 
 void Audit::CheckPromise() const {
-  if (node_.promise() != before_.promise) {
+  if (node_.failsafe_on() != before_.failsafe_on) {
     HITLESS_RULE(OnlyTheNamedStandbyPromises, record().standby == node_.self());
     HITLESS_RULE(NoPromiseWhileASwapMayLand, !context_.arbiter.unsettled());
   }
-  if (record().knocked && node_.promise() + 1 == record().sequence) {
-    HITLESS_RULE(PromiseOutlastsAKnock, node_.has_promised());
+  if (record().knocked && node_.failsafe_on() + 1 == record().sequence) {
+    HITLESS_RULE(PromiseOutlastsAKnock, node_.in_failsafe_mode());
   }
 }
 
@@ -76,32 +76,32 @@ void Audit::CheckSpool(const LineageEnd& end) const {
   if (!end.exact || !before_.remains) return;
   const Remains& remains = *before_.remains;
   HITLESS_RULE(OnlyTheLastPrimaryIsExact, remains.sound && remains.epoch.next() == record().lineage.first_epoch);
-  if (remains.mark.id == kNoJournal) return;
-  HITLESS_RULE(OnlyTheLastJournalIsExact, record().former && remains.mark.Reaches(record().former->journal));
+  if (remains.mark.id == kNoWal) return;
+  HITLESS_RULE(OnlyTheLastWalIsExact, record().former && remains.mark.Reaches(record().former->wal));
 }
 
 void Audit::CheckSwap(const Record& next) const {
   if (next.is_posted_offer()) {
-    HITLESS_ASSERT(context_.arbiter.stray() && !context_.arbiter.stray()->record && !next.standby);
+    HITLESS_ASSERT(context_.arbiter.after_reset() && !context_.arbiter.after_reset()->record && !next.standby);
     return;
   }
-  if (context_.arbiter.stray()) {
-    const Stance& mate = context_.mate.stance();
-    HITLESS_RULE(RestoreNeedsBothNodes, mate.arbiter_strayed && mate.reading == context_.arbiter.reading());
+  if (context_.arbiter.after_reset()) {
+    const NodeStatus& mate = context_.mate.node_status();
+    HITLESS_RULE(RestoreNeedsBothNodes, mate.arbiter_was_reset && mate.reading == context_.arbiter.reading());
   }
   HITLESS_RULE(AdmissionWithdrawsTheOffer, !(next.holders.vacant && next.standby && !record().standby));
   HITLESS_RULE(StandbysSideIsNotOffered, !(next.holders.vacant && next.standby));
   if (node_.primary()) return CheckSwapOfPrimary(*node_.primary(), next);
   if (record().standby != node_.self() || next.primary != node_.self()) return;
-  HITLESS_RULE(PromiseIsKept, !node_.has_promised());
+  HITLESS_RULE(PromiseIsKept, !node_.in_failsafe_mode());
   HITLESS_RULE(ArbiterIsHeardBeforeActing, HasHeardArbiter());
 }
 
 void Audit::CheckSwapOfPrimary(const PrimaryRules& primary, const Record& next) const {
   const std::optional<Member> named_mate = next.primary.side == context_.config.side ? next.standby : next.primary;
   HITLESS_RULE(AdmissionFollowsGating, !named_mate || named_mate->incarnation == primary.gating_mate());
-  if (context_.arbiter.stray() || next.epoch != record().epoch) return;
-  const Stance& mate = context_.mate.stance();
+  if (context_.arbiter.after_reset() || next.epoch != record().epoch) return;
+  const NodeStatus& mate = context_.mate.node_status();
   if (named_mate == mate.member && !record().standby) {
     HITLESS_RULE(OnlyTheHolderIsAdmitted, mate.machine == next.holders.of(mate.member.side));
   }

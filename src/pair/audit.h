@@ -19,7 +19,7 @@ class Audit {
   struct Before {
     Role role = Role::kJoining;
     Incarnation incarnation;
-    uint64_t promise = 0;
+    uint64_t failsafe_on = 0;
     std::optional<Remains> remains;
   };
 
@@ -38,7 +38,7 @@ class Audit {
   const Context context_;
   const Membership& node_;
   Before before_;
-  std::optional<uint64_t> journal_;  // that the last step wanted written
+  std::optional<uint64_t> wal_;  // that the last step wanted written
   uint64_t last_swap_ = 0;
   std::optional<Reading> swapped_on_;  // while that is still the latest
 };

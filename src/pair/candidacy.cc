@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kCandidateBacklogLimit = 64 * kMiB;
 // Of the state, on top of that. The more there is, the more a new start throws away.
 constexpr size_t kCandidateBacklogFraction = 16;
-constexpr Duration kCandidatePatience = 10s;  // without one acknowledgement; the transfer as a whole has no limit
+constexpr Duration kCandidateTimeout = 10s;  // without one acknowledgement; the transfer as a whole has no limit
 constexpr Duration kLatenessBorneAtFirst = 1s;
 constexpr Duration kRestAfterAbandoning = 500ms;
 constexpr Duration kForgivenAfter = 60s;
@@ -47,7 +47,7 @@ bool Candidacy::IsHopeless(const FollowerProgress& candidate) const {
   const bool outrun =
       context_.watch.AwakeSince(prompt_at_) > lateness_borne_ && candidate.backlog > 2 * candidate.snapshot_size;
   const size_t limit = kCandidateBacklogLimit + candidate.snapshot_size / kCandidateBacklogFraction;
-  return outrun || candidate.backlog > limit || candidate.delay > kCandidatePatience;
+  return outrun || candidate.backlog > limit || candidate.delay > kCandidateTimeout;
 }
 
 void Candidacy::GiveUpOn(Incarnation candidate) {

@@ -40,12 +40,12 @@ struct Config {
 
   Duration heartbeat_interval = 4ms;
   Duration suspect_after = 20ms;  // of silence; also the length of a lease
-  Duration patience = 250ms;      // at most, for a loop or a log that is late, or a network that is known to stall
+  Duration max_timeout = 250ms;   // at most, for a loop or a log that is late, or a network that is known to stall
   Duration slow_standby = 150ms;  // of a silent link; for a log that is merely late, see lateness.h
   Duration arbiter_poll = 1s;
   Duration arbiter_timeout = 250ms;
-  Duration afresh_after = 15s;  // of silence from the only node with state
-  Duration vacant_after = 0s;   // of silence from the mate, until a spare may claim its side; zero if there are none
+  Duration cold_start_after = 15s;  // of silence from the only node with state
+  Duration vacant_after = 0s;  // of silence from the mate, until a spare may claim its side; zero if there are none
 
   bool link_fallback = false;
   bool adoption = false;
@@ -53,13 +53,13 @@ struct Config {
   // At most, from when an address is lent until the peers' packets follow it. The host derives it from the method.
   Duration address_move = kAddressMove;
 
-  bool journal_always = false;
-  bool journal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
-  Duration slow_journal = 400ms;  // a disk that holds up output this long is bad
+  bool wal_always = false;
+  bool wal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
+  Duration slow_wal = 400ms;  // a disk that holds up output this long is bad
 
   Duration lease_reserve() const { return suspect_after / kLeasePerReserve; }
   // A mate that has been silent for so long counts as gone, whatever it was excused for.
-  Duration longest_silence() const { return std::max(suspect_after, patience); }
+  Duration longest_silence() const { return std::max(suspect_after, max_timeout); }
 
   bool has_spares() const { return vacant_after > 0s; }
   // How long a machine uses its side's link and management addresses on one confirmation that the side is its own.

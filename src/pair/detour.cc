@@ -5,7 +5,7 @@
 namespace hitless::pair {
 namespace {
 
-constexpr int kShareOfPatience = 5;  // The rest is for dialling, and for what the log then lacks.
+constexpr int kShareOfMaxTimeout = 5;  // The rest is for dialling, and for what the log then lacks.
 constexpr int kRoundTripsToMendLosses = 3;
 constexpr Duration kStandstillWhileCatchingUp = 1s;  // Nothing waits, and a snapshot's batches are long.
 constexpr Duration kShortestDetour = 1s;
@@ -17,10 +17,10 @@ Duration LongestGapInHeartbeats(const Config& config) {
 }
 
 // A move needs this long, however impatient the pair is. With less, the log would only go back and forth.
-Duration TimeForMove(const Config& config) { return std::max(config.patience, kOrdinaryLateness); }
+Duration TimeForMove(const Config& config) { return std::max(config.max_timeout, kOrdinaryLateness); }
 
 Duration Bearable(const Config& config, Duration round_trip, bool dialling) {
-  const Duration share = TimeForMove(config) / kShareOfPatience;
+  const Duration share = TimeForMove(config) / kShareOfMaxTimeout;
   // A handshake, as on the way back to a long link, takes several round trips.
   return std::max(share + kRoundTripsToMendLosses * round_trip, dialling ? TimeForMove(config) - 2 * share : 0s);
 }
@@ -50,7 +50,7 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
 // It is the network's fault only while the mate's loop runs, and means to follow us.
 Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower) {
   const AwakeTime awake = context_.watch.awake();
-  const Role role = context_.mate.stance().role;
+  const Role role = context_.mate.node_status().role;
   const bool follows = role == Role::kCatchingUp || role == Role::kStandby;
   const bool runs = context_.mate.silence() <= LongestGapInHeartbeats(context_.config);
   const bool connected = follower && follower->network;

@@ -25,7 +25,7 @@ class Distance {
   // for.
   Duration lease_margin() const {
     const Duration margin = *std::min_element(recent_.begin(), recent_.end()) - config_.heartbeat_interval;
-    const Duration most = std::max<Duration>(config_.patience - config_.suspect_after, 0s);
+    const Duration most = std::max<Duration>(config_.max_timeout - config_.suspect_after, 0s);
     return std::chrono::floor<std::chrono::milliseconds>(std::clamp<Duration>(margin, 0s, most));
   }
 

@@ -38,7 +38,7 @@ struct Fitness {
   ApplicationSet applications = 0;  // those that it hears
   bool misses_application = true;   // one that the mate hears
   Digests digests;
-  Coverage coverage;  // not among the Fields: an older version has none, so it travels last in the Stance
+  Coverage coverage;  // not among the Fields: an older version has none, so it travels last in the Node status
 
   bool reaches_all_peers() const { return reach != Reach::kCutOff && !coverage.has_fault(); }
 

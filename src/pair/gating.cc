@@ -11,7 +11,7 @@ Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(contex
 }
 
 void Gating::Step(const std::optional<FollowerProgress>& follower) {
-  if (promised()) promised_on_ = record().edition();
+  if (mate_in_failsafe_mode()) failsafe_on_ = record().edition();
   troubles_.WatchLink();
   if (state_ == State::kAlone && candidacy_.Step(follower)) {
     state_ = State::kAdmitting;
@@ -46,12 +46,12 @@ void Gating::Demote(Trouble why) {
   trouble_ = last_trouble_ = Trouble::kNone;
 }
 
-bool Gating::promised() const {
-  return context_.mate.stance().promise == record().edition() || promised_on_ == record().edition();
+bool Gating::mate_in_failsafe_mode() const {
+  return context_.mate.node_status().failsafe_on == record().edition() || failsafe_on_ == record().edition();
 }
 
 bool Gating::MateCannotPromote() const {
-  return !context_.arbiter.MayNameStandby() && (!record().standby || promised());
+  return !context_.arbiter.MayNameStandby() && (!record().standby || mate_in_failsafe_mode());
 }
 
 }  // namespace hitless::pair

@@ -24,7 +24,7 @@ class Gating {
   Trouble trouble() const { return trouble_; }
   const Candidacy& candidacy() const { return candidacy_; }
 
-  bool promised() const;
+  bool mate_in_failsafe_mode() const;
   bool MateCannotPromote() const;
 
  private:
@@ -41,7 +41,7 @@ class Gating {
   std::optional<Incarnation> mate_;
   Trouble trouble_ = Trouble::kNone;
   Trouble last_trouble_ = Trouble::kNone;  // It may have passed by the time that the swap lands.
-  uint64_t promised_on_ = 0;               // A promise stands even if the mate restarts and forgets it.
+  uint64_t failsafe_on_ = 0;               // Failsafe mode holds even if the mate restarts and forgets it.
 };
 
 }  // namespace hitless::pair

@@ -26,19 +26,19 @@ constexpr const char* ToString(Role role) {
 }
 
 // All that a node has to tell its mate. It is state and not a series of events, so any heartbeat may be lost.
-struct Stance {
+struct NodeStatus {
   Member member;
   MachineName machine;
   Role role = Role::kJoining;
-  Reading reading;               // the latest that the sender trusts
-  std::array<uint8_t, 2> hears;  // by Network: whether the mate's heartbeats arrive there
-  Duration lease{};              // granted from the echoed stamp; zero for none
-  bool arbiter_lost = false;     // from a primary, this asks for the promise
-  bool arbiter_strayed = false;  // it has found a store that does not continue `reading`
-  uint64_t promise = 0;          // the sender will never promote on this edition of the record
-  bool stuck = false;            // a primary that can neither commit nor drop its follower: it asks to be replaced
-  bool lacks_peers = false;      // and one reason is that no peer answers it
-  bool gives_way = false;        // a primary that is less fit than its standby: it asks that to swap the roles
+  Reading reading;                 // the latest that the sender trusts
+  std::array<uint8_t, 2> hears;    // by Network: whether the mate's heartbeats arrive there
+  Duration lease{};                // granted from the echoed stamp; zero for none
+  bool arbiter_lost = false;       // from a primary, this asks for failsafe mode
+  bool arbiter_was_reset = false;  // it has found a store that does not continue `reading`
+  uint64_t failsafe_on = 0;        // the sender will never promote on this edition of the record
+  bool stuck = false;              // a primary that can neither commit nor drop its follower: it asks to be replaced
+  bool lacks_peers = false;        // and one reason is that no peer answers it
+  bool gives_way = false;          // a primary that is less fit than its standby: it asks that to swap the roles
 
   bool keeps_up = false;       // a primary that is getting peers' packets, and has none waiting
   bool speaks = false;         // its fence is open
@@ -47,18 +47,18 @@ struct Stance {
   bool holds_mate_address = false;
   bool hears_segment = false;
   Fitness fitness;
-  Duration allowance{};               // so that what the pair has learnt of its network outlives either process
+  Duration extra_timeout{};           // so that what the pair has learnt of its network outlives either process
   std::optional<Network> log_avoids;  // from a primary: see Detour
 
   bool in_maintenance = false;
 
-  friend bool operator==(const Stance&, const Stance&) = default;
+  friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
-    // Requiring the allowance shuts out the versions that would take over associations on probation unproven.
+    // Requiring the extra timeout shuts out the versions that would take over associations on probation unproven.
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
-          self.arbiter_strayed, self.promise, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
+          self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
-          self.allowance, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage));
+          self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage));
   }
 };
 
@@ -76,9 +76,9 @@ struct Heartbeat {
   uint64_t sequence = 0;
   Stamp sent;
   Stamp echo;  // of the latest heartbeat that the sender has heard
-  Stance stance;
+  NodeStatus node_status;
 
-  static void Fields(auto& self, auto&& visit) { visit(self.sequence, self.sent, self.echo, self.stance); }
+  static void Fields(auto& self, auto&& visit) { visit(self.sequence, self.sent, self.echo, self.node_status); }
 };
 
 // Sent like a heartbeat, by the host of a process that has died, once it has closed that process's fence.

@@ -20,7 +20,7 @@ void HoldDown::Begin(bool mate_gave_way) {
   Enter(mate_gave_way ? State::kWithheld : State::kOnTrial);
 }
 
-void HoldDown::Step(const Stance& mate, bool needs_mate) {
+void HoldDown::Step(const NodeStatus& mate, bool needs_mate) {
   const Fitness& fitness = mate.fitness;
   if (mate.hears_segment && mate.role == Role::kStandby) on_segment_at_ = watch_.awake();
   if (fitness.reach != Reach::kAnswered) unanswered_at_ = watch_.awake();

@@ -18,7 +18,7 @@ class HoldDown {
   // A new primary. If its mate has just given way, that was perhaps for want of the peers.
   void Begin(bool mate_gave_way);
   // `needs_mate` if the primary has a flaw itself. It can give way only to a standby that the peers answer.
-  void Step(const Stance& mate, bool needs_mate);
+  void Step(const NodeStatus& mate, bool needs_mate);
   bool withholds() const { return state_ == State::kWithheld; }
 
  private:

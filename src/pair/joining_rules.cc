@@ -6,13 +6,14 @@ namespace {
 // Long enough to hear a mate that is there, and for a standby to take over if it can.
 constexpr Duration kCourtesy = 1500ms;
 
-bool NamesJournal(const Record& record, const Remains& remains) {
-  return remains.sound && remains.mark.id != kNoJournal && remains.lineage == record.lineage &&
-         remains.mark.Reaches(record.journal);
+bool NamesWal(const Record& record, const Remains& remains) {
+  return remains.sound && remains.mark.id != kNoWal && remains.lineage == record.lineage &&
+         remains.mark.Reaches(record.wal);
 }
 
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
-  return record.standby && !mate.HasOutlived(record.standby->incarnation) && mate.stance().promise != record.edition();
+  return record.standby && !mate.HasOutlived(record.standby->incarnation) &&
+         mate.node_status().failsafe_on != record.edition();
 }
 
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.
@@ -21,9 +22,9 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
   if (arbiter.lost()) return false;
   const std::optional<Record>& record = arbiter.record();
   if (!record) {
-    // A journal, or anything in the store, shows that there has been a record, which a silent mate may still act on.
+    // A WAL, or anything in the store, shows that there has been a record, which a silent mate may still act on.
     const bool has_past = has_remains || arbiter.reading().revision != 0;
-    if (!mate.alive()) return joining_for >= (has_past ? config.afresh_after : kCourtesy);
+    if (!mate.alive()) return joining_for >= (has_past ? config.cold_start_after : kCourtesy);
     // A mate that knows of a record would have told us. So this is a first start, and A goes first.
     return config.side == Side::kA || joining_for >= kCourtesy;
   }
@@ -35,32 +36,33 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
 }  // namespace
 
 bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
-  return !arbiter.lost() && std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.afresh_after;
+  return !arbiter.lost() &&
+         std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.cold_start_after;
 }
 
 bool IsLastWholeState(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
-                                    record.lineage == Lineage{remains.lineage.realm, remains.epoch.next()};
+                                    record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
   return ended_with_its_epoch && remains.sound &&
-         (remains.mark.id == kNoJournal || remains.mark.Reaches(record.former->journal));
+         (remains.mark.id == kNoWal || remains.mark.Reaches(record.former->wal));
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for) {
   if (!arbiter.known()) return Prospect::kWait;
   if (const std::optional<Record>& record = arbiter.record()) {
-    // The record must be the arbiter's own word of late before it costs us a journal, or ends a lineage. After a
+    // The record must be the arbiter's own word of late before it costs us a WAL, or ends a lineage. After a
     // pause, the mate's heartbeats are as old as the record.
     const bool confirmed =
-        config.single || (!arbiter.lost() && !arbiter.hearsay() && arbiter.confirmed_at() >= joined_at);
+        config.single || (!arbiter.lost() && !arbiter.unconfirmed() && arbiter.confirmed_at() >= joined_at);
     if (remains && !confirmed) return Prospect::kWait;
     if (remains && (remains->lineage != record->lineage || remains->epoch > record->epoch)) return Prospect::kSpool;
     if (mate.IsAliveAs(record->primary.incarnation)) {
       const bool heard_since = !remains || mate.silence() < joining_for;  // It may have died as it dropped us.
-      return mate.stance().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
+      return mate.node_status().role == Role::kPrimary && heard_since ? Prospect::kFollow : Prospect::kWait;
     }
     if (!confirmed) return Prospect::kWait;
-    if (remains && record->primary.side == config.side && NamesJournal(*record, *remains)) {
+    if (remains && record->primary.side == config.side && NamesWal(*record, *remains)) {
       return StandbyMayTakeOver(*record, mate) && joining_for < kCourtesy ? Prospect::kWait : Prospect::kResume;
     }
   }

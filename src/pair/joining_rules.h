@@ -10,7 +10,7 @@ namespace hitless::pair {
 enum class Prospect {
   kWait,
   kFollow,  // the mate is primary
-  kResume,  // the record names our journal
+  kResume,  // the record names our WAL
   kEnd,     // nobody is known to be able to continue the lineage: see to it that nobody does
   kSpool,   // the lineage of what we hold has ended
   kFound,   // nobody has any state: begin a lineage

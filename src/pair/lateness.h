@@ -2,7 +2,7 @@
 
 #include "base/promise.h"
 #include "pair/config.h"
-#include "pair/drag.h"
+#include "pair/lag.h"
 #include "pair/progress.h"
 #include "pair/standstill.h"
 
@@ -21,21 +21,21 @@ class Lateness {
   // A log that stands still is moved to the other network, and that takes a heartbeat, a handshake and a repeat.
   static constexpr int kRoundTripsToMove = 6;
 
-  Lateness(const Config& config, AwakeTime awake) : config_(config), drag_(awake) {}
+  Lateness(const Config& config, AwakeTime awake) : config_(config), lag_(awake) {}
 
   bool IsTooMuch(AwakeTime awake, const FollowerProgress& follower) {
-    const Duration patience = std::max(config_.patience, config_.slow_standby);
-    const Duration longest = config_.slow_standby + config_.patience;
+    const Duration timeout = std::max(config_.max_timeout, config_.slow_standby);
+    const Duration longest = config_.slow_standby + config_.max_timeout;
     const Duration moving = config_.link_fallback ? kRoundTripsToMove * follower.round_trip : 0s;
-    const bool stands_still = standstill_.Note(awake, follower.delay) > patience + moving;
-    const bool drags = drag_.Note(awake, follower.delay > patience, 2 * longest);
-    return stands_still || drags || follower.delay > longest || follower.held_back > kLongestBackPressure;
+    const bool stands_still = standstill_.Note(awake, follower.delay) > timeout + moving;
+    const bool lags = lag_.Note(awake, follower.delay > timeout, 2 * longest);
+    return stands_still || lags || follower.delay > longest || follower.held_back > kLongestBackPressure;
   }
 
  private:
   const Config& config_;
   Standstill standstill_;
-  Drag drag_;
+  Lag lag_;
 };
 
 }  // namespace hitless::pair

@@ -5,13 +5,14 @@
 namespace hitless::pair {
 namespace {
 
-// While the arbiter has strayed, nobody knows.
-bool MayHoldItsSide(const Stance& said, const Arbiter& arbiter) {
-  if (arbiter.stray()) return true;
+// While the arbiter has been reset, nobody knows.
+bool MayHoldItsSide(const NodeStatus& said, const Arbiter& arbiter) {
+  if (arbiter.after_reset()) return true;
   const std::optional<Record>& known = arbiter.record();
   const std::optional<Record>& theirs = said.reading.record;
   const bool ours_is_later =
-      known && (!theirs || (theirs->lineage.realm == known->lineage.realm && theirs->sequence <= known->sequence));
+      known &&
+      (!theirs || (theirs->lineage.cluster_id == known->lineage.cluster_id && theirs->sequence <= known->sequence));
   const std::optional<Record>& latest = ours_is_later ? known : theirs;
   return !latest || latest->holders.of(said.member.side) == said.machine;
 }
@@ -19,7 +20,7 @@ bool MayHoldItsSide(const Stance& said, const Arbiter& arbiter) {
 }  // namespace
 
 Mate::Mate(const Config& config, const Watch& watch, uint64_t process)
-    : config_(config), watch_(watch), allowance_(config) {
+    : config_(config), watch_(watch), adaptive_timeout_(config) {
   ours_.sent = {process, kLongAgo};
 }
 
@@ -32,7 +33,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   const auto decoded = raw ? DecodeRecordAs<Heartbeat>(*raw) : std::nullopt;
   if (!decoded) return false;
   const Heartbeat& heartbeat = *decoded;
-  const Stance& said = heartbeat.stance;
+  const NodeStatus& said = heartbeat.node_status;
   if (said.member.side != Other(config_.side) || said.lease < 0s || said.lease > 1h) return false;
   if (heartbeat.sent.at <= kLongAgo) return false;
   if (arbiter && !MayHoldItsSide(said, *arbiter)) return true;
@@ -76,12 +77,12 @@ void Mate::ForgetProcess() {
   latest_ = {};
   sequences_ = {};
   heard_at_ = repeated_at_ = {kLongAgoAwake, kLongAgoAwake};
-  allowance_.ForgetStamps();
+  adaptive_timeout_.ForgetStamps();
 }
 
 // It is the latest, and a sign of life.
 void Mate::Believe(const Heartbeat& heartbeat) {
-  const Stance& said = heartbeat.stance;
+  const NodeStatus& said = heartbeat.node_status;
   hung_up_ = false;
   if (heartbeat.echo.at > echoed_) {
     echoed_ = heartbeat.echo.at;
@@ -90,8 +91,8 @@ void Mate::Believe(const Heartbeat& heartbeat) {
   const bool deaf = !said.hears[Index(Network::kLink)] && !said.hears[Index(Network::kManagement)];
   deaf_since_ = deaf ? std::optional(deaf_since_.value_or(watch_.awake())) : std::nullopt;
   distance_.OnEcho(watch_.now() - heartbeat.echo.at);
-  allowance_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
-  allowance_.RaiseTo(watch_.now(), said.allowance);
+  adaptive_timeout_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
+  adaptive_timeout_.RaiseTo(watch_.now(), said.extra_timeout);
   if (said.lease > 0s && said.reading.record) {
     lease_held_ = {said.member.incarnation, said.reading.record->epoch, heartbeat.echo.at,
                    heartbeat.echo.at + said.lease};
@@ -105,16 +106,18 @@ bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
          heartbeat.echo.at > watch_.now() - recent;
 }
 
-std::optional<ByteView> Mate::PollHeartbeat(Stance stance) {
+std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
   const Duration since_repeat = watch_.AwakeSince(std::max(repeated_at_[0], repeated_at_[1]));
-  allowance_.OnSilence(watch_.now(), silence(), std::min(silence(), since_repeat));
-  stance.allowance = allowance();
-  if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && stance == ours_.stance) return std::nullopt;
-  ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, stance};
+  adaptive_timeout_.OnSilence(watch_.now(), silence(), std::min(silence(), since_repeat));
+  node_status.extra_timeout = extra_timeout();
+  if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && node_status == ours_.node_status)
+    return std::nullopt;
+  ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, node_status};
   distance_.OnHeartbeatSent();
-  if (stance.lease > 0s) {
+  if (node_status.lease > 0s) {
     // The mate counts from when it sent the echoed heartbeat, which was before that arrived; 1% covers drift.
-    lease_granted_until_ = std::max(lease_granted_until_, latest_arrived_at_ + stance.lease + stance.lease / 100);
+    lease_granted_until_ =
+        std::max(lease_granted_until_, latest_arrived_at_ + node_status.lease + node_status.lease / 100);
   }
   encoded_.clear();
   AppendRecord(encoded_, ours_);
@@ -129,14 +132,14 @@ Instant Mate::deadline() const {
 
 // The lease that a mate grants is its own limit. During an upgrade or a change of settings, the longer one holds.
 Duration Mate::suspected_after() const {
-  return std::max(config_.suspect_after + (hung_up_ ? 0s : allowance()), stance().lease);
+  return std::max(config_.suspect_after + (hung_up_ ? 0s : extra_timeout()), node_status().lease);
 }
 
 Duration Mate::UntilSilent(Network network) const {
   if (has_died_) return 0s;
   const Duration limit = suspected_after();
   const Duration until_repeat_fades = limit - watch_.AwakeSince(repeated_at_[Index(network)]);
-  return std::max(limit - Silence(network), std::min(until_repeat_fades, config_.patience - Silence(network)));
+  return std::max(limit - Silence(network), std::min(until_repeat_fades, config_.max_timeout - Silence(network)));
 }
 
 std::optional<Network> Mate::LogNetwork() const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "pair/allowance.h"
+#include "pair/adaptive_timeout.h"
 #include "pair/arbiter.h"
 #include "pair/config.h"
 #include "pair/distance.h"
@@ -14,7 +14,7 @@ namespace hitless::pair {
 //
 // Heartbeats are made by the thread that serves traffic, so they stop when it does. While that thread is late, others
 // repeat its last one. A repeat shows that the machine and the process are still there, and is believed for
-// Config::patience: by then the loop is hung. It renews no lease.
+// Config::max_timeout: by then the loop is hung. It renews no lease.
 class Mate {
  public:
   Mate(const Config& config, const Watch& watch, uint64_t process);
@@ -22,16 +22,17 @@ class Mate {
   // Returns false if it is malformed, or not from the other side. One from a machine that no longer holds that side, by
   // `arbiter`'s record or by its own, is ignored.
   bool OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter = nullptr);
-  // The mate's host has closed a connection. So a silence from now on is not the network's, and gets no allowance.
+  // The mate's host has closed a connection. So a silence from now on is not the network's, and gets no extra timeout.
   void OnHungUp() { hung_up_ = true; }
-  // The heartbeat to send on every network, if one is due or `stance` is news. Call it when the mate's have been read.
-  std::optional<ByteView> PollHeartbeat(Stance stance);
+  // The heartbeat to send on every network, if one is due or `node_status` is news. Call it when the mate's have been
+  // read.
+  std::optional<ByteView> PollHeartbeat(NodeStatus node_status);
   Instant deadline() const;
   // What the host is to send in place of our heartbeats when this process has died.
   Bytes OurDeathNotice() const;
 
   // The last that it said, however long ago.
-  const Stance& stance() const { return latest_.stance; }
+  const NodeStatus& node_status() const { return latest_.node_status; }
   // Of its loop.
   Duration silence() const { return std::min(Silence(Network::kLink), Silence(Network::kManagement)); }
   // Since it last showed that it has heard something new of us. That grows whichever direction has failed.
@@ -44,21 +45,23 @@ class Mate {
   // The silence after which it counts as gone.
   Duration suspected_after() const;
   // To be added to every limit on how long something may take to cross the network.
-  Duration allowance() const { return allowance_.At(watch_.now()); }
+  Duration extra_timeout() const { return adaptive_timeout_.At(watch_.now()); }
   // How long a lease should be, if we grant one.
   // The round trip to it, where that is long enough to matter.
   Duration distance() const { return distance_.lease_margin(); }
   Duration lease_to_grant() const { return config_.suspect_after + distance_.lease_margin(); }
-  bool IsAliveAs(Incarnation incarnation) const { return alive() && stance().member.incarnation == incarnation; }
+  bool IsAliveAs(Incarnation incarnation) const { return alive() && node_status().member.incarnation == incarnation; }
   // It has been heard under another name, so whatever `incarnation` held in memory is gone.
-  bool HasOutlived(Incarnation incarnation) const { return alive() && stance().member.incarnation != incarnation; }
+  bool HasOutlived(Incarnation incarnation) const { return alive() && node_status().member.incarnation != incarnation; }
 
   bool Hears(Network network) const { return UntilSilent(network) > 0s; }
-  bool WorksBothWays(Network network) const { return Hears(network) && stance().hears[Index(network)]; }
+  bool WorksBothWays(Network network) const { return Hears(network) && node_status().hears[Index(network)]; }
   // The network that can carry the log now, the link for choice.
   std::optional<Network> LogNetwork() const;
   // The primary, whichever of us that is, has found that the log stands still there.
-  bool LogAvoids(Network network) const { return ours_.stance.log_avoids == network || stance().log_avoids == network; }
+  bool LogAvoids(Network network) const {
+    return ours_.node_status.log_avoids == network || node_status().log_avoids == network;
+  }
 
   struct Lease {
     Incarnation grantor;
@@ -89,7 +92,7 @@ class Mate {
   Instant echoed_ = kLongAgo;  // our latest stamp that it has echoed
   AwakeTime round_trip_at_ = kLongAgoAwake;
   std::optional<AwakeTime> deaf_since_;
-  Allowance allowance_;
+  AdaptiveTimeout adaptive_timeout_;
   Distance distance_{config_};
   bool hung_up_ = false;
   bool has_died_ = false;

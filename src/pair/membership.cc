@@ -18,8 +18,8 @@ Membership::Membership(const Context& context)
 void Membership::Inherit(const Remains& remains) {
   std::get<role::Joining>(state_).remains = remains;
   if (!context_.config.single) return;
-  // A single gateway has only its journal's word for what the record was.
-  context_.arbiter.Swap({.epoch = remains.epoch, .lineage = remains.lineage, .primary = {}, .journal = remains.mark});
+  // A single gateway has only its WAL's word for what the record was.
+  context_.arbiter.Swap({.epoch = remains.epoch, .lineage = remains.lineage, .primary = {}, .wal = remains.mark});
 }
 
 bool Membership::Step(const Progress& progress) {
@@ -27,48 +27,49 @@ bool Membership::Step(const Progress& progress) {
   const auto before = std::pair(role(), incarnation_);
   if (role() == Role::kPrimary || progress.fed) state_epoch_ = term_.epoch;
   LearnFromMate();
-  WeighStrayArbiter();
+  WeighArbiterReset();
   std::visit([&](auto& state) { StepAs(state, progress); }, state_);
-  ConsiderPromise();
+  ConsiderFailsafeMode();
   audit_.AfterStep();
   return before != std::pair(role(), incarnation_);
 }
 
 // The mate's reading is as good as our own, unless it would bring back something that we have buried.
 void Membership::LearnFromMate() {
-  const Reading& reading = context_.mate.stance().reading;
+  const Reading& reading = context_.mate.node_status().reading;
   if (!reading.record) return;
   const Lineage& lineage = reading.record->lineage;
   const bool revives_ended_lineage = !record() && lineage == ended_;
-  const bool is_our_realm = record() && record()->lineage.realm == lineage.realm;
-  const bool revives_given_up_realm = lineage.realm == realm_given_up_ && !is_our_realm && !mate_is_primary();
-  if (!revives_ended_lineage && !revives_given_up_realm) context_.arbiter.Learn(reading);
+  const bool is_our_cluster = record() && record()->lineage.cluster_id == lineage.cluster_id;
+  const bool revives_given_up_cluster =
+      lineage.cluster_id == cluster_given_up_ && !is_our_cluster && !mate_is_primary();
+  if (!revives_ended_lineage && !revives_given_up_cluster) context_.arbiter.Learn(reading);
 }
 
-// An arbiter that has strayed is believed again when the two nodes agree. Mostly the primary restores its record.
-void Membership::WeighStrayArbiter() {
-  const std::optional<Reading> stray = context_.arbiter.stray();
-  if (stray && !stray_reported_) {
+// An arbiter that has been reset is believed again when the two nodes agree. Mostly the primary restores its record.
+void Membership::WeighArbiterReset() {
+  const std::optional<Reading> after_reset = context_.arbiter.after_reset();
+  if (after_reset && !reset_reported_) {
     context_.log.Write(
-        Severity::kAlarm, "arbiter_strayed",
+        Severity::kAlarm, "arbiter_was_reset",
         "The arbiter is empty, another one, or older than it was. No node will promote until both agree.");
   }
-  stray_reported_ = stray.has_value();
-  if (!stray) return;
+  reset_reported_ = after_reset.has_value();
+  if (!after_reset) return;
 
-  // The mate may have given up on our realm and begun another. If that store is gone too, one of us must still yield.
-  const Stance& mate = context_.mate.stance();
-  const auto is_other_realm = [&](const Reading& reading) {
-    return reading.record && reading.record->lineage.realm != record()->lineage.realm;
+  // The mate may have given up on our cluster and begun another. If that store is gone too, one of us must still yield.
+  const NodeStatus& mate = context_.mate.node_status();
+  const auto is_other_cluster = [&](const Reading& reading) {
+    return reading.record && reading.record->lineage.cluster_id != record()->lineage.cluster_id;
   };
   const bool mate_outranks_us = mate_is_primary() && (role() != Role::kPrimary || context_.config.side == Side::kB);
-  if (is_other_realm(*stray)) {
-    context_.arbiter.Accept(*stray);
-  } else if (is_other_realm(mate.reading) && mate.arbiter_strayed && mate_outranks_us) {
+  if (is_other_cluster(*after_reset)) {
+    context_.arbiter.Accept(*after_reset);
+  } else if (is_other_cluster(mate.reading) && mate.arbiter_was_reset && mate_outranks_us) {
     context_.arbiter.Accept(mate.reading);
   } else if (NobodyCanRestore()) {
-    realm_given_up_ = record()->lineage.realm;
-    context_.arbiter.Accept({.arbiter = stray->arbiter, .revision = stray->revision});
+    cluster_given_up_ = record()->lineage.cluster_id;
+    context_.arbiter.Accept({.arbiter = after_reset->arbiter, .revision = after_reset->revision});
   }
 }
 
@@ -78,19 +79,19 @@ bool Membership::NobodyCanRestore() const {
   const Member& primary = record()->primary;
   const bool primary_has_restarted =
       primary.side == context_.config.side || context_.mate.HasOutlived(primary.incarnation);
-  return primary_has_restarted || std::min(context_.mate.silence(), in_role_for()) >= context_.config.afresh_after;
+  return primary_has_restarted || std::min(context_.mate.silence(), in_role_for()) >= context_.config.cold_start_after;
 }
 
-// With the promise, a primary that has lost the arbiter can still go on without us. Only the standby itself can give
+// In failsafe mode, a primary that has lost the arbiter can still go on without us. Only the standby itself can give
 // it: a later incarnation does not know whether the standby took over before it died.
-void Membership::ConsiderPromise() {
+void Membership::ConsiderFailsafeMode() {
   if (!is_named_standby() || !context_.arbiter.lost() || context_.arbiter.unsettled()) return;
-  const Stance& mate = context_.mate.stance();
+  const NodeStatus& mate = context_.mate.node_status();
   const bool asked = context_.mate.IsAliveAs(record()->primary.incarnation) && mate.role == Role::kPrimary &&
                      mate.arbiter_lost && mate.reading == context_.arbiter.reading();
-  if (!asked || has_promised()) return;
-  promise_ = record()->edition();
-  context_.log.Write(Severity::kWarning, "promised",
+  if (!asked || in_failsafe_mode()) return;
+  failsafe_on_ = record()->edition();
+  context_.log.Write(Severity::kWarning, "failsafe",
                      "Both nodes have lost the arbiter. This one will not promote meanwhile.");
 }
 
@@ -101,7 +102,7 @@ void Membership::StepAs(role::Joining& joining, const Progress&) {
   std::optional<Remains>& remains = joining.remains;
   switch (FindProspect(context_.config, context_.arbiter, context_.mate, remains, joining.joined_at, in_role_for())) {
     case Prospect::kWait:
-      if (context_.arbiter.confirmed_at() < joining.joined_at || context_.arbiter.hearsay())
+      if (context_.arbiter.confirmed_at() < joining.joined_at || context_.arbiter.unconfirmed())
         context_.arbiter.ReadSoon();
       return joining.knock.KnockIfQuiet(in_role_for());
     case Prospect::kFollow:
@@ -115,7 +116,7 @@ void Membership::StepAs(role::Joining& joining, const Progress&) {
       context_.arbiter.Swap(Successor(Reason::kResumed));
       break;
     case Prospect::kFound:
-      EndLineage(joining, record() ? Reason::kAfresh : Reason::kFirstStart);
+      EndLineage(joining, record() ? Reason::kColdStart : Reason::kFirstStart);
       break;
   }
   if (is_named_primary()) BecomePrimary();
@@ -157,10 +158,10 @@ void Membership::StepAs(role::Standby& standby, const Progress& progress) {
   }
   if (!is_named_standby()) return term_lasts() ? BecomeCatchingUp({standby.faults}) : StepAside();
   const bool relieves = PrimaryGivesWay() && progress.linked;
-  witnesses_.Step((SuspectsPrimary() || relieves) && !has_promised(), progress.testimony);
+  witnesses_.Step((SuspectsPrimary() || relieves) && !in_failsafe_mode(), progress.testimony);
   if (witnesses_.allow_acting())
     return SuspectsPrimary() ? context_.arbiter.Swap(Successor(Reason::kTakeover)) : RelievePrimary();
-  if (!SuspectsPrimary() || !has_promised()) return;
+  if (!SuspectsPrimary() || !in_failsafe_mode()) return;
 
   // The primary may have gone on alone, so what we hold may be stale and can never be resumed.
   if (HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, in_role_for())) {
@@ -173,7 +174,7 @@ void Membership::StepAs(role::Primary& primary, const Progress& progress) {
     // The lineage must end. A standby that has caught up meanwhile holds the same state, and would only carry it on.
     if (is_named_primary() && !context_.arbiter.lost()) {
       context_.arbiter.Swap(Successor(Reason::kEnded));
-      // A single gateway's swap lands at once. In one more turn as primary it would erase its journal as void.
+      // A single gateway's swap lands at once. In one more turn as primary it would erase its WAL as void.
       if (is_named_primary()) return;
     }
     context_.log.Write(Severity::kAlarm, "state_stale",
@@ -224,7 +225,7 @@ void Membership::BeginRole() {
 // The record has gone on without us, but whoever it names may be dead, and our state the best that is left. If we still
 // have earlier remains, what we have had since is only part of a copy.
 void Membership::StepAside(bool sound) {
-  Rejoin(remains().value_or(Remains{term_.lineage, state_epoch_, {kNoJournal}, sound}));
+  Rejoin(remains().value_or(Remains{term_.lineage, state_epoch_, {kNoWal}, sound}));
 }
 
 void Membership::GiveUpRemains(Remains remains) {
@@ -257,23 +258,23 @@ std::optional<Lineage> Membership::lineage_held() const {
 
 // The record that begins the next epoch, with this node alone in it; or, for kEnded, with nobody.
 Record Membership::Successor(Reason reason) {
-  Record next = record().value_or(Record{.lineage = {.realm = static_cast<uint32_t>(context_.random.Next())}});
-  const bool founds = reason == Reason::kFirstStart || reason == Reason::kAfresh || reason == Reason::kEnded;
+  Record next = record().value_or(Record{.lineage = {.cluster_id = static_cast<uint32_t>(context_.random.Next())}});
+  const bool founds = reason == Reason::kFirstStart || reason == Reason::kColdStart || reason == Reason::kEnded;
   const bool follows_end = next.reason == Reason::kEnded;  // which has named the next lineage already
   next.epoch = next.epoch.next();
   if (founds && !follows_end && record()) {
     next.epoch.value += static_cast<uint32_t>(kEpochsLeftToLostStore * next.restorations());
-    next.former = {next.lineage, next.journal};
+    next.former = {next.lineage, next.wal};
   }
   next.primary = reason == Reason::kEnded ? Member{context_.config.side} : self();
   next.standby.reset();
   next.holders.vacant = false;
   if (!record()) next.holders = FirstHolders();
   next.reason = reason;
-  if (reason != Reason::kResumed) next.journal = {.id = context_.random.Next()};
+  if (reason != Reason::kResumed) next.wal = {.id = context_.random.Next()};
   if (founds && !follows_end) next.lineage.first_epoch = next.epoch;
-  // A single gateway's epoch is only its journal's word, so it may be one that an earlier lineage began with.
-  if (founds && context_.config.single) next.lineage.realm = static_cast<uint32_t>(context_.random.Next());
+  // A single gateway's epoch is only its WAL's word, so it may be one that an earlier lineage began with.
+  if (founds && context_.config.single) next.lineage.cluster_id = static_cast<uint32_t>(context_.random.Next());
   return next;
 }
 
@@ -285,20 +286,20 @@ void Membership::RelievePrimary() {
 }
 
 bool Membership::PrimaryGivesWay() const {
-  const Stance& mate = context_.mate.stance();
+  const NodeStatus& mate = context_.mate.node_status();
   return mate.gives_way && mate.reading == context_.arbiter.reading();
 }
 
 Holders Membership::FirstHolders() const {
   Holders holders;
   holders.names[Index(self().side)] = context_.config.machine;
-  if (context_.mate.alive()) holders.names[Index(Other(self().side))] = context_.mate.stance().machine;
+  if (context_.mate.alive()) holders.names[Index(Other(self().side))] = context_.mate.node_status().machine;
   return holders;
 }
 
 bool Membership::SuspectsPrimary() const {
   return !context_.mate.IsAliveAs(record()->primary.incarnation) ||
-         (context_.mate.stance().stuck && !context_.arbiter.lost());
+         (context_.mate.node_status().stuck && !context_.arbiter.lost());
 }
 
 bool Membership::GrantsLease() const {
@@ -320,12 +321,12 @@ Instant Membership::fence() const {
 }
 
 // A side is offered only after its holder has been silent for longer than this. A lone primary cannot lose its side but
-// by losing its lineage, and no spare can claim one in a store that has strayed. That store is restored only when the
-// primary hears a mate, whichever machine that is.
+// by losing its lineage, and no spare can claim one in a store that has been reset. That store is restored only when
+// the primary hears a mate, whichever machine that is.
 Instant Membership::tenure() const {
-  if (is_displaced() && !context_.arbiter.stray()) return kLongAgo;
+  if (is_displaced() && !context_.arbiter.after_reset()) return kLongAgo;
   const Instant heard_at = std::max(context_.arbiter.confirmed_at(), context_.mate.lease_held().from);
-  const bool unchallenged = (primary() && !primary()->gating_mate()) || context_.arbiter.stray();
+  const bool unchallenged = (primary() && !primary()->gating_mate()) || context_.arbiter.after_reset();
   return (unchallenged ? context_.watch.now() : heard_at) + context_.config.tenure();
 }
 
@@ -341,7 +342,7 @@ Instant Membership::confirmed_at() const {
   return std::max(context_.arbiter.confirmed_at(), from_standby ? lease.from : kLongAgo);
 }
 
-Stance Membership::stance() const {
+NodeStatus Membership::node_status() const {
   return {.member = self(),
           .machine = context_.config.machine,
           .role = role(),
@@ -349,8 +350,8 @@ Stance Membership::stance() const {
           .hears = {context_.mate.Hears(Network::kLink), context_.mate.Hears(Network::kManagement)},
           .lease = GrantsLease() ? context_.mate.lease_to_grant() : 0s,
           .arbiter_lost = context_.arbiter.lost(),
-          .arbiter_strayed = context_.arbiter.stray().has_value(),
-          .promise = promise_,
+          .arbiter_was_reset = context_.arbiter.after_reset().has_value(),
+          .failsafe_on = failsafe_on_,
           .stuck = primary() && primary()->stuck(),
           .lacks_peers = primary() && witnesses_.fail_us() && witnesses_.lacks_peers(),
           .speaks = fence() > context_.watch.now(),

@@ -8,7 +8,7 @@ namespace hitless::pair {
 
 // Which role this node has, and when that changes. tests/model holds the same rules for SPIN, and Audit asserts them.
 //
-//              +------------- resumes its journal, or founds a lineage ------------+
+//              +------------- resumes its WAL, or founds a lineage ------------+
 //              |                                                                   v
 //   start -> joining --> catching up <-> standby <---- switchover, takeover ---> primary
 //              ^              |             |                                      |
@@ -21,7 +21,7 @@ class Membership {
  public:
   explicit Membership(const Context& context);
 
-  // Before the first step, if there was a journal.
+  // Before the first step, if there was a WAL.
   void Inherit(const Remains& remains);
   // Changes the role at most once, so that the node can keep up. Returns whether it did.
   bool Step(const Progress& progress);
@@ -49,8 +49,8 @@ class Membership {
   // Another machine is running as this node.
   bool side_is_taken() const { return joining() && joining()->knock.found_side_taken(); }
   const Witnesses& witnesses() const { return witnesses_; }
-  uint64_t promise() const { return promise_; }
-  bool has_promised() const { return record() && promise_ == record()->edition(); }
+  uint64_t failsafe_on() const { return failsafe_on_; }
+  bool in_failsafe_mode() const { return record() && failsafe_on_ == record()->edition(); }
 
   // Until when this node may speak on the peers' network.
   Instant fence() const;
@@ -60,16 +60,16 @@ class Membership {
   bool may_leave() const;
   // When the latest round trip began that found this node still primary.
   Instant confirmed_at() const;
-  // The part of the stance that is about roles.
-  Stance stance() const;
+  // The part of the node status that is about roles.
+  NodeStatus node_status() const;
   // For a role that begins when a lease runs out.
   Instant deadline() const;
 
  private:
   void LearnFromMate();
-  void WeighStrayArbiter();
+  void WeighArbiterReset();
   bool NobodyCanRestore() const;
-  void ConsiderPromise();
+  void ConsiderFailsafeMode();
   // A change of role ends the life of the argument, so it is the last thing that any of these does.
   void StepAs(role::Joining& joining, const Progress& progress);
   void StepAs(role::CatchingUp& follower, const Progress& progress);
@@ -102,10 +102,10 @@ class Membership {
     return record() && record()->primary == term_.primary && record()->epoch == term_.epoch;
   }
   bool IsConfirmedSince(Instant joined_at) const {
-    return !context_.arbiter.lost() && !context_.arbiter.hearsay() && context_.arbiter.confirmed_at() >= joined_at;
+    return !context_.arbiter.lost() && !context_.arbiter.unconfirmed() && context_.arbiter.confirmed_at() >= joined_at;
   }
   bool is_following() const { return role() == Role::kCatchingUp || role() == Role::kStandby; }
-  bool mate_is_primary() const { return context_.mate.alive() && context_.mate.stance().role == Role::kPrimary; }
+  bool mate_is_primary() const { return context_.mate.alive() && context_.mate.node_status().role == Role::kPrimary; }
   Duration in_role_for() const { return context_.watch.AwakeSince(role_began_at_); }
 
   const Context context_;
@@ -118,11 +118,11 @@ class Membership {
   AwakeTime role_began_at_;
   Witnesses witnesses_{context_};  // It outlasts a role, because a question to the peers does.
 
-  uint64_t promise_ = 0;                    // the edition of the record on which we will never promote
-  std::optional<uint32_t> realm_given_up_;  // only its own primary can bring it back
-  std::optional<Lineage> ended_;            // nobody can bring it back
-  Instant quiet_until_ = kLongAgo;          // of a former primary
-  bool stray_reported_ = false;
+  uint64_t failsafe_on_ = 0;                  // the edition of the record on which we will never promote
+  std::optional<uint32_t> cluster_given_up_;  // only its own primary can bring it back
+  std::optional<Lineage> ended_;              // nobody can bring it back
+  Instant quiet_until_ = kLongAgo;            // of a former primary
+  bool reset_reported_ = false;
   Audit audit_{context_, *this};
 };
 

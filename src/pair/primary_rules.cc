@@ -8,8 +8,8 @@ void PrimaryRules::Step(const Progress& progress) {
   detour_.Step(progress.follower, gating_mate().has_value());
   gating_.Step(progress.follower);
   has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
-  journal_.Step(progress.journal, has_standby());
-  if (!mate_in_doubt() && !journal_.to_be_struck()) unhindered_at_ = context_.watch.awake();
+  wal_.Step(progress.wal, has_standby());
+  if (!mate_in_doubt() && !wal_.to_be_struck()) unhindered_at_ = context_.watch.awake();
   const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverTimeout;
   if (!has_standby() || overdue) switchover_asked_at_.reset();
   if (!context_.config.single) WriteRecord(progress);
@@ -22,49 +22,49 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   if (gating_mate() && !mate_in_doubt() && (gating_.admitted() || progress.follower->holds_released)) {
     desired.standby = Member{Other(context_.config.side), *gating_mate()};
   }
-  if (switchover_asked_at_ && desired.standby && !journal_.to_be_struck()) {
+  if (switchover_asked_at_ && desired.standby && !wal_.to_be_struck()) {
     return {.epoch = record().epoch.next(),
             .lineage = record().lineage,
             .primary = *desired.standby,
             .standby = record().primary,
-            .journal = {journal_.next_id()},
+            .wal = {wal_.next_id()},
             .reason = Reason::kSwitchover,
             .former = record().former,
             .holders = record().holders};
   }
-  // A journal is void from the swap that lets us stop writing it.
-  const bool relieved = desired.standby && !gating_.admitted() && !context_.config.journal_always;
-  // The swap that drops the standby must leave the journal, which may then be the only second copy.
-  const bool struck = journal_.to_be_struck() && journal_.CanSpare(desired.standby.has_value());
-  if (relieved || struck) desired.journal = {journal_.next_id()};
+  // A WAL is void from the swap that lets us stop writing it.
+  const bool relieved = desired.standby && !gating_.admitted() && !context_.config.wal_always;
+  // The swap that drops the standby must leave the WAL, which may then be the only second copy.
+  const bool struck = wal_.to_be_struck() && wal_.CanSpare(desired.standby.has_value());
+  if (relieved || struck) desired.wal = {wal_.next_id()};
   vacancy_.Amend(desired);
   return desired;
 }
 
 void PrimaryRules::WriteRecord(const Progress& progress) {
   Record desired = Desired(progress);
-  if (context_.arbiter.stray()) {
-    if (MateStraysWithUs() && !cannot_restore()) context_.arbiter.Restore(desired);
+  if (context_.arbiter.after_reset()) {
+    if (MateSeesSameReset() && !cannot_restore()) context_.arbiter.Restore(desired);
     if (!gating_mate() && vacancy_.IsForgotten()) context_.arbiter.PostOffer();
     return;
   }
   // Even the same record again settles an admission that may be on its way.
   if (desired == record() && !mate_in_doubt() && !IsRenewalDue()) return;
   if (has_standby() && !desired.standby && !witnesses_.allow_dropping()) return;
-  // With the arbiter away, a swap that names the standby would only spoil the promise.
+  // With the arbiter away, a swap that names the standby would only end failsafe mode.
   if (desired.standby && context_.arbiter.lost()) return;
-  if (progress.journal && progress.journal->durable.id == desired.journal.id) {
-    desired.journal = progress.journal->durable;
+  if (progress.wal && progress.wal->durable.id == desired.wal.id) {
+    desired.wal = progress.wal->durable;
   }
   context_.arbiter.Swap(desired);
 }
 
-// Any later record releases the standby from its promise. A lone primary's also tells the mate that it lives, and
-// marks every shorter copy of the journal as old. And it answers a knock.
+// Any later record ends the standby's failsafe mode. A lone primary's also tells the mate that it lives, and
+// marks every shorter copy of the WAL as old. And it answers a knock.
 bool PrimaryRules::IsRenewalDue() const {
   if (context_.arbiter.lost()) return false;
-  const bool renews_routinely = !has_standby() || journal();
-  return gating_.promised() || record().knocked ||
+  const bool renews_routinely = !has_standby() || wal();
+  return gating_.mate_in_failsafe_mode() || record().knocked ||
          (renews_routinely && context_.arbiter.unchanged_for() >= context_.config.arbiter_poll);
 }
 
@@ -74,16 +74,16 @@ std::optional<std::string> PrimaryRules::RequestSwitchover() {
   return std::nullopt;
 }
 
-bool PrimaryRules::MateStraysWithUs() const {
-  return context_.mate.alive() && context_.mate.stance().arbiter_strayed &&
-         context_.mate.stance().reading == context_.arbiter.reading();
+bool PrimaryRules::MateSeesSameReset() const {
+  return context_.mate.alive() && context_.mate.node_status().arbiter_was_reset &&
+         context_.mate.node_status().reading == context_.arbiter.reading();
 }
 
 // The lost store alone knew whether the standby took over, unless the standby is still there to ask.
 bool PrimaryRules::cannot_restore() const {
   if (gating_.MateCannotPromote()) return false;
-  return MateStraysWithUs() ? gating_mate() != context_.mate.stance().member.incarnation
-                            : context_.mate.silence() >= context_.config.afresh_after;
+  return MateSeesSameReset() ? gating_mate() != context_.mate.node_status().member.incarnation
+                             : context_.mate.silence() >= context_.config.cold_start_after;
 }
 
 bool PrimaryRules::stuck() const {
@@ -94,11 +94,12 @@ std::optional<std::string> PrimaryRules::WhyUnprotected() const {
   if (context_.config.single) return "this is a single gateway";
   if (!context_.mate.alive()) return Describe(Trouble::kSilent);
   if (!context_.mate.LogNetwork() || (has_standby() && !linked_)) return Describe(Trouble::kNoLink);
-  if (context_.arbiter.stray()) return "the arbiter has lost the pair's record";
+  if (context_.arbiter.after_reset()) return "the arbiter has lost the pair's record";
   if (context_.arbiter.lost()) return "the arbiter cannot be reached";
   if (!has_standby()) return "the mate is catching up";
   if (mate_in_doubt()) return Describe(gating_.trouble());
-  if (context_.mate.stance().arbiter_lost || gating_.promised()) return "the standby cannot reach the arbiter";
+  if (context_.mate.node_status().arbiter_lost || gating_.mate_in_failsafe_mode())
+    return "the standby cannot reach the arbiter";
   return std::nullopt;
 }
 

@@ -5,9 +5,9 @@
 #include "pair/context.h"
 #include "pair/detour.h"
 #include "pair/gating.h"
-#include "pair/journal_duty.h"
 #include "pair/progress.h"
 #include "pair/vacancy.h"
+#include "pair/wal_duty.h"
 #include "pair/witnesses.h"
 
 namespace hitless::pair {
@@ -15,7 +15,7 @@ namespace hitless::pair {
 // Whom a primary's output waits for, and what it writes in the record. One of these lasts one epoch.
 //
 // The invariant: output waits for every follower that the record names *or may come to name*, the standby and the
-// journal alike. So gating starts before a follower is swapped in, and ends only after it is seen to be out.
+// WAL alike. So gating starts before a follower is swapped in, and ends only after it is seen to be out.
 class PrimaryRules {
  public:
   PrimaryRules(const Context& context, Witnesses& witnesses) : context_(context), witnesses_(witnesses) {}
@@ -28,9 +28,9 @@ class PrimaryRules {
 
   // The mate that output waits for.
   const std::optional<Incarnation>& gating_mate() const { return gating_.mate(); }
-  bool holds_promise() const { return gating_.promised(); }
-  // The journal to write, and that output waits for.
-  std::optional<uint64_t> journal() const { return journal_.Wanted(has_standby()); }
+  bool mate_in_failsafe() const { return gating_.mate_in_failsafe_mode(); }
+  // The WAL to write, and that output waits for.
+  std::optional<uint64_t> wal() const { return wal_.Wanted(has_standby()); }
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return gating_.candidacy().Dismisses(follower); }
   bool accepts_follower() const { return !gating_mate() && gating_.candidacy().open(); }
@@ -38,13 +38,13 @@ class PrimaryRules {
 
   // Output has long been waiting for a follower that this node wants to drop, and cannot.
   bool stuck() const;
-  // The arbiter has strayed, and this node can never show that it is still the primary.
+  // The arbiter has been reset, and this node can never show that it is still the primary.
   bool cannot_restore() const;
   // Why a failure of this machine would be noticed; nothing if it would not.
   std::optional<std::string> WhyUnprotected() const;
 
  private:
-  bool MateStraysWithUs() const;
+  bool MateSeesSameReset() const;
   Record Desired(const Progress& progress) const;
   void WriteRecord(const Progress& progress);
   bool IsRenewalDue() const;
@@ -57,7 +57,7 @@ class PrimaryRules {
   Witnesses& witnesses_;
   Vacancy vacancy_{context_};
   Gating gating_{context_, vacancy_};
-  JournalDuty journal_{context_};
+  WalDuty wal_{context_};
   Detour detour_{context_};
 
   bool linked_ = false;

@@ -22,8 +22,8 @@ struct FollowerProgress {
   bool overfull = false;           // Its backlog is more than back-pressure allows a standby.
 };
 
-struct JournalProgress {
-  JournalMark durable;
+struct WalProgress {
+  WalMark durable;
   bool failed = false;
   Duration delay{};
 };
@@ -41,18 +41,18 @@ struct Testimony {
 struct Progress {
   Testimony testimony;
   std::optional<FollowerProgress> follower;  // of a primary
-  std::optional<JournalProgress> journal;    // of a primary
+  std::optional<WalProgress> wal;            // of a primary
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch
   bool proven_stale = false;                 // an application or a peer has seen more than this state holds, or its end
 };
 
-// What a starting node found in its journal, or a node that has lost its say still has in memory.
+// What a starting node found in its WAL, or a node that has lost its say still has in memory.
 struct Remains {
   Lineage lineage;
   Epoch epoch;
-  JournalMark mark;
+  WalMark mark;
   bool sound = false;  // it has all that its epoch's primary revealed, as far as the node can tell
 };
 

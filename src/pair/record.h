@@ -4,7 +4,7 @@
 
 #include "base/names.h"
 #include "pair/holders.h"
-#include "pair/journal_mark.h"
+#include "pair/wal_mark.h"
 
 namespace hitless::pair {
 
@@ -20,15 +20,15 @@ struct Member {
 };
 
 // Why the epoch began. kEnded has no primary: it closes the former lineage, so that what is left can be spooled.
-enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kResumed, kAfresh, kEnded };
+enum class Reason : uint8_t { kFirstStart, kTakeover, kSwitchover, kGaveWay, kResumed, kColdStart, kEnded };
 
 // What the record said of a lineage when it ended.
 struct FormerLineage {
   Lineage lineage;
-  JournalMark journal;
+  WalMark wal;
 
   friend bool operator==(const FormerLineage&, const FormerLineage&) = default;
-  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.journal); }
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.wal); }
 };
 
 // What the arbiter holds for a pair.
@@ -39,7 +39,7 @@ struct Record {
   Lineage lineage;
   Member primary;
   std::optional<Member> standby;  // holds every fact that the primary has revealed
-  JournalMark journal;
+  WalMark wal;
   Reason reason = Reason::kFirstStart;
   std::optional<FormerLineage> former;
   Holders holders;
@@ -47,19 +47,19 @@ struct Record {
   bool knocked = false;
 
   // How often it has been written to a new store since its lineage began. The store before may have ended the lineage
-  // unheard, so `former` then names that lineage itself, and holds the count in place of a journal's mark.
-  uint64_t restorations() const { return former && former->lineage == lineage ? former->journal.position : 0; }
-  void CountRestoration() { former = {lineage, {kNoJournal, restorations() + 1}}; }
+  // unheard, so `former` then names that lineage itself, and holds the count in place of a WAL's mark.
+  uint64_t restorations() const { return former && former->lineage == lineage ? former->wal.position : 0; }
+  void CountRestoration() { former = {lineage, {kNoWal, restorations() + 1}}; }
 
   // In place of `arbiter`. It makes this a *posted offer*, which nodes take for no record, and only spares read.
   static constexpr uint64_t kOfNoStore = 0;
 
   bool is_posted_offer() const { return arbiter == kOfNoStore; }
-  // The sequence number of what it says. A knock changes nothing, so a promise outlasts it.
+  // The sequence number of what it says. A knock changes nothing, so failsafe mode outlasts it.
   uint64_t edition() const { return sequence - knocked; }
   friend bool operator==(const Record&, const Record&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.journal, self.reason,
+    visit(self.sequence, self.arbiter, self.epoch, self.lineage, self.primary, self.standby, self.wal, self.reason,
           self.former, self.holders, self.knocked);
   }
 };

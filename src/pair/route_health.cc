@@ -24,14 +24,14 @@ static_assert(kPauseIfReliedOn + kLeastTimeout + kRoundsToVerdict * kPauseInDisp
 
 Duration RouteHealth::timeout() const { return kLeastTimeout + 2 * round_trip_; }
 
-void RouteHealth::OnSent(const Watch& watch, Duration allowance, bool full_size) {
+void RouteHealth::OnSent(const Watch& watch, Duration extra_timeout, bool full_size) {
   if (watch.AwakeSince(small_answered_at_) >= kSmallAnswerLasts) {
     only_small_from_.reset();
   } else if (full_size && !only_small_from_) {
-    only_small_from_ = watch.awake() + timeout() + allowance;
+    only_small_from_ = watch.awake() + timeout() + extra_timeout;
   }
   if (overdue_at_ || !full_size) return;
-  overdue_at_ = watch.awake() + timeout() + allowance;
+  overdue_at_ = watch.awake() + timeout() + extra_timeout;
   unanswered_since_ = watch.now();
 }
 

@@ -15,7 +15,7 @@ enum class Health : uint8_t { kSound, kOnlySmall, kSilent };  // from better to 
 // What this machine's probes show of its way to one address of a peer.
 class RouteHealth {
  public:
-  void OnSent(const Watch& watch, Duration allowance, bool full_size);
+  void OnSent(const Watch& watch, Duration extra_timeout, bool full_size);
   void OnAnswer(const Watch& watch, Instant asked_at, bool full_size);
   // An answer that has yet to come may be lying unread.
   void Excuse(const Watch& watch);

@@ -69,14 +69,14 @@ void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
   ReturnIfForgotten(now, pair);
 }
 
-// A primary that lives posts an offer in a store that has lost the record, every two `afresh_after`. If nothing stirs
-// for twice that long, the other side's own machine goes back, as if there were no spares.
+// A primary that lives posts an offer in a store that has lost the record, every two `cold_start_after`. If nothing
+// stirs for twice that long, the other side's own machine goes back, as if there were no spares.
 void Spare::ReturnIfForgotten(Instant now, size_t pair) {
   Watched& watched = watched_[pair];
   const std::optional<Record>& record = watched.reading.record;
   if (record) watched.last_primary = record->primary.side;
   watched.stirred_at = record && !record->is_posted_offer() ? now : std::max(watched.stirred_at, watched.changed_at);
-  if (!watched.last_primary || claim_ || now < watched.stirred_at + 4 * watched.candidate.afresh_after) return;
+  if (!watched.last_primary || claim_ || now < watched.stirred_at + 4 * watched.candidate.cold_start_after) return;
   const Side side = Other(*watched.last_primary);
   if (watched.candidate.names[Index(side)] == MachineName()) place_ = {pair, side};
 }

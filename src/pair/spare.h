@@ -18,10 +18,11 @@ class Spare {
     std::array<std::optional<MachineName>, 2> names;  // by Side: as whom this machine would hold it, if it can
     Duration poll;
     Duration timeout;
-    Duration afresh_after;
+    Duration cold_start_after;
 
     static Candidate For(const Config& config) {
-      return {.poll = config.arbiter_poll, .timeout = config.arbiter_timeout, .afresh_after = config.afresh_after};
+      return {
+          .poll = config.arbiter_poll, .timeout = config.arbiter_timeout, .cold_start_after = config.cold_start_after};
     }
   };
   struct Request {

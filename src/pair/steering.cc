@@ -4,8 +4,8 @@ namespace hitless::pair {
 namespace {
 
 constexpr Duration kSegmentProbeInterval = 25ms;
-constexpr Duration kSegmentPatience = 200ms;
-constexpr Duration kPeersPatience = 200ms;
+constexpr Duration kSegmentTimeout = 200ms;
+constexpr Duration kPeersTimeout = 200ms;
 constexpr Duration kTrial = 2s;
 
 }  // namespace
@@ -31,7 +31,7 @@ void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has
     Hold(config_.side, true);
     Hold(Other(config_.side), config_.shadowing);
   } else if (role_ == Role::kPrimary) {
-    hold_down_.Step(mate_.stance(), unanswered >= kPeersPatience || has_flaw);
+    hold_down_.Step(mate_.node_status(), unanswered >= kPeersTimeout || has_flaw);
     StepPrimary(linked, hears_peers, unanswered);
   } else {
     StepFollower();
@@ -39,10 +39,10 @@ void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has
 }
 
 void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
-  const Stance& mate = mate_.stance();
+  const NodeStatus& mate = mate_.node_status();
   const bool settling = mate.role == Role::kPrimary && mate_.alive();  // Its word is from before the switchover.
   // With no answers either, it may be we who have lost the segment. Only from its own address can the mate show that.
-  const bool in_doubt = unanswered >= kPeersPatience && unanswered < kPeersPatience + kTrial;
+  const bool in_doubt = unanswered >= kPeersTimeout && unanswered < kPeersTimeout + kTrial;
   const bool was_on_trial = std::exchange(on_trial_, in_doubt && !mate.hears_segment && (on_trial_ || !lends_));
   const bool lent = lends_;
   if (linked && mate_.LogNetwork()) linked_at_ = watch_.awake();
@@ -68,7 +68,7 @@ void Steering::StepPrimary(bool linked, bool hears_peers, Duration unanswered) {
 }
 
 void Steering::StepFollower() {
-  const Stance& mate = mate_.stance();
+  const NodeStatus& mate = mate_.node_status();
   if (mate.role != Role::kPrimary) return;
   Hold(config_.side, mate.lends_address);
   Hold(Other(config_.side), false);
@@ -88,11 +88,11 @@ bool Steering::PollSegmentProbe() {
   return true;
 }
 
-void Steering::FillIn(Stance& stance) const {
-  stance.lends_address = lends_;
-  stance.holds_own_address = Holds(config_.side);
-  stance.holds_mate_address = Holds(Other(config_.side));
-  stance.hears_segment = following() && watch_.AwakeSince(segment_heard_at_) < kSegmentPatience;
+void Steering::FillIn(NodeStatus& node_status) const {
+  node_status.lends_address = lends_;
+  node_status.holds_own_address = Holds(config_.side);
+  node_status.holds_mate_address = Holds(Other(config_.side));
+  node_status.hears_segment = following() && watch_.AwakeSince(segment_heard_at_) < kSegmentTimeout;
 }
 
 }  // namespace hitless::pair

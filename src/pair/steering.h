@@ -26,7 +26,7 @@ class Steering {
   // Whether the host must be told Holds(side), because it has changed or is worth announcing again.
   bool PollChanged(Side side) { return std::exchange(changed_[Index(side)], false); }
   bool PollSegmentProbe();
-  void FillIn(Stance& stance) const;
+  void FillIn(NodeStatus& node_status) const;
 
  private:
   void StepPrimary(bool linked, bool hears_peers, Duration unanswered);

@@ -17,12 +17,12 @@ Duration LeastSuspectAfter(const Config& config) {
 
 // A late log is borne for the longer of the two.
 Duration LeastSlowStandby(const Config& config) {
-  return config.patience >= kOrdinaryLateness ? 0s : kOrdinaryLateness;
+  return config.max_timeout >= kOrdinaryLateness ? 0s : kOrdinaryLateness;
 }
 
 // A node must have been able to read the record twice before it believes that nobody writes it. And it must not give up
 // a mate that still counts as alive, or that is taking over.
-Duration LeastAfreshAfter(const Config& config) {
+Duration LeastColdStartAfter(const Config& config) {
   return std::max(2 * config.arbiter_poll, 2 * config.longest_silence()) + config.arbiter_timeout;
 }
 
@@ -37,12 +37,12 @@ constexpr Timer kTimers[] = {
     {"failover", "heartbeat_interval_ms", &Config::heartbeat_interval, 500us, kLongestHeartbeatInterval},
     {"failover", "suspect_after_ms", &Config::suspect_after, kLeaseMargin, kLongestSuspectAfter, LeastSuspectAfter,
      " with this heartbeat_interval_ms, or the lease runs out between heartbeats"},
-    {"failover", "patience_ms", &Config::patience, 0ms, 1min},
+    {"failover", "max_timeout_ms", &Config::max_timeout, 0ms, 1min},
     {"failover", "slow_standby_ms", &Config::slow_standby, 2ms, 1min, LeastSlowStandby,
-     " unless patience_ms is, or ordinary load would cost the standby"},
-    {"failover", "afresh_after_ms", &Config::afresh_after, 100ms, kYear, LeastAfreshAfter,
-     ": the arbiter's timeout, and twice the longest of its poll, suspect_after_ms and patience_ms"},
-    {"journal", "slow_ms", &Config::slow_journal, 10ms, 1h},
+     " unless max_timeout_ms is, or ordinary load would cost the standby"},
+    {"failover", "cold_start_after_ms", &Config::cold_start_after, 100ms, kYear, LeastColdStartAfter,
+     ": the arbiter's timeout, and twice the longest of its poll, suspect_after_ms and max_timeout_ms"},
+    {"wal", "slow_ms", &Config::slow_wal, 10ms, 1h},
     {"spares", "vacant_after_ms", &Config::vacant_after, 100ms, kYear, LeastVacantAfter,
      ", given the arbiter's poll and the failover timers"},
 };

@@ -33,13 +33,13 @@ void TroubleWatch::WatchLateness(const std::optional<FollowerProgress>& follower
 Trouble TroubleWatch::Find(Incarnation expected, const std::optional<FollowerProgress>& follower) const {
   if (!context_.mate.alive()) return Trouble::kSilent;
   const bool holds_side =
-      context_.arbiter.record()->holders.of(Other(context_.config.side)) == context_.mate.stance().machine;
+      context_.arbiter.record()->holders.of(Other(context_.config.side)) == context_.mate.node_status().machine;
   if (!holds_side || vacancy_.drops_holder()) return Trouble::kReplaced;
   if (context_.mate.HasOutlived(expected)) return Trouble::kRestarted;
   if (context_.mate.deaf_for() >= context_.config.suspect_after) return Trouble::kDeaf;
-  // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The allowance
-  // counts towards that: peers that give up our address meanwhile would find the mate's dead too.
-  const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.allowance(), 0s);
+  // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The extra
+  // timeout counts towards that: peers that give up our address meanwhile would find the mate's dead too.
+  const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.extra_timeout(), 0s);
   if (!follower || context_.watch.AwakeSince(link_worked_at_) > grace) return Trouble::kNoLink;
   if (too_late_) return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
   return Trouble::kNone;

@@ -7,7 +7,7 @@
 namespace hitless::pair {
 namespace {
 
-constexpr Duration kHandBackPatience = 10 * kAddressMove;
+constexpr Duration kHandBackTimeout = 10 * kAddressMove;
 constexpr int kPollsUntilUnclaimed = 4;  // A spare needs one to see the offer, and one more to see that we live.
 
 }  // namespace
@@ -26,7 +26,7 @@ void Vacancy::Step() {
                        "No spare has claimed the mate's side. The pair stays unprotected.");
   }
   if (handing_back() &&
-      (known_.of(side()).empty() || context_.watch.AwakeSince(*hand_back_asked_at_) > kHandBackPatience)) {
+      (known_.of(side()).empty() || context_.watch.AwakeSince(*hand_back_asked_at_) > kHandBackTimeout)) {
     hand_back_asked_at_.reset();
   }
 }
@@ -54,12 +54,12 @@ void Vacancy::Amend(Record& desired) const {
   }
 }
 
-// A holder that lives gives up on a silent primary after `afresh_after`, and has had as long again to write so. The
+// A holder that lives gives up on a silent primary after `cold_start_after`, and has had as long again to write so. The
 // spare that takes the offer changes the store, so it has the same time before another is called.
 bool Vacancy::IsForgotten() const {
   const Config& config = context_.config;
   const Duration quiet = std::min(context_.mate.silence(), context_.arbiter.stray_unchanged_for());
-  return config.has_spares() && quiet >= 2 * config.afresh_after;
+  return config.has_spares() && quiet >= 2 * config.cold_start_after;
 }
 
 std::optional<std::string> Vacancy::RequestHandBack() {

@@ -56,7 +56,7 @@ Witnesses::Doubt Witnesses::FindDoubt() const {
 Duration Witnesses::UntilSilence() const {
   const Duration interval = context_.config.heartbeat_interval;
   const Duration silence = context_.mate.since_round_trip();
-  if (context_.mate.stance().lease == 0s) return interval * 5 / 2 - silence;  // It is withheld, and not late.
+  if (context_.mate.node_status().lease == 0s) return interval * 5 / 2 - silence;  // It is withheld, and not late.
   const Duration until_lease_ends = context_.mate.lease_held().until - context_.watch.now() - interval / 4;
   return std::clamp(until_lease_ends, interval * 5 / 4 - silence, interval * 5 / 2 - silence);
 }
@@ -74,7 +74,7 @@ void Witnesses::Call(const Testimony& testimony) {
 Duration Witnesses::handicap() const {
   if (context_.mate.has_died()) return 0s;  // Nobody fitter is left to go first.
   // With adoption a standby gives up its address when the link fails, so it may be unable to show that it is better.
-  const bool excused = !holds_address_ && context_.mate.stance().lacks_peers;
+  const bool excused = !holds_address_ && context_.mate.node_status().lacks_peers;
   const int for_peers = awaits_peers_ && !excused ? kHandicapWithoutPeers : 0;
   const int if_unanswered = had_application_ ? kHandicapForLostApplication : kHandicapWithoutApplication;
   const int for_application = awaits_application_ ? if_unanswered : 0;

@@ -20,7 +20,7 @@ struct Batch {
   size_t snapshot_bytes = 0;
 };
 
-// The log on its way to one follower, the mate or the journal. Batches stay until they are acknowledged, so that a
+// The log on its way to one follower, the mate or the WAL. Batches stay until they are acknowledged, so that a
 // broken link can resume.
 class Feed {
  public:

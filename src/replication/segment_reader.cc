@@ -10,7 +10,7 @@ void SegmentReader::Feed(ByteView piece) {
   records_.Feed(piece);
 }
 
-std::optional<JournalEntry> SegmentReader::Next() {
+std::optional<WalEntry> SegmentReader::Next() {
   if (const auto raw = flawed_ ? std::nullopt : records_.Next()) {
     const auto entry = DecodeEntry(segment_, *raw);
     if (entry && Continues(*entry)) {
@@ -25,13 +25,13 @@ std::optional<JournalEntry> SegmentReader::Next() {
   return std::nullopt;
 }
 
-bool SegmentReader::Continues(const JournalEntry& entry) {
+bool SegmentReader::Continues(const WalEntry& entry) {
   if (const auto* header = std::get_if<SegmentHeader>(&entry)) {
-    if (position_ || header->version != kJournalVersion) return false;
+    if (position_ || header->version != kWalVersion) return false;
     position_ = header->after;
     return true;
   }
-  if (!position_ || std::get<JournalBatch>(entry).position != position_->next()) return false;
+  if (!position_ || std::get<WalBatch>(entry).position != position_->next()) return false;
   position_ = position_->next();
   return true;
 }
@@ -54,7 +54,7 @@ SegmentReader::Ending SegmentReader::ending() const {
   for (ByteView rest = aftermath_; rest.size() > zeros; rest = rest.subspan(1)) {
     ByteView candidate = rest;
     const auto raw = TakeRecord(candidate);
-    const auto batch = raw ? DecodeRecordAs<JournalBatch>(*raw) : std::nullopt;
+    const auto batch = raw ? DecodeRecordAs<WalBatch>(*raw) : std::nullopt;
     if (!batch) continue;
     constexpr uint64_t kPlausibleDistance = uint64_t{1} << 32;  // spares the checksum for nearly every false start
     if (batch->durable <= last_good || batch->position - batch->durable > kPlausibleDistance) continue;

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "base/record_stream.h"
-#include "replication/journal_format.h"
+#include "replication/wal_format.h"
 
 namespace hitless::replication {
 
 // No turn records this much.
 inline constexpr size_t kMaxBatchSize = 1024 * kMiB;
 
-// Reads one segment of the journal up to its first flaw, and tells what kind of flaw that was.
+// Reads one segment of the WAL up to its first flaw, and tells what kind of flaw that was.
 class SegmentReader {
  public:
   enum class Ending {
@@ -22,14 +22,14 @@ class SegmentReader {
   // `piece` must stay valid until Next() has returned nothing.
   void Feed(ByteView piece);
   // The header, and then batches without a gap.
-  std::optional<JournalEntry> Next();
+  std::optional<WalEntry> Next();
 
   // Once all has been fed.
   Ending ending() const;
   uint64_t segment() const { return segment_; }
 
  private:
-  bool Continues(const JournalEntry& entry);
+  bool Continues(const WalEntry& entry);
   void KeepAftermath(ByteView bytes);
 
   uint64_t segment_;

@@ -66,7 +66,7 @@ void Dispatcher::OnProtocolUnreachable(const Datagram& quoted) {
   if (!tcb) return;
   const bool genuine = tcb->state == State::kCookieWait ? QuotesInit(packet, tcb->identity.local_tag)
                                                         : header.tag == tcb->identity.peer_tag;
-  if (genuine) roster_.Close(*tcb, {CloseReason::kPeerAborted, "the peer's host does not speak SCTP"});
+  if (genuine) association_table_.Close(*tcb, {CloseReason::kPeerAborted, "the peer's host does not speak SCTP"});
 }
 
 void Dispatcher::RetryEarlyInits() {
@@ -86,7 +86,7 @@ void Dispatcher::Dispatch(Incoming& incoming) {
 
   const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
   if (!tcb || tcb->identity.transport != incoming.route.transport) return OnUnknownTag(incoming);
-  if (roster_.TakePredicted(*tcb, incoming)) return;
+  if (association_table_.TakePredicted(*tcb, incoming)) return;
   if (tcb->is_up()) return Deliver(*tcb, incoming);
   if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
   if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
@@ -110,13 +110,13 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   const bool reflected = chunk.tag_reflected() && incoming.header.tag == tcb->identity.peer_tag;
   if (reflected && chunk.type() == ChunkType::kAbort) {
     // A probe that was on its way has found the close complete, and the answer has overtaken the SHUTDOWN COMPLETE.
-    if (tcb->state == State::kShutdownAckSent) return roster_.Close(*tcb, {CloseReason::kShutdown});
+    if (tcb->state == State::kShutdownAckSent) return association_table_.Close(*tcb, {CloseReason::kShutdown});
     // A peer that has ignored the standby's address answers a probe from there like this, and means nothing by it.
     const auto side = SideOf(context_.config, incoming.route.local);
     if (side == Other(context_.config.side) && !tcb->steering.HasReached(*side)) return;
-    roster_.Close(*tcb, Ending::Aborted(chunk, "the peer does not know it"));
+    association_table_.Close(*tcb, Ending::Aborted(chunk, "the peer does not know it"));
   } else if (reflected && chunk.type() == ChunkType::kShutdownComplete) {
-    if (tcb->state == State::kShutdownAckSent) roster_.Close(*tcb, {CloseReason::kShutdown});
+    if (tcb->state == State::kShutdownAckSent) association_table_.Close(*tcb, {CloseReason::kShutdown});
   } else if (!incoming.replayed()) {
     ++context_.counters.wrong_tags;
     context_.Complain("wrong_tag", "a packet with a wrong verification tag", incoming.route);
@@ -127,7 +127,8 @@ void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(tcb, incoming);
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
-    if (const Outcome outcome = roster_.OnPacket(tcb, incoming)) return roster_.Close(tcb, *outcome);
+    if (const Outcome outcome = association_table_.OnPacket(tcb, incoming))
+      return association_table_.Close(tcb, *outcome);
   }
 }
 

@@ -9,8 +9,11 @@ namespace hitless::sctp {
 // Checks each packet, and finds whom it is for (RFC 9260, 6.8 and 8.5).
 class Dispatcher {
  public:
-  Dispatcher(Context& context, Roster& roster, Initiator& initiator)
-      : context_(context), roster_(roster), initiator_(initiator), acceptor_(context, roster) {}
+  Dispatcher(Context& context, AssociationTable& association_table, Initiator& initiator)
+      : context_(context),
+        association_table_(association_table),
+        initiator_(initiator),
+        acceptor_(context, association_table) {}
 
   void OnPacket(const Datagram& datagram, Arrival arrival);
   void OnProtocolUnreachable(const Datagram& quoted);
@@ -24,7 +27,7 @@ class Dispatcher {
   void LearnFrom(const Tcb& tcb, const Incoming& incoming);
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   Initiator& initiator_;
   Acceptor acceptor_;
   EarlyInits early_inits_;

@@ -19,14 +19,14 @@ struct Engine::Parts {
   }
 
   Context context;
-  Roster roster{context, [this](AssociationId id) { dialer.OnClosed(id); }};
-  Initiator initiator{context, roster};
+  AssociationTable association_table{context, [this](AssociationId id) { dialer.OnClosed(id); }};
+  Initiator initiator{context, association_table};
   Dialer dialer{context, initiator};
-  OrderDesk orders{context, roster, initiator, dialer};
-  Dispatcher dispatcher{context, roster, initiator};
-  TakeoverSweep sweep{context, roster, initiator};
-  InvitationSweep invitation_sweep{context, roster};
-  PeerSweep peer_sweep{context, roster};
+  OrderDesk orders{context, association_table, initiator, dialer};
+  Dispatcher dispatcher{context, association_table, initiator};
+  TakeoverSweep sweep{context, association_table, initiator};
+  InvitationSweep invitation_sweep{context, association_table};
+  PeerSweep peer_sweep{context, association_table};
 };
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
@@ -47,10 +47,10 @@ void Engine::Expect(std::span<const Datagram> datagrams) const {
   for (const uint64_t key : keys) {
     if (const Tcb* const tcb = table.FindByKey(key); tcbs.Add(tcb)) tcb->PrefetchForPacket();
   }
-  parts_->roster.ExpectPackets(tcbs);
+  parts_->association_table.ExpectPackets(tcbs);
 }
 
-void Engine::Expect(std::span<const AssociationId> ids) const { parts_->roster.ExpectSends(ids); }
+void Engine::Expect(std::span<const AssociationId> ids) const { parts_->association_table.ExpectSends(ids); }
 
 Evidence Engine::OnPacket(Instant now, const Datagram& datagram, Arrival arrival) {
   parts_->context.now = now;
@@ -68,7 +68,7 @@ void Engine::Send(AssociationId id, sctp::Send send) {
   HITLESS_ASSERT(tcb != nullptr);
   ++parts_->context.counters.messages_sent;
   parts_->context.recorder.Record(SendQueued{id, std::move(send)});
-  parts_->roster.OnSendQueued(*tcb);
+  parts_->association_table.OnSendQueued(*tcb);
 }
 
 Answer Engine::Take(const std::string& application, const Order& order) {
@@ -77,13 +77,13 @@ Answer Engine::Take(const std::string& application, const Order& order) {
 }
 
 void Engine::Shutdown(AssociationId id) {
-  if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->roster.Attend(*tcb).Shutdown();
+  if (const Tcb* const tcb = parts_->FindIfUp(id)) parts_->association_table.Attend(*tcb).Shutdown();
 }
 
 void Engine::Abort(AssociationId id) {
   if (const Tcb* const tcb = parts_->FindIfUp(id)) {
-    parts_->roster.Close(*tcb, {CloseReason::kApplicationAborted, "the application aborted it",
-                                Objection{wire::CauseCode::kUserInitiatedAbort}});
+    parts_->association_table.Close(*tcb, {CloseReason::kApplicationAborted, "the application aborted it",
+                                           Objection{wire::CauseCode::kUserInitiatedAbort}});
   }
 }
 
@@ -92,15 +92,15 @@ bool Engine::has_narrow_windows() const { return parts_->context.narrow_windows 
 void Engine::OnWindowOpened(AssociationId id) {
   if (!has_narrow_windows()) return;
   // One that has not been resumed yet will tell its window when it is.
-  const Association* const association = parts_->roster.Find(id);
-  if (association && association->window_update_due()) parts_->roster.Attend(association->tcb());
+  const Association* const association = parts_->association_table.Find(id);
+  if (association && association->window_update_due()) parts_->association_table.Attend(association->tcb());
 }
 
 Instant Engine::Flush(Instant now, Duration linger) {
   parts_->context.now = now;
   // In this order: the sweeps wake associations, and those that end are dialled again.
   const Instant sweeps = std::min({parts_->peer_sweep.Step(), parts_->sweep.Step(), parts_->invitation_sweep.Step()});
-  const Instant associations = parts_->roster.Flush(linger);
+  const Instant associations = parts_->association_table.Flush(linger);
   parts_->initiator.Flush();
   const Instant dials = parts_->dialer.Flush();
   return std::max(now, std::min({sweeps, associations, dials, parts_->initiator.deadline()}));
@@ -141,7 +141,7 @@ std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limi
   const TcbTable& table = parts_->context.store.table();
   std::vector<AssociationStatus> described;
   for (const Tcb* tcb = table.After(after); tcb && described.size() < limit; tcb = table.After(tcb->id)) {
-    const Association* const association = parts_->roster.Find(tcb->id);
+    const Association* const association = parts_->association_table.Find(tcb->id);
     const Paths paths = association ? association->paths() : Paths(parts_->context, *tcb);
     const Steering& steering = tcb->steering;
     described.push_back({.id = tcb->id,

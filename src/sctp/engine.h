@@ -63,7 +63,7 @@ class Engine {
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
 
-  // A peer has shown that the store came from a journal that had lost its end. Nothing in it can be vouched for.
+  // A peer has shown that the store came from a WAL that had lost its end. Nothing in it can be vouched for.
   bool condemned() const;
 
   std::vector<AssociationStatus> Describe(AssociationId after, size_t limit) const;

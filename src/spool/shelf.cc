@@ -7,10 +7,10 @@ namespace {
 
 namespace frame = mailbox::frame;
 
-// Each step is synced by itself, so the journal's syncs never wait behind more than this.
+// Each step is synced by itself, so the WAL's syncs never wait behind more than this.
 constexpr size_t kWrittenPerStep = 4 * kMiB;
 constexpr size_t kReadPerAnswer = 512 * kKiB;
-// An attempt that fills the disk for a moment can fail the journal too, so attempts get rarer.
+// An attempt that fills the disk for a moment can fail the WAL too, so attempts get rarer.
 constexpr int kMostDoublingsOfRest = 6;
 
 size_t SizeOf(const mailbox::SpoolBlock& block) {

@@ -78,7 +78,7 @@ TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {
 
 TEST(Etcd, PatientPairAsksOneMemberAtFirst) {
   std::atomic<int> asked = 0;
-  EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}, .patience = 1min});
+  EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}, .timeout = 1min});
   cluster.Ask(
       1ms, [&](EtcdMember&, EtcdMember::Done) { ++asked; }, [](auto) {});
   std::this_thread::sleep_for(250ms);

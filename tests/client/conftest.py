@@ -20,7 +20,9 @@ def folder(tmp_path_factory):
 
 @pytest.fixture
 def near(folder):
-    settings = 'listener = [{ port = 7, application = "app" }]\njournal.always = true\ngroup.default.path_max_retransmissions = 0'
+    settings = (
+        'listener = [{ port = 7, application = "app" }]\nwal.always = true\ngroup.default.path_max_retransmissions = 0'
+    )
     gateway = Gateway(folder, "near", "127.0.0.1", settings)
     yield gateway
     gateway.kill()

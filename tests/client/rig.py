@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 BIN = Path(os.environ["HITLESS_BIN"])
-PATIENCE_S = 20
+TIMEOUT_S = 20
 
 _CONFIGURATION = """
 pair = "{name}"
@@ -66,7 +66,7 @@ class Listener:
 
     def next(self, kind):
         """Passes over events of other kinds."""
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + TIMEOUT_S
         while time.monotonic() < deadline:
             self._waiting = self._waiting or self.client.receive(timeout=1)
             if self._waiting and isinstance(event := self._waiting.pop(0), kind):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import hitless
 import pytest
-from rig import BIN, PATIENCE_S, Gateway
+from rig import BIN, TIMEOUT_S, Gateway
 
 _HOARDED = 1000
 ECHOES = {
@@ -92,7 +92,7 @@ def hoard(hoarder):
     """Sends more than the gateways and the libraries will hold, and does not read."""
     with contextlib.suppress(hitless.NoAssociation):
         for number in range(_HOARDED):
-            hoarder.client.send(hitless.Message(hoarder.association, b"%30000d" % number), timeout=PATIENCE_S)
+            hoarder.client.send(hitless.Message(hoarder.association, b"%30000d" % number), timeout=TIMEOUT_S)
 
 
 @pytest.mark.parametrize("language", ECHOES)

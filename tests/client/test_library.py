@@ -5,7 +5,7 @@ import signal
 
 import hitless
 import pytest
-from rig import PATIENCE_S
+from rig import TIMEOUT_S
 
 
 def test_a_message_keeps_all_its_attributes(near, peer, attach):
@@ -14,7 +14,7 @@ def test_a_message_keeps_all_its_attributes(near, peer, attach):
     assert (up.peer_addresses, up.local_port, up.outbound_streams) == (["127.0.0.2"], 7, 256)
     assert up.local_addresses == ["127.0.0.1"]
     payload = os.urandom(1 << 20)
-    peer.client.await_acceptance(peer.client.send(hitless.Message(peer.association, payload, 5, 46, True)), PATIENCE_S)
+    peer.client.await_acceptance(peer.client.send(hitless.Message(peer.association, payload, 5, 46, True)), TIMEOUT_S)
     assert application.next(hitless.Message) == hitless.Message(up.association, payload, 5, 46, True)
 
 
@@ -32,7 +32,7 @@ def test_the_descriptor_is_readable_just_while_there_is_work(near, peer, attach)
     client = attach(near.socket).client
     seen = []
     while not any(isinstance(event, hitless.Up) for event in seen):
-        assert select.select([client], [], [], PATIENCE_S)[0]
+        assert select.select([client], [], [], TIMEOUT_S)[0]
         seen += client.receive(0)
     assert client.receive(0) == []
     assert not select.select([client], [], [], 0.1)[0]
@@ -61,7 +61,7 @@ def test_a_peer_that_does_not_read_fills_the_queue_and_an_abort_returns_it(near,
 def test_the_next_instance_goes_on_from_the_checkpoint(near, peer, attach):
     first = attach(near.socket, auto_commit=False)
     up = first.next(hitless.Up)
-    first.client.await_acceptance(first.client.commit(checkpoint=b"state"), PATIENCE_S)
+    first.client.await_acceptance(first.client.commit(checkpoint=b"state"), TIMEOUT_S)
     peer.client.send(hitless.Message(peer.association, b"seen"))
     first.next(hitless.Message)
     second = attach(near.socket)
@@ -70,7 +70,7 @@ def test_the_next_instance_goes_on_from_the_checkpoint(near, peer, attach):
     assert second.next(hitless.Message) == hitless.Message(up.association, b"seen", maybe_seen=True)
 
 
-def test_a_gateway_that_restarts_from_its_journal_goes_unnoticed(folder, near, peer, attach):
+def test_a_gateway_that_restarts_from_its_wal_goes_unnoticed(folder, near, peer, attach):
     application = attach(near.address, key_file=folder / "app.key")
     association = application.next(hitless.Up).association
     near.kill()

@@ -7,7 +7,7 @@ import time
 
 import hitless
 import pytest
-from rig import BIN, PATIENCE_S
+from rig import BIN, TIMEOUT_S
 from test_examples import ECHOES
 
 _PAYLOADS = [b"one", b"two" * 30_000, b"three"]
@@ -25,7 +25,7 @@ def _listed(folder):
 
 
 def _await(condition):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (result := condition()):
         assert time.monotonic() < deadline
         time.sleep(0.02)
@@ -43,14 +43,14 @@ def received(folder, near, peer, attach):
     messages = [application.next(hitless.Message) for _ in _PAYLOADS]
     application.client.close()
     near.kill()
-    # A later segment whose header is sound and whose snapshot is not: the journal cannot be resumed.
-    segment = max((folder / "near-state").glob("*.journal"))
+    # A later segment whose header is sound and whose snapshot is not: the WAL cannot be resumed.
+    segment = max((folder / "near-state").glob("*.wal"))
     intact = segment.read_bytes()
     near.start()
     _await(lambda: not segment.exists())
     near.kill()
     segment.write_bytes(intact)
-    later = max((folder / "near-state").glob("*.journal"))
+    later = max((folder / "near-state").glob("*.wal"))
     damaged = bytearray(later.read_bytes())
     damaged[10] ^= 1
     later.write_bytes(damaged)
@@ -67,11 +67,11 @@ def test_application_reads_and_releases_it_under_the_same_names(folder, near, at
     spooled = application.next(hitless.Spooled)
     assert (spooled.checkpoint, spooled.messages, spooled.lineage) == (b"state", 3, received[0].name.lineage)
     events = []
-    while batch := application.client.read_spool(PATIENCE_S, limit=2):
+    while batch := application.client.read_spool(TIMEOUT_S, limit=2):
         events += batch
     assert isinstance(events[0], hitless.Up) and events[0].peer_addresses == ["127.0.0.2"]
     assert [(each.payload, each.name) for each in events[1:]] == [(each.payload, each.name) for each in received]
-    application.client.release_spool(PATIENCE_S)
+    application.client.release_spool(TIMEOUT_S)
     assert _listed(folder) == []
     with pytest.raises(hitless.NoSpool):
         application.client.read_spool(0)

@@ -130,11 +130,11 @@ async def test_a_host_comes_back_without_addresses_rules_or_filters(site):
 
 @on_site()
 async def test_a_disk_keeps_only_what_was_synced_and_nothing_after_a_wipe(site):
-    path = site.a.disk.path / "journal"
-    with open(path, "w", buffering=1) as journal:
-        print("synced", file=journal)
-        os.fsync(journal)
-        print("not synced", file=journal)
+    path = site.a.disk.path / "wal"
+    with open(path, "w", buffering=1) as wal:
+        print("synced", file=wal)
+        os.fsync(wal)
+        print("not synced", file=wal)
     await site.strike(do="power-off", for_s=0.01)
     assert path.read_text() == ("synced\n" if isinstance(site.a.disk, LoopDisk) else "synced\nnot synced\n")
     await site.strike(do="wipe", for_s=0.01)

@@ -14,11 +14,11 @@ GATEWAY, GUEST, GUEST_OTHER = "192.0.2.99", "192.0.2.10", "192.0.2.20"
 GATEWAY6, GUEST6, GUEST_OTHER6 = "2001:db8::a", "2001:db8::10", "2001:db8::20"
 CONTROL_PORT = 7000
 APPLICATIONS = 32
-PATIENCE_S = 20
+TIMEOUT_S = 20
 
 
 def eventually(condition):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (result := condition()):
         assert time.monotonic() < deadline, "it did not happen in time"
         time.sleep(0.01)
@@ -50,7 +50,7 @@ class Running(subprocess.Popen):
 
     def read_through(self, mark):
         while mark not in self._output:
-            assert select.select([self.stdout], [], [], PATIENCE_S)[0], self._output
+            assert select.select([self.stdout], [], [], TIMEOUT_S)[0], self._output
             more = self.stdout.read(1 << 16)
             assert more, self._output
             self._output += more
@@ -59,6 +59,6 @@ class Running(subprocess.Popen):
 
     def counters(self):
         """Once it has ended."""
-        self.wait(PATIENCE_S)
+        self.wait(TIMEOUT_S)
         found = re.findall(r"^hitless_exec_(\w+)_total\S* (\d+)$", self._counters.read_text(), re.MULTILINE)
         return {name: int(value) for name, value in found}

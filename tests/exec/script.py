@@ -87,7 +87,7 @@ def await_all(ours):
 
 def await_end(either):
     """Until its association has ended, what a socket that is shutting down gives depends on the moment."""
-    for _ in range(100 * PATIENCE_S):
+    for _ in range(100 * TIMEOUT_S):
         try:
             either.get(STATUS, "=176x")
         except OSError:
@@ -363,7 +363,7 @@ def closing():
             ours.linger(0)
         else:
             if manner == "linger":
-                ours.linger(PATIENCE_S)
+                ours.linger(TIMEOUT_S)
             ours.send(b"last words")
         ours.close()
         see(theirs.receive)
@@ -465,7 +465,7 @@ def epoll_and_threads():
         epoll.register(ours.raw, select.EPOLLIN | select.EPOLLET)
         see(epoll.poll, 0)
         theirs.send(b"edge")
-        see(lambda: [events for _, events in epoll.poll(PATIENCE_S)])
+        see(lambda: [events for _, events in epoll.poll(TIMEOUT_S)])
         see(epoll.poll, 0)
         see(ours.receive)
 

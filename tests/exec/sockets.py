@@ -25,7 +25,7 @@ INIT, SNDRCV, SNDINFO, RCVINFO, NXTINFO = range(5)  # Ancillary data.
 UNORDERED, ABORT, SENDALL, EOF, NOTIFICATION = 1, 4, 64, 0x200, 0x8000
 KINDS = "data association address send_failed peer_error shutdown".split()
 STATES = "up lost restart shutdown_complete cannot_start".split()
-PATIENCE_S = 10
+TIMEOUT_S = 10
 
 _SNDRCV = struct.Struct("=HHH2x5Ii")
 _libsctp = ctypes.CDLL("libsctp.so.1", use_errno=True)
@@ -66,7 +66,7 @@ class Socket:
         self.ids = [] if ids is None else ids
         if not adopted:
             self.raw.setsockopt(SCTP, NODELAY, 1)
-            self.raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", PATIENCE_S, 0))
+            self.raw.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", TIMEOUT_S, 0))
         if events:
             self.raw.setsockopt(SCTP, EVENTS, bytes(kind in events for kind in KINDS))
 
@@ -143,7 +143,7 @@ class Socket:
     def fill(self, size, at_least=0):
         """Sends until the peer's window and every buffer is full, and returns how many messages that took."""
         sent = 0
-        while self.readiness(select.POLLOUT, PATIENCE_S if sent < at_least else 0.25):
+        while self.readiness(select.POLLOUT, TIMEOUT_S if sent < at_least else 0.25):
             with contextlib.suppress(BlockingIOError):
                 self.raw.send(bytes(size), socket.MSG_DONTWAIT)
                 sent += 1
@@ -171,7 +171,7 @@ class Socket:
         return [name for name in ("POLLIN", "POLLOUT") if events & getattr(select, name)]
 
     def wait(self, wanted=select.POLLIN):
-        return self.readiness(wanted, PATIENCE_S)
+        return self.readiness(wanted, TIMEOUT_S)
 
     def _ancillary(self, kind, value):
         if kind == SNDRCV:
@@ -229,7 +229,7 @@ class Machine:
     def finish(self, index, given=b""):
         """Returns its exit status and its output."""
         process = self._processes[index]
-        output = process.communicate(given, timeout=6 * PATIENCE_S)[0]
+        output = process.communicate(given, timeout=6 * TIMEOUT_S)[0]
         return process.returncode, output
 
     def tell(self, index, text):
@@ -238,7 +238,7 @@ class Machine:
     def read(self, index):
         """The next of its output."""
         output = self._processes[index].stdout
-        return os.read(output.fileno(), 1 << 16) if select.select([output], [], [], PATIENCE_S)[0] else b""
+        return os.read(output.fileno(), 1 << 16) if select.select([output], [], [], TIMEOUT_S)[0] else b""
 
     def is_listening(self, port):
         with open("/proc/net/sctp/eps") as table:

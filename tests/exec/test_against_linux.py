@@ -8,7 +8,7 @@ def test_the_same_script_of_calls_gives_the_same_results_as_on_linux(linux, run)
     script = [sys.executable, "-B", str(HERE / "script.py")]
     peer = [GUEST, GUEST6, str(CONTROL_PORT)]
     native = linux.start([*script, GUEST_OTHER, GUEST_OTHER6, *peer, "10000"])
-    ours = json.loads(run(*script, GATEWAY, GATEWAY6, *peer, "20000").communicate(timeout=6 * PATIENCE_S)[0])
+    ours = json.loads(run(*script, GATEWAY, GATEWAY6, *peer, "20000").communicate(timeout=6 * TIMEOUT_S)[0])
     status, output = linux.finish(native)
     assert status == 0, output
     theirs = json.loads(output)

@@ -44,7 +44,7 @@ def visit(linux, port, local_port=0):
 def crash(process):
     """The program alone, so `hitless exec` sees it die."""
     process.signal_program(signal.SIGKILL)
-    assert process.wait(PATIENCE_S) == 128 + signal.SIGKILL
+    assert process.wait(TIMEOUT_S) == 128 + signal.SIGKILL
 
 
 def texts(ours, count):
@@ -209,13 +209,13 @@ def test_a_peers_restart_keeps_the_socket(linux, program):
 
 
 def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
-    assert run("sh", "-c", "exit 3").wait(PATIENCE_S) == 3
-    assert run("/nonexistent").wait(PATIENCE_S) == 127
+    assert run("sh", "-c", "exit 3").wait(TIMEOUT_S) == 3
+    assert run("/nonexistent").wait(TIMEOUT_S) == 127
     daemon = run("sh", "-c", "(sleep 0.2; echo alive; exec sleep 100) &")
     daemon.read_through(b"alive")
     assert daemon.poll() is None
     daemon.terminate()
-    assert daemon.wait(PATIENCE_S) == 128 + signal.SIGTERM
+    assert daemon.wait(TIMEOUT_S) == 128 + signal.SIGTERM
 
 
 def test_writes_that_meet_the_end_of_their_association_all_come_back(linux, program):

@@ -40,7 +40,7 @@ def test_socat_as_a_client_carries_a_file_and_closes(linux, run):
     client = run("socat", "-u", "-", f"SCTP4-CONNECT:{GUEST}:{port}")
     threading.Thread(target=client.communicate, args=(content,)).start()
     assert linux.finish(server) == (0, content)
-    assert client.wait(PATIENCE_S) == 0
+    assert client.wait(TIMEOUT_S) == 0
 
 
 def sctp_test(local, port, *more):
@@ -57,7 +57,7 @@ def test_sctp_test_as_a_client(linux, run, style):
     server = linux.start(sctp_test(GUEST, port, "-l", *style))
     eventually(lambda: linux.is_listening(port))
     client = run(*sctp_test(GATEWAY, port + 1, "-s", "-h", GUEST, "-p", port, "-c", 2, "-x", 1, *style))
-    sent = sizes(client.communicate(timeout=PATIENCE_S)[0], b"sendmsg")
+    sent = sizes(client.communicate(timeout=TIMEOUT_S)[0], b"sendmsg")
     assert client.returncode == 0 and len(sent) >= 10
     heard = b""
     while not re.search(b"SHUTDOWN_COMP|No association is present", heard):  # It may read the end of file first.

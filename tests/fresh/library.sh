@@ -2,7 +2,7 @@
 # Runs in a tree that has a compiler, with the packages in the current folder.
 set -eux
 
-apt-get -qq install --no-install-recommends ./hitless_*.deb ./libhitless1_*.deb ./libhitless-dev_*.deb ./python3-*.deb
+apt-get -qq install --no-install-recommends ./hitless_*.deb ./libhitless2_*.deb ./libhitless-dev_*.deb ./python3-*.deb
 examples=/usr/share/doc/libhitless-dev/examples
 
 # shellcheck disable=SC2046
@@ -36,5 +36,5 @@ done
 kill $gateway
 wait $gateway
 
-apt-get -qq purge hitless libhitless1
+apt-get -qq purge hitless libhitless2
 [ ! -e /usr/bin/hitless ]

@@ -159,7 +159,7 @@ class Scene : client::Transport {
     const Bytes log = gateway_.replica->log;
     if (choice % 4 == 0) return gateway_.Serve(now_, lineage_, epoch_, log);
     if (choice % 4 > 1) gateway_.Spool(now_, lineage_, {epoch_.value - 1}, log, /*exact=*/choice % 4 == 2);
-    gateway_.Serve(now_, lineage_ = {lineage_.realm, epoch_}, epoch_);
+    gateway_.Serve(now_, lineage_ = {lineage_.cluster_id, epoch_}, epoch_);
   }
 
   FuzzedDataProvider& input_;

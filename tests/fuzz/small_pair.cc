@@ -15,13 +15,13 @@ IpAddress AddressOf(Side side) { return *IpAddress::Parse(side == Side::kA ? "10
 node::Config ConfigOf(Side side, const SmallPair& pair) {
   return {.pair = {.side = side,
                    .heartbeat_interval = kTick,
-                   .afresh_after = 100ms,
+                   .cold_start_after = 100ms,
                    .adoption = pair.adoption,
-                   .journal_always = pair.journal_always},
+                   .wal_always = pair.wal_always},
           .sctp = {.side = side,
                    .addresses = {{{AddressOf(Side::kA)}, {AddressOf(Side::kB)}}},
                    .listeners = {{.port = kServicePort, .application = "echo"}}},
-          .journal_slack = 256};
+          .wal_slack = 256};
 }
 
 }  // namespace
@@ -48,11 +48,9 @@ class SmallPair::Host final : public node::Environment {
   size_t Backlog(ConnectionId) override { return pair_.connection_backlog; }
   transport::Quality Measure(ConnectionId) override { return {}; }
   void Dispose(std::shared_ptr<void>) override {}
-  void PrepareJournal(uint64_t) override {}
-  void RemoveJournal(uint64_t first, uint64_t end) override {
-    journal.erase(journal.lower_bound(first), journal.lower_bound(end));
-  }
-  // No spool is ever safe, so the journal of an ended lineage stays.
+  void PrepareWal(uint64_t) override {}
+  void RemoveWal(uint64_t first, uint64_t end) override { wal.erase(wal.lower_bound(first), wal.lower_bound(end)); }
+  // No spool is ever safe, so the WAL of an ended lineage stays.
   void OrderSpool(spool::Order order) override {
     if (const auto* keep = std::get_if<spool::Keep>(&order)) {
       for (const spool::Copy& copy : keep->copies) {
@@ -96,17 +94,17 @@ class SmallPair::Host final : public node::Environment {
     const pair::ArbiterReply reply{request.id, store};
     Tell(side_, [=](node::Node& node, Instant now) { node.OnArbiterReply(now, reply); });
   }
-  void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override {
+  void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override {
     if (pair_.disk_full) {
-      return Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalFailed(now, segment, "it is full"); });
+      return Tell(side_, [=](node::Node& node, Instant now) { node.OnWalFailed(now, segment, "it is full"); });
     }
-    Append(journal[segment], bytes);
+    Append(wal[segment], bytes);
     if (pair_.disk_hangs) return;
-    Tell(side_, [=](node::Node& node, Instant now) { node.OnJournalSynced(now, ticket); });
+    Tell(side_, [=](node::Node& node, Instant now) { node.OnWalSynced(now, ticket); });
   }
 
   std::unique_ptr<node::Node> node;
-  Journal journal;
+  Wal wal;
 
  private:
   void Tell(Side side, std::function<void(node::Node&, Instant)> news) {
@@ -135,12 +133,12 @@ std::optional<std::string> SmallPair::Switchover(Side side) {
   return hosts_[Index(side)]->node->Switchover(now_, /*force=*/true);
 }
 
-SmallPair::Journal& SmallPair::journal(Side side) { return hosts_[Index(side)]->journal; }
+SmallPair::Wal& SmallPair::wal(Side side) { return hosts_[Index(side)]->wal; }
 
 void SmallPair::Start(Side side) {
   Host& host = *hosts_[Index(side)];
   host.node = std::make_unique<node::Node>(ConfigOf(side, *this), host, now_);
-  for (const auto& [segment, bytes] : host.journal) {
+  for (const auto& [segment, bytes] : host.wal) {
     host.node->Recover(segment, ByteView(bytes).first(bytes.size() / 2));
     host.node->Recover(segment, ByteView(bytes).subspan(bytes.size() / 2));
   }

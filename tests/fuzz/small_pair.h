@@ -18,7 +18,7 @@ sim::Chunk DataChunk(uint32_t tsn, uint8_t flags, size_t size);
 class SmallPair {
  public:
   using Hook = std::function<void(Bytes&)>;
-  using Journal = std::map<uint64_t, Bytes>;  // by segment
+  using Wal = std::map<uint64_t, Bytes>;  // by segment
 
   SmallPair();
   ~SmallPair();
@@ -46,10 +46,10 @@ class SmallPair {
   std::optional<uint32_t> Converse(Side side);
 
   const node::Node& node(Side side) const;
-  Journal& journal(Side side);
+  Wal& wal(Side side);
 
   bool adoption = false;
-  bool journal_always = false;
+  bool wal_always = false;
   std::optional<Side> paused;  // It has no turns, and its input waits.
   bool disk_full = false;
   bool disk_hangs = false;

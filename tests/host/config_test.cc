@@ -158,25 +158,25 @@ TEST_F(ConfigTest, ArbitersTimeoutCannotOutlastItsClients) {
 }
 
 TEST_F(ConfigTest, FreshStartMustWaitForTwoReadsOfTheRecord) {
-  EXPECT_TRUE(ProblemWith("[failover]\nafresh_after_ms = 2249")
-                  .starts_with("h.toml:10: `afresh_after_ms` must be at least 2250:"));
-  EXPECT_TRUE(LoadPairWith("[failover]\nafresh_after_ms = 2250").ok());
+  EXPECT_TRUE(ProblemWith("[failover]\ncold_start_after_ms = 2249")
+                  .starts_with("h.toml:10: `cold_start_after_ms` must be at least 2250:"));
+  EXPECT_TRUE(LoadPairWith("[failover]\ncold_start_after_ms = 2250").ok());
 }
 
 TEST_F(ConfigTest, FreshStartMustWaitUntilTheMateCountsAsGone) {
-  EXPECT_TRUE(ProblemWith("[failover]\nsuspect_after_ms = 5000\nafresh_after_ms = 4000")
-                  .starts_with("h.toml:11: `afresh_after_ms` must be at least 10250:"));
+  EXPECT_TRUE(ProblemWith("[failover]\nsuspect_after_ms = 5000\ncold_start_after_ms = 4000")
+                  .starts_with("h.toml:11: `cold_start_after_ms` must be at least 10250:"));
 }
 
 TEST_F(ConfigTest, StandbyMustBeAllowedOrdinaryLateness) {
   EXPECT_TRUE(LoadPairWith("[failover]\nslow_standby_ms = 50").ok());
-  EXPECT_TRUE(ProblemWith("[failover]\nslow_standby_ms = 50\npatience_ms = 0")
+  EXPECT_TRUE(ProblemWith("[failover]\nslow_standby_ms = 50\nmax_timeout_ms = 0")
                   .starts_with("h.toml:10: `slow_standby_ms` must be at least 150 unless"));
 }
 
 TEST_F(ConfigTest, TimerThatIsNotGivenGrowsToWhatTheOthersNeed) {
   EXPECT_EQ(LoadPairWith("[failover]\nheartbeat_interval_ms = 100").value().node.pair.suspect_after, 300ms);
-  EXPECT_EQ(LoadPairWith("[failover]\npatience_ms = 10000").value().node.pair.afresh_after, 20250ms);
+  EXPECT_EQ(LoadPairWith("[failover]\nmax_timeout_ms = 10000").value().node.pair.cold_start_after, 20250ms);
 }
 
 TEST_F(ConfigTest, MissingKeyIsShownByExample) {

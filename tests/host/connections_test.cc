@@ -10,9 +10,9 @@ namespace hitless::host {
 namespace {
 
 struct End : Connections::Observer {
-  End(const Config& config, EventLoop& loop, EventLog& log, unsigned shards = 2)
-      : connections(shards, loop, log, *this) {
-    EXPECT_EQ(connections.doorkeeper().Start(config), absl::OkStatus());
+  End(const Config& config, EventLoop& loop, EventLog& log, unsigned io_threads = 2)
+      : connections(io_threads, loop, log, *this) {
+    EXPECT_EQ(connections.acceptor().Start(config), absl::OkStatus());
   }
   void OnOpened(Party, ConnectionId id, std::string who) override {
     opened = id;
@@ -82,7 +82,7 @@ TEST_F(ConnectionsTest, ApplicationThatYieldsIsReadOnceInATurnAndCountsAsBehind)
 }
 
 TEST_F(ConnectionsTest, LinkCarriesABacklogWholeAndInOrder) {
-  End a(ConfigOf(Side::kA), loop_, log_, /*shards=*/1), b(ConfigOf(Side::kB), loop_, log_);
+  End a(ConfigOf(Side::kA), loop_, log_, /*io_threads=*/1), b(ConfigOf(Side::kB), loop_, log_);
   const ConnectionId id = a.connections.OpenLink(pair::Network::kManagement);
   ASSERT_TRUE(RunUntil([&] { return a.opened == id && b.opened; }));
   Bytes sent;
@@ -126,8 +126,8 @@ TEST_F(ConnectionsTest, BulkFlowsToAnApplicationWithoutFurtherTurns) {
   Bytes bulk(32 * kMiB);
   gateway.connections.Send(*gateway.opened, bulk);
   gateway.connections.Flush(Party::kApplication);
-  const timeval patience = {.tv_sec = 5};
-  setsockopt(application.get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+  const timeval timeout = {.tv_sec = 5};
+  setsockopt(application.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   EXPECT_EQ(recv(application.get(), bulk.data(), bulk.size(), MSG_WAITALL), std::ssize(bulk));
 }
 

@@ -8,8 +8,8 @@ namespace {
 
 // Dials the gateway as its mate, and says something.
 struct Caller : Connections::Observer {
-  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(config.shards, loop, log, *this) {
-    EXPECT_EQ(connections.doorkeeper().Start(config), absl::OkStatus());
+  Caller(const Config& config, EventLoop& loop, EventLog& log) : connections(config.io_threads, loop, log, *this) {
+    EXPECT_EQ(connections.acceptor().Start(config), absl::OkStatus());
     connections.OpenLink(pair::Network::kLink);
   }
   void OnOpened(Party party, ConnectionId id, std::string) override {
@@ -28,7 +28,7 @@ using GatewayTest = LoopbackPair;
 
 TEST_F(GatewayTest, LoopThatWaitsForAHungHelperStillSleeps) {
   Config config = ConfigOf(Side::kA);
-  config.shards = 2;
+  config.io_threads = 2;
   config.state_dir = folders_[0].path();
   config.arbiter.endpoints = {Address(7).ToString() + ":7413"};
   Gateway gateway(config, loop_, log_);

@@ -95,7 +95,7 @@ TEST_P(PeerNetworkTest, PacketsKeepTheirOrderAsAHelperBorrowsTheSocketAndGivesIt
   EXPECT_TRUE(received_ == sent);
 }
 
-TEST_P(PeerNetworkTest, TrainsOfMixedSizesArriveAsTheyWereSentAndInEachAssociationsOrder) {
+TEST_P(PeerNetworkTest, GsoBatchesOfMixedSizesArriveAsTheyWereSentAndInEachAssociationsOrder) {
   std::mt19937 random(7);
   std::vector<Bytes> sent;
   a_.SetPace({.heavy = true});
@@ -177,7 +177,7 @@ TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
   EXPECT_FALSE(a_.Lags(start + 25ms));
 }
 
-TEST_P(PeerNetworkTest, HangsWhileAPeersLaneIsNotServedAndNoLonger) {
+TEST_P(PeerNetworkTest, HangsWhileAPeersQueueIsNotServedAndNoLonger) {
   const Instant start = Now();
   a_.Send({a_to_b_, Bytes(16)}, 0);
   PacketThreads& threads = a_.sender().threads();
@@ -209,7 +209,7 @@ TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {
   EXPECT_FALSE(PeerNetwork(1, loop_, log_, nullptr).Open(ConfigOf(Side::kA)).ok());
 }
 
-INSTANTIATE_TEST_SUITE_P(Shards, PeerNetworkTest, testing::Values(1, 2, 4));
+INSTANTIATE_TEST_SUITE_P(IoThreads, PeerNetworkTest, testing::Values(1, 2, 4));
 
 }  // namespace
 }  // namespace hitless::host

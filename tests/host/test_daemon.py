@@ -147,9 +147,9 @@ def test_lone_primary_says_so_and_refuses_a_switchover(pair):
     assert refused.returncode == 1 and "refused" in refused.stderr
 
 
-def test_lone_primary_resumes_from_its_journal(pair):
+def test_lone_primary_resumes_from_its_wal(pair):
     pair.processes["b"].kill()
-    until(lambda: pair.status("a")["journal"] == "complete")
+    until(lambda: pair.status("a")["wal"] == "complete")
     pair.processes["a"].kill()
     pair.processes["a"].wait()
     pair.start("a")

@@ -1,5 +1,5 @@
+#include "host/packets/gso_batches.h"
 #include "host/packets/peer_socket.h"
-#include "host/packets/trains.h"
 #include "site.h"
 
 namespace hitless::host::kernel {
@@ -48,7 +48,7 @@ IN_BOTH_FAMILIES(NarrowPath);
 
 TEST_P(NarrowPath, CarriesFullSizePacketsOverUdp) { EXPECT_TRUE(FullSizePacketArrives(sctp::Transport::kUdp)); }
 
-TEST_P(NarrowPath, TrainThatDoesNotFitTheInterfaceGoesPacketByPacket) {
+TEST_P(NarrowPath, GsoBatchThatDoesNotFitTheInterfaceGoesPacketByPacket) {
   a_.Run("ip link set eth0 mtu 1280");
   const auto udp = sctp::Transport::kUdp;
   const PeerSocket sender = Open(a_, Address(kA), udp), receiver = Open(far_, Beyond(2), udp);
@@ -56,8 +56,8 @@ TEST_P(NarrowPath, TrainThatDoesNotFitTheInterfaceGoesPacketByPacket) {
     const Bytes content(1452);
     const OutgoingPacket packet = {{{.remote = *IpAddress::Parse(Beyond(2)), .remote_udp_port = kUdpPort}, content},
                                    sender.sender(0)};
-    const std::array train = {&packet, &packet, &packet};
-    EXPECT_EQ(SendSome(train, /*in_trains=*/true, /*too_late=*/[] { return false; }).lost, 0);
+    const std::array gso_batch = {&packet, &packet, &packet};
+    EXPECT_EQ(SendSome(gso_batch, /*in_gso_batches=*/true, /*too_late=*/[] { return false; }).lost, 0);
     ReceiveSpace space;
     return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](auto) {}) >= 3;
   }));

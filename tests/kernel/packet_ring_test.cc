@@ -44,7 +44,7 @@ class PacketRings : public Site {
   }
 
   static void Transmit(const OutgoingPacket& packet) {
-    SendSome(std::array{&packet}, /*in_trains=*/false, /*too_late=*/[] { return false; });
+    SendSome(std::array{&packet}, /*in_gso_batches=*/false, /*too_late=*/[] { return false; });
   }
 
   // All that comes before the first silence of 100 ms.

@@ -183,9 +183,9 @@ void Site::Send(const FileDescriptor& socket, int from, int to, uint32_t mark) c
   sendmsg(socket.get(), &message, 0);  // a packet that is filtered out is reported as an error
 }
 
-int Site::Count(const FileDescriptor& socket, int expected, Duration patience) {
+int Site::Count(const FileDescriptor& socket, int expected, Duration timeout) {
   int count = 0;
-  for (pollfd watched = {socket.get(), POLLIN}; count < expected && poll(&watched, 1, patience / 1ms) == 1; ++count) {
+  for (pollfd watched = {socket.get(), POLLIN}; count < expected && poll(&watched, 1, timeout / 1ms) == 1; ++count) {
     if (recv(socket.get(), nullptr, 0, 0) < 0) break;
   }
   return count;

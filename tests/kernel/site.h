@@ -64,7 +64,7 @@ class Site : public testing::TestWithParam<Family> {
 
   FileDescriptor Listen(const Machine& machine) const;  // UDP, on all its addresses
   void Send(const FileDescriptor& socket, int from, int to, uint32_t mark = 0) const;
-  static int Count(const FileDescriptor& socket, int expected, Duration patience = 1s);
+  static int Count(const FileDescriptor& socket, int expected, Duration timeout = 1s);
   static bool StaysSilent(const FileDescriptor& socket) { return Count(socket, 1, 100ms) == 0; }
   static bool Eventually(const std::function<bool()>& condition);
 

@@ -178,11 +178,11 @@ TEST_F(Sends, FailureNoticeListsExactlyTheUnconfirmed) {
   EXPECT_EQ(application.Send(id, "after"), Status::kNoAssociation);
 }
 
-TEST_F(Sends, OneThatAJournalMayHaveForgottenIsNotCalledNeverSent) {
+TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();
   application.Receive();
-  a().first_since_journal = id.next();
+  a().first_since_wal = id.next();
   a().Withdraw(now);
   a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
   a().End(id);

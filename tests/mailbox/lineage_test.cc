@@ -8,7 +8,7 @@ using client::Status;
 TEST_F(Lineages, OwnerGetsOneLostTheLibrarysNoticesAndAFreshResumed) {
   Begin();
   application->Send(id, "unaccepted");
-  StartAfresh();
+  ColdStart();
   b().replica->Open();
   Run();
   EXPECT_THAT(application->Receive(),
@@ -18,7 +18,7 @@ TEST_F(Lineages, OwnerGetsOneLostTheLibrarysNoticesAndAFreshResumed) {
 TEST_F(Lineages, CommitThatNoGatewayHasIsNeverCalledSafe) {
   Begin();
   application->Commit({}, "unaccepted");
-  StartAfresh();
+  ColdStart();
   Run();
   application->Receive();
   application->Commit({}, "in the next lineage");
@@ -32,7 +32,7 @@ TEST_F(Lineages, WhatTheLibraryAlreadyHadComesBeforeLostAndCanBeCommitted) {
   Begin();
   a().replica->Arrive(id, "waiting");
   Run();
-  StartAfresh();
+  ColdStart();
   Run();
   EXPECT_THAT(application->Receive(), ElementsAre("waiting"));
   EXPECT_EQ(application->Commit({{id, "answer"}}, "later"), Status::kOk);
@@ -47,7 +47,7 @@ TEST_F(Lineages, ConfirmedSendsAreNotInTheNotices) {
   Begin();
   a().replica->Confirm(id);
   Run();
-  StartAfresh();
+  ColdStart();
   Run();
   EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound?", "resumed ''"));
 }
@@ -56,7 +56,7 @@ TEST_F(Lineages, OwnerGoesOnAheadOfItsTwin) {
   Begin();
   Application& twin = Start();
   Run();
-  StartAfresh();
+  ColdStart();
   Run(1s);
   EXPECT_THAT(twin.Receive(), IsEmpty());
   Kill(*application);
@@ -68,7 +68,7 @@ TEST_F(Lineages, SuccessorSaysThatItCannotListItsPredecessorsSends) {
   Begin();
   Kill(*application);
   application = &StartOwner();
-  StartAfresh();
+  ColdStart();
   Run();
   EXPECT_THAT(application->Receive(), ElementsAre("lost", "down 1 inbound? sends?", "resumed ''"));
 }
@@ -78,7 +78,7 @@ TEST_F(Lineages, MessagesAndNoticesOutlastADepositionInTheNextLineage) {
   a().replica->Arrive(id, "waiting");
   Application& twin = Start();
   Run();
-  StartAfresh();
+  ColdStart();
   Run();
   application->silent = true;
   Run(400ms);
@@ -89,16 +89,16 @@ TEST_F(Lineages, MessagesAndNoticesOutlastADepositionInTheNextLineage) {
   EXPECT_THAT(application->Receive(), ElementsAre("lost", "unknown accepted", "down 1 inbound?"));
 }
 
-TEST_F(Lineages, NodeThatResumesFromAnOldJournalIsFoundOut) {
+TEST_F(Lineages, NodeThatResumesFromAnOldWalIsFoundOut) {
   Begin();
-  const Bytes old_journal = a().replica->log;
+  const Bytes old_wal = a().replica->log;
   TakeOver();
   b().replica->Arrive(id, "later");
   Run();
   application->Receive();
   machines[1].silent = true;
   Reboot(0);
-  a().Serve(now, kFirst, {1}, old_journal);
+  a().Serve(now, kFirst, {1}, old_wal);
   a().replica->Arrive(id, "under the same number");
   Run(3s);
   EXPECT_TRUE(a().server.saw_later_state());
@@ -107,7 +107,7 @@ TEST_F(Lineages, NodeThatResumesFromAnOldJournalIsFoundOut) {
 
 TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
   Begin();
-  StartAfresh();
+  ColdStart();
   Run();
   application->Receive();
   machines[0].silent = false;
@@ -120,9 +120,9 @@ TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
   EXPECT_THAT(application->Receive(), IsEmpty());
 }
 
-TEST_F(Lineages, AnotherRealmTakesOverOnlyOnceOursIsSilent) {
+TEST_F(Lineages, AnotherClusterTakesOverOnlyOnceOursIsSilent) {
   Begin();
-  b().Serve(now, {.realm = 2, .first_epoch = {1}}, {1});
+  b().Serve(now, {.cluster_id = 2, .first_epoch = {1}}, {1});
   Run(1s);
   EXPECT_THAT(application->Receive(), IsEmpty());
   machines[0].silent = true;

@@ -159,7 +159,7 @@ void Site::TakeOver() {
   b().Serve(now, kFirst, {2}, a().replicated());
 }
 
-void Site::StartAfresh() {
+void Site::ColdStart() {
   machines[0].silent = true;
   b().former = kFirst;
   b().Serve(now, kSecond, kSecond.first_epoch);

@@ -13,8 +13,8 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using Lines = std::vector<std::string>;
 
-inline constexpr Lineage kFirst{.realm = 1, .first_epoch = {1}};
-inline constexpr Lineage kSecond{.realm = 1, .first_epoch = {5}};
+inline constexpr Lineage kFirst{.cluster_id = 1, .first_epoch = {1}};
+inline constexpr Lineage kSecond{.cluster_id = 1, .first_epoch = {5}};
 
 struct Machine {
   std::optional<Gateway> gateway{std::in_place};
@@ -79,7 +79,7 @@ class Site : public ::testing::Test {
   // `a` falls silent, and `b` goes on from what it had replicated.
   void TakeOver();
   // `a` falls silent, and `b` starts kSecond with nothing.
-  void StartAfresh();
+  void ColdStart();
 
   Instant now{1s};
   std::array<Machine, 2> machines;

@@ -22,7 +22,7 @@ class Spools : public Lineages {
     return a().replica->log;
   }
   void Lose() {
-    StartAfresh();
+    ColdStart();
     Run();
     while (!application->Receive().empty()) continue;
   }
@@ -69,9 +69,9 @@ class Spools : public Lineages {
 };
 
 TEST_F(Spools, NothingEntersTheEventStreamAndTheSpoolIsGoneOnceReleased) {
-  const Bytes journal = Strand({"one", "two"});
+  const Bytes wal = Strand({"one", "two"});
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "two"));
   EXPECT_EQ(status, Status::kEndOfSpool);
@@ -107,13 +107,13 @@ TEST_F(Spools, StreamKeepsItsOrderThoughThePeerNumberedItAgainstTheTsns) {
 }
 
 TEST_F(Spools, InstanceIsSparedWhatItCommittedAndGetsWhatItOnlyReceived) {
-  const Bytes journal = Strand({"committed", "received"});
+  const Bytes wal = Strand({"committed", "received"});
   Run();
   application->Receive(1);
   application->Commit({}, "unaccepted");
   application->Receive(1);
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   EXPECT_THAT(application->Receive(), ElementsAre("spooled 'unaccepted' exact"));
   EXPECT_THAT(Read(), ElementsAre("up 1", "received"));
 }
@@ -133,7 +133,7 @@ TEST_F(Spools, SuccessorGetsTheCheckpointTheSendsAndARepeatUnderTheSameName) {
   EXPECT_THAT(names, ElementsAre(live.at(0).As<client::Message>()->name));
 }
 
-TEST_F(Spools, JournalThatLacksAnAcceptedCommitIsNotExact) {
+TEST_F(Spools, WalThatLacksAnAcceptedCommitIsNotExact) {
   const Bytes put_back = Strand({"one"});
   Run();
   application->Receive();
@@ -145,7 +145,7 @@ TEST_F(Spools, JournalThatLacksAnAcceptedCommitIsNotExact) {
 }
 
 TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadLeavesItsMessagesInThatSpool) {
-  const Bytes successor = a().replica->log;  // Its journal never got as far as the message.
+  const Bytes successor = a().replica->log;  // Its WAL never got as far as the message.
   Strand({"one"});
   Run();
   application->Receive();
@@ -165,20 +165,20 @@ TEST_F(Spools, CommitThatOnlyADeposedPrimaryHadLeavesItsMessagesInThatSpool) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
 }
 
-// A stale standby has the oldest messages, and a journal that was still filling the newest.
+// A stale standby has the oldest messages, and a WAL that was still filling the newest.
 class TwoSpools : public Spools {
  protected:
   TwoSpools() : stale(Strand({"one", "two"})) {
-    Replica journal;
-    sctp::Snapshot associations(a().replica->associations, journal);
+    Replica wal;
+    sctp::Snapshot associations(a().replica->associations, wal);
     while (associations.StepControl()) continue;
-    const Snapshot mailboxes(a().replica->mailboxes, journal);
+    const Snapshot mailboxes(a().replica->mailboxes, wal);
     const DeliveryNumber last = a().replica->mailboxes.PositionOf("app").last;
     a().replica->mailboxes.Find("app")->at(last).Visit([&]<typename Content>(const Content& content) {
-      journal.Record(Restated<Content>{"app", last, content});
+      wal.Record(Restated<Content>{"app", last, content});
     });
-    journal.Arrive(id, "three");
-    filling = journal.log;
+    wal.Arrive(id, "three");
+    filling = wal.log;
     Lose();
   }
 
@@ -240,9 +240,9 @@ TEST_F(TwoSpools, OneThatTurnsUpLaterIsFlaggedAndRepeatsNothing) {
 }
 
 TEST_F(Spools, CursorOutlastsBothTheGatewayAndTheReader) {
-  const Bytes journal = Strand({"released", "read", "unread"});
+  const Bytes wal = Strand({"released", "read", "unread"});
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   application->Receive();
   Read(2);
   Release();
@@ -255,9 +255,9 @@ TEST_F(Spools, CursorOutlastsBothTheGatewayAndTheReader) {
 }
 
 TEST_F(Spools, ReleaseWaitsForTheCommitBeforeIt) {
-  const Bytes journal = Strand({"one"});
+  const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   application->Receive();
   Read();
   machines[1].silent = true;
@@ -274,10 +274,10 @@ TEST_F(Spools, ReleaseWaitsForTheCommitBeforeIt) {
 }
 
 TEST_F(Spools, OwnerThatMayHaveBeenDeposedIsNotToldOfOne) {
-  const Bytes journal = Strand({"one"});
+  const Bytes wal = Strand({"one"});
   Lose();
   b().gate_shut = true;
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   EXPECT_THAT(application->Receive(), IsEmpty());
   b().gate_shut = false;
   Run();
@@ -285,9 +285,9 @@ TEST_F(Spools, OwnerThatMayHaveBeenDeposedIsNotToldOfOne) {
 }
 
 TEST_F(Spools, OwnerThatIsDeposedUnawaresReleasesNothingAndGetsItAgainIfItReturns) {
-  const Bytes journal = Strand({"one"});
+  const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   application->Receive();
   Read();
   application->silent = true;
@@ -310,9 +310,9 @@ TEST_F(Spools, OwnerThatIsDeposedUnawaresReleasesNothingAndGetsItAgainIfItReturn
 }
 
 TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnWithoutARepeat) {
-  const Bytes journal = Strand({"read", "unread"});
+  const Bytes wal = Strand({"read", "unread"});
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   application->Receive();
   Read(2);
   RestartWith(sim::SpoolFolder(a().folder));
@@ -323,11 +323,11 @@ TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnWithoutARepeat) {
 }
 
 TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritten) {
-  const Bytes journal = Strand({"one", "two"});
+  const Bytes wal = Strand({"one", "two"});
   Lose();
   Reboot(0);
   a().folder.full = true;
-  a().Spool(now, kFirst, {1}, journal, /*exact=*/true);
+  a().Spool(now, kFirst, {1}, wal, /*exact=*/true);
   Run(600ms);
   EXPECT_THAT(a().alarms, Contains("spool_failed"));
   EXPECT_EQ(a().spools().at(0).state, spool::State::kInMemory);
@@ -343,9 +343,9 @@ TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritt
 }
 
 TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
-  const Bytes journal = Strand(Lines(5, std::string(70'000, 'x')));
+  const Bytes wal = Strand(Lines(5, std::string(70'000, 'x')));
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   const sim::SpoolFolder sound = a().folder;
   const size_t size = sound.files.begin()->second.size();
   for (const size_t position : {size_t{0}, size_t{9}, size_t{40}, size / 2, size - 1, size}) {
@@ -364,19 +364,19 @@ TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
 }
 
 TEST_F(Spools, OneThatTheOperatorRemovesIsNoLongerOffered) {
-  const Bytes journal = Strand({"one"});
+  const Bytes wal = Strand({"one"});
   Lose();
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   a().folder.files.clear();
   Run(1s);
   EXPECT_THAT(a().spools(), IsEmpty());
 }
 
 TEST_F(Spools, AnotherApplicationIsNotOfferedIt) {
-  const Bytes journal = Strand({"one"});
+  const Bytes wal = Strand({"one"});
   Lose();
   Application& other = StartOwner({.application = "other"});
-  ComeBack(journal, /*exact=*/true);
+  ComeBack(wal, /*exact=*/true);
   EXPECT_THAT(other.Receive(), IsEmpty());
 }
 

@@ -246,7 +246,7 @@ TEST_F(Workers, SpoolOfALostLineageListsTheSendsOfAWorkerThatHasDied) {
   Fire(workers.back());
   machines[0].silent = true;
   b().Spool(now, kFirst, {1}, a().replicated(), /*exact=*/true);
-  StartAfresh();
+  ColdStart();
   Run(400ms);
   Application& survivor = *workers.front().application;
   const Lines heard = survivor.Receive();

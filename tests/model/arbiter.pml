@@ -1,15 +1,15 @@
 /* The arbiter: a sequence of revisions. */
 
-/* Epochs, lineages and journals are named by the revision that began them. */
+/* Epochs, lineages and WALs are named by the revision that began them. */
 typedef Record {
   unsigned lineage : 4;
   unsigned epoch : 4;
-  unsigned journal : 4;
+  unsigned wal : 4;
   bit primary;                     /* its side */
   unsigned primary_incarnation : 4;
   unsigned standby_incarnation : 4; /* of the other side, or NOBODY */
-  unsigned replaced_epoch : 4;      /* what starting afresh put an end to */
-  unsigned replaced_journal : 4;
+  unsigned replaced_epoch : 4;      /* what a cold start put an end to */
+  unsigned replaced_wal : 4;
   bit foreign;                      /* found in a wiped or restored store, not written to it */
   bit knocked;                      /* the revision before, written again by a joining node */
 }
@@ -28,12 +28,12 @@ byte resets;
 inline Copy(to, from) {
   to.lineage = from.lineage;
   to.epoch = from.epoch;
-  to.journal = from.journal;
+  to.wal = from.wal;
   to.primary = from.primary;
   to.primary_incarnation = from.primary_incarnation;
   to.standby_incarnation = from.standby_incarnation;
   to.replaced_epoch = from.replaced_epoch;
-  to.replaced_journal = from.replaced_journal;
+  to.replaced_wal = from.replaced_wal;
   to.foreign = from.foreign;
   to.knocked = from.knocked
 }

@@ -14,8 +14,8 @@ typedef Copy { byte applied; byte freed }
 
 Copy primary;
 Copy standby;
-Copy journal;
-byte snapshot_after; /* commits: the journal's latest segment lacks their messages */
+Copy wal;
+byte snapshot_after; /* commits: the WAL's latest segment lacks their messages */
 byte replicated;     /* commits that the primary knows both followers to have */
 byte replicated_before[COMMITS]; /* what each commit's fact says of that */
 
@@ -34,7 +34,7 @@ inline Apply(copy) {
 #ifdef DEFECT_STANDBY_ALONE_REPLICATES
 #define Acknowledged standby.applied
 #else
-#define Acknowledged Min(standby.applied, journal.applied)
+#define Acknowledged Min(standby.applied, wal.applied)
 #endif
 
 #ifdef DEFECT_COMPACT_AT_ONCE
@@ -43,17 +43,17 @@ inline Apply(copy) {
 #define MayRemoveSegments (replicated >= snapshot_after)
 #endif
 
-#define IsOwedAndFreed(successor) (Max(primary.freed, Max(standby.freed, journal.freed)) > successor.applied)
+#define IsOwedAndFreed(successor) (Max(primary.freed, Max(standby.freed, wal.freed)) > successor.applied)
 
 active proctype Pair() {
 end:
   do
   :: d_step { primary.applied < COMMITS -> replicated_before[primary.applied] = replicated; Apply(primary) }
   :: d_step { standby.applied < primary.applied -> Apply(standby) }
-  :: d_step { journal.applied < primary.applied -> Apply(journal) }
+  :: d_step { wal.applied < primary.applied -> Apply(wal) }
   :: d_step { replicated < Acknowledged -> replicated++ }
-  :: d_step { snapshot_after < journal.applied -> snapshot_after = journal.applied }
-  :: d_step { journal.freed < snapshot_after && MayRemoveSegments -> journal.freed = snapshot_after }
-  :: IsOwedAndFreed(standby) || IsOwedAndFreed(journal) -> assert(false)
+  :: d_step { snapshot_after < wal.applied -> snapshot_after = wal.applied }
+  :: d_step { wal.freed < snapshot_after && MayRemoveSegments -> wal.freed = snapshot_after }
+  :: IsOwedAndFreed(standby) || IsOwedAndFreed(wal) -> assert(false)
   od
 }

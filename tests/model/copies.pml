@@ -7,9 +7,9 @@
    The properties:
      1. A follower that is whole has the primary's message at every index that it has reached.
      2. Only a fault takes from a node a message that has been revealed. When the lineage ends, it spools them all.
-     3. A journal is erased only when the working copy in memory has every revealed message that is in it, or the
+     3. A WAL is erased only when the working copy in memory has every revealed message that is in it, or the
         spool on the disk has.
-     4. Until the first crash, a message is revealed only when the mate or the journal has it too.
+     4. Until the first crash, a message is revealed only when the mate or the WAL has it too.
 
    Each WITHOUT_ macro removes the rule that it names, which the C++ asserts under the same name.
    check.sh shows that a property then fails. */
@@ -32,8 +32,8 @@ typedef Node {
   byte reached;
   Copy kept;    /* set aside to catch up */
   Copy partial; /* left by a catch-up that was abandoned */
-  Copy journal;
-  byte journal_reached;
+  Copy wal;
+  byte wal_reached;
   byte spooling; /* two sets of messages: handed to the spool, and synced there */
   byte spooled;
   byte had; /* ghost: the set of messages that it has held since its last fault */
@@ -42,7 +42,7 @@ typedef Node {
 Node node[2];
 byte epoch = 1;
 bit log_is_kept;      /* the primary has its log from the follower's place on */
-bit journal_is_named; /* by the record, as the journal of its primary */
+bit wal_is_named; /* by the record, as the WAL of its primary */
 bit recorded_primary;
 byte mate_had; /* how much of the log, when output stopped waiting for it */
 bit ended;
@@ -55,7 +55,7 @@ byte revealed; /* ghost: a set of messages */
 
 #define One(message) ((1 << (message)) >> 1)
 #define In(copy) (One(copy.at[0]) | One(copy.at[1]))
-#define Holds(n) (In(n.working) | In(n.kept) | In(n.partial) | In(n.journal) | n.spooling | n.spooled)
+#define Holds(n) (In(n.working) | In(n.kept) | In(n.partial) | In(n.wal) | n.spooling | n.spooled)
 #define Lacks(copy, reached, index) (index < reached && copy.at[index] == 0)
 #define IsWhole(copy, reached) (!Lacks(copy, reached, 0) && !Lacks(copy, reached, 1))
 #define Follows (self.role == CATCHING_UP || self.role == STANDBY)
@@ -70,10 +70,10 @@ inline Audit(n) {
 }
 #define Step(guard, action) d_step { guard -> action; Audit(self); Audit(mate) }
 
-inline EraseJournal() {
-  assert((In(self.journal) & revealed & ~(In(self.working) | self.spooled)) == 0);
-  Clear(self.journal);
-  self.journal_reached = 0
+inline EraseWal() {
+  assert((In(self.wal) & revealed & ~(In(self.working) | self.spooled)) == 0);
+  Clear(self.wal);
+  self.wal_reached = 0
 }
 
 /* The primary. */
@@ -81,28 +81,28 @@ inline EraseJournal() {
 #define MayReceive (self.role == PRIMARY && self.reached < LENGTH && messages < MESSAGES)
 inline Receive() { messages++; self.working.at[self.reached] = messages; self.reached++ }
 
-/* A journal gets the live log first, and older payloads behind it. It may be written beside a standby too. */
-#define Journals (self.role == PRIMARY && journal_is_named)
-#define MayStartJournal (self.role == PRIMARY && !journal_is_named)
-inline StartJournal() { EraseJournal(); self.journal_reached = self.reached; journal_is_named = true }
-#define MayLog (Journals && self.journal_reached < self.reached)
-inline Log() { self.journal.at[self.journal_reached] = self.working.at[self.journal_reached]; self.journal_reached++ }
-#define MayFill(index) (Journals && Lacks(self.journal, self.journal_reached, index))
-#define MayStopJournal (Journals && mate.role == STANDBY)
-inline StopJournal() { EraseJournal(); journal_is_named = false }
+/* A WAL gets the live log first, and older payloads behind it. It may be written beside a standby too. */
+#define Wals (self.role == PRIMARY && wal_is_named)
+#define MayStartWal (self.role == PRIMARY && !wal_is_named)
+inline StartWal() { EraseWal(); self.wal_reached = self.reached; wal_is_named = true }
+#define MayLog (Wals && self.wal_reached < self.reached)
+inline Log() { self.wal.at[self.wal_reached] = self.working.at[self.wal_reached]; self.wal_reached++ }
+#define MayFill(index) (Wals && Lacks(self.wal, self.wal_reached, index))
+#define MayStopWal (Wals && mate.role == STANDBY)
+inline StopWal() { EraseWal(); wal_is_named = false }
 
-/* What the mate never had goes to a new journal first, and output waits for it. */
+/* What the mate never had goes to a new WAL first, and output waits for it. */
 #ifdef WITHOUT_OutputWaitsForWhatNeitherFollowerHas
-#define IsJournalled(index) (index < self.journal_reached)
+#define IsInWal(index) (index < self.wal_reached)
 #else
-#define IsJournalled(index) (index < self.journal_reached && (index < mate_had || self.journal.at[index] != 0))
+#define IsInWal(index) (index < self.wal_reached && (index < mate_had || self.wal.at[index] != 0))
 #endif
 #define MayReveal(index) (self.role == PRIMARY && index < self.reached && \
-                          (mate.role == STANDBY -> index < mate.reached : journal_is_named) && \
-                          (!journal_is_named || IsJournalled(index)))
+                          (mate.role == STANDBY -> index < mate.reached : wal_is_named) && \
+                          (!wal_is_named || IsInWal(index)))
 inline Reveal(index) {
   revealed = revealed | One(self.working.at[index]);
-  assert(crashes > 0 || (One(self.working.at[index]) & (Holds(mate) | In(self.journal))))
+  assert(crashes > 0 || (One(self.working.at[index]) & (Holds(mate) | In(self.wal))))
 }
 
 #define MayDemote (self.role == PRIMARY && mate.role == STANDBY)
@@ -141,8 +141,8 @@ inline Begin() {
      fi
   fi;
   Clear(self.working);
-#ifdef WITHOUT_JournalOutlastsKeptCopies
-  EraseJournal();
+#ifdef WITHOUT_WalOutlastsKeptCopies
+  EraseWal();
 #endif
   self.role = CATCHING_UP;
   self.epoch = epoch;
@@ -159,13 +159,13 @@ inline Begin() {
 #endif
 inline Reuse(copy, index) { self.working.at[index] = copy.at[index]; copy.at[index] = 0 }
 
-#define HasEarlierCopies (In(self.kept) | In(self.partial) | In(self.journal) | self.journal_reached)
+#define HasEarlierCopies (In(self.kept) | In(self.partial) | In(self.wal) | self.wal_reached)
 #ifdef WITHOUT_OnlyAWholeCopyReplacesOthers
 #define MayFree (Follows && HasEarlierCopies)
 #else
 #define MayFree (Follows && HasEarlierCopies && IsWhole(self.working, self.reached))
 #endif
-inline Free() { Clear(self.kept); Clear(self.partial); EraseJournal() }
+inline Free() { Clear(self.kept); Clear(self.partial); EraseWal() }
 
 #define MayBeAdmitted (self.role == CATCHING_UP && IsFed && IsWhole(self.working, self.reached) && !HasEarlierCopies && \
                        (revealed & ~In(self.working)) == 0)
@@ -185,7 +185,7 @@ inline BecomePrimary() {
 #define MayTakeOver (self.role == STANDBY && epoch < EPOCHS)
 inline TakeOver() {
   BecomePrimary();
-  journal_is_named = false;
+  wal_is_named = false;
   mate_had = self.reached;
   mate.role = JOINING;
 #ifdef WITHOUT_DeposedNodeKeepsItsCopy
@@ -196,15 +196,15 @@ inline TakeOver() {
 /* A switchover to a standby that never hears of it. The former primary is the standby for a moment, and takes over. */
 #define MayHandOverInVain (self.role == PRIMARY && mate.role == STANDBY && epoch < EPOCHS)
 inline HandOverInVain() {
-  EraseJournal();
+  EraseWal();
   TakeOver();
 #ifndef DEFECT_FORGETS_WHAT_IT_HANDED_OVER
   mate_had = mate.reached
 #endif
 }
 
-#define MayResume (!ended && self.role == JOINING && recorded_primary == me && journal_is_named && epoch < EPOCHS && \
-                   IsWhole(self.journal, self.journal_reached))
+#define MayResume (!ended && self.role == JOINING && recorded_primary == me && wal_is_named && epoch < EPOCHS && \
+                   IsWhole(self.wal, self.wal_reached))
 inline Resume() {
   BecomePrimary();
   mate.role = (mate.role == STANDBY -> CATCHING_UP : mate.role)
@@ -213,15 +213,15 @@ inline Resume() {
 inline Crash() {
   crashes++;
   self.role = JOINING;
-  Assign(self.working, self.journal);
-  self.reached = self.journal_reached;
+  Assign(self.working, self.wal);
+  self.reached = self.wal_reached;
   Clear(self.kept);
   Clear(self.partial);
   self.spooling = 0;
   self.had = 0
 }
 
-/* The end of the lineage. The journal stands in for the spool until that is synced. */
+/* The end of the lineage. The WAL stands in for the spool until that is synced. */
 
 #define MayEnd (!ended && self.role == JOINING && mate.role != PRIMARY)
 inline End() { ended = true; mate.role = JOINING; epoch = 0; mate_had = 0; log_is_kept = false }
@@ -236,14 +236,14 @@ inline Spool() {
   Clear(self.kept);
   Clear(self.partial);
   self.reached = 0;
-#ifdef WITHOUT_JournalStaysUntilTheSpoolIsSynced
-  EraseJournal()
+#ifdef WITHOUT_WalStaysUntilTheSpoolIsSynced
+  EraseWal()
 #endif
 }
-inline SyncSpool() { self.spooled = self.spooled | self.spooling; self.spooling = 0; EraseJournal() }
+inline SyncSpool() { self.spooled = self.spooled | self.spooling; self.spooling = 0; EraseWal() }
 
 #define ForIndex(index) \
-  :: Step(MayFill(index), self.journal.at[index] = self.working.at[index]) \
+  :: Step(MayFill(index), self.wal.at[index] = self.working.at[index]) \
   :: Step(MayReveal(index), Reveal(index)) \
   :: Step(MayRestate(index), self.working.at[index] = mate.working.at[index]) \
   :: Step(MayReuse(self.kept, index), Reuse(self.kept, index)) \
@@ -255,9 +255,9 @@ end:
   ForIndex(0)
   ForIndex(1)
   :: Step(MayReceive, Receive())
-  :: Step(MayStartJournal, StartJournal())
+  :: Step(MayStartWal, StartWal())
   :: Step(MayLog, Log())
-  :: Step(MayStopJournal, StopJournal())
+  :: Step(MayStopWal, StopWal())
   :: Step(MayDemote, Demote())
   :: Step(MayDropLog, log_is_kept = false)
   :: Step(MayApply, Apply())

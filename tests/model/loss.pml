@@ -14,7 +14,7 @@ bit victim;
 #define IsMute(side) (loss == MUTE && victim == side)
 
 #define IsProtected (self.seen == latest && mate.seen == latest && known.standby_incarnation != NOBODY && \
-                     self.role != JOINING && mate.role != JOINING && self.promised == 0 && mate.promised == 0)
+                     self.role != JOINING && mate.role != JOINING && self.failsafe_on == 0 && mate.failsafe_on == 0)
 #define MayFailHalfway (LOSSES && loss == NO_LOSS && IsProtected)
 
 /* The silence begins here, and what the arbiter has answered before counts for nothing. */

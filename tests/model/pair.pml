@@ -28,16 +28,16 @@ typedef Node {
   unsigned lineage : 4;  /* of the state in its memory */
   unsigned epoch : 4;
   unsigned gated_on : 4; /* the mate's incarnation that output waits for, or NOBODY */
-  unsigned promised : 4; /* the revision on which it will never promote */
+  unsigned failsafe_on : 4; /* the revision on which it will never promote */
   bit unsettled;         /* a swap of its own may yet land... */
   bit admitting;         /* ...and one such names the mate */
   bit witnessed;         /* the arbiter has answered it since the loss began */
-  bit journaling;
+  bit writing_wal;
   bit whole;             /* ghost: its memory has every fact revealed in its lineage */
 }
 
 typedef Disk {
-  unsigned journal : 4;
+  unsigned wal : 4;
   unsigned lineage : 4;
   bit whole; /* ghost */
 }
@@ -45,9 +45,9 @@ typedef Disk {
 Node node[2];
 Disk disk[2];
 /* A heartbeat may arrive at any later time, even after its sender has died. */
-byte promise_sent[2];
-byte stray_sent[2]; /* the revision that the sender still held when it found another store */
-byte stray_sender[2];
+byte failsafe_sent[2];
+byte reset_sent[2]; /* the revision that the sender still held when it found another store */
+byte reset_sender[2];
 byte crashes;
 
 #define self node[me]
@@ -56,7 +56,7 @@ byte crashes;
 #ifdef WITHOUT_PromiseOutlastsAKnock
 #define edition self.seen
 #else
-#define edition (self.seen - known.knocked) /* a promise outlasts a knock */
+#define edition (self.seen - known.knocked) /* failsafe mode outlasts a knock */
 #endif
 #define expected (self.foreign -> self.foreign : self.seen)
 #define NamesMePrimary (Exists(known) && known.primary == me && known.primary_incarnation == self.incarnation)
@@ -84,38 +84,38 @@ inline Level() {
   mate.whole = self.whole
 }
 
-#define HoldsPromise (promise_sent[1 - me] != 0 && promise_sent[1 - me] == edition)
+#define MateInFailsafe (failsafe_sent[1 - me] != 0 && failsafe_sent[1 - me] == edition)
 #if defined(WITHOUT_OutputWaitsForTheNamedStandby)
 #define MateCannotPromote true
 #elif defined(WITHOUT_OutputWaitsWhileAnAdmissionMayLand)
-#define MateCannotPromote (known.standby_incarnation == NOBODY || HoldsPromise)
+#define MateCannotPromote (known.standby_incarnation == NOBODY || MateInFailsafe)
 #else
-#define MateCannotPromote (!self.admitting && (known.standby_incarnation == NOBODY || HoldsPromise))
+#define MateCannotPromote (!self.admitting && (known.standby_incarnation == NOBODY || MateInFailsafe))
 #endif
 #define MayGoAlone (self.role == PRIMARY && self.gated_on != NOBODY && MateCannotPromote)
 
 /* Only the standby's own word counts: a later incarnation does not know whether an earlier one took over. */
 #if defined(WITHOUT_NoPromiseWhileASwapMayLand)
-#define MayPromise NamesMeStandby
+#define MayEnterFailsafe NamesMeStandby
 #elif defined(WITHOUT_OnlyTheNamedStandbyPromises)
-#define MayPromise (self.role != PRIMARY && Exists(known) && !self.unsettled)
+#define MayEnterFailsafe (self.role != PRIMARY && Exists(known) && !self.unsettled)
 #else
-#define MayPromise (NamesMeStandby && !self.unsettled)
+#define MayEnterFailsafe (NamesMeStandby && !self.unsettled)
 #endif
 
-/* A journal that is still filling can never be resumed from, so here it counts as none. */
-#define MayStartJournal (self.role == PRIMARY && disk[me].journal != known.journal)
-inline StartJournal() {
-  self.journaling = true;
-  disk[me].journal = known.journal;
+/* A WAL that is still filling can never be resumed from, so here it counts as none. */
+#define MayStartWal (self.role == PRIMARY && disk[me].wal != known.wal)
+inline StartWal() {
+  self.writing_wal = true;
+  disk[me].wal = known.wal;
   disk[me].lineage = self.lineage;
   disk[me].whole = self.whole
 }
 
-#ifdef WITHOUT_NamedJournalIsWritten
-#define MayStopJournal self.journaling
+#ifdef WITHOUT_NamedWalIsWritten
+#define MayStopWal self.writing_wal
 #else
-#define MayStopJournal (self.journaling && disk[me].journal != known.journal)
+#define MayStopWal (self.writing_wal && disk[me].wal != known.wal)
 #endif
 
 #define MayLearn(revision) (!IsDeaf(me) && revision > expected && revision <= latest)
@@ -127,10 +127,10 @@ end:
   :: d_step { MayReveal -> Reveal() }
   :: d_step { MayLevel -> Level() }
   :: d_step { MayGoAlone -> self.gated_on = NOBODY }
-  :: d_step { MayPromise -> self.promised = edition; promise_sent[me] = edition }
-  :: d_step { MayStartJournal -> StartJournal() }
-  :: d_step { MayStopJournal -> self.journaling = false }
-  :: d_step { MaySpoolJournal -> SpoolJournal() }
+  :: d_step { MayEnterFailsafe -> self.failsafe_on = edition; failsafe_sent[me] = edition }
+  :: d_step { MayStartWal -> StartWal() }
+  :: d_step { MayStopWal -> self.writing_wal = false }
+  :: d_step { MaySpoolWal -> SpoolWal() }
 
   :: Swap(MayAdmit, Admit)
   :: Swap(MayDrop, Drop)
@@ -139,7 +139,7 @@ end:
   :: Swap(MayRelieve, Relieve)
   :: d_step { MayKnock -> Knock() }
   :: Swap(MayResume, Resume)
-  :: Swap(MayStartAfresh, StartAfresh)
+  :: Swap(MayColdStart, ColdStart)
 
   :: d_step { MayLearn(latest) -> Learn(latest) }
   :: d_step { MayLearn(latest - 1) -> Learn(latest - 1) }

@@ -4,7 +4,7 @@
 inline Reveal() {
   assert(self.whole);
   mate.whole = mate.whole && (mate.lineage != self.lineage || self.gated_on == mate.incarnation);
-  disk[me].whole = disk[me].whole && (disk[me].lineage != self.lineage || self.journaling);
+  disk[me].whole = disk[me].whole && (disk[me].lineage != self.lineage || self.writing_wal);
   disk[1 - me].whole = disk[1 - me].whole && disk[1 - me].lineage != self.lineage
 }
 
@@ -16,10 +16,10 @@ inline Rejoin() {
   self.lineage = 0;
   self.epoch = 0;
   self.gated_on = NOBODY;
-  self.promised = 0;
+  self.failsafe_on = 0;
   self.unsettled = false;
   self.admitting = false;
-  self.journaling = false;
+  self.writing_wal = false;
   self.whole = false
 }
 
@@ -30,7 +30,7 @@ inline Restart() {
 }
 
 /* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory, and the
-   journal that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
+   WAL that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
 #ifdef WITHOUT_OnlyTheLastPrimaryIsExact
 #define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
 #else
@@ -39,12 +39,12 @@ inline Restart() {
 
 inline Promote() {
   if
-  :: known.lineage == known.epoch -> /* afresh */
+  :: known.lineage == known.epoch -> /* a cold start */
      assert(!HasLastWord || self.whole);
-     self.journaling = false;
+     self.writing_wal = false;
      self.whole = true
   :: known.lineage != known.epoch && self.role == JOINING -> /* resumed */
-     self.journaling = true;
+     self.writing_wal = true;
      self.whole = disk[me].whole
   :: else
   fi;
@@ -54,19 +54,19 @@ inline Promote() {
   self.gated_on = known.standby_incarnation
 }
 
-#ifdef WITHOUT_OnlyTheLastJournalIsExact
-#define JournalHasLastWord true
+#ifdef WITHOUT_OnlyTheLastWalIsExact
+#define WalHasLastWord true
 #else
-#define JournalHasLastWord (disk[me].journal == known.replaced_journal)
+#define WalHasLastWord (disk[me].wal == known.replaced_wal)
 #endif
 
 /* A node decides that on the arbiter's own word, which it has asked for since it began to join. An older revision may
    be from a store that has since been replaced, and the lineage with it. */
-#define MaySpoolJournal (self.role == JOINING && self.seen == latest && disk[me].journal != 0 && Exists(known) && \
+#define MaySpoolWal (self.role == JOINING && self.seen == latest && disk[me].wal != 0 && Exists(known) && \
                          disk[me].lineage != known.lineage)
-inline SpoolJournal() {
-  assert(!JournalHasLastWord || disk[me].whole);
-  disk[me].journal = 0;
+inline SpoolWal() {
+  assert(!WalHasLastWord || disk[me].whole);
+  disk[me].wal = 0;
   disk[me].lineage = 0;
   disk[me].whole = false
 }
@@ -94,27 +94,27 @@ inline Trust(revision) {
      self.role = FOLLOWER;
      self.epoch = known.epoch;
      self.gated_on = NOBODY;
-     self.journaling = false
+     self.writing_wal = false
   :: else -> StepAside()
   fi
 }
 
-inline Stray(revision) {
+inline NoticeReset(revision) {
 #ifdef WITHOUT_OnlyALaterRecordSettlesASwap
   self.unsettled = false;
   self.admitting = false;
 #endif
   self.foreign = revision;
-  stray_sent[me] = self.seen;
-  stray_sender[me] = self.incarnation
+  reset_sent[me] = self.seen;
+  reset_sender[me] = self.incarnation
 }
 
 inline Learn(revision) {
   if
 #ifdef WITHOUT_RestoredRecordIsNotTrusted
-  :: history[revision].foreign && (self.role != JOINING || !Exists(history[revision])) -> Stray(revision)
+  :: history[revision].foreign && (self.role != JOINING || !Exists(history[revision])) -> NoticeReset(revision)
 #else
-  :: history[revision].foreign -> Stray(revision)
+  :: history[revision].foreign -> NoticeReset(revision)
 #endif
   :: else -> Trust(revision)
   fi

@@ -2,7 +2,7 @@
 
    pair.pml has two machines that never change. This model has the pair's own two and SPARES more, any of which may
    come to hold either side. It keeps of pair.pml only what a change of hands could break: gating, admission, takeover
-   and starting afresh. A second pair is only an offer that a spare may win.
+   and a cold start. A second pair is only an offer that a spare may win.
 
    As there, any step may be taken whenever its guard holds, so a side may be offered while its holder is well.
 
@@ -154,8 +154,8 @@ inline BeginEpoch() {
 }
 
 #define MayTakeOver (self.role == FOLLOWER && NamesMeStandby)
-#define MayStartAfresh (self.role == JOINING)
-inline StartAfresh() {
+#define MayColdStart (self.role == JOINING)
+inline ColdStart() {
   BeginEpoch();
   draft.lineage = draft.epoch
 }
@@ -272,7 +272,7 @@ end:
   :: Swap(MayOffer, Offer)
   :: Swap(MayHandBack, HandBack)
   :: Swap(MayTakeOver, BeginEpoch)
-  :: Swap(MayStartAfresh, StartAfresh)
+  :: Swap(MayColdStart, ColdStart)
   :: Swap(MayClaim, Claim)
 
   :: d_step { MayClaimOther -> self.claiming_other = true }

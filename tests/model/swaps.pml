@@ -15,21 +15,21 @@ inline DraftAsPrimary() {
 inline DraftNewEpoch() {
   DraftAsPrimary();
   draft.epoch = next;
-  draft.journal = next
+  draft.wal = next
 }
 
 #define Swap(guard, action) \
   atomic { d_step { guard -> action(); self.unsettled = true; draft_expects = expected }; Arbitrate() }
 
 /* A store that is not trusted has forgotten whether the mate took over, so only the mate can say that it did not. */
-#define MateAgrees (stray_sent[1 - me] == self.seen && (MateCannotPromote || stray_sender[1 - me] == self.gated_on))
+#define MateAgrees (reset_sent[1 - me] == self.seen && (MateCannotPromote || reset_sender[1 - me] == self.gated_on))
 #ifdef WITHOUT_RestoreNeedsBothNodes
-#define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || HoldsPromise))
+#define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || MateInFailsafe))
 #else
 #define MayRewrite (self.role == PRIMARY && MaySwap && (!self.foreign || MateAgrees))
 #endif
 
-/* This also ends a promise, and voids the journal. */
+/* This also ends failsafe mode, and voids the WAL. */
 #ifdef WITHOUT_AdmissionFollowsGating
 #define MayAdmit (MayRewrite && mate.role == FOLLOWER)
 #define admitted mate.incarnation
@@ -40,15 +40,15 @@ inline DraftNewEpoch() {
 inline Admit() {
   DraftAsPrimary();
   draft.standby_incarnation = admitted;
-  draft.journal = next;
+  draft.wal = next;
   self.admitting = true
 }
 
-/* A primary that is alone already uses it to void a journal that it cannot keep up. */
+/* A primary that is alone already uses it to void a WAL that it cannot keep up. */
 #define MayDrop (MayRewrite && MayActAgainstMate)
 inline Drop() {
   DraftAsPrimary();
-  draft.journal = (known.standby_incarnation == NOBODY -> next : known.journal)
+  draft.wal = (known.standby_incarnation == NOBODY -> next : known.wal)
 }
 
 #define MaySwitchOver (self.role == PRIMARY && MaySwap && !self.foreign && self.gated_on != NOBODY && \
@@ -64,7 +64,7 @@ inline SwitchOver() {
 #ifdef WITHOUT_PromiseIsKept
 #define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate)
 #else
-#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && self.promised != edition)
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && self.failsafe_on != edition)
 #endif
 inline TakeOver() {
   DraftNewEpoch();
@@ -89,24 +89,24 @@ inline Knock() {
   history[latest].knocked = true
 }
 
-#ifdef WITHOUT_OnlyTheNamedJournalIsResumed
-#define HasNamedJournal (disk[me].lineage == known.lineage)
+#ifdef WITHOUT_OnlyTheNamedWalIsResumed
+#define HasNamedWal (disk[me].lineage == known.lineage)
 #else
-#define HasNamedJournal (disk[me].journal == known.journal)
+#define HasNamedWal (disk[me].wal == known.wal)
 #endif
 #define MayResume (self.role == JOINING && MaySwap && !self.foreign && Exists(known) && known.primary == me && \
-                   HasNamedJournal)
+                   HasNamedWal)
 inline Resume() {
   DraftNewEpoch();
-  draft.journal = known.journal
+  draft.wal = known.wal
 }
 
 /* Also the first start, and the swap that only ends a lineage. It inherits nothing, so it is safe whoever is alive, and
    in any role: a primary ends its own lineage when an application has seen more of it, or its end. */
-#define MayStartAfresh (MayActAgainstMate && MaySwap && (latest > 0 || me == 0))
-inline StartAfresh() {
+#define MayColdStart (MayActAgainstMate && MaySwap && (latest > 0 || me == 0))
+inline ColdStart() {
   DraftNewEpoch();
   draft.lineage = next;
   draft.replaced_epoch = (self.foreign -> 0 : known.epoch);
-  draft.replaced_journal = (self.foreign -> 0 : known.journal)
+  draft.replaced_wal = (self.foreign -> 0 : known.wal)
 }

@@ -19,7 +19,7 @@ _TROUBLES = {
     "HitlessNodeDown": {"b up": later(1, 0)},
     "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
     "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},
-    "HitlessJournalFailed": {"a hitless_journal_failures_total": later(0, 1, for_seconds=20)},
+    "HitlessWalFailed": {"a hitless_wal_failures_total": later(0, 1, for_seconds=20)},
     "HitlessSpoolFailed": {'a hitless_spools.*"in-memory"': later(0, 1)},
     "HitlessSpoolWaiting": {'b hitless_spools.*"on-disk"': later(0, 1)},
     "HitlessUnfenced": {"b hitless_fenced": steady(0)},

@@ -59,10 +59,10 @@ TEST(Primary, LogWaitsInTheFeedWhileTheConnectionIsFullAndThenFollowsInOrder) {
   EXPECT_EQ(pair.node(Side::kB).status().associations, 1);
 }
 
-TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
+TEST(Primary, WalIsCompactedOnlyOnceABacklogHasDrained) {
   constexpr uint32_t kMessages = 500;
   fuzz::SmallPair pair;
-  pair.journal_always = true;
+  pair.wal_always = true;
   pair.Form();
   const uint32_t tag = pair.Converse(Side::kA).value();
   pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
@@ -70,7 +70,7 @@ TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
     pair.FromPeer(Side::kA, tag, fuzz::DataChunk(6 + message, sim::kUnordered | fuzz::kWholeMessage, 1000));
   }
   pair.RunFor(1s);
-  const uint64_t& segments = pair.node(Side::kA).counters().journal_segments;
+  const uint64_t& segments = pair.node(Side::kA).counters().wal_segments;
   const uint64_t before = segments;
   for (uint64_t consumed = 2; consumed <= kMessages; ++consumed, pair.RunFor(10ms)) {
     pair.FromApplication(Side::kA, mailbox::frame::Consumed{{consumed}});
@@ -80,9 +80,9 @@ TEST(Primary, JournalIsCompactedOnlyOnceABacklogHasDrained) {
   EXPECT_GT(segments, before);
 }
 
-TEST(Primary, SackWaitsForTheJournalThoughTheStandbyHasTheMessage) {
+TEST(Primary, SackWaitsForTheWalThoughTheStandbyHasTheMessage) {
   fuzz::SmallPair pair;
-  pair.journal_always = true;
+  pair.wal_always = true;
   pair.Form();
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(100ms);
@@ -112,8 +112,8 @@ TEST(Primary, BlamesNoPeerForTheTimeThatItsGateIsShut) {
 
 TEST(Primary, NeverAdmitsAMateOfAVersionWithoutProbation) {
   fuzz::SmallPair pair;
-  pair.on_heartbeat = [](Bytes& bytes) {  // Such a version's heartbeats end before the allowance.
-    bytes.resize(bytes.size() - sizeof(pair::Stance::allowance));
+  pair.on_heartbeat = [](Bytes& bytes) {  // Such a version's heartbeats end before the extra timeout.
+    bytes.resize(bytes.size() - sizeof(pair::NodeStatus::extra_timeout));
     const uint32_t length = bytes.size() - sizeof length;
     std::memcpy(bytes.data(), &length, sizeof length);
   };
@@ -292,7 +292,7 @@ TEST(Standby, LeavesUnansweredTheHeartbeatsThatMayHaveWaitedThroughALongPause) {
   EXPECT_EQ(counters.heartbeats_answered, 2);
 }
 
-TEST(Standby, ReplayedHeartbeatsDelayATakeoverByNoMoreThanPatience) {
+TEST(Standby, ReplayedHeartbeatsDelayATakeoverByNoMoreThanTheMaxTimeout) {
   fuzz::SmallPair pair;
   pair.Form();
   std::vector<Bytes> recorded;  // in both directions
@@ -306,7 +306,7 @@ TEST(Standby, ReplayedHeartbeatsDelayATakeoverByNoMoreThanPatience) {
   }
   const pair::Config config;
   EXPECT_GT(waited, 4 * config.suspect_after) << "the replay must be heard for this to test anything";
-  EXPECT_LE(waited, config.patience + 4 * config.suspect_after);
+  EXPECT_LE(waited, config.max_timeout + 4 * config.suspect_after);
 }
 
 }  // namespace

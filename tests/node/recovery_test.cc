@@ -11,10 +11,10 @@ struct Silence : EventLog {
   void Write(Severity, std::string_view, std::string_view) override {}
 };
 
-Recovery::Found Recover(const fuzz::SmallPair::Journal& journal) {
+Recovery::Found Recover(const fuzz::SmallPair::Wal& wal) {
   Silence log;
   Recovery recovery(log);
-  for (const auto& [segment, bytes] : journal) recovery.Read(segment, bytes);
+  for (const auto& [segment, bytes] : wal) recovery.Read(segment, bytes);
   return std::move(recovery.Finish().back());
 }
 
@@ -37,25 +37,25 @@ class FailedWrite : public ::testing::Test {
     pair.RunFor(100ms);
     pair.disk_full = false;
     sacks = pair.sacks;
-    while (pair.node(Side::kA).status().journal == JournalState::kFailed) pair.RunFor(1ms);
+    while (pair.node(Side::kA).status().wal == WalState::kFailed) pair.RunFor(1ms);
   }
 
-  JournalState state() const { return pair.node(Side::kA).status().journal; }
+  WalState state() const { return pair.node(Side::kA).status().wal; }
 
   fuzz::SmallPair pair;
   uint32_t tag = 0;
   size_t sacks = 0;
 };
 
-TEST_F(FailedWrite, NothingIsAcknowledgedUntilTheJournalIsWholeAgain) {
-  for (; state() == JournalState::kFilling; pair.RunFor(1ms)) ASSERT_EQ(pair.sacks, sacks);
+TEST_F(FailedWrite, NothingIsAcknowledgedUntilTheWalIsWholeAgain) {
+  for (; state() == WalState::kFilling; pair.RunFor(1ms)) ASSERT_EQ(pair.sacks, sacks);
   pair.RunFor(50ms);
   EXPECT_GT(pair.sacks, sacks);
 }
 
 TEST_F(FailedWrite, CrashDuringTheRetryResumesFromBeforeTheFailure) {
   pair.RunFor(1ms);
-  ASSERT_EQ(state(), JournalState::kFilling);
+  ASSERT_EQ(state(), WalState::kFilling);
   for (int crash = 0; crash < 2; ++crash) {
     pair.Kill(Side::kA);
     pair.Start(Side::kA);
@@ -73,22 +73,22 @@ TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhile
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(100ms);
   pair.Kill(Side::kA);
-  fuzz::SmallPair::Journal journal = pair.journal(Side::kA);
-  const sctp::Tsn horizon = Recover(journal).replica->associations.table().After({})->outbound.position().horizon;
+  fuzz::SmallPair::Wal wal = pair.wal(Side::kA);
+  const sctp::Tsn horizon = Recover(wal).replica->associations.table().After({})->outbound.position().horizon;
   pair.Start(Side::kA);
   pair.RunFor(100ms);
   pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdown, 0, sim::Writer{}.U32(sctp::Wrap(horizon).value - 1).bytes});
   pair.RunFor(10ms);
-  journal.merge(pair.journal(Side::kA));
+  wal.merge(pair.wal(Side::kA));
 
-  const auto replica = Recover(journal).replica;
+  const auto replica = Recover(wal).replica;
   replica->associations.PutOnProbation();
   const sctp::Tcb& tcb = *replica->associations.table().After({});
   ASSERT_GE(tcb.state, sctp::State::kShutdownReceived);
   EXPECT_TRUE(tcb.probation.inbound);
 }
 
-TEST(JournalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
+TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   fuzz::SmallPair pair;
   pair.Start(Side::kA);
   pair.RunFor(2s);
@@ -98,15 +98,15 @@ TEST(JournalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
     pair.RunFor(600ms);
   }
   pair.Kill(Side::kA);
-  Bytes& segment = pair.journal(Side::kA).rbegin()->second;
+  Bytes& segment = pair.wal(Side::kA).rbegin()->second;
   segment.resize(segment.size() / 2);  // short of what the record says
   pair.Start(Side::kA);
   pair.RunFor(2s);
-  ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kAfresh);
+  ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kColdStart);
 
   Silence log;
   Recovery recovery(log);
-  for (const auto& [number, bytes] : pair.journal(Side::kA)) recovery.Read(number, bytes);
+  for (const auto& [number, bytes] : pair.wal(Side::kA)) recovery.Read(number, bytes);
   const std::vector<Recovery::Found> found = recovery.Finish();
   ASSERT_EQ(found.size(), 2u);
   EXPECT_NE(found[0].remains.lineage, found[1].remains.lineage);

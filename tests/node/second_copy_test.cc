@@ -1,4 +1,4 @@
-// While the journal is still filling, whatever is SACKed must be in it, or in the copy that the mate has.
+// While the WAL is still filling, whatever is SACKed must be in it, or in the copy that the mate has.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -11,8 +11,8 @@ namespace {
 
 class SecondCopy : public ::testing::Test, EventLog {
  protected:
-  explicit SecondCopy(bool journal_always = false) {
-    pair.journal_always = journal_always;
+  explicit SecondCopy(bool wal_always = false) {
+    pair.wal_always = wal_always;
     pair.Form();
     tag = pair.Open(Side::kA).value();
     Send(Side::kA, 1, kBacklog, /*ordered=*/false);
@@ -29,18 +29,18 @@ class SecondCopy : public ::testing::Test, EventLog {
     }
   }
 
-  // The TSNs in that machine's journal, at the moment when the next SACK reaches the peer.
-  std::set<uint32_t> JournalledAtNextSack(Side side) {
+  // The TSNs in that machine's WAL, at the moment when the next SACK reaches the peer.
+  std::set<uint32_t> InWalAtNextSack(Side side) {
     const size_t sacks = pair.sacks;
     for (int turn = 0; turn < 1000 && pair.sacks == sacks; ++turn) pair.RunFor(1ms);
     EXPECT_GT(pair.sacks, sacks);
-    EXPECT_EQ(pair.node(side).status().journal, JournalState::kFilling);
-    return Journalled(side);
+    EXPECT_EQ(pair.node(side).status().wal, WalState::kFilling);
+    return InWal(side);
   }
 
-  std::set<uint32_t> Journalled(Side side) {
+  std::set<uint32_t> InWal(Side side) {
     Recovery recovery(*this);
-    for (const auto& [segment, bytes] : pair.journal(side)) recovery.Read(segment, bytes);
+    for (const auto& [segment, bytes] : pair.wal(side)) recovery.Read(segment, bytes);
     return TsnsIn(*recovery.Finish().at(0).replica);
   }
 
@@ -61,24 +61,24 @@ class SecondCopy : public ::testing::Test, EventLog {
   void Write(Severity, std::string_view, std::string_view) override {}
 };
 
-TEST_F(SecondCopy, JournalHasWhatADroppedStandbyNeverConfirmedBeforeThatIsSacked) {
+TEST_F(SecondCopy, WalHasWhatADroppedStandbyNeverConfirmedBeforeThatIsSacked) {
   constexpr uint32_t kEach = 400;
   pair.on_link = [](Bytes& bytes) { bytes.clear(); };
   Send(Side::kA, kBacklog + 1, kEach, /*ordered=*/false);
   Send(Side::kA, kBacklog + kEach + 1, kEach, /*ordered=*/true);
-  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kA);
-  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), 2 * kEach);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kA);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), 2 * kEach);
 }
 
-TEST_F(SecondCopy, JournalHasWhatANewPrimaryReplaysBeforeThatIsSacked) {
+TEST_F(SecondCopy, WalHasWhatANewPrimaryReplaysBeforeThatIsSacked) {
   constexpr uint32_t kReplayed = 100;
   pair.Kill(Side::kA);
   Send(Side::kB, kBacklog + 1, kReplayed, /*ordered=*/true);
-  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kB);
-  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kReplayed);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kReplayed);
 }
 
-TEST_F(SecondCopy, JournalHasWhatCameAfterTheLinkBrokeInASwitchoverBeforeThatIsSacked) {
+TEST_F(SecondCopy, WalHasWhatCameAfterTheLinkBrokeInASwitchoverBeforeThatIsSacked) {
   constexpr uint32_t kAfterwards = 100;
   bool broken = false;
   pair.on_link = [&](Bytes& bytes) {
@@ -91,30 +91,30 @@ TEST_F(SecondCopy, JournalHasWhatCameAfterTheLinkBrokeInASwitchoverBeforeThatIsS
   while (pair.node(Side::kB).status().role != pair::Role::kPrimary) pair.RunFor(1ms);
   ASSERT_TRUE(broken);
   Send(Side::kB, kBacklog + 1, kAfterwards, /*ordered=*/true);
-  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kB);
-  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kAfterwards);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kAfterwards);
 }
 
-TEST_F(SecondCopy, JournalHasWhatAPrimaryHandedOverToADeadStandbyBeforeThatIsSacked) {
+TEST_F(SecondCopy, WalHasWhatAPrimaryHandedOverToADeadStandbyBeforeThatIsSacked) {
   constexpr uint32_t kUnconfirmed = 400;
   pair.Kill(Side::kB);
   Send(Side::kA, kBacklog + 1, kUnconfirmed, /*ordered=*/true);
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
   while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
-  const std::set<uint32_t> journalled = JournalledAtNextSack(Side::kA);
-  EXPECT_EQ(std::distance(journalled.upper_bound(kBacklog), journalled.end()), kUnconfirmed);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kA);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kUnconfirmed);
 }
 
-TEST_F(SecondCopy, ResumedJournalStaysUntilItsSuccessorIsWhole) {
+TEST_F(SecondCopy, ResumedWalStaysUntilItsSuccessorIsWhole) {
   pair.Kill(Side::kB);
   pair.RunFor(2s);
   pair.Kill(Side::kA);
-  const uint64_t resumed = pair.journal(Side::kA).rbegin()->first;
+  const uint64_t resumed = pair.wal(Side::kA).rbegin()->first;
   pair.Start(Side::kA);
   int turns_filling = 0;
-  for (; pair.node(Side::kA).status().journal != JournalState::kComplete; pair.RunFor(1ms)) {
-    turns_filling += pair.node(Side::kA).status().journal == JournalState::kFilling;
-    ASSERT_TRUE(pair.journal(Side::kA).contains(resumed));
+  for (; pair.node(Side::kA).status().wal != WalState::kComplete; pair.RunFor(1ms)) {
+    turns_filling += pair.node(Side::kA).status().wal == WalState::kFilling;
+    ASSERT_TRUE(pair.wal(Side::kA).contains(resumed));
   }
   EXPECT_GT(turns_filling, 2);
 }
@@ -132,54 +132,54 @@ TEST_F(SecondCopy, DeposedPrimaryKeepsItsCopyWhileItCatchesUp) {
 
 TEST_F(SecondCopy, OutlastsACatchUpThatNeverEndsAndThenGoesToTheSpool) {
   pair.Kill(Side::kB);
-  pair.RunFor(2s);  // A's journal is complete.
-  const fuzz::SmallPair::Journal journal = pair.journal(Side::kA);
+  pair.RunFor(2s);  // A's WAL is complete.
+  const fuzz::SmallPair::Wal wal = pair.wal(Side::kA);
   pair.Start(Side::kB);
   pair.RunFor(2s);
   pair.Kill(Side::kA);
   pair.RunFor(1s);
-  pair.journal(Side::kA) = journal;
+  pair.wal(Side::kA) = wal;
   pair.on_link = [](Bytes& bytes) { bytes.clear(); };
   pair.Start(Side::kA);
   pair.RunFor(1s);
   ASSERT_EQ(pair.node(Side::kA).role(), Role::kCatchingUp);
   EXPECT_GE(pair.node(Side::kA).status().kept_bytes, kBacklog * 500);
-  EXPECT_EQ(pair.journal(Side::kA), journal);
+  EXPECT_EQ(pair.wal(Side::kA), wal);
 
   pair.Kill(Side::kB);
-  pair.RunFor(2 * pair::Config().afresh_after);
+  pair.RunFor(2 * pair::Config().cold_start_after);
   EXPECT_GE(pair.spooled_bytes, kBacklog * 500);
-  EXPECT_TRUE(pair.journal(Side::kA).contains(journal.rbegin()->first)) << "until the spool is safe";
+  EXPECT_TRUE(pair.wal(Side::kA).contains(wal.rbegin()->first)) << "until the spool is safe";
 }
 
-class JournalBesideAStandby : public SecondCopy {
+class WalBesideAStandby : public SecondCopy {
  protected:
-  JournalBesideAStandby() : SecondCopy(/*journal_always=*/true) {}
+  WalBesideAStandby() : SecondCopy(/*wal_always=*/true) {}
 };
 
-TEST_F(JournalBesideAStandby, OutlastsASwitchoverToADeadStandby) {
-  const uint64_t whole = pair.journal(Side::kA).rbegin()->first;
+TEST_F(WalBesideAStandby, OutlastsASwitchoverToADeadStandby) {
+  const uint64_t whole = pair.wal(Side::kA).rbegin()->first;
   pair.Kill(Side::kB);
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
   while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
-  for (; pair.node(Side::kA).status().journal != JournalState::kComplete; pair.RunFor(1ms)) {
-    ASSERT_TRUE(pair.journal(Side::kA).contains(whole));
+  for (; pair.node(Side::kA).status().wal != WalState::kComplete; pair.RunFor(1ms)) {
+    ASSERT_TRUE(pair.wal(Side::kA).contains(whole));
   }
-  EXPECT_FALSE(pair.journal(Side::kA).contains(whole));
+  EXPECT_FALSE(pair.wal(Side::kA).contains(whole));
 }
 
-TEST_F(JournalBesideAStandby, IsErasedOnceTheSuccessorFeedsTheFormerPrimary) {
+TEST_F(WalBesideAStandby, IsErasedOnceTheSuccessorFeedsTheFormerPrimary) {
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
   pair.RunFor(100ms);
   Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
   pair.RunFor(100ms);
-  EXPECT_TRUE(pair.journal(Side::kA).empty());
+  EXPECT_TRUE(pair.wal(Side::kA).empty());
 }
 
 // The application consumes all that was offered, in two commits. Its association's Up is the first delivery.
 class UnreplicatedCommit : public SecondCopy {
  protected:
-  UnreplicatedCommit() : SecondCopy(/*journal_always=*/true) {
+  UnreplicatedCommit() : SecondCopy(/*wal_always=*/true) {
     pair.Attach(Side::kA);
     pair.RunFor(2s);
   }
@@ -190,17 +190,17 @@ class UnreplicatedCommit : public SecondCopy {
   std::set<uint32_t> InMemory(Side side) { return TsnsIn(*pair.node(side).copies().front()); }
 };
 
-TEST_F(UnreplicatedCommit, FreesNothingOnThePrimaryThoughItsJournalIsCompacted) {
-  const uint64_t segment = pair.journal(Side::kA).rbegin()->first;
+TEST_F(UnreplicatedCommit, FreesNothingOnThePrimaryThoughItsWalIsCompacted) {
+  const uint64_t segment = pair.wal(Side::kA).rbegin()->first;
   pair.on_link = [](Bytes& bytes) { bytes.clear(); };
   ConsumeAll();
   pair.RunFor(50ms);
-  ASSERT_GT(pair.journal(Side::kA).rbegin()->first, segment);
+  ASSERT_GT(pair.wal(Side::kA).rbegin()->first, segment);
   EXPECT_EQ(InMemory(Side::kA).size(), kBacklog);
-  EXPECT_EQ(Journalled(Side::kA).size(), kBacklog);
+  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
 }
 
-TEST_F(UnreplicatedCommit, FreesNothingOnTheStandbyWhileTheJournalLacksIt) {
+TEST_F(UnreplicatedCommit, FreesNothingOnTheStandbyWhileTheWalLacksIt) {
   pair.disk_hangs = true;
   ConsumeAll();
   pair.RunFor(16ms);
@@ -212,8 +212,8 @@ TEST_F(UnreplicatedCommit, IsFreedEverywhereSoonAfterItIsReplicated) {
   ConsumeAll();
   pair.RunFor(200ms);
   for (const Side side : kSides) EXPECT_TRUE(InMemory(side).empty());
-  EXPECT_TRUE(Journalled(Side::kA).empty());
-  EXPECT_EQ(pair.journal(Side::kA).size(), 1u);
+  EXPECT_TRUE(InWal(Side::kA).empty());
+  EXPECT_EQ(pair.wal(Side::kA).size(), 1u);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-hitless_unit_tests(cover hitless_host)
+hitless_unit_tests(failover_method hitless_host)
 
 hitless_python_tests(operations)
 set_tests_properties(operations PROPERTIES RUN_SERIAL ON LABELS waits)

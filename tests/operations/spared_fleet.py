@@ -65,7 +65,7 @@ class SparedFleet:
         for node, address in zip("ab", management.split(",")):
             config = self.folder / pair / node / "hitless.toml"
             text = config.read_text().replace("[spares]", f'[spares]\nname = "{pair}-{node}"\n{self.settings}')
-            config.write_text(f"realtime_priority = 0\nshards = 1\n{text}")
+            config.write_text(f"realtime_priority = 0\nio_threads = 1\n{text}")
             self.gateways[pair, node] = Gateway(self._add_machine()[0], config, address)
         for node in "ab":
             self.gateways[pair, node].start()

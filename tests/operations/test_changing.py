@@ -34,7 +34,7 @@ def test_drained_machine_stops_without_ending_an_association(make_site):
     assert "unprotected" in site.b.ask("drain", expect=1)["error"]
 
 
-def test_stopping_both_gateways_at_once_leaves_the_state_in_a_journal(site):
+def test_stopping_both_gateways_at_once_leaves_the_state_in_a_wal(site):
     for gateway in (site.a, site.b):
         gateway.process.terminate()
     for gateway in (site.a, site.b):

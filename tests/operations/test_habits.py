@@ -78,8 +78,10 @@ def test_status_and_the_log_name_what_is_missing(make_site):
     site.start_peer([2905, 2906])
     eventually(lambda: "(from port 10001 to port 2906, over UDP)" in log_of(site))
     eventually(lambda: site.a.host.run("hitless", "status", site.a.config).returncode == 4)
-    cover = eventually(lambda: (cover := site.a.status()["cover"])["opening"] == 1 and cover)
-    assert sum(cover["covered"].values()) + cover["exposed"] == 1
+    failover_method = eventually(
+        lambda: (failover_method := site.a.status()["failover_method"])["opening"] == 1 and failover_method
+    )
+    assert sum(failover_method["by_method"].values()) + failover_method["exposed"] == 1
 
 
 def fields_of(value):

@@ -40,9 +40,13 @@ def test_either_machine_tells_which_associations_are_exposed_and_the_remedy(make
     site.start_peer([2905] * 100 + [3868] * 50, "--asconf", "off")  # more than one page
     site.await_associations(150)
 
-    eventually(lambda: site.b.status()["cover"]["covered"]["peer-timers"] == 50)
-    cover = site.b.status()["cover"]
-    assert (cover["exposed"], cover["unprobed"], cover["if_lost"]["a"]["exposed"]) == (100, 0, 100)
+    eventually(lambda: site.b.status()["failover_method"]["by_method"]["peer-timers"] == 50)
+    failover_method = site.b.status()["failover_method"]
+    assert (failover_method["exposed"], failover_method["unprobed"], failover_method["if_lost"]["a"]["exposed"]) == (
+        100,
+        0,
+        100,
+    )
     assert re.search(r"EXPOSED +100: turn on steering.adoption", site.a.text("status"))
     assert metrics_of(site.a)["hitless_exposed_associations"] == 100
 

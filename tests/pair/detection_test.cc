@@ -22,9 +22,9 @@ TEST_F(Pair, DeathNoticeSparesTheSilenceAndTheLeaseButOnlyOfTheProcessThatItName
   EXPECT_LE(TimeTakeover(), 4ms);
 }
 
-TEST_F(Pair, HungLoopIsTakenOverWhenPatienceEnds) {
+TEST_F(Pair, HungLoopIsTakenOverAfterTheMaxTimeout) {
   a_->vouched_for = true;
-  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 4);
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.max_timeout), 4);
 }
 
 TEST_F(Pair, LateLoopLosesItsLeaseAndThenItsMachineIsMissedAtOnce) {
@@ -43,27 +43,27 @@ TEST_F(Pair, ShortStallsOfTheNetworkPrepareBothNodesForLongOnes) {
   EXPECT_EQ(world_.store, before);
 }
 
-TEST_F(Pair, NoStallOfTheNetworkMakesATakeoverSlowerThanPatience) {
+TEST_F(Pair, NoStallOfTheNetworkMakesATakeoverSlowerThanTheMaxTimeout) {
   for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
-  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.patience), 5);
+  EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.max_timeout), 5);
 }
 
-TEST_F(Pair, MateThatHasHungUpGetsNoAllowance) {
+TEST_F(Pair, MateThatHasHungUpGetsNoExtraTimeout) {
   for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
   b_->mate.OnHungUp();
   EXPECT_LE(TimeTakeover(), b_->config.suspect_after + 3ms);
 }
 
-TEST_F(Pair, AllowanceOutlivesARestartAndFadesInTenMinutes) {
+TEST_F(Pair, ExtraTimeoutOutlivesARestartAndFadesInTenMinutes) {
   for (const Duration stall : {16ms, 50ms}) Flip(a_->held_up, stall);
   b_ = std::make_unique<Machine>(world_, Side::kB);
   Run(1s);
-  EXPECT_GT(b_->mate.allowance(), 200ms);
+  EXPECT_GT(b_->mate.extra_timeout(), 200ms);
   for (int minute = 0; minute < 10; ++minute) {
     world_.now += 1min;
     Run(20ms);
   }
-  EXPECT_EQ(b_->mate.allowance(), 0s);
+  EXPECT_EQ(b_->mate.extra_timeout(), 0s);
 }
 
 TEST_F(Pair, NearMissesOfTheWholeMachineEarnAMarginThatKeepsATakeoverUnder100Ms) {
@@ -73,13 +73,13 @@ TEST_F(Pair, NearMissesOfTheWholeMachineEarnAMarginThatKeepsATakeoverUnder100Ms)
   EXPECT_LE(TimeTakeover(), 83ms);
 }
 
-TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoAllowance) {
+TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoExtraTimeout) {
   Flip(b_->running, 100ms);
   Flip(b_->heard, 100ms);
   b_->vouched_for = true;
   Flip(b_->running, 100ms);
-  EXPECT_EQ(a_->mate.allowance(), 0s);
-  EXPECT_EQ(b_->mate.allowance(), 0s);
+  EXPECT_EQ(a_->mate.extra_timeout(), 0s);
+  EXPECT_EQ(b_->mate.extra_timeout(), 0s);
 }
 
 TEST_F(Pair, MateWithALongerLimitIsGivenIt) {
@@ -103,10 +103,10 @@ TEST_F(Pair, StandbyThatIsHeardElsewhereOutlastsAHiccupOfTheLinkButNotACut) {
   EXPECT_FALSE(world_.store.record->standby);
 }
 
-TEST_F(Pair, NoStallOfTheNetworkMakesACutLinkCostMoreThanPatience) {
+TEST_F(Pair, NoStallOfTheNetworkMakesACutLinkCostMoreThanTheMaxTimeout) {
   for (const Duration stall : {16ms, 50ms, 200ms}) Flip(a_->held_up, stall);
   b_->heard_on_link = false;
-  Run(a_->config.patience - 10ms);
+  Run(a_->config.max_timeout - 10ms);
   EXPECT_TRUE(AWaitsForB());
   Run(15ms);
   EXPECT_FALSE(AWaitsForB());

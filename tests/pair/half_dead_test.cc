@@ -1,5 +1,5 @@
 #include "pair/audience.h"
-#include "pair/hearing.h"
+#include "pair/reachability_probe.h"
 #include "pair_fixture.h"
 
 namespace hitless::pair {
@@ -123,20 +123,20 @@ INSTANTIATE_TEST_SUITE_P(, SecondMachine, testing::Values(Side::kA, Side::kB));
 TEST_P(SecondMachine, IsRefusedByAProtectedPairAndChangesNothing) {
   const Record before = *world_.store.record;
   EXPECT_TRUE(RunBesideIt(5s));
-  RunBesideIt(2 * second_.config.afresh_after);
+  RunBesideIt(2 * second_.config.cold_start_after);
   EXPECT_EQ(world_.store.record->primary, before.primary);
   EXPECT_EQ(world_.store.record->standby, before.standby);
-  EXPECT_EQ(world_.store.record->journal, before.journal);
+  EXPECT_EQ(world_.store.record->wal, before.wal);
 }
 
 TEST_P(SecondMachine, NeverEndsTheLineageOfALonePrimary) {
   b_->running = false;
   Run(1s);
-  EXPECT_EQ(RunBesideIt(2 * second_.config.afresh_after), GetParam() == Side::kA);
+  EXPECT_EQ(RunBesideIt(2 * second_.config.cold_start_after), GetParam() == Side::kA);
   EXPECT_EQ(world_.store.record->primary, a_->membership.self());
 }
 
-TEST_P(SecondMachine, KnockDoesNotReleaseTheStandbyFromItsPromise) {
+TEST_P(SecondMachine, KnockDoesNotEndFailsafeMode) {
   a_->reaches_arbiter = b_->reaches_arbiter = false;
   Run(3s);
   a_->heard = b_->heard = false;
@@ -152,24 +152,24 @@ TEST_P(SecondMachine, KnockDoesNotReleaseTheStandbyFromItsPromise) {
 class Probing : public testing::Test {
  protected:
   struct Prober {
-    Hearing hearing;
+    ReachabilityProbe reachability;
     bool answered = true;
     size_t rounds = 0;
 
     Fitness fitness() const {
       Fitness found;
-      hearing.FillIn(found);
+      reachability.FillIn(found);
       return found;
     }
   };
 
   void Run(Duration duration, uint64_t packets_per_ms = 0) {
     for (const Instant end = watch_.now() + duration; watch_.now() < end; watch_.Advance(watch_.now() + 1ms)) {
-      primary_.hearing.OnTraffic(packets_per_ms);
+      primary_.reachability.OnTraffic(packets_per_ms);
       for (auto [self, mate] : {std::pair(&primary_, &standby_), std::pair(&standby_, &primary_)}) {
-        if (self->hearing.Poll(mate->fitness(), 0s) == 0) continue;
+        if (self->reachability.Poll(mate->fitness(), 0s) == 0) continue;
         ++self->rounds;
-        if (self->answered) self->hearing.OnAnswer(watch_.now());
+        if (self->answered) self->reachability.OnAnswer(watch_.now());
       }
     }
   }
@@ -180,8 +180,8 @@ class Probing : public testing::Test {
   }
 
   Watch watch_{Instant{1000s}, 4ms};
-  Prober primary_{Hearing(watch_)};
-  Prober standby_{Hearing(watch_)};
+  Prober primary_{ReachabilityProbe(watch_)};
+  Prober standby_{ReachabilityProbe(watch_)};
 };
 
 TEST(GivingWay, PeerThatIgnoresTheStandbyDoesNotKeepABrokenPrimaryInItsRole) {
@@ -200,7 +200,7 @@ TEST_F(Probing, ProbesOutOfTurnDoNotPutOffTheVerdict) {
   Run(1s, 10);
   primary_.answered = false;
   for (int count = 0; count < 12; ++count) {
-    primary_.hearing.ProbeNow();
+    primary_.reachability.ProbeNow();
     Run(10ms, 10);
   }
   EXPECT_TRUE(flaws().call_for_giving_way());
@@ -241,7 +241,7 @@ TEST_F(Probing, RepeatedAnswerProvesNothing) {
   Run(1s, 10);
   primary_.answered = false;
   for (int step = 0; step < 20; ++step) {
-    primary_.hearing.OnAnswer(primary_.hearing.proven_at());
+    primary_.reachability.OnAnswer(primary_.reachability.proven_at());
     Run(10ms, 10);
   }
   EXPECT_TRUE(flaws().call_for_giving_way());

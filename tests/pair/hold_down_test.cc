@@ -36,7 +36,7 @@ class StandbysAddress : public testing::Test {
   Watch watch_{now_, 4ms};
   Config config_;
   HoldDown hold_down_{config_, watch_};
-  Stance standby_;
+  NodeStatus standby_;
   bool needs_mate_ = false;
 };
 

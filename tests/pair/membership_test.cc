@@ -11,7 +11,7 @@ TEST_F(Pair, FirstStartMakesAPrimaryAndBStandby) {
   EXPECT_EQ(RoleOf(a_), Role::kPrimary);
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
   EXPECT_EQ(a_->membership.primary()->WhyUnprotected(), std::nullopt);
-  EXPECT_EQ(a_->membership.primary()->journal(), std::nullopt);
+  EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt);
 }
 
 TEST_F(Pair, StateThatIsProvenStaleIsNotCarriedOnByTheStandby) {
@@ -45,7 +45,7 @@ TEST_F(Pair, LateAnswerFromAnotherStoreIsIgnored) {
 TEST_F(Pair, StandbyPromotesOnlyAfterThePrimarysFenceHasClosed) {
   EXPECT_LE(TimeTakeover(), a_->config.suspect_after + 3ms);
   EXPECT_LT(a_->membership.fence(), world_.now);
-  EXPECT_EQ(b_->membership.primary()->journal(), world_.store.record->journal.id);
+  EXPECT_EQ(b_->membership.primary()->wal(), world_.store.record->wal.id);
 }
 
 TEST_F(Pair, SwitchoverIsRefusedOnePollAfterTheStandbyAloneHasLostTheArbiter) {
@@ -121,7 +121,7 @@ TEST_F(Pair, SuccessorOfAPrimaryThatIsStillHeardWaitsOutItsLease) {
   for (const Instant give_up = world_.now + 5s; RoleOf(b_) != Role::kPrimary; world_.now += 1ms) {
     ASSERT_LT(world_.now, give_up);
     Turn(*a_, *b_);
-    if (a_->membership.stance().stuck) b_->heard = false;  // It never learns that it has been replaced.
+    if (a_->membership.node_status().stuck) b_->heard = false;  // It never learns that it has been replaced.
     Turn(*b_, *a_);
   }
   ASSERT_EQ(RoleOf(a_), Role::kPrimary);
@@ -153,7 +153,7 @@ TEST_F(Pair, DemotedStandbyNeverTakesOverAndKeepsItsCopyUntilTheLineageHasEnded)
   ASSERT_EQ(RoleOf(b_), Role::kCatchingUp);
   const Member demoted = b_->membership.self();
   a_->running = false;
-  Run(b_->config.afresh_after - 100ms);
+  Run(b_->config.cold_start_after - 100ms);
   EXPECT_EQ(b_->membership.self(), demoted);
   EXPECT_EQ(world_.store.record->primary, a_->membership.self());
   Run(1s);
@@ -240,59 +240,59 @@ TEST_F(Pair, CatchUpEndsOnALinkWhoseEveryConnectionIsSlowAtFirst) {
   EXPECT_EQ(attempts, 3);
 }
 
-TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheJournalIsOptional) {
+TEST_F(Pair, LonePrimaryWaitsForABadDiskUnlessTheWalIsOptional) {
   b_->running = false;
   Run(100ms);
-  const uint64_t journal = world_.store.record->journal.id;
+  const uint64_t wal = world_.store.record->wal.id;
   a_->disk_full = true;
   Run(2s);
-  EXPECT_EQ(a_->membership.primary()->journal(), journal);
+  EXPECT_EQ(a_->membership.primary()->wal(), wal);
 
-  a_->config.journal_optional = true;
+  a_->config.wal_optional = true;
   Run(10ms);
-  EXPECT_EQ(a_->membership.primary()->journal(), std::nullopt);
-  EXPECT_NE(world_.store.record->journal.id, journal);
+  EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt);
+  EXPECT_NE(world_.store.record->wal.id, wal);
 }
 
 TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups) {
-  a_->config.journal_always = true;
-  const uint64_t journal = world_.store.record->journal.id;
-  a_->disk_delay = a_->config.slow_journal / 2;
-  Run(a_->config.slow_journal / 2);
-  EXPECT_EQ(world_.store.record->journal.id, journal);
-  Run(a_->config.slow_journal);
-  EXPECT_NE(world_.store.record->journal.id, journal);
+  a_->config.wal_always = true;
+  const uint64_t wal = world_.store.record->wal.id;
+  a_->disk_delay = a_->config.slow_wal / 2;
+  Run(a_->config.slow_wal / 2);
+  EXPECT_EQ(world_.store.record->wal.id, wal);
+  Run(a_->config.slow_wal);
+  EXPECT_NE(world_.store.record->wal.id, wal);
 }
 
-TEST_F(Pair, SlowJournalIsNotGivenUpTogetherWithTheStandby) {
-  a_->config.journal_always = true;
-  const uint64_t journal = world_.store.record->journal.id;
-  a_->disk_delay = 2 * a_->config.slow_journal;
+TEST_F(Pair, SlowWalIsNotGivenUpTogetherWithTheStandby) {
+  a_->config.wal_always = true;
+  const uint64_t wal = world_.store.record->wal.id;
+  a_->disk_delay = 2 * a_->config.slow_wal;
   b_->running = false;
   Flip(a_->reaches_arbiter, 1s);
   Run(1s);
   EXPECT_FALSE(world_.store.record->standby);
-  EXPECT_EQ(world_.store.record->journal.id, journal);
+  EXPECT_EQ(world_.store.record->wal.id, wal);
 }
 
-TEST_F(Pair, JournalThatStoodInDuringTheDisksRestGoesOnWhenTheStandbyReturns) {
-  a_->config.journal_always = true;
+TEST_F(Pair, WalThatStoodInDuringTheDisksRestGoesOnWhenTheStandbyReturns) {
+  a_->config.wal_always = true;
   Flip(a_->disk_full, 5ms);
-  ASSERT_EQ(a_->membership.primary()->journal(), std::nullopt);
+  ASSERT_EQ(a_->membership.primary()->wal(), std::nullopt);
   Flip(b_->running, 50ms);
   ASSERT_EQ(RoleOf(b_), Role::kStandby);
-  EXPECT_EQ(a_->membership.primary()->journal(), world_.store.record->journal.id);
+  EXPECT_EQ(a_->membership.primary()->wal(), world_.store.record->wal.id);
 }
 
 TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatAddsFiftyMillisecondsToEveryRoundTrip) {
-  a_->config.journal_always = true;
-  const uint64_t journal = world_.store.record->journal.id;
+  a_->config.wal_always = true;
+  const uint64_t wal = world_.store.record->wal.id;
   a_->disk_delay = 30ms;
   Run(2s);
-  EXPECT_EQ(world_.store.record->journal.id, journal);
+  EXPECT_EQ(world_.store.record->wal.id, wal);
   a_->disk_delay = 50ms;
   Run(500ms);
-  EXPECT_NE(world_.store.record->journal.id, journal);
+  EXPECT_NE(world_.store.record->wal.id, wal);
 }
 
 TEST_F(Pair, DeposedPrimarysSpoolIsNotExactThoughTheArbiterForgetsItsSuccessor) {
@@ -303,49 +303,49 @@ TEST_F(Pair, DeposedPrimarysSpoolIsNotExactThoughTheArbiterForgetsItsSuccessor) 
   Run(100ms);
   ASSERT_TRUE(a_->membership.has_remains());
   world_.store = {.arbiter = 2};
-  Run(3 * a_->config.afresh_after);
+  Run(3 * a_->config.cold_start_after);
   EXPECT_FALSE(a_->spooled.value().exact);
 }
 
-TEST_F(Pair, RecordThatIsOnlyHearsayIsNotConfirmedByAnEarlierEmptyReading) {
-  const Reading hearsay = std::exchange(world_.store, {.arbiter = 2});
+TEST_F(Pair, RecordThatIsOnlyUnconfirmedIsNotConfirmedByAnEarlierEmptyReading) {
+  const Reading unconfirmed = std::exchange(world_.store, {.arbiter = 2});
   a_->running = false;
   b_ = std::make_unique<Machine>(world_, Side::kB);
   Run(100ms);
   ASSERT_GT(b_->arbiter.confirmed_at(), kLongAgo);
-  b_->arbiter.Learn(hearsay);
+  b_->arbiter.Learn(unconfirmed);
   EXPECT_EQ(b_->arbiter.confirmed_at(), kLongAgo);
 }
 
-TEST(IsLastWholeState, OnlyOfTheLastEpochAndOfAJournalThatReachesTheRecordsLastMark) {
+TEST(IsLastWholeState, OnlyOfTheLastEpochAndOfAWalThatReachesTheRecordsLastMark) {
   const Lineage ended{.first_epoch = {1}};
-  const Record afresh{.epoch = {5}, .lineage = {.first_epoch = {3}}, .former = FormerLineage{ended, {7, 10}}};
-  EXPECT_TRUE(IsLastWholeState({ended, {2}, {7, 10}, true}, afresh));
-  EXPECT_TRUE(IsLastWholeState({ended, {2}, {kNoJournal}, true}, afresh));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 10}, false}, afresh));
-  EXPECT_FALSE(IsLastWholeState({ended, {1}, {7, 10}, true}, afresh));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 9}, true}, afresh));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {8, 10}, true}, afresh));
+  const Record cold_start{.epoch = {5}, .lineage = {.first_epoch = {3}}, .former = FormerLineage{ended, {7, 10}}};
+  EXPECT_TRUE(IsLastWholeState({ended, {2}, {7, 10}, true}, cold_start));
+  EXPECT_TRUE(IsLastWholeState({ended, {2}, {kNoWal}, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 10}, false}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {1}, {7, 10}, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 9}, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {8, 10}, true}, cold_start));
 }
 
-TEST_F(Pair, RecordOfALaterLineageStillShowsThatAJournalWasTakenOverFrom) {
-  Remains journal{.lineage = world_.store.record->lineage,
-                  .epoch = world_.store.record->epoch,
-                  .mark = world_.store.record->journal,
-                  .sound = true};
+TEST_F(Pair, RecordOfALaterLineageStillShowsThatAWalWasTakenOverFrom) {
+  Remains wal{.lineage = world_.store.record->lineage,
+              .epoch = world_.store.record->epoch,
+              .mark = world_.store.record->wal,
+              .sound = true};
   a_->running = false;
   Run(100ms);
   b_ = std::make_unique<Machine>(world_, Side::kB);
   Run(100ms + kUnansweredKnock);
-  ASSERT_NE(world_.store.record->lineage, journal.lineage);
-  EXPECT_FALSE(IsLastWholeState(journal, *world_.store.record));
+  ASSERT_NE(world_.store.record->lineage, wal.lineage);
+  EXPECT_FALSE(IsLastWholeState(wal, *world_.store.record));
 }
 
-TEST_F(Pair, NodeThatIsBackInARealmWhichItGaveUpLearnsFromItsStandby) {
+TEST_F(Pair, NodeThatIsBackInAClusterWhichItGaveUpLearnsFromItsStandby) {
   const Reading original = std::exchange(world_.store, {.arbiter = 2});
   a_->running = false;
-  Run(3 * b_->config.afresh_after);
-  ASSERT_NE(world_.store.record->lineage.realm, original.record->lineage.realm);
+  Run(3 * b_->config.cold_start_after);
+  ASSERT_NE(world_.store.record->lineage.cluster_id, original.record->lineage.cluster_id);
   world_.store = original;
   a_->running = true;
   Run(3s);
@@ -381,7 +381,7 @@ TEST_F(Pair, NodeThatHasSpooledRejoinsAMateThatHasRevivedItsLineage) {
   world_.store = {.arbiter = 2};
   b_ = std::make_unique<Machine>(world_, Side::kB);
   b_->membership.Inherit({revived.record->lineage, revived.record->epoch});
-  Run(2 * b_->config.afresh_after);
+  Run(2 * b_->config.cold_start_after);
   ASSERT_TRUE(b_->spooled);
 
   world_.store = revived;
@@ -390,7 +390,7 @@ TEST_F(Pair, NodeThatHasSpooledRejoinsAMateThatHasRevivedItsLineage) {
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
-TEST_F(Pair, PromiseLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
+TEST_F(Pair, FailsafeModeLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
   a_->reaches_arbiter = b_->reaches_arbiter = false;
   Run(2s);
   b_->running = false;
@@ -404,13 +404,13 @@ TEST_F(Pair, PromiseLetsThePrimaryGoOnWithNeitherArbiterNorStandby) {
   EXPECT_EQ(world_.store.record->primary.side, Side::kA);
 }
 
-TEST_F(Pair, StandbyWhoseSwapMayYetLandGivesNoPromise) {
+TEST_F(Pair, StandbyWhoseSwapMayYetLandStaysOutOfFailsafeMode) {
   a_->reaches_arbiter = b_->swaps_reach_arbiter = a_->heard = false;
   Run(100ms);
   a_->heard = b_->swaps_reach_arbiter = true;
   b_->reaches_arbiter = false;
   Run(3s);
-  EXPECT_EQ(b_->membership.stance().promise, 0);
+  EXPECT_EQ(b_->membership.node_status().failsafe_on, 0);
 
   for (const ArbiterRequest& request : b_->delayed) world_.Apply(request);
   a_->reaches_arbiter = b_->reaches_arbiter = true;
@@ -419,7 +419,7 @@ TEST_F(Pair, StandbyWhoseSwapMayYetLandGivesNoPromise) {
   EXPECT_EQ(RoleOf(a_), Role::kStandby);
 }
 
-TEST_F(Pair, PromiseEndsWhenTheArbiterIsBack) {
+TEST_F(Pair, FailsafeModeEndsWhenTheArbiterIsBack) {
   a_->reaches_arbiter = b_->reaches_arbiter = false;
   Run(2s);
   a_->reaches_arbiter = b_->reaches_arbiter = true;
@@ -449,7 +449,7 @@ TEST_F(Pair, LineageNeverTakesTheNameOfOneThatALostStoreKnew) {
   Run(100ms);
   a_->running = false;
   b_ = std::make_unique<Machine>(world_, Side::kB);
-  Run(b_->config.afresh_after + 1s);
+  Run(b_->config.cold_start_after + 1s);
   const Lineage forgotten = world_.store.record->lineage;
 
   world_.store = {.arbiter = 2};
@@ -459,8 +459,8 @@ TEST_F(Pair, LineageNeverTakesTheNameOfOneThatALostStoreKnew) {
   ASSERT_EQ(world_.store.record.value().epoch, Epoch{1});
   a_ = std::make_unique<Machine>(world_, Side::kA);
   b_ = std::make_unique<Machine>(world_, Side::kB);
-  Run(b_->config.afresh_after + 1s);
-  EXPECT_EQ(world_.store.record->lineage.realm, forgotten.realm);
+  Run(b_->config.cold_start_after + 1s);
+  EXPECT_EQ(world_.store.record->lineage.cluster_id, forgotten.cluster_id);
   EXPECT_GT(world_.store.record->lineage.first_epoch, forgotten.first_epoch);
 }
 
@@ -469,12 +469,12 @@ TEST_F(Pair, LonePrimaryCallsASpareThroughAnEmptiedArbiterAndRestoresItWithWhoev
   b_->running = false;
   Run(100ms);
   world_.store = {.arbiter = 2};
-  Run(2 * a_->config.afresh_after - 1s);
+  Run(2 * a_->config.cold_start_after - 1s);
   EXPECT_FALSE(world_.store.record);
   Run(5s);
   ASSERT_TRUE(world_.store.record);
   EXPECT_TRUE(world_.store.record->is_posted_offer() && world_.store.record->holders.vacant);
-  EXPECT_TRUE(a_->arbiter.stray());
+  EXPECT_TRUE(a_->arbiter.after_reset());
 
   b_ = std::make_unique<Machine>(world_, Side::kB);
   Run(3s);
@@ -483,15 +483,15 @@ TEST_F(Pair, LonePrimaryCallsASpareThroughAnEmptiedArbiterAndRestoresItWithWhoev
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
 }
 
-TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly) {
+TEST_F(Pair, EmptyNodeColdStartsOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactly) {
   b_->running = false;
   Run(100ms);
   a_->running = false;
   b_ = std::make_unique<Machine>(world_, Side::kB);
-  Run(b_->config.afresh_after - 1s);
+  Run(b_->config.cold_start_after - 1s);
   EXPECT_EQ(RoleOf(b_), Role::kJoining);
   Run(2s);
-  EXPECT_EQ(world_.store.record->reason, Reason::kAfresh);
+  EXPECT_EQ(world_.store.record->reason, Reason::kColdStart);
 
   a_->running = true;
   Run(100ms);
@@ -499,13 +499,13 @@ TEST_F(Pair, EmptyNodeStartsAfreshOnlyAfterTheSetTimeAndTheSilentOneSpoolsExactl
   EXPECT_EQ(RoleOf(a_), Role::kStandby);
 }
 
-TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheJournalThatTheRecordNames) {
+TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheWalThatTheRecordNames) {
   b_->running = false;
   Run(100ms);
-  world_.store.record->journal.position = 10;
+  world_.store.record->wal.position = 10;
   const Reading alone = world_.store;
   const Record& record = *alone.record;
-  const auto restart_with = [&](JournalMark mark, bool sound) {
+  const auto restart_with = [&](WalMark mark, bool sound) {
     world_.store = alone;
     a_ = std::make_unique<Machine>(world_, Side::kA);
     a_->membership.Inherit({record.lineage, record.epoch, mark, sound});
@@ -515,10 +515,10 @@ TEST_F(Pair, RestartedLonePrimaryResumesOnlyTheJournalThatTheRecordNames) {
     EXPECT_EQ(a_->spooled.has_value(), world_.store.record->lineage != record.lineage);
     return world_.store.record->reason;
   };
-  EXPECT_EQ(restart_with({record.journal.id, 12}, true), Reason::kResumed);
-  EXPECT_EQ(restart_with({record.journal.id, 9}, true), Reason::kAfresh);
-  EXPECT_EQ(restart_with({record.journal.id, 12}, false), Reason::kAfresh);
-  EXPECT_EQ(restart_with({record.journal.id + 1, 12}, true), Reason::kAfresh);
+  EXPECT_EQ(restart_with({record.wal.id, 12}, true), Reason::kResumed);
+  EXPECT_EQ(restart_with({record.wal.id, 9}, true), Reason::kColdStart);
+  EXPECT_EQ(restart_with({record.wal.id, 12}, false), Reason::kColdStart);
+  EXPECT_EQ(restart_with({record.wal.id + 1, 12}, true), Reason::kColdStart);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ struct Machine {
   Membership membership;
 
   bool running = true;
-  bool vouched_for = false;  // while not running: its sentinels repeat its last heartbeat
+  bool vouched_for = false;  // while not running: its backup heartbeat threads repeat its last heartbeat
   bool held_up = false;      // the network keeps its heartbeats for later
   bool heard = true;
   bool heard_on_link = true;
@@ -123,8 +123,8 @@ class Pair : public testing::Test {
       progress.testimony.application_proven_at = std::min(world_.now, *self.application_answers_until);
     }
     progress.linked = progress.follower.has_value();
-    if (const PrimaryRules* rules = self.membership.primary(); rules && rules->journal()) {
-      progress.journal = {.durable = {*rules->journal()}, .failed = self.disk_full, .delay = self.disk_delay};
+    if (const PrimaryRules* rules = self.membership.primary(); rules && rules->wal()) {
+      progress.wal = {.durable = {*rules->wal()}, .failed = self.disk_full, .delay = self.disk_delay};
     }
     while (self.membership.Step(progress)) {
       if (const auto end = self.membership.PollEnd()) self.spooled = end;
@@ -139,7 +139,7 @@ class Pair : public testing::Test {
       world_.Apply(*request);
       if (self.hears_arbiter) self.arbiter.OnReply({request->id, world_.store});
     }
-    const auto heartbeat = self.mate.PollHeartbeat(self.membership.stance());
+    const auto heartbeat = self.mate.PollHeartbeat(self.membership.node_status());
     if (!heartbeat) return;
     self.last_heartbeat.assign(heartbeat->begin(), heartbeat->end());
     self.on_their_way.push_back(self.last_heartbeat);

@@ -12,7 +12,7 @@ import numpy
 
 ROOT = Path(__file__).resolve().parents[2]
 PEER = str(Path(os.environ["HITLESS_BIN"]) / "hitless-peer")
-PATIENCE_S = 30
+TIMEOUT_S = 30
 
 ENTRY = [
     ("due_ns", "<i8"),
@@ -65,7 +65,7 @@ def messages(count, seconds, associations, sizes=(250,), flags=(0,)):
 
 
 def wait_until(condition):
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.02)
@@ -123,7 +123,7 @@ class Side:
             time.sleep(0.003)
 
     def read_line(self):
-        assert select.select([self.process.stdout], [], [], PATIENCE_S)[0], "the peer does not answer"
+        assert select.select([self.process.stdout], [], [], TIMEOUT_S)[0], "the peer does not answer"
         return self.process.stdout.readline()
 
     def tell(self, *commands):

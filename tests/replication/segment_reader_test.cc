@@ -17,7 +17,7 @@ class Segment : public testing::Test {
     for (uint64_t position = 1; position <= 5; ++position) {
       starts_.push_back(bytes_.size());
       const Position durable{std::min<uint64_t>(position - 1, 3)};
-      AppendEntry(bytes_, kSegment, JournalBatch{Position{position}, durable, AsBytes("some facts")});
+      AppendEntry(bytes_, kSegment, WalBatch{Position{position}, durable, AsBytes("some facts")});
     }
   }
 
@@ -26,7 +26,7 @@ class Segment : public testing::Test {
     int batches = 0;
     for (size_t at = 0; at < bytes.size(); at += 13) {
       reader.Feed(bytes.subspan(at, std::min<size_t>(13, bytes.size() - at)));
-      while (const auto entry = reader.Next()) batches += std::holds_alternative<JournalBatch>(*entry);
+      while (const auto entry = reader.Next()) batches += std::holds_alternative<WalBatch>(*entry);
     }
     return {batches, reader.ending()};
   }

@@ -3,13 +3,13 @@
 namespace hitless::sctp::testing {
 namespace {
 
-// What a journal has forgotten is played by the peer alone: it acts as if the gateway had said more.
+// What a WAL has forgotten is played by the peer alone: it acts as if the gateway had said more.
 class OnProbation : public ::testing::Test, protected GatewayAndPeer {
  protected:
   OnProbation() { Connect(); }
 
   void Resume(const Startup& startup = {}) {
-    gateway.ResumeFromJournal(startup);
+    gateway.ResumeFromWal(startup);
     gateway.Flush();
     peer.Take();
   }
@@ -77,7 +77,7 @@ TEST_F(OnProbation, UnansweredQuestionIsRepeated) {
   EXPECT_FALSE(peer.Take(kData).empty());
 }
 
-TEST_F(OnProbation, ForgottenSendCondemnsTheJournalAndItsTsnIsNotReused) {
+TEST_F(OnProbation, ForgottenSendCondemnsTheWalAndItsTsnIsNotReused) {
   Resume();
   Send(1);
   peer.Send(peer.Sack(1));
@@ -86,13 +86,13 @@ TEST_F(OnProbation, ForgottenSendCondemnsTheJournalAndItsTsnIsNotReused) {
   EXPECT_EQ(inbox().confirmed, RequestNumber{});
 }
 
-TEST_F(OnProbation, ForgottenSendInAGapBlockCondemnsTheJournal) {
+TEST_F(OnProbation, ForgottenSendInAGapBlockCondemnsTheWal) {
   Resume();
   peer.Send(peer.Sack(0, {{2, 2}}));
   EXPECT_TRUE(condemned());
 }
 
-TEST_F(OnProbation, ForgottenShutdownCondemnsTheJournal) {
+TEST_F(OnProbation, ForgottenShutdownCondemnsTheWal) {
   Resume();
   peer.Send(ScriptedPeer::Plain(kShutdownAck));
   EXPECT_TRUE(condemned());
@@ -109,7 +109,7 @@ TEST_F(OnProbation, ForgottenShutdownThatShowsOnlyAfterTheProbationEndsItsAssoci
   EXPECT_FALSE(condemned());
 }
 
-TEST_F(OnProbation, PeerThatDiscardsOurSacksCondemnsTheJournal) {
+TEST_F(OnProbation, PeerThatDiscardsOurSacksCondemnsTheWal) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(5, "x"));
   Resend(5);
@@ -130,7 +130,7 @@ TEST_F(OnProbation, PeerThatForgetsAHoleIsMadeToResendAndIsNotBlamedForIt) {
   EXPECT_FALSE(condemned());
 }
 
-TEST_F(OnProbation, SlowPeerThatDiscardsOurSacksCondemnsTheJournalAllTheSame) {
+TEST_F(OnProbation, SlowPeerThatDiscardsOurSacksCondemnsTheWalAllTheSame) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(5, "x"));
   for (int timeouts = 0; timeouts < 3; ++timeouts) {
@@ -154,7 +154,7 @@ TEST_F(OnProbation, GapBlocksAreShownAgainToAPeerThatDoesNotReact) {
   EXPECT_TRUE(condemned());
 }
 
-TEST_F(OnProbation, PeerThatHasSkippedFurtherThanAGapBlockReachesCondemnsTheJournal) {
+TEST_F(OnProbation, PeerThatHasSkippedFurtherThanAGapBlockReachesCondemnsTheWal) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(100'000, "x"));
   Resend(100'000);

@@ -1,12 +1,12 @@
 #include "disk_damage.h"
 
-#include "replication/journal_format.h"
+#include "replication/wal_format.h"
 
 namespace hitless::sim {
 namespace {
 
 struct Survey {
-  std::optional<pair::JournalMark> end;
+  std::optional<pair::WalMark> end;
   size_t vouched_for = 0;  // bytes that a later batch says were synced
 };
 
@@ -21,7 +21,7 @@ Survey Read(uint64_t segment, ByteView file) {
       survey.end = {header->name.id, header->after.value};
       continue;
     }
-    const auto& batch = std::get<replication::JournalBatch>(*entry);
+    const auto& batch = std::get<replication::WalBatch>(*entry);
     survey.end->position = batch.position.value;
     ends[batch.position] = file.size() - rest.size();
     if (ends.contains(batch.durable)) survey.vouched_for = ends[batch.durable];
@@ -46,7 +46,7 @@ void FlipBit(SpoolFolder& folder, Dice& dice) {
   if (!file.empty()) file[dice.Below(file.size())] ^= 1 << dice.Below(8);
 }
 
-std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::JournalMark& recorded) {
+std::optional<Disk::Files> AsOldCopy(const Disk::Files& copy, const pair::WalMark& recorded) {
   for (const auto& [segment, file] : copy) {
     const auto end = Read(segment, file.bytes).end;
     if (end && end->id == recorded.id && end->position >= recorded.position) return std::nullopt;

@@ -49,8 +49,8 @@ void Faults::Inject() {
   Machine* primary = site_.primary();
   Machine& machine = primary && dice_.Percent(40) ? *primary : *site_.machines[dice_.Below(site_.machines.size())];
   const auto is_written = [](const auto& entry) { return !entry.second.bytes.empty(); };
-  const bool has_journal = std::ranges::any_of(machine.disk.files(), is_written);
-  if (has_journal && dice_.Percent(50)) backups_[Index(machine.place)] = machine.disk.files();
+  const bool has_wal = std::ranges::any_of(machine.disk.files(), is_written);
+  if (has_wal && dice_.Percent(50)) backups_[Index(machine.place)] = machine.disk.files();
   (this->*fault)(machine);
 }
 
@@ -83,20 +83,20 @@ void Faults::DamageDisk(Machine& machine) {
                         [&] { missing ? machine.disk.spools.files.clear() : FlipBit(machine.disk.spools, dice_); });
   }
   std::optional<Disk::Files> damaged = Disk::Files{};
-  std::string_view fault = "journal missing";
+  std::string_view fault = "WAL missing";
   if (const auto& record = site_.arbiter.reading().record; record && dice_.Percent(40)) {
-    damaged = AsOldCopy(backups_[Index(machine.place)], record->journal);
-    fault = "journal old";
-    machine.has_unread_journal |= damaged.has_value();
+    damaged = AsOldCopy(backups_[Index(machine.place)], record->wal);
+    fault = "WAL old";
+    machine.has_unread_wal |= damaged.has_value();
     // One that has all that the record ever heard of its ended lineage cannot be told from the last.
-    if (damaged && record->former && !AsOldCopy(*damaged, record->former->journal)) {
+    if (damaged && record->former && !AsOldCopy(*damaged, record->former->wal)) {
       if (!site_.plan.rolls_back) return;
-      fault = "journal of an ended lineage rolled back";
-      site_.circumstances.old_journal_passes.insert(record->former->lineage.number());
+      fault = "WAL of an ended lineage rolled back";
+      site_.circumstances.old_wal_passes.insert(record->former->lineage.number());
     }
   } else if (dice_.Percent(65)) {
     damaged = WithBitFlipped(machine.disk.files(), dice_);
-    fault = "journal corrupt";
+    fault = "WAL corrupt";
   }
   if (!damaged) return;
   Announce(fault, &machine);
@@ -107,13 +107,13 @@ void Faults::RollBack() {
   Machine* primary = site_.primary();
   if (!primary) return;
   Machine& mate = site_.MateOf(*primary);
-  if (&mate != primary && (!site_.plan.config.pair.journal_always || dice_.Percent(50))) site_.PowerOff(mate);
+  if (&mate != primary && (!site_.plan.config.pair.wal_always || dice_.Percent(50))) site_.PowerOff(mate);
   run_.Until(run_.now() + dice_.Between(300ms, 1500ms));
   const Disk::Files copy = AsRecentCopy(primary->disk.files(), dice_);
   const Instant copied_at = run_.now();
   run_.Until(run_.now() + dice_.Spread(5ms, 500ms));
 
-  Announce("journal rolled back", primary);
+  Announce("WAL rolled back", primary);
   if (&mate != primary) site_.PowerOff(mate);
   site_.PowerOff(*primary);
   if (dice_.Percent(80)) KillApplication(mate);
@@ -408,7 +408,7 @@ void Faults::Announce(std::string_view fault, const Machine* machine) {
   const size_t earlier_copies = mate ? mate->copies().size() - 1 : 0;
   if (earlier_copies > 0) run_.Count("fault: struck a node whose mate kept an earlier copy");
   if (earlier_copies > 1) run_.Count("fault: struck a node whose mate kept part of a copy too");
-  if (gateway->status().journal == node::JournalState::kFilling) run_.Count("fault: struck a journal that was filling");
+  if (gateway->status().wal == node::WalState::kFilling) run_.Count("fault: struck a WAL that was filling");
 }
 
 void Faults::Ambush(Machine& machine, Action strike) {
@@ -416,7 +416,7 @@ void Faults::Ambush(Machine& machine, Action strike) {
   Gateway* gateway = machine.gateway();
   if (!gateway || gateway->has_trap() || dice_.Percent(20)) return strike();
   const Effect effect = dice_.OneOf({Effect::kAny, Effect::kPacket, Effect::kPacket, Effect::kStream, Effect::kStream,
-                                     Effect::kSwap, Effect::kJournal, Effect::kEvent});
+                                     Effect::kSwap, Effect::kWal, Effect::kEvent});
   gateway->SetTrap(effect, dice_.Between(1, 3), std::move(strike));
   MendAfter(dice_.Between(100ms, 1s), [gateway] {
     if (gateway->has_trap()) gateway->SpringTrap();

@@ -11,7 +11,7 @@ class Faults {
 
   // Draws one that the run's class allows.
   void Inject();
-  // Leaves the primary alone, stops it, and restarts it on a journal that lacks its last moments. It lets time pass.
+  // Leaves the primary alone, stops it, and restarts it on a WAL that lacks its last moments. It lets time pass.
   void RollBack();
   // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
   void HoldUpLog();

@@ -7,16 +7,16 @@
 namespace hitless::sim {
 namespace {
 
-constexpr Duration kPatience = 90s;
+constexpr Duration kTimeout = 90s;
 constexpr Duration kLookEvery = 50ms;
 constexpr std::string_view kStuck = "long after the last fault";
 
 // Runs until `obstacle` has none to report.
-void Await(Site& site, const std::function<std::optional<std::string>()>& obstacle, Duration patience = kPatience) {
+void Await(Site& site, const std::function<std::optional<std::string>()>& obstacle, Duration timeout = kTimeout) {
   Run& run = site.run;
   constexpr int kTimesEachTimeout = 4;
-  for (const Duration timeout : site.plan.timeouts) patience += kTimesEachTimeout * timeout;
-  const Instant limit = run.now() + patience;
+  for (const Duration timer : site.plan.timeouts) timeout += kTimesEachTimeout * timer;
+  const Instant limit = run.now() + timeout;
   while (const auto found = obstacle()) {
     run.Require(run.now() < limit, "{}, {}", kStuck, *found);
     run.Until(run.now() + kLookEvery);
@@ -24,12 +24,12 @@ void Await(Site& site, const std::function<std::optional<std::string>()>& obstac
 }
 
 // A peer may spend every try of a handshake on an address that is dead, or on a cookie that has been used. With factory
-// timers that takes minutes. For any other peer this is no longer than kPatience.
-Duration PatienceWithPeers(const Plan& plan) {
+// timers that takes minutes. For any other peer this is no longer than kTimeout.
+Duration TimeoutForPeers(const Plan& plan) {
   constexpr int kLongTimeouts = 7;
-  Duration patience = kPatience;
-  for (const PeerProfile& peer : plan.peers) patience = std::max(patience, kLongTimeouts * peer.rto_max);
-  return patience;
+  Duration timeout = kTimeout;
+  for (const PeerProfile& peer : plan.peers) timeout = std::max(timeout, kLongTimeouts * peer.rto_max);
+  return timeout;
 }
 
 void AwaitMending(Run& run, const Faults& faults) {
@@ -44,10 +44,10 @@ void AwaitProtection(Site& site) {
 }
 
 // The moments just after one are the most delicate.
-void AwaitChangeOfRole(Site& site, Duration patience = 4s) {
+void AwaitChangeOfRole(Site& site, Duration timeout = 4s) {
   const auto changes = [&] { return site.run.times("event: role_changed"); };
   const uint64_t before = changes();
-  const Instant limit = site.run.now() + patience;
+  const Instant limit = site.run.now() + timeout;
   while (changes() == before && site.run.now() < limit) site.run.Until(site.run.now() + 500us);
 }
 
@@ -87,7 +87,7 @@ void AwaitPeersThatCannotBeSteered(Site& site) {
         if (std::ranges::none_of(site.peers, lags)) return std::nullopt;
         return "a peer does not reach every address";
       },
-      PatienceWithPeers(site.plan));
+      TimeoutForPeers(site.plan));
 }
 
 void InjectSingly(Site& site, Faults& faults) {
@@ -154,7 +154,7 @@ void AwaitServiceFromLastMachine(Site& site) {
         if (site.IsServing()) return std::nullopt;
         return "the last machine does not serve";
       },
-      PatienceWithPeers(site.plan));
+      TimeoutForPeers(site.plan));
   site.run.Count("runs that ended on one machine");
   site.ReplaceLostMachine();
 }
@@ -190,12 +190,12 @@ void Play(Site& site, Traffic& traffic, Faults& faults) {
   if (site.plan.rolls_back) traffic.Greet();  // What a peer has sent shows only when it sends more.
   if (site.plan.config.pair.has_spares()) BringInIdleSpools(site);
   Await(
-      site, [&] { return site.Unsettled(); }, PatienceWithPeers(site.plan));
+      site, [&] { return site.Unsettled(); }, TimeoutForPeers(site.plan));
   run.Trace("run", "all is settled");
   traffic.Greet();
   run.Until(run.now() + kLookEvery);
   Await(
-      site, [&] { return site.Unsettled(); }, PatienceWithPeers(site.plan));
+      site, [&] { return site.Unsettled(); }, TimeoutForPeers(site.plan));
 }
 
 }  // namespace
@@ -214,7 +214,7 @@ Outcome Simulate(uint64_t seed, const Options& options) {
     Play(site, traffic, faults);
   } catch (const Violation& violation) {
     outcome.violation = fmt::format("{} [{}]", violation.what, plan.ToString());
-    outcome.only_stuck = violation.what.starts_with(kStuck) && violation.what.find("promise") == std::string::npos;
+    outcome.only_stuck = violation.what.starts_with(kStuck) && violation.what.find("failsafe_on") == std::string::npos;
     run.Trace("run", "{}", violation.what);
   }
   for (const Machine* machine : site.machines) {

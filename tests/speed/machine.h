@@ -177,11 +177,11 @@ class Machine final : node::Environment {
     news_.push_back(
         [this, reply = pair::ArbiterReply{request.id, record}](Instant now) { node_.OnArbiterReply(now, reply); });
   }
-  void AppendJournal(uint64_t, ByteView, uint64_t ticket) override {
-    news_.push_back([this, ticket](Instant now) { node_.OnJournalSynced(now, ticket); });
+  void AppendWal(uint64_t, ByteView, uint64_t ticket) override {
+    news_.push_back([this, ticket](Instant now) { node_.OnWalSynced(now, ticket); });
   }
-  void PrepareJournal(uint64_t) override {}
-  void RemoveJournal(uint64_t, uint64_t) override {}
+  void PrepareWal(uint64_t) override {}
+  void RemoveWal(uint64_t, uint64_t) override {}
   void SetFence(Instant) override {}
   void HoldAddresses(Side, bool) override {}
   void ProbeSegment() override {}

@@ -99,7 +99,7 @@ typedef struct {
   const char* private_key_file;
   const char* authority_file;
   size_t receive_buffer;
-  uint32_t patience_ms;
+  uint32_t silence_timeout_ms;
   uint32_t flags;
 } hitless_options;
 

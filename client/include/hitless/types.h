@@ -44,7 +44,7 @@ struct Options {
   // Bytes of events that may wait in the library. Word of more room travels behind the sends, so with much less than
   // this a backlog of those starves the deliveries.
   size_t receive_buffer = 16 << 20;
-  std::chrono::milliseconds patience{500};  // with a silent TCP endpoint, before it is dialled again
+  std::chrono::milliseconds silence_timeout{500};  // with a silent TCP endpoint, before it is dialled again
 };
 
 // A message to send. The library copies the payload.
@@ -187,7 +187,7 @@ struct PathChanged {
 struct Resumed {
   std::vector<uint8_t> checkpoint;
   std::vector<Up> associations;  // those that were up as of that commit
-  bool fresh = false;            // the gateway knows of no commit: it has just started, or started afresh
+  bool fresh = false;            // the gateway knows of no commit: it has just started, or made a cold start
   uint64_t generation = 0;       // grows whenever the workers change; an association has one owner in each
   uint32_t workers = 0;          // how many share the associations; zero for a sole owner
 };
@@ -233,8 +233,8 @@ struct Refused {
   std::string reason;
 };
 
-// No primary has been within reach for four times Options::patience; or, after that, one is again. The library keeps
-// trying, and requests wait in it.
+// No primary has been within reach for four times Options::silence_timeout; or, after that, one is again. The library
+// keeps trying, and requests wait in it.
 struct Reachability {
   bool reachable = false;
   std::string reason;  // if not: what is wrong with each endpoint, such as that it refuses our key

@@ -128,7 +128,7 @@ class Client:
         worker: bool = False,
         report_acceptance: bool = False,
         receive_buffer: int = 0,
-        patience: float = 0,
+        silence_timeout: float = 0,
     ):
         names = [os.fsencode(endpoint) for endpoint in endpoints]
         files = (key_file, certificate_file, private_key_file, authority_file)
@@ -139,7 +139,7 @@ class Client:
             len(names),
             *(os.fsencode(file or "") for file in files),
             receive_buffer,
-            round(patience * 1000),
+            round(silence_timeout * 1000),
             (0 if auto_commit else native.MANUAL_COMMIT)
             | (native.REPORT_ACCEPTANCE if report_acceptance else 0)
             | (native.PER_ASSOCIATION if per_association else 0)

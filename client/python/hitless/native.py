@@ -24,7 +24,7 @@ class Options(ctypes.Structure):
         ("private_key_file", c_char_p),
         ("authority_file", c_char_p),
         ("receive_buffer", c_size_t),
-        ("patience_ms", c_uint32),
+        ("silence_timeout_ms", c_uint32),
         ("flags", c_uint32),
     ]
 
@@ -111,7 +111,7 @@ class Event(ctypes.Structure):
     ]
 
 
-_NAME = "libhitless.so.1"
+_NAME = "libhitless.so.2"
 _IN_BUILD_TREE = Path(__file__).parent.parent / _NAME
 _library = ctypes.CDLL(str(_IN_BUILD_TREE) if _IN_BUILD_TREE.exists() else _NAME)
 

@@ -49,7 +49,7 @@ def overload(results):
 
 
 def shards(results):
-    cases = {str(count): f"`shards = {count}`" for count in rates.SHARDS}
+    cases = {str(count): f"`io_threads = {count}`" for count in rates.SHARDS}
     return trials(results, cases, _CARRIED | {"stall_ms": "longest wait, ms"} | _GENERATOR)
 
 

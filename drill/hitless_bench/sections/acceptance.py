@@ -9,4 +9,4 @@ def names():
 
 
 def measure(session, run):
-    session.measure_all([Trial("acceptance", name, "pair", workload(name), patience_s=600) for name in names()], run)
+    session.measure_all([Trial("acceptance", name, "pair", workload(name), timeout_s=600) for name in names()], run)

@@ -33,7 +33,7 @@ def measure_overload(session, run):
 def measure_shards(session, run):
     for subject in session.in_turn(("pair",), run):
         for shards in SHARDS:
-            options = (*session.pinned(max(4, shards)), "--set", f"shards={shards}")
+            options = (*session.pinned(max(4, shards)), "--set", f"io_threads={shards}")
             session.measure(Trial("shards", str(shards), subject, _overload(_FLOOD, duration_s=3), options), run)
 
 

@@ -65,4 +65,4 @@ def _trial(name, gigabytes, pinned):
         "expect": {"max_stall_ms": 120_000, "takeover_ms": 150, "takeovers": 1},
     }
     options = (*pinned, "--set", f"group.default.send_buffer={_WINDOW}")
-    return Trial("held", f"{name}-{gigabytes}", "pair", document, options, patience_s=180, weighs_held=True)
+    return Trial("held", f"{name}-{gigabytes}", "pair", document, options, timeout_s=180, weighs_held=True)

@@ -33,4 +33,4 @@ def _trial(stack, profile, steering, options):
         "fault": [power_off(5)],
         "expect": {"max_stall_ms": _LONGEST_S * 1000, "takeovers": 1},
     }
-    return Trial("stalls", case(stack, profile, steering), "pair", light, options, patience_s=_LONGEST_S)
+    return Trial("stalls", case(stack, profile, steering), "pair", light, options, timeout_s=_LONGEST_S)

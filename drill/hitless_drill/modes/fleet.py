@@ -34,7 +34,7 @@ _CROWDED = (
     ("failover.suspect_after_ms", 400),
     ("failover.slow_standby_ms", 600),
     ("realtime_priority", 0),
-    ("shards", 1),
+    ("io_threads", 1),
 )
 
 

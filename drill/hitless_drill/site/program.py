@@ -63,14 +63,14 @@ class Program:
         self.signal(signal.SIGKILL)
         self._process = None
 
-    async def stop(self, patience_s=10):
+    async def stop(self, timeout_s=10):
         """Ends it in order, or by force if that takes too long."""
         process = self._process
         if process:
             self.signal(signal.SIGCONT)
             self.ask_to_stop()
             self._process = None
-            await asyncio.wait([self._exited], timeout=patience_s)
+            await asyncio.wait([self._exited], timeout=timeout_s)
             if process.returncode is None:
                 os.killpg(process.pid, signal.SIGKILL)
         await self.exited()

@@ -9,7 +9,7 @@ from ..waiting import require, until
 from . import spares
 from .gateway import SingleGateway
 
-_REDUNDANCY_PATIENCE_S = 30
+_REDUNDANCY_TIMEOUT_S = 30
 _REFUSED = 1  # An exit status. No fault excuses any other.
 
 
@@ -42,10 +42,10 @@ class Pair(SingleGateway):
 
     async def calm(self, duration_s):
         """Waits until the pair has been redundant for so long. If it will not be, that fails the run."""
-        while await until(lambda: self.is_in("redundant"), _REDUNDANCY_PATIENCE_S):
+        while await until(lambda: self.is_in("redundant"), _REDUNDANCY_TIMEOUT_S):
             if not await until(lambda: not self.is_in("redundant"), duration_s):
                 return True
-        self.failures.append(f"The pair was not redundant {_REDUNDANCY_PATIENCE_S} s after a fault had ended.")
+        self.failures.append(f"The pair was not redundant {_REDUNDANCY_TIMEOUT_S} s after a fault had ended.")
         return False
 
     def roles(self):
@@ -97,7 +97,7 @@ class Pair(SingleGateway):
     async def reclaim(self, host):
         if host.name not in self.sides:
             return
-        await until(lambda: spares.is_idle(host, self.setting) and self.is_in("redundant"), _REDUNDANCY_PATIENCE_S)
+        await until(lambda: spares.is_idle(host, self.setting) and self.is_in("redundant"), _REDUNDANCY_TIMEOUT_S)
         command = self.servers[host.name].command[0], "reclaim", "--config", self.configurations[host.name]
         status, output = await asyncio.to_thread(host.run, *command)
         if status != 0:

@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "judge/capture/ring.h"
-#include "wire/train.h"
+#include "wire/gso_batch.h"
 
 namespace hitless::judge {
 namespace {
@@ -36,7 +36,7 @@ class PcapFile {
 
   void Write(const Frame& frame) {
     const auto uncoupled =
-        frame.segment_size != 0 ? wire::UncoupleTrain(frame.bytes, ETHER_HDR_LEN) : std::vector<Bytes>();
+        frame.segment_size != 0 ? wire::UncoupleGsoBatch(frame.bytes, ETHER_HDR_LEN) : std::vector<Bytes>();
     if (uncoupled.empty()) Write(frame.time_ns, frame.bytes);
     for (const Bytes& each : uncoupled) Write(frame.time_ns, each);
   }

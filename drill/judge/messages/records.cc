@@ -111,7 +111,7 @@ void ReadApplication(const Run& run, Ledger& ledger) {
   }
   if (run.has_workers) return ReadWorkers(run, ledger);
   for (const Tenure& tenure : FindTenures(run)) {
-    if (tenure.starts_afresh) ledger.EnterFreshStart();
+    if (tenure.is_cold_start) ledger.EnterFreshStart();
     TenureReader(run, tenure, ledger).Read();
   }
 }

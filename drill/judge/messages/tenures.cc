@@ -60,7 +60,8 @@ bool MayHaveLostCheckpoint(const Run& run, const Tenure& tenure) {
 }
 
 // An instance may sleep through its twin's whole tenure and the loss of that lineage, so that nobody is left to depose
-// it. It then owns the next lineage, with nothing of its twin's checkpoint: to us, a new tenure that starts afresh.
+// it. It then owns the next lineage, with nothing of its twin's checkpoint: to us, a new tenure that makes a cold
+// start.
 std::optional<Tenure> SplitOffFork(Tenure& tenure, const Tenure& heir) {
   Tenure fork{.path = tenure.path, .resumed = heir.resumed, .forked = true};
   const auto loss = FindRecord(fork, [](const Entry& entry) { return entry.kind == drill::kStateLost; });
@@ -90,7 +91,7 @@ void FollowCheckpoints(const Run& run, std::span<Tenure> tenures) {
     tenure.succeeded = TimeOf(resumed.time_ns);
     const uint64_t named_commit = Names(resumed.entry, tenure) ? resumed.entry.size : 0;
     if (resumed.entry.due_ns == 0 && MayHaveLostCheckpoint(run, tenure) && HasConfirmedCommit(tenure, named_commit)) {
-      tenures[heir].starts_afresh = true;
+      tenures[heir].is_cold_start = true;
       tenure.followed_by_spool = std::ranges::any_of(tenures.subspan(heir), HasHadSpool);
       tenure.inherited = FindSpooledCommit(run, tenure, tenures.subspan(heir));
       heir = index;

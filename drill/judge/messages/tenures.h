@@ -12,7 +12,7 @@ struct Tenure {
   Time until = kNever;  // What the file holds from then on is another tenure's.
   // It is such a second tenure in one file: its instance had been succeeded without knowing, and outlived the heir.
   bool forked = false;
-  bool starts_afresh = false;      // Its predecessors' checkpoint was lost.
+  bool is_cold_start = false;      // Its predecessors' checkpoint was lost.
   bool followed_by_spool = false;  // which may have what it received and is not known to have committed
   Time succeeded = kNever;         // When the next one that counts began.
   // The last of its commits that took effect. Nothing if no one can say: it is the last, or its state was destroyed.

@@ -10,16 +10,16 @@
 namespace hitless::host {
 namespace {
 
-constexpr int kAttempts = 3;             // Another operator's command may use up the challenge first.
-constexpr Duration kQueryPatience = 3s;  // A frozen gateway's kernel still accepts the connection.
-constexpr Duration kCommandPatience = 10s;
+constexpr int kAttempts = 3;            // Another operator's command may use up the challenge first.
+constexpr Duration kQueryTimeout = 3s;  // A frozen gateway's kernel still accepts the connection.
+constexpr Duration kCommandTimeout = 10s;
 
-httplib::Client Connect(const std::string& host, uint16_t port, Duration patience) {
+httplib::Client Connect(const std::string& host, uint16_t port, Duration timeout) {
   httplib::Client client(host, port);
   if (port == 0) client.set_address_family(AF_UNIX);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(1s);
-  client.set_read_timeout(patience);
+  client.set_read_timeout(timeout);
   return client;
 }
 
@@ -37,7 +37,7 @@ absl::StatusOr<std::string> BodyOf(const httplib::Result& result, const std::str
 }  // namespace
 
 absl::StatusOr<std::string> AdminClient::Query(const std::string& path) const {
-  return BodyOf(Connect(host_, port_, kQueryPatience).Get(path), host_);
+  return BodyOf(Connect(host_, port_, kQueryTimeout).Get(path), host_);
 }
 
 absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const std::string& body) const {
@@ -45,8 +45,7 @@ absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const 
     const absl::StatusOr<std::string> challenge = Query("/challenge");
     if (!challenge.ok()) return challenge;
     const httplib::Headers headers = {{kSignatureHeader, SignCommand(key_, *challenge, path, body)}};
-    const httplib::Result result =
-        Connect(host_, port_, kCommandPatience).Post(path, headers, body, "application/json");
+    const httplib::Result result = Connect(host_, port_, kCommandTimeout).Post(path, headers, body, "application/json");
     if (!result || result->status != 401 || attempt == kAttempts) return BodyOf(result, host_);
   }
 }

@@ -36,7 +36,7 @@ struct Config {
   std::string password;
 
   // etcd only: how long one member may be silent before the next is asked as well, if longer than the least.
-  Duration patience = 0s;
+  Duration timeout = 0s;
 };
 
 }  // namespace hitless::host::arbiter

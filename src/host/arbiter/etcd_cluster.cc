@@ -20,7 +20,7 @@ constexpr Duration kWarmEvery = 20s;  // to twice that: well within a token's fi
 constexpr int kWarmConnections = 2;   // to each member: one for a read that is stuck, and one for the swap
 constexpr Duration kFirstWarmWithin = 5s;
 // If a majority is silent, etcd is busy or cannot answer at all, and asking the others at once only makes it busier.
-constexpr Duration kPatienceWithMajority = 500ms;
+constexpr Duration kTimeoutWithMajority = 500ms;
 
 // So that gateways which started together do not all come together.
 Duration RandomUpTo(Duration longest) { return Duration(RandomNumber() % longest.count()); }
@@ -28,7 +28,7 @@ Duration RandomUpTo(Duration longest) { return Duration(RandomNumber() % longest
 }  // namespace
 
 struct EtcdCluster::Call {
-  Duration patience;
+  Duration timeout;
   Attempt attempt;
   EtcdMember::Done done;  // empty once called
   size_t first = 0;
@@ -62,15 +62,15 @@ absl::Status EtcdCluster::Check(const Config& config) {
 }
 
 EtcdCluster::EtcdCluster(const Config& config)
-    : least_patience_(config.patience), login_{config.user, config.password}, loop_(config) {
+    : least_timeout_(config.timeout), login_{config.user, config.password}, loop_(config) {
   for (const std::string& url : InOrderOfAsking(config)) {
     members_.emplace_back(url.substr(0, url.find_last_not_of('/') + 1), login_, loop_);
   }
 }
 
-void EtcdCluster::Ask(Duration patience, Attempt attempt, EtcdMember::Done done) {
+void EtcdCluster::Ask(Duration timeout, Attempt attempt, EtcdMember::Done done) {
   const auto call =
-      std::make_shared<Call>(Call{std::max(patience, least_patience_), std::move(attempt), std::move(done)});
+      std::make_shared<Call>(Call{std::max(timeout, least_timeout_), std::move(attempt), std::move(done)});
   loop_.After(0s, [this, call] {
     call->first = preferred_;
     TryNext(call);
@@ -85,7 +85,7 @@ void EtcdCluster::TryNext(const std::shared_ptr<Call>& call) {
   if (!call->done || call->started == members_.size()) return;
   const size_t member = (call->first + call->started++) % members_.size();
   const bool asked_majority = call->started > members_.size() / 2;
-  loop_.After(asked_majority ? kPatienceWithMajority : call->patience, [this, call] { TryNext(call); });
+  loop_.After(asked_majority ? kTimeoutWithMajority : call->timeout, [this, call] { TryNext(call); });
   call->attempt(members_[member],
                 [this, call, member](absl::StatusOr<Json> result) { OnAttemptEnded(call, member, std::move(result)); });
 }

@@ -18,9 +18,9 @@ class EtcdCluster {
   static absl::Status Check(const Config& config);
   explicit EtcdCluster(const Config& config);
 
-  // From any thread. Another member joins in whenever one fails, and up to a majority after each `patience`, or the
+  // From any thread. Another member joins in whenever one fails, and up to a majority after each `timeout`, or the
   // configuration's if that is longer.
-  void Ask(Duration patience, Attempt attempt, EtcdMember::Done done);
+  void Ask(Duration timeout, Attempt attempt, EtcdMember::Done done);
   // Soon after the first answer, sends every member `read` now and then, which keeps connections and the token alive.
   void KeepWarm(std::string read);
 
@@ -31,7 +31,7 @@ class EtcdCluster {
   void OnAttemptEnded(const std::shared_ptr<Call>& call, size_t member, absl::StatusOr<nlohmann::json> result);
   void Warm(EtcdMember& member, const std::string& read);
 
-  const Duration least_patience_;
+  const Duration least_timeout_;
   EtcdLogin login_;
   std::deque<EtcdMember> members_;
   size_t preferred_ = 0;

@@ -17,8 +17,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kSwapPatience = 10ms;  // both at least
-constexpr Duration kReadPatience = 60ms;
+constexpr Duration kSwapTimeout = 10ms;  // both at least
+constexpr Duration kReadTimeout = 60ms;
 constexpr char kPairs[] = "/hitless/pairs/";
 constexpr char kSpares[] = "/hitless/spares/";
 constexpr std::string_view kRecordSuffix = "/record";
@@ -75,7 +75,7 @@ EtcdCluster::Attempt Plainly(std::string transaction) {
 }
 
 absl::StatusOr<std::map<std::string, Entry>> ReadAllUnder(EtcdCluster& cluster, const std::string& prefix) {
-  const auto response = Await<Json>([&](auto done) { cluster.Ask(kReadPatience, Plainly(Transaction(prefix)), done); });
+  const auto response = Await<Json>([&](auto done) { cluster.Ask(kReadTimeout, Plainly(Transaction(prefix)), done); });
   if (!response.ok()) return response.status();
   return EntriesRead(*response);
 }
@@ -92,7 +92,7 @@ class EtcdStore : public Store {
 
   void Read(Done done) override {
     const auto poll = [this](EtcdMember& member, EtcdMember::Done ended) { member.Poll(read_, std::move(ended)); };
-    cluster_.Ask(kReadPatience, poll, Conclude(std::move(done)));
+    cluster_.Ask(kReadTimeout, poll, Conclude(std::move(done)));
   }
 
   void CompareAndSwap(Swap swap, Done done) override {
@@ -104,14 +104,14 @@ class EtcdStore : public Store {
                          writes);
     };
     cluster_.Ask(
-        kSwapPatience,
+        kSwapTimeout,
         [this, make](EtcdMember& member, EtcdMember::Done ended) { member.TransactKnowingCluster(make, read_, ended); },
         Conclude(std::move(done)));
   }
 
   void Enlist(const Machine& spare) override {
     const Json writes = Json::array({Put(spares_prefix_ + spare.name, spare.admin)});
-    cluster_.Ask(kReadPatience, Plainly(Transaction(spares_prefix_, Json::array(), writes)), [](const auto&) {});
+    cluster_.Ask(kReadTimeout, Plainly(Transaction(spares_prefix_, Json::array(), writes)), [](const auto&) {});
   }
 
   absl::StatusOr<std::vector<std::string>> History() override {
@@ -134,7 +134,7 @@ class EtcdStore : public Store {
       if (!may_salt) return done(absl::DataLossError(salt_key_ + " is not a number; delete it"));
       const std::string add_salt = Transaction(prefix_, Json::array({HasRevision(salt_key_, 0)}),
                                                Json::array({Put(salt_key_, std::to_string(RandomNumber()))}));
-      cluster_.Ask(kReadPatience, Plainly(add_salt), Conclude(done, false));
+      cluster_.Ask(kReadTimeout, Plainly(add_salt), Conclude(done, false));
     };
   }
 

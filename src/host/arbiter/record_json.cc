@@ -11,8 +11,8 @@ namespace {
 using Json = nlohmann::json;
 using std::chrono::milliseconds;
 
-constexpr std::array<std::string_view, 7> kReasons = {"first-start", "takeover", "switchover", "gave-way",
-                                                      "resumed",     "afresh",   "ended"};
+constexpr std::array<std::string_view, 7> kReasons = {"first-start", "takeover",   "switchover", "gave-way",
+                                                      "resumed",     "cold-start", "ended"};
 static_assert(kReasons.size() == static_cast<size_t>(pair::Reason::kEnded) + 1);
 
 Json MemberToJson(const pair::Member& member, const Machines& machines) {
@@ -35,8 +35,8 @@ Lineage LineageFromJson(uint64_t lineage) {
   return {static_cast<uint32_t>(lineage >> 32), {static_cast<uint32_t>(lineage)}};
 }
 
-Json JournalToJson(const pair::JournalMark& mark) { return {{"id", mark.id}, {"position", mark.position}}; }
-pair::JournalMark JournalFromJson(const Json& json) { return {json.at("id"), json.at("position")}; }
+Json WalToJson(const pair::WalMark& mark) { return {{"id", mark.id}, {"position", mark.position}}; }
+pair::WalMark WalFromJson(const Json& json) { return {json.at("id"), json.at("position")}; }
 
 NamedRecord Decode(const Json& json) {
   NamedRecord named;
@@ -53,7 +53,7 @@ NamedRecord Decode(const Json& json) {
   record.lineage = LineageFromJson(json.at("lineage"));
   record.primary = MemberFromJson(json.at("primary"), named.machines);
   if (!json.at("standby").is_null()) record.standby = MemberFromJson(json.at("standby"), named.machines);
-  record.journal = JournalFromJson(json.at("journal"));
+  record.wal = WalFromJson(json.at("journal"));
   record.reason = ReasonFromJson(json.at("reason"));
   for (const Side side : kSides) {
     record.holders.names[Index(side)] =
@@ -62,7 +62,7 @@ NamedRecord Decode(const Json& json) {
   record.holders.vacant = json.value("vacant", false);
   record.knocked = json.value("knocked", false);
   if (json.contains("former")) {
-    record.former = {LineageFromJson(json["former"].at("lineage")), JournalFromJson(json["former"].at("journal"))};
+    record.former = {LineageFromJson(json["former"].at("lineage")), WalFromJson(json["former"].at("journal"))};
   }
   return named;
 }
@@ -80,7 +80,7 @@ std::string ToJson(const NamedRecord& named) {
       {"lineage", record.lineage.number()},
       {"primary", MemberToJson(record.primary, machines)},
       {"standby", record.standby ? MemberToJson(*record.standby, machines) : Json()},
-      {"journal", JournalToJson(record.journal)},
+      {"journal", WalToJson(record.wal)},
       {"reason", NameOf(record.reason)},
       {"written_ms", std::chrono::floor<milliseconds>(written_at.time_since_epoch()).count()},
   };
@@ -91,7 +91,7 @@ std::string ToJson(const NamedRecord& named) {
   if (record.holders.vacant) json["vacant"] = true;
   if (record.knocked) json["knocked"] = true;
   if (const auto& former = record.former) {
-    json["former"] = {{"lineage", former->lineage.number()}, {"journal", JournalToJson(former->journal)}};
+    json["former"] = {{"lineage", former->lineage.number()}, {"journal", WalToJson(former->wal)}};
   }
   return json.dump();
 }

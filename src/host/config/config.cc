@@ -18,10 +18,10 @@
 namespace hitless::host {
 namespace {
 
-constexpr int kMaxShards = 16;
+constexpr int kMaxIoThreads = 16;
 constexpr Duration kRouteConvergence = 1s;  // from a change of our announcements until the routers follow it
 
-unsigned DefaultShards() {
+unsigned DefaultIoThreads() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? std::min(CPU_COUNT(&cores), 4) : 4;
 }
@@ -37,8 +37,8 @@ void ReadProcess(Section& file, Config& config) {
       config.application_socket().native().size() >= sizeof(sockaddr_un::sun_path)) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
-  config.shards = DefaultShards();
-  config.shards_given = file.Read("shards", config.shards, 1, kMaxShards);
+  config.io_threads = DefaultIoThreads();
+  config.io_threads_given = file.Read("io_threads", config.io_threads, 1, kMaxIoThreads);
   file.Read("packet_rings", config.packet_rings);
   file.Read("realtime_priority", config.realtime_priority, 0, 99);
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
@@ -199,11 +199,11 @@ void ReadPair(Section& file, Config& config) {
     pair.adoption |= pair.shadowing;
     if (!config.kernel.hook.empty()) pair.address_move += kernel::kHookTimeLimit;
   });
-  file.Table("journal", [&](Section& section) {
-    section.Read("always", pair.journal_always);
-    section.Read("optional", pair.journal_optional);
-    ReadTimers(section, "journal", pair);
-    section.Read("slack", config.node.journal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
+  file.Table("wal", [&](Section& section) {
+    section.Read("always", pair.wal_always);
+    section.Read("optional", pair.wal_optional);
+    ReadTimers(section, "wal", pair);
+    section.Read("slack", config.node.wal_slack, 64 * kKiB, 1024 * 1024 * kMiB);
   });
   file.Table("kernel", [&](Section& section) { section.Read("fence", config.kernel.fence); });
 }

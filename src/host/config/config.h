@@ -98,8 +98,8 @@ struct Config {
   std::optional<Key> spare_key;  // accepted too, while the key is being changed
   std::filesystem::path state_dir = "/var/lib/hitless";
   std::filesystem::path run_dir = "/run/hitless";
-  unsigned shards = 1;
-  bool shards_given = false;
+  unsigned io_threads = 1;
+  bool io_threads_given = false;
   bool packet_rings = false;
   int realtime_priority = 10;
   LogFormat log_format = LogFormat::kText;

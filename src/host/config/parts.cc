@@ -9,7 +9,7 @@ namespace {
 
 // When a site fails, etcd is slow from everyone's swaps, and asking a second member makes it slower. A pair that is in
 // no hurry to suspect its mate can afford to wait for the first.
-constexpr int kSuspicionPerPatience = 4;
+constexpr int kSuspicionPerMaxTimeout = 4;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ arbiter::Config ArbiterPart(const Config& config) {
                           .certificate_file = arbiter.certificates.certificate_file,
                           .private_key_file = arbiter.certificates.private_key_file,
                           .user = arbiter.user,
-                          .patience = config.node.pair.suspect_after / kSuspicionPerPatience};
+                          .timeout = config.node.pair.suspect_after / kSuspicionPerMaxTimeout};
   for (size_t side = 0; side < config.machines.size(); ++side) {
     const Machine& machine = config.machines[side];
     part.machines[side] = {machine.name, SocketAddress(machine.management, config.ports.admin).ToString()};

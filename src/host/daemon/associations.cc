@@ -49,7 +49,7 @@ Json Describe(const Report& report, const sctp::AssociationStatus& association, 
           {"queued_bytes", association.queued_bytes},
           {"sends_to", NameOf(report, association.peer_primary)},
           {"probed", outlook.probed},
-          {"cover", kCoverNames.at(static_cast<size_t>(outlook.cover))},
+          {"failover_method", kFailoverMethodNames.at(static_cast<size_t>(outlook.failover_method))},
           {"stall_ms", outlook.stall / 1ms},
           {"exposed", outlook.exposed()},
           {"remedy", outlook.remedy}};
@@ -96,8 +96,8 @@ std::string Associations::ToJson(const Report& report, const Census& census) {
                {"unprobed", census.unprobed},
                {"opening", census.opening},
                {"remedies", Json::array()}};
-  for (size_t cover = 0; cover < static_cast<size_t>(Cover::kNone); ++cover) {
-    json["covered"][kCoverNames[cover]] = census.covered[cover];
+  for (size_t failover_method = 0; failover_method < static_cast<size_t>(FailoverMethod::kNone); ++failover_method) {
+    json["by_method"][kFailoverMethodNames[failover_method]] = census.by_method[failover_method];
   }
   for (size_t side = 0; side < report.machines.size(); ++side) {
     json["if_lost"][report.machines[side].name] = {{"exposed", census.exposed_to[side]},

@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "host/daemon/cover.h"
+#include "host/daemon/failover_method.h"
 #include "host/daemon/report.h"
 
 namespace hitless::host {

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <sys/signalfd.h>
 
+#include "host/backup_heartbeats.h"
 #include "host/daemon/maintenance.h"
 #include "host/daemon/ownership.h"
 #include "host/daemon/reload.h"
 #include "host/daemon/routes.h"
-#include "host/sentinels.h"
 #include "host/system/clock.h"
 #include "host/system/command.h"
 #include "host/system/process.h"
@@ -18,11 +18,11 @@ namespace {
 // Long turns are cheap turns, because more messages share a packet. Only overload makes one this long.
 constexpr Duration kInputPerTurn = 2000us;
 // Within the 10 s that the service manager gives us.
-constexpr Duration kStopPatience = 8s;
+constexpr Duration kStopTimeout = 8s;
 // The successor needs us while it takes up its role: we relay for it, and it gates on us. If it is stopping too, we
 // must stay long enough to notice, and take the state back.
 constexpr Duration kLingerAfterSwitchover = 200ms;
-constexpr Duration kRoleHookPatience = 10s;
+constexpr Duration kRoleHookTimeout = 10s;
 
 }  // namespace
 
@@ -39,10 +39,11 @@ absl::Status Daemon::Run(int signals) {
   if (absl::Status status = admin_.Start(config_); !status.ok()) return status;
   PinCode();
   const Watch signalled(loop_, signals, Urgency::kControl, [&] { OnSignal(signals); });
-  const Sentinels sentinels(gateway_.heartbeats(), config_.node.pair.heartbeat_interval, config_.realtime_priority);
+  const BackupHeartbeats backup_heartbeats(gateway_.heartbeats(), config_.node.pair.heartbeat_interval,
+                                           config_.realtime_priority);
   duty_cycle_.emplace(config_.realtime_priority, config_.node.pair.suspect_after, log_);
   log_.Write(Severity::kInfo, "started",
-             fmt::format("Running as process {}, with {} shards.", getpid(), config_.shards));
+             fmt::format("Running as process {}, with {} I/O threads.", getpid(), config_.io_threads));
 
   const Duration input_per_turn = std::min(kInputPerTurn, config_.node.pair.suspect_after / 6);
   Instant loaded_at = kLongAgo;
@@ -67,9 +68,9 @@ absl::Status Daemon::Run(int signals) {
 
 void Daemon::Adopt(const Config& reloaded) {
   if (reloaded.log_level != config_.log_level) log_.set_level(reloaded.log_level);
-  const unsigned shards = config_.shards;  // Its default follows the cores of whichever thread read the file.
+  const unsigned io_threads = config_.io_threads;  // Its default follows the cores of whichever thread read the file.
   config_ = reloaded;
-  config_.shards = shards;
+  config_.io_threads = io_threads;
   admin_.SetKeys(config_.accepted_keys());
   gateway_.OnReconfigured();
   log_.Write(Severity::kInfo, "reloaded", "Read the configuration again.");
@@ -95,7 +96,7 @@ void Daemon::ReportRole(std::string_view role) {
   std::vector<std::string> command = config_.on_role_change;
   command.insert(command.end(), {std::string(role), std::string(former), config_.pair, config_.self().name});
   chores_.Push([this, command] {
-    const absl::Status status = RunCommand(command, kRoleHookPatience);
+    const absl::Status status = RunCommand(command, kRoleHookTimeout);
     if (!status.ok()) log_.Write(Severity::kWarning, "role_hook_failed", std::string(status.message()));
   });
 }
@@ -129,7 +130,7 @@ void Daemon::BeginStopping() {
   const Instant now = Now();
   const bool first_signal = std::exchange(stop_at_, now) == kNever;
   if (!first_signal || config_.node.pair.single || gateway_.node().role() != node::Role::kPrimary) return;
-  stop_at_ = now + kStopPatience;
+  stop_at_ = now + kStopTimeout;
   gateway_.node().SetMaintenance(true);  // Or a mate in maintenance would hand the role straight back.
   // Even a standby with a flaw would take over once we have stopped, and less gently.
   if (const std::optional<std::string> refusal = gateway_.node().Switchover(now, /*force=*/true)) {
@@ -137,7 +138,7 @@ void Daemon::BeginStopping() {
   }
 }
 
-// A primary holds messages that peers have seen acknowledged, so it leaves them with a successor or in the journal.
+// A primary holds messages that peers have seen acknowledged, so it leaves them with a successor or in the WAL.
 bool Daemon::MayStop(Instant now) {
   if (stop_at_ == kNever) return gateway_.node().MayLeave();
   if (now >= stop_at_) return true;
@@ -147,7 +148,7 @@ bool Daemon::MayStop(Instant now) {
   }
   relieved_at_ = kNever;
   const node::Status status = gateway_.node().status();
-  return status.journal == node::JournalState::kComplete && status.reading.record && !status.reading.record->standby;
+  return status.wal == node::WalState::kComplete && status.reading.record && !status.reading.record->standby;
 }
 
 }  // namespace hitless::host

@@ -16,7 +16,7 @@ class Daemon {
   Daemon(Config config, Log& log);
 
   // Serves until the descriptor from CatchSignals has one other than SIGHUP, which reloads. A primary first
-  // switches over, or else completes its journal.
+  // switches over, or else completes its WAL.
   absl::Status Run(int signals);
 
   // After Run: it ended unasked, because another machine holds the side.
@@ -29,7 +29,7 @@ class Daemon {
     const auto packaged = std::make_shared<std::packaged_task<std::invoke_result_t<Task>()>>(std::move(task));
     auto result = packaged->get_future();
     loop_.Post([packaged] { (*packaged)(); });
-    if (result.wait_for(kLoopPatience) != std::future_status::ready) return std::nullopt;
+    if (result.wait_for(kLoopTimeout) != std::future_status::ready) return std::nullopt;
     return result.get();
   }
 
@@ -45,7 +45,7 @@ class Daemon {
   const DutyCycle& duty_cycle() const { return *duty_cycle_; }
 
  private:
-  static constexpr Duration kLoopPatience = 2s;
+  static constexpr Duration kLoopTimeout = 2s;
 
   void Wait(Instant due, Instant load_due);
   void OnSignal(int signals);

@@ -18,25 +18,25 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
       loop_(loop),
       log_(log),
       disposal_("disposal", [](std::span<std::shared_ptr<void>>) {}),
-      journal_(config.state_dir, config.realtime_priority, log,
-               {.synced =
-                    [this](std::vector<uint64_t> tickets) {
-                      loop_.Post([this, tickets = std::move(tickets)] {
-                        for (const uint64_t ticket : tickets) node_.OnJournalSynced(Now(), ticket);
-                      });
-                    },
-                .failed =
-                    [this](uint64_t segment, std::string why) {
-                      loop_.Post([this, segment, why] { node_.OnJournalFailed(Now(), segment, why); });
-                    }}),
+      wal_(config.state_dir, config.realtime_priority, log,
+           {.synced =
+                [this](std::vector<uint64_t> tickets) {
+                  loop_.Post([this, tickets = std::move(tickets)] {
+                    for (const uint64_t ticket : tickets) node_.OnWalSynced(Now(), ticket);
+                  });
+                },
+            .failed =
+                [this](uint64_t segment, std::string why) {
+                  loop_.Post([this, segment, why] { node_.OnWalFailed(Now(), segment, why); });
+                }}),
       spools_(SpoolPath(config.state_dir), log,
               [this](spool::Report report) {
                 loop_.Post([this, report = std::move(report)] { node_.OnSpoolReport(Now(), report); });
               }),
       peers_(
-          config.shards, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
+          config.io_threads, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
-      connections_(config.shards, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
+      connections_(config.io_threads, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
       node_(config.node, *this, Now()) {}
 
 absl::Status Gateway::Start() {
@@ -52,10 +52,10 @@ absl::Status Gateway::Start() {
     if (!watch.ok()) return watch.status();
     death_watch_ = *std::move(watch);
   }
-  absl::Status status = journal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
-                                         [this] { node_.OnSegmentUnreadable(); });
+  absl::Status status = wal_.Recover([this](uint64_t segment, ByteView piece) { node_.Recover(segment, piece); },
+                                     [this] { node_.OnSegmentUnreadable(); });
   if (status.ok() && !config_.node.pair.single) status = MeetMateAndArbiter();
-  return status.ok() ? connections_.doorkeeper().Start(config_) : status;
+  return status.ok() ? connections_.acceptor().Start(config_) : status;
 }
 
 absl::Status Gateway::MeetMateAndArbiter() {
@@ -162,9 +162,7 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   });
 }
 
-void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
-  journal_.Append(segment, bytes, ticket);
-}
+void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) { wal_.Append(segment, bytes, ticket); }
 
 void Gateway::OnOpened(Party party, ConnectionId id, std::string identity) {
   party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(id, std::move(identity));

@@ -5,12 +5,12 @@
 #include "host/daemon/side_addresses.h"
 #include "host/death_watch.h"
 #include "host/heartbeat_socket.h"
-#include "host/journal/journal.h"
 #include "host/kernel/kernel.h"
 #include "host/packets/peer_network.h"
 #include "host/spool/spool_thread.h"
 #include "host/streams/connections.h"
 #include "host/system/secure_random.h"
+#include "host/wal/wal.h"
 #include "node/node.h"
 
 namespace hitless::host {
@@ -21,7 +21,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   // `config` must outlive it, and its folders must be ours. `log` is used from several threads.
   Gateway(const Config& config, EventLoop& loop, EventLog& log);
 
-  // Takes charge of the kernel, reads the journal and opens the sockets.
+  // Takes charge of the kernel, reads the WAL and opens the sockets.
   absl::Status Start();
 
   // Ends a round of input: runs the node, and writes its output. Returns when to call it again.
@@ -37,7 +37,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
 
   node::Node& node() { return node_; }
   PeerNetwork& peers() { return peers_; }
-  Doorkeeper& doorkeeper() { return connections_.doorkeeper(); }  // for any thread
+  Acceptor& acceptor() { return connections_.acceptor(); }  // for any thread
   std::span<const std::unique_ptr<HeartbeatSocket>> heartbeats() const { return heartbeats_; }
   const kernel::Kernel& kernel() const { return *kernel_; }
 
@@ -62,9 +62,9 @@ class Gateway final : private node::Environment, private Connections::Observer {
   transport::Quality Measure(ConnectionId connection) override { return connections_.Measure(connection); }
   void Close(ConnectionId connection) override { connections_.Close(connection); }
   void AskArbiter(const pair::ArbiterRequest& request) override;
-  void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
-  void PrepareJournal(uint64_t segment) override { journal_.Prepare(segment); }
-  void RemoveJournal(uint64_t first, uint64_t end) override { journal_.Remove(first, end); }
+  void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void PrepareWal(uint64_t segment) override { wal_.Prepare(segment); }
+  void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
   void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }
   void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }
 
@@ -78,7 +78,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   EventLog& log_;
   SecureRandom random_;
   Worker<std::shared_ptr<void>> disposal_;
-  Journal journal_;
+  Wal wal_;
   SpoolThread spools_;
   PeerNetwork peers_;
   Connections connections_;

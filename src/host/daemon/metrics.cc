@@ -66,7 +66,7 @@ class Scrape {
 void AddPair(const Report& report, Scrape& scrape) {
   const node::Status& status = report.status;
   scrape.OneOf("role", "This node's role", "role", pair::kRoleNames, status.role);
-  scrape.OneOf("journal_state", "The state of the journal", "state", kJournalStateNames, status.journal);
+  scrape.OneOf("wal_state", "The state of the WAL", "state", kWalStateNames, status.wal);
   scrape.Gauge("fenced", "Whether the kernel's fence is in place", report.fenced);
   scrape.Gauge("maintenance", "Whether this machine is in maintenance", report.maintenance.has_value());
   if (report.machines.size() == 1) return;  // A single gateway must not look like a pair in trouble.
@@ -88,7 +88,7 @@ void AddPair(const Report& report, Scrape& scrape) {
   scrape.Gauge("takes_spares", "Whether a spare may replace a machine of this pair", report.has_spares);
   scrape.Gauge("side_vacant", "Whether the primary waits for a spare to claim its mate's side",
                record && record->holders.vacant);
-  scrape.Gauge("promised", "Whether the standby has promised not to promote", status.promised);
+  scrape.Gauge("failsafe", "Whether the standby is in failsafe mode, and will not take over", status.failsafe);
   scrape.Gauge("kept_bytes", "Payloads in earlier copies of the state, kept until a catch-up ends", status.kept_bytes);
   scrape.Gauge("replication_lag_bytes", "Facts that the mate has not confirmed", status.replication_lag_bytes);
   scrape.Counter("unprotected_seconds", "Time that this node was primary of a pair that was not protected",
@@ -132,9 +132,9 @@ void AddSpools(std::span<const spool::Status> spools, Scrape& scrape) {
 }
 
 void AddCensus(const Census& census, Scrape& scrape) {
-  for (size_t cover = 0; cover < static_cast<size_t>(Cover::kNone); ++cover) {
-    scrape.Gauge("covered_associations", "Associations, by what would move their traffic", census.covered[cover],
-                 {{"cover", kCoverNames[cover]}});
+  for (size_t failover_method = 0; failover_method < static_cast<size_t>(FailoverMethod::kNone); ++failover_method) {
+    scrape.Gauge("associations_by_failover_method", "Associations, by what would move their traffic",
+                 census.by_method[failover_method], {{"failover_method", kFailoverMethodNames[failover_method]}});
   }
   scrape.Gauge("exposed_associations", "Associations that a failure could stall for more than 3 s", census.exposed());
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/daemon/cover.h"
+#include "host/daemon/failover_method.h"
 #include "host/daemon/peers.h"
 #include "host/daemon/report.h"
 

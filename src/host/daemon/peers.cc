@@ -12,7 +12,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Duration kDirectivePatience = 5s;
+constexpr Duration kDirectiveTimeout = 5s;
 constexpr Duration kDirectivePoll = 2ms;
 
 PeerList::Peer PeerOf(const sctp::Selector& whole, const sctp::PeerAccount* account,
@@ -128,7 +128,7 @@ AdminReply GiveDirective(Daemon& daemon, sctp::Directive directive, const std::s
   if (const auto* refusal = given ? std::get_if<std::string>(&given->outcome) : nullptr)
     return AdminReply::Error(409, *refusal);
 
-  for (const Instant give_up = Now() + kDirectivePatience; given && Now() < give_up;
+  for (const Instant give_up = Now() + kDirectiveTimeout; given && Now() < give_up;
        std::this_thread::sleep_for(kDirectivePoll)) {
     const auto receipt = std::get<node::Node::Receipt>(given->outcome);
     if (daemon.OnLoop([&daemon, receipt] { return daemon.gateway().node().IsSafe(receipt); }).value_or(false)) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "host/daemon/cover.h"
 #include "host/daemon/daemon.h"
+#include "host/daemon/failover_method.h"
 
 namespace hitless::host {
 

@@ -71,10 +71,10 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
   Gateway& gateway = daemon.gateway();
   absl::Status status =
       daemon.OnLoop([&gateway, config = *loaded] { return gateway.peers().Open(config); }).value_or(unresponsive);
-  if (status.ok()) status = gateway.doorkeeper().SetApplications(*loaded);
+  if (status.ok()) status = gateway.acceptor().SetApplications(*loaded);
   if (!status.ok()) return status;
 
-  if (!loaded->node.pair.single) gateway.doorkeeper().SetLinkKeys(*loaded);
+  if (!loaded->node.pair.single) gateway.acceptor().SetLinkKeys(*loaded);
   const std::optional<bool> adopted = daemon.OnLoop([&daemon, config = *loaded, arbiter = *arbiter] {
     daemon.Adopt(config);
     if (arbiter) daemon.gateway().ReplaceArbiter(arbiter);

@@ -4,7 +4,7 @@
 
 namespace hitless::host {
 
-inline constexpr std::array kJournalStateNames = {"off", "filling", "complete", "failed"};
+inline constexpr std::array kWalStateNames = {"off", "filling", "complete", "failed"};
 inline constexpr std::array kNetworkNames = {"link", "management"};
 inline constexpr char kWhyMateIsRefused[] =
     "the mate's heartbeats arrive, but the two machines differ in `key_file`, `pair` or the names of [nodes]";

@@ -42,7 +42,7 @@ class Routes {
             "text/plain; version=0.0.4"};
   }
 
-  AdminReply GetCover(const Report& report, const AdminRequest&) {
+  AdminReply GetFailoverMethods(const Report& report, const AdminRequest&) {
     if (report.status.role != node::Role::kPrimary) return NotPrimary();
     const std::optional<Census> census = associations_.TakeCensus(report);
     return census ? AdminReply{.body = Associations::ToJson(report, *census)} : Unresponsive();
@@ -153,7 +153,7 @@ void AddRoutes(AdminServer& server, Daemon& daemon) {
   query("/primary", &Routes::GetPrimary);
   query("/standby", &Routes::GetStandby);
   query("/metrics", &Routes::GetMetrics);
-  query("/cover", &Routes::GetCover);
+  query("/failover-methods", &Routes::GetFailoverMethods);
   query("/peers", &Routes::GetPeers);
   query("/associations", &Routes::GetAssociations);
   command("/switchover", &Routes::PostSwitchover);

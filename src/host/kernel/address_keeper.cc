@@ -29,7 +29,7 @@ AddressKeeper::AddressKeeper(const Config& config, Side side, const std::vector<
       segment_(segment),
       log_(log) {}
 
-void AddressKeeper::AnnounceAfresh() {
+void AddressKeeper::AnnounceAgain() {
   announce_at_ = kLongAgo;
   announcements_ = 0;
 }
@@ -51,7 +51,7 @@ Instant AddressKeeper::Keep(Instant now) {
       return announce_at_ = now + kRetry;
     }
   }
-  if (!fence_.IsOpen(now)) return announce_at_ = kNever;  // its opening starts us afresh
+  if (!fence_.IsOpen(now)) return announce_at_ = kNever;  // its opening starts us again
   Announce();
   return announce_at_ = now + kAnnouncementGaps[std::min(announcements_++, kAnnouncementGaps.size() - 1)];
 }

@@ -13,7 +13,7 @@ class AddressKeeper {
   AddressKeeper(const Config& config, Side side, const std::vector<IpNetwork>& addresses, const Fence& fence,
                 Interface& interface, Segment& segment, EventLog& log);
 
-  void AnnounceAfresh();
+  void AnnounceAgain();
   Instant Step(Instant now);  // returns when the next is due
   absl::Status Remove();
 

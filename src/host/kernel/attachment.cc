@@ -40,10 +40,10 @@ absl::Status Attachment::RemoveAddresses() {
   return status;
 }
 
-Instant Attachment::KeepAddresses(Instant now, bool announce_afresh) {
+Instant Attachment::KeepAddresses(Instant now, bool announce_again) {
   Instant next = kNever;
   for (AddressKeeper& keeper : keepers_) {
-    if (announce_afresh) keeper.AnnounceAfresh();
+    if (announce_again) keeper.AnnounceAgain();
     next = std::min(next, keeper.Step(now));
   }
   return next;

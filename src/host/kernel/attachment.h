@@ -19,7 +19,7 @@ class Attachment {
   absl::Status RemoveAddresses();
 
   // Makes the addresses follow the fence's claims. Returns when to be called again.
-  Instant KeepAddresses(Instant now, bool announce_afresh);
+  Instant KeepAddresses(Instant now, bool announce_again);
 
   // Asks who has the mate's address. Where nobody can be asked, a carrier counts as the answer.
   void ProbeSegment();

@@ -114,10 +114,10 @@ class Managed : public Kernel {
 
   // One segment that answers is enough: a standby that has lost one network of two is still worth its addresses.
   Instant Step(Instant now) {
-    const bool afresh = announce_.exchange(false);
+    const bool again = announce_.exchange(false);
     const bool probe = probe_.exchange(false);
     Instant next = kNever;
-    for (const auto& attachment : attachments_) next = std::min(next, attachment->KeepAddresses(now, afresh));
+    for (const auto& attachment : attachments_) next = std::min(next, attachment->KeepAddresses(now, again));
     for (const auto& attachment : attachments_) {
       if (attachment->PollSegmentAnswered()) on_answered_();
       if (!probe) continue;

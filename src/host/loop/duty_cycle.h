@@ -21,7 +21,7 @@ class DutyCycle {
     Duration longest_stall{};
   };
 
-  // A stall as long as the `lease` closes the fence, and is a takeover if the sentinels stall too.
+  // A stall as long as the `lease` closes the fence, and is a takeover if the backup heartbeat threads stall too.
   DutyCycle(int realtime_priority, Duration lease, EventLog& log);
   ~DutyCycle();
 

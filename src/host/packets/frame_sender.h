@@ -4,7 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include "base/time.h"
-#include "host/packets/trains.h"
+#include "host/packets/gso_batches.h"
 #include "host/system/file_descriptor.h"
 
 namespace hitless::host {

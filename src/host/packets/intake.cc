@@ -31,7 +31,7 @@ Intake::Intake(int descriptor, Read read, EventLoop& loop, ReceiveSpace& space, 
 
 void Intake::SetOffloaded(bool offloaded) {
   if (offloaded != socket_watch_.has_value()) return;
-  arrears_ = {};  // It counts packets or batches.
+  queue_delay_ = {};  // It counts packets or batches.
   if (!offloaded) return void(socket_watch_.emplace(loop_, descriptor_, Urgency::kLoad, [this] { ReadSocket(); }));
   socket_watch_.reset();
   helper_read_at_ = Now();
@@ -39,8 +39,8 @@ void Intake::SetOffloaded(bool offloaded) {
 }
 
 Duration Intake::wait(Instant now) const {
-  const Duration in_socket = socket_watch_ ? Duration{} : Arrears::WaitInQueueNotEmptySince(behind_since_, now);
-  return std::max(arrears_.wait(now), in_socket);
+  const Duration in_socket = socket_watch_ ? Duration{} : QueueDelay::WaitInQueueNotEmptySince(behind_since_, now);
+  return std::max(queue_delay_.wait(now), in_socket);
 }
 
 void Intake::ReadSocket() {
@@ -52,7 +52,7 @@ void Intake::ReadSocket() {
       count = read_(space_, handler_);
       total += count;
     } while (count == ReceiveSpace::kSlots && loop_.has_time(node::TurnShares::kPackets));
-    arrears_.Note(Now(), total, count < ReceiveSpace::kSlots ? 0 : SIZE_MAX);  // A socket does not say how many.
+    queue_delay_.Note(Now(), total, count < ReceiveSpace::kSlots ? 0 : SIZE_MAX);  // A socket does not say how many.
   }
   claimed_ = false;
 }
@@ -71,7 +71,7 @@ void Intake::ReadBatches() {
     spares_.Give(std::move(batch));
     if (!loop_.has_time(node::TurnShares::kPackets)) break;
   }
-  arrears_.Note(Now(), waiting - taken_.size(), taken_.size());
+  queue_delay_.Note(Now(), waiting - taken_.size(), taken_.size());
   if (!taken_.empty()) batches_.Ring();
 }
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "host/loop/arrears.h"
 #include "host/loop/event_loop.h"
+#include "host/loop/queue_delay.h"
 #include "host/packets/packet_batch.h"
 #include "host/packets/peer_socket.h"
 
@@ -42,7 +42,7 @@ class Intake {
   ReceiveSpace& space_;
   const PacketHandler& handler_;
   std::optional<Watch> socket_watch_;  // none while offloaded
-  Arrears arrears_;
+  QueueDelay queue_delay_;
   std::vector<Batch> arrived_;
   std::deque<Batch> taken_;
 

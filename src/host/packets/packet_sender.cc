@@ -20,12 +20,12 @@ void PacketSender::Queue(const OutgoingPacket& packet) {
   if (most_backlog_ >= kMaxBacklog) return Note({.lost = 1, .error = ENOBUFS});
   ++most_backlog_;
   ++queued_;
-  const unsigned number = LaneOf(datagram.route.remote);
-  const LaneSet bit = LaneSet{1} << number;
+  const unsigned number = PeerQueueOf(datagram.route.remote);
+  const PeerQueueSet bit = PeerQueueSet{1} << number;
   const bool may_wait = datagram.may_wait && wait_for_company_ > 0s;
-  if (may_wait && !(hurried_ & bit) && lanes_[number].waiting.size() < kMostWaiting) {
-    lanes_[number].waiting.push_back(packet);
-    Append(lanes_[number].bytes, datagram.packet);
+  if (may_wait && !(hurried_ & bit) && peer_queues_[number].waiting.size() < kMostWaiting) {
+    peer_queues_[number].waiting.push_back(packet);
+    Append(peer_queues_[number].bytes, datagram.packet);
     with_waiting_ |= bit;
     return;
   }
@@ -35,18 +35,18 @@ void PacketSender::Queue(const OutgoingPacket& packet) {
 }
 
 void PacketSender::StopWaiting(unsigned number) {
-  Lane& lane = lanes_[number];
-  ByteView bytes = lane.bytes;
-  for (OutgoingPacket& packet : lane.waiting) {
+  PeerQueue& peer_queue = peer_queues_[number];
+  ByteView bytes = peer_queue.bytes;
+  for (OutgoingPacket& packet : peer_queue.waiting) {
     ByteView& content = packet.datagram.packet;
     content = bytes.first(content.size());
     bytes = bytes.subspan(content.size());
     threads_.queue(QueueOf(number)).Add(packet);
   }
-  lane.waiting.clear();
-  lane.bytes.clear();
-  lane.due = kNever;
-  with_waiting_ &= ~(LaneSet{1} << number);
+  peer_queue.waiting.clear();
+  peer_queue.bytes.clear();
+  peer_queue.due = kNever;
+  with_waiting_ &= ~(PeerQueueSet{1} << number);
 }
 
 Instant PacketSender::Flush(Instant now) {
@@ -58,15 +58,16 @@ Instant PacketSender::Flush(Instant now) {
 }
 
 Instant PacketSender::StopWaitsThatAreOver(Instant now) {
-  for (; hurried_ != 0; hurried_ &= hurried_ - 1) lanes_[std::countr_zero(hurried_)].hurried_at = now;
+  for (; hurried_ != 0; hurried_ &= hurried_ - 1) peer_queues_[std::countr_zero(hurried_)].hurried_at = now;
   Instant deadline = kNever;
-  for (LaneSet left = with_waiting_; left != 0; left &= left - 1) {
+  for (PeerQueueSet left = with_waiting_; left != 0; left &= left - 1) {
     const auto number = static_cast<unsigned>(std::countr_zero(left));
-    Lane& lane = lanes_[number];
-    if (lane.due == kNever) lane.due = now - lane.hurried_at < kBusyWithin ? now + wait_for_company_ : now;
-    if (lane.due <= now) StopWaiting(number);
+    PeerQueue& peer_queue = peer_queues_[number];
+    if (peer_queue.due == kNever)
+      peer_queue.due = now - peer_queue.hurried_at < kBusyWithin ? now + wait_for_company_ : now;
+    if (peer_queue.due <= now) StopWaiting(number);
     // Under load a turn comes before this, and none need be made for it.
-    if (lane.due != kNever) deadline = std::min(deadline, lane.due + 1ms);
+    if (peer_queue.due != kNever) deadline = std::min(deadline, peer_queue.due + 1ms);
   }
   return deadline;
 }

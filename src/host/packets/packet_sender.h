@@ -15,7 +15,7 @@ class PacketSender {
       : log_(log), threads_(threads, std::bind_front(&PacketSender::Note, this), std::move(receive)) {}
 
   // Each queue should have sockets of its own.
-  unsigned QueueFor(const IpAddress& peer) const { return QueueOf(LaneOf(peer)); }
+  unsigned QueueFor(const IpAddress& peer) const { return QueueOf(PeerQueueOf(peer)); }
   void Queue(const OutgoingPacket& packet);
   // Works for a millisecond at most, and returns when to be called again.
   Instant Flush(Instant now);
@@ -27,25 +27,25 @@ class PacketSender {
   uint64_t packets_lost() const { return lost_; }
 
  private:
-  struct Lane {
+  struct PeerQueue {
     std::vector<OutgoingPacket> waiting;  // Their bytes follow each other in `bytes`.
     Bytes bytes;
     Instant hurried_at = kLongAgo;
     Instant due = kNever;
   };
 
-  void StopWaiting(unsigned lane);
+  void StopWaiting(unsigned peer_queue);
   Instant StopWaitsThatAreOver(Instant now);
   void Note(const SendOutcome& outcome);
-  unsigned QueueOf(unsigned lane) const { return lane % threads_.queue_count(); }
+  unsigned QueueOf(unsigned peer_queue) const { return peer_queue % threads_.queue_count(); }
 
   EventLog& log_;
   Duration wait_for_company_{};
   uint64_t queued_ = 0;
   size_t most_backlog_ = 0;  // without a look at what the other threads have done since the last turn
-  std::array<Lane, kLanes> lanes_;
-  LaneSet with_waiting_ = 0;
-  LaneSet hurried_ = 0;  // in this turn
+  std::array<PeerQueue, kPeerQueues> peer_queues_;
+  PeerQueueSet with_waiting_ = 0;
+  PeerQueueSet hurried_ = 0;  // in this turn
   alignas(kCacheLine) std::atomic<uint64_t> taken_ = 0;
   std::atomic<uint64_t> lost_ = 0;
   PacketThreads threads_;

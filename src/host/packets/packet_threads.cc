@@ -107,7 +107,7 @@ bool PacketThreads::SendSome(unsigned& next_queue) {
     SendQueue& queue = queues_[next_queue++ % queues_.size()];
     if (queue.backlog() == 0) continue;
     const Instant began_at = Now();
-    const std::optional<SendOutcome> outcome = queue.Serve(in_trains_, [this] { return IsLeaseLost(); });
+    const std::optional<SendOutcome> outcome = queue.Serve(in_gso_batches_, [this] { return IsLeaseLost(); });
     if (!outcome) continue;
     on_sent_(*outcome);
     // The limit is for a thread that was preempted.

@@ -36,7 +36,7 @@ class PacketThreads {
   // When the kernel will begin to drop our packets, unless the lease is renewed first. Around that time they are kept
   // back, and then wait for Dispatch again. After more than a brief lapse they are thrown away.
   void set_fence(Instant deadline) { fence_ = deadline; }
-  void set_in_trains(bool in_trains) { in_trains_ = in_trains; }
+  void set_in_gso_batches(bool in_gso_batches) { in_gso_batches_ = in_gso_batches; }
   // While they read the sockets, the first thread only naps.
   void SetReceiving(bool receiving);
   bool has_threads() const { return !threads_.empty(); }
@@ -65,7 +65,7 @@ class PacketThreads {
   unsigned callers_next_queue_ = 0;
   unsigned helpers_next_queue_ = 0;
   std::atomic<Instant> fence_ = kNever;
-  std::atomic<bool> in_trains_ = false;
+  std::atomic<bool> in_gso_batches_ = false;
   std::atomic<bool> receiving_ = false;
   std::atomic<bool> stopping_ = false;
   alignas(kCacheLine) std::atomic<uint64_t> awake_ = 0;  // a bit for each thread that is, or is about to be

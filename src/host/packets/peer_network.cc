@@ -8,8 +8,8 @@
 namespace hitless::host {
 namespace {
 
-// One shard is the loop, and from four on one is left to the thread that serves the link and the applications.
-unsigned PacketThreadsFor(unsigned shards) { return shards < 4 ? shards - 1 : shards - 2; }
+// One I/O thread is the loop, and from four on one is left to the thread that serves the link and the applications.
+unsigned PacketThreadsFor(unsigned io_threads) { return io_threads < 4 ? io_threads - 1 : io_threads - 2; }
 
 // Raw sockets need a privilege, so they are opened only if they are wanted.
 bool UsesBareIp(const sctp::Config& config) {
@@ -21,7 +21,7 @@ bool UsesBareIp(const sctp::Config& config) {
 
 }  // namespace
 
-PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler,
+PeerNetwork::PeerNetwork(unsigned io_threads, EventLoop& loop, EventLog& log, PacketHandler handler,
                          std::function<void(const sctp::Datagram&)> on_protocol_unreachable)
     : loop_(loop),
       log_(log),
@@ -30,7 +30,7 @@ PeerNetwork::PeerNetwork(unsigned shards, EventLoop& loop, EventLog& log, Packet
         handler(datagrams);
       }),
       on_protocol_unreachable_(std::move(on_protocol_unreachable)),
-      sender_(PacketThreadsFor(shards), log, std::bind_front(&PeerNetwork::ReadForLoop, this)) {}
+      sender_(PacketThreadsFor(io_threads), log, std::bind_front(&PeerNetwork::ReadForLoop, this)) {}
 
 absl::Status PeerNetwork::Open(const Config& config) {
   const sctp::Config& sctp = config.node.sctp;
@@ -129,7 +129,7 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
 void PeerNetwork::SetPace(const node::Pace& pace) {
   pace_ = pace;
   sender_.set_wait_for_company(pace.wait_for_company);
-  sender_.threads().set_in_trains(pace.heavy);
+  sender_.threads().set_in_gso_batches(pace.heavy);
   const bool offloads = pace.offloads_receiving && sender_.threads().has_threads();
   for (const auto& intake : intakes()) intake->SetOffloaded(offloads);
   sender_.threads().SetReceiving(offloads);

@@ -17,7 +17,7 @@ namespace hitless::host {
 class PeerNetwork {
  public:
   PeerNetwork(
-      unsigned shards, EventLoop& loop, EventLog& log, PacketHandler handler,
+      unsigned io_threads, EventLoop& loop, EventLog& log, PacketHandler handler,
       std::function<void(const sctp::Datagram&)> on_protocol_unreachable = [](const sctp::Datagram&) {});
 
   // Opens the sockets that `config` needs and that are not open yet.

@@ -6,7 +6,7 @@ namespace hitless::host {
 namespace {
 
 // Enough that the busiest peer keeps up, though it is served only once in a round.
-constexpr size_t kPacketsPerLaneInRound = 3 * kMaxPacketsAtOnce;
+constexpr size_t kPacketsPerPeerInRound = 3 * kMaxPacketsAtOnce;
 
 }  // namespace
 
@@ -26,13 +26,13 @@ void SendQueue::Submit() {
   backlog_ += std::exchange(open_packets_, 0);
 }
 
-std::optional<SendOutcome> SendQueue::Serve(bool in_trains, const std::function<bool()>& too_late) {
+std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches, const std::function<bool()>& too_late) {
   if (backlog_ == 0 || claimed_.exchange(true)) return std::nullopt;
   if (round_.empty()) {
-    SortIntoLanes();
-    PlanRound(in_trains);
+    SortByPeer();
+    PlanRound(in_gso_batches);
   }
-  const SendOutcome outcome = SendSome(std::span(round_).subspan(sent_of_round_), in_trains, too_late);
+  const SendOutcome outcome = SendSome(std::span(round_).subspan(sent_of_round_), in_gso_batches, too_late);
   if ((sent_of_round_ += outcome.taken) == round_.size()) {
     round_.clear();
     sent_of_round_ = 0;
@@ -44,46 +44,46 @@ std::optional<SendOutcome> SendQueue::Serve(bool in_trains, const std::function<
   return outcome;
 }
 
-void SendQueue::SortIntoLanes() {
+void SendQueue::SortByPeer() {
   {
     const std::lock_guard lock(mutex_);
     arrived_.swap(submitted_);
   }
   for (Batch& batch : arrived_) {
     for (const OutgoingPacket& packet : batch->entries) {
-      const unsigned number = LaneOf(packet.datagram.route.remote);
-      lanes_[number].packets.push_back(&packet);
-      lanes_[number].batches.push_back(first_batch_ + batches_.size());
-      filled_ |= LaneSet{1} << number;
+      const unsigned number = PeerQueueOf(packet.datagram.route.remote);
+      peer_queues_[number].packets.push_back(&packet);
+      peer_queues_[number].batches.push_back(first_batch_ + batches_.size());
+      filled_ |= PeerQueueSet{1} << number;
     }
     batches_.push_back(std::move(batch));
   }
   arrived_.clear();
 }
 
-void SendQueue::PlanRound(bool in_trains) {
-  for (LaneSet left = filled_; left != 0; left &= left - 1) {
+void SendQueue::PlanRound(bool in_gso_batches) {
+  for (PeerQueueSet left = filled_; left != 0; left &= left - 1) {
     const int number = std::countr_zero(left);
-    Lane& lane = lanes_[number];
-    const size_t count = std::min(lane.packets.size(), kPacketsPerLaneInRound);
-    round_.insert(round_.end(), lane.packets.begin(), lane.packets.begin() + count);
-    lane.packets.erase(lane.packets.begin(), lane.packets.begin() + count);
-    lane.batches.erase(lane.batches.begin(), lane.batches.begin() + count);
-    if (lane.packets.empty()) filled_ &= ~(LaneSet{1} << number);
+    PeerQueue& queue = peer_queues_[number];
+    const size_t count = std::min(queue.packets.size(), kPacketsPerPeerInRound);
+    round_.insert(round_.end(), queue.packets.begin(), queue.packets.begin() + count);
+    queue.packets.erase(queue.packets.begin(), queue.packets.begin() + count);
+    queue.batches.erase(queue.batches.begin(), queue.batches.begin() + count);
+    if (queue.packets.empty()) filled_ &= ~(PeerQueueSet{1} << number);
 
-    for (std::span unsorted = std::span(round_).last(count); in_trains && !unsorted.empty();) {
+    for (std::span unsorted = std::span(round_).last(count); in_gso_batches && !unsorted.empty();) {
       const std::span some = unsorted.first(std::min(unsorted.size(), kMaxPacketsAtOnce));
-      SortForTrains(some);
+      SortForGsoBatches(some);
       unsorted = unsorted.subspan(some.size());
     }
   }
 }
 
-// Between rounds only the lanes point into the batches, and each lane's first packet is its oldest.
+// Between rounds only the peers' queues point into the batches, and each one's first packet is its oldest.
 void SendQueue::FreeSentBatches() {
   uint64_t first_needed = first_batch_ + batches_.size();
-  for (LaneSet left = filled_; left != 0; left &= left - 1) {
-    first_needed = std::min(first_needed, lanes_[std::countr_zero(left)].batches.front());
+  for (PeerQueueSet left = filled_; left != 0; left &= left - 1) {
+    first_needed = std::min(first_needed, peer_queues_[std::countr_zero(left)].batches.front());
   }
   for (; first_batch_ < first_needed; ++first_batch_, batches_.pop_front()) spares_.Give(std::move(batches_.front()));
 }

@@ -5,25 +5,25 @@
 #include <numeric>
 
 #include "base/time.h"
+#include "host/packets/gso_batches.h"
 #include "host/packets/packet_batch.h"
-#include "host/packets/trains.h"
 
 namespace hitless::host {
 
-inline constexpr unsigned kLanes = 64;
-using LaneSet = uint64_t;
+inline constexpr unsigned kPeerQueues = 64;
+using PeerQueueSet = uint64_t;
 
 // Neighbouring addresses never share one.
-inline unsigned LaneOf(const IpAddress& peer) {
-  return std::accumulate(peer.octets.begin(), peer.octets.end(), 0u) % kLanes;
+inline unsigned PeerQueueOf(const IpAddress& peer) {
+  return std::accumulate(peer.octets.begin(), peer.octets.end(), 0u) % kPeerQueues;
 }
 
 // The packets for some of the peers, between the loop and the kernel. It has sockets of its own, and any one thread at
 // a time may serve it.
 //
-// The loop only appends to a batch. Whoever serves the queue sorts the packets into lanes, by peer, and goes round
-// those, so that each peer's packets leave together and in order, and a backlog for one peer holds up no other for
-// long.
+// The loop only appends to a batch. Whoever serves the queue sorts the packets into a queue for each peer, and goes
+// round those, so that each peer's packets leave together and in order, and a backlog for one peer holds up no other
+// for long.
 class SendQueue {
  public:
   // For the loop. Add copies the packet, and Submit lets the other threads see all that were added.
@@ -31,7 +31,7 @@ class SendQueue {
   void Submit();
 
   // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
-  std::optional<SendOutcome> Serve(bool in_trains, const std::function<bool()>& too_late);
+  std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool()>& too_late);
 
   size_t backlog() const { return backlog_; }  // submitted
   bool is_being_served() const { return claimed_; }
@@ -40,13 +40,13 @@ class SendQueue {
  private:
   using Batch = SpareBatches<OutgoingPacket>::Batch;
 
-  struct Lane {
+  struct PeerQueue {
     std::deque<const OutgoingPacket*> packets;
     std::deque<uint64_t> batches;  // the number of each packet's
   };
 
-  void SortIntoLanes();
-  void PlanRound(bool in_trains);
+  void SortByPeer();
+  void PlanRound(bool in_gso_batches);
   void FreeSentBatches();
 
   // The loop's.
@@ -62,10 +62,10 @@ class SendQueue {
 
   // The claimant's.
   alignas(kCacheLine) std::vector<Batch> arrived_;
-  std::deque<Batch> batches_;  // that the lanes or the round point into
+  std::deque<Batch> batches_;  // that the peers' queues or the round point into
   uint64_t first_batch_ = 0;   // its number
-  std::array<Lane, kLanes> lanes_;
-  LaneSet filled_ = 0;
+  std::array<PeerQueue, kPeerQueues> peer_queues_;
+  PeerQueueSet filled_ = 0;
   std::vector<const OutgoingPacket*> round_;
   size_t sent_of_round_ = 0;
 };

@@ -22,19 +22,19 @@ Urgency UrgencyOf(Party party) { return party == Party::kMate ? Urgency::kContro
 
 }  // namespace
 
-Connections::Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer,
+Connections::Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Observer& observer,
                          StreamThread::SpareWork spare_work)
     : loop_(loop),
       log_(log),
       observer_(observer),
-      doorkeeper_(log, [this](Doorkeeper::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {
-  if (shards > 1) thread_.emplace(std::move(spare_work));
+      acceptor_(log, [this](Acceptor::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {
+  if (io_threads > 1) thread_.emplace(std::move(spare_work));
 }
 
 ConnectionId Connections::OpenLink(pair::Network network) {
   last_id_ = last_id_.next();
   connections_[last_id_].party = Party::kMate;
-  doorkeeper_.Dial(last_id_, network);
+  acceptor_.Dial(last_id_, network);
   return last_id_;
 }
 
@@ -139,12 +139,12 @@ void Connections::WatchCarrier(ConnectionId id, Connection& connection) {
 Duration Connections::Behind(Party party, Instant now) const {
   Duration longest{};
   for (const auto& [id, connection] : connections_) {
-    if (connection.party == party) longest = std::max(longest, connection.arrears.wait(now));
+    if (connection.party == party) longest = std::max(longest, connection.queue_delay.wait(now));
   }
   return longest;
 }
 
-void Connections::Adopt(Doorkeeper::Arrival arrival) {
+void Connections::Adopt(Acceptor::Arrival arrival) {
   if (arrival.dialled) {
     const auto found = connections_.find(*arrival.dialled);
     if (found == connections_.end() || found->second.closed) return;
@@ -176,7 +176,7 @@ void Connections::OnReady(ConnectionId id) {
     if (stream.ended()) return Drop(id);
     if (!stream.drained() && MayReadOn(connection->party)) continue;
     if (stream.holds_unread()) Recall(id, *connection);
-    return connection->arrears.Note(Now(), taken, stream.Unread());
+    return connection->queue_delay.Note(Now(), taken, stream.Unread());
   }
 }
 

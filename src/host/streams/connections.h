@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "host/loop/arrears.h"
-#include "host/streams/doorkeeper.h"
+#include "host/loop/queue_delay.h"
+#include "host/streams/acceptor.h"
 #include "host/streams/stream_thread.h"
 #include "host/streams/throughput.h"
 
@@ -26,11 +26,11 @@ class Connections {
     virtual bool WantsRequests() const { return true; }
   };
 
-  // With one shard the loop serves every connection itself.
-  Connections(unsigned shards, EventLoop& loop, EventLog& log, Observer& observer,
+  // With one I/O thread the loop serves every connection itself.
+  Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Observer& observer,
               StreamThread::SpareWork spare_work = {});
 
-  Doorkeeper& doorkeeper() { return doorkeeper_; }
+  Acceptor& acceptor() { return acceptor_; }
 
   // As in node::Environment.
   ConnectionId OpenLink(pair::Network network);
@@ -61,7 +61,7 @@ class Connections {
     std::optional<Watch> lifeline_watch;
     std::optional<Watch> bell_watch;  // once it has been
     Throughput throughput;
-    Arrears arrears;
+    QueueDelay queue_delay;
     Instant read_at = kLongAgo;
     bool recalled = false;    // the loop has been asked to come back for what its carrier holds
     bool closed = false;      // by the observer, who hears no more of it
@@ -73,7 +73,7 @@ class Connections {
   Instant Write(Connection& connection);
   void Lend(ConnectionId id, Connection& connection);
   void WatchCarrier(ConnectionId id, Connection& connection);
-  void Adopt(Doorkeeper::Arrival arrival);
+  void Adopt(Acceptor::Arrival arrival);
   void OnReady(ConnectionId id);
   void Recall(ConnectionId id, Connection& connection);
   bool MayReadOn(Party party) const;
@@ -91,7 +91,7 @@ class Connections {
   std::unique_ptr<Stream::Scratch> scratch_ = std::make_unique_for_overwrite<Stream::Scratch>();
   std::optional<StreamThread> thread_;
   bool thread_has_news_ = false;
-  Doorkeeper doorkeeper_;
+  Acceptor acceptor_;
 };
 
 }  // namespace hitless::host

@@ -29,7 +29,7 @@ TlsContext::TlsContext(const SSL_METHOD* method, Identities identities)
                  SSL_CTX_set_ciphersuites(context_, kSuiteName) && SSL_CTX_set_app_data(context_, this));
   // With no authority loaded, this refuses every certificate.
   SSL_CTX_set_verify(context_, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // No tickets: every connection proves itself afresh.
+  // No tickets: every connection proves itself again.
   SSL_CTX_set_options(context_, SSL_OP_NO_TICKET);
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);

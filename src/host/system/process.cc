@@ -23,7 +23,7 @@ namespace hitless::host {
 namespace {
 
 // A predecessor that was just killed holds its lock until the kernel has freed its memory.
-constexpr Duration kLockPatience = 2s;
+constexpr Duration kLockTimeout = 2s;
 
 }  // namespace
 
@@ -48,7 +48,7 @@ absl::StatusOr<FileDescriptor> LockFolder(const std::filesystem::path& folder) {
     fsync(lock.get());
     fsync(FileDescriptor(openat(lock.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
   }
-  for (const Instant give_up = Now() + kLockPatience; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
+  for (const Instant give_up = Now() + kLockTimeout; flock(lock.get(), LOCK_EX | LOCK_NB) != 0;) {
     if (Now() > give_up) {
       return absl::UnavailableError("another gateway is using " + folder.string() +
                                     "; stop it, or give this one its own state_dir and run_dir");

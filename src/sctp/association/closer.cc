@@ -26,7 +26,7 @@ Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
   return Ending{CloseReason::kShutdown};
 }
 
-// A stray one is discarded. A peer that insists has had a SHUTDOWN which a journal has forgotten, and would wait for
+// A stray one is discarded. A peer that insists has had a SHUTDOWN which a WAL has forgotten, and would wait for
 // the end for as long as we answer its heartbeats.
 Outcome Closer::OnUnaskedShutdownAck() {
   constexpr uint8_t kInsistence = 4;

@@ -18,8 +18,8 @@ void Context::Complain(std::string_view event, std::string_view what, const Rout
 
 void Context::Condemn(const Tcb& witness, std::string_view testimony) {
   if (std::exchange(condemned, true)) return;
-  log.Write(Severity::kAlarm, "journal_rolled_back",
-            fmt::format("The peer of {} {}. The journal was put back or cut short, so every association ends.",
+  log.Write(Severity::kAlarm, "wal_rolled_back",
+            fmt::format("The peer of {} {}. The WAL was put back or cut short, so every association ends.",
                         NameOf(witness), testimony));
 }
 

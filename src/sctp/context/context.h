@@ -84,7 +84,7 @@ struct Context {
     ++counters.malformed_packets;
     Complain("malformed_packet", what, route);
   }
-  // The peer of an association on probation has shown that the journal was not the latest.
+  // The peer of an association on probation has shown that the WAL was not the latest.
   void Condemn(const Tcb& witness, std::string_view testimony);
 };
 

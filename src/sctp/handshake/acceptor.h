@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "sctp/association/roster.h"
+#include "sctp/association/association_table.h"
 #include "sctp/handshake/cookie.h"
 #include "sctp/handshake/recent_tags.h"
 
@@ -12,7 +12,8 @@ namespace hitless::sctp {
 // It allocates nothing for an INIT, and needs nothing that it kept.
 class Acceptor {
  public:
-  Acceptor(Context& context, Roster& roster) : context_(context), roster_(roster) {}
+  Acceptor(Context& context, AssociationTable& association_table)
+      : context_(context), association_table_(association_table) {}
 
   // Returns the association that is in the way, if it lacks only its SHUTDOWN COMPLETE.
   const Tcb* OnInit(const Incoming& incoming);
@@ -52,7 +53,7 @@ class Acceptor {
   std::nullptr_t RefuseCookie(const Incoming& incoming, std::string_view what);
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   RecentTags offered_;
   Bytes scratch_;
 };

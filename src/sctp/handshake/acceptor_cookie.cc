@@ -58,12 +58,12 @@ const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   const CookieStamp stamp = existing && !existing->is_up() ? context_.stamp() : cookie.stamp;
   if (existing && existing->is_up()) {
     control.restart_of = existing->id;
-    roster_.Close(*existing, {CloseReason::kPeerRestarted, "the peer restarted"});
+    association_table_.Close(*existing, {CloseReason::kPeerRestarted, "the peer restarted"});
     control.id = context_.store.next_id();
   } else {
     control.id = existing ? existing->id : context_.store.next_id();
   }
-  return &roster_.Establish(std::move(image), stamp);
+  return &association_table_.Establish(std::move(image), stamp);
 }
 
 bool Acceptor::IsFresh(const Incoming& incoming, const Cookie& cookie, const PeerGroup& group) {
@@ -90,7 +90,7 @@ bool Acceptor::MayReplace(const Incoming& incoming, const Cookie& cookie, const 
     return false;
   }
   if (existing.state != State::kShutdownAckSent) return true;  // A
-  roster_.Attend(existing).RepeatShutdownAck();
+  association_table_.Attend(existing).RepeatShutdownAck();
   context_.Reply(incoming, cookie.offer.tag, [](wire::Writer& writer) {
     writer.NestChunk(ChunkType::kError, 0, [&] { writer.PutCause(CauseCode::kCookieWhileShuttingDown); });
   });

@@ -96,7 +96,7 @@ const Tcb* Acceptor::OnInit(const Incoming& incoming) {
   if (existing && existing->state != State::kCookieWait) {
     if (existing->is_up() && incoming.replayed() && offer.tag == existing->identity.peer_tag) return nullptr;
     if (existing->state == State::kShutdownAckSent) {  // RFC 9260, 9.2
-      roster_.Attend(*existing).RepeatShutdownAck();
+      association_table_.Attend(*existing).RepeatShutdownAck();
       return existing;
     }
     if (RefuseIfAddressesAreNew(incoming, offer, *existing)) return nullptr;

@@ -34,7 +34,8 @@ Route RouteOfAttempt(Context& context, const Tcb& tcb, size_t transmissions) {
 
 }  // namespace
 
-Initiator::Initiator(Context& context, Roster& roster) : context_(context), roster_(roster) {
+Initiator::Initiator(Context& context, AssociationTable& association_table)
+    : context_(context), association_table_(association_table) {
   if (!context.startup.expects_leftovers) return;
   for (const Dial& dial : context.config.dials) leftovers_.insert(EndpointOf(dial));
 }
@@ -105,16 +106,16 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
     // It has overtaken the COOKIE ACK, and usrsctp would not ask again for half a minute.
     Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   } else if (chunk.type() == ChunkType::kAbort && !chunk.tag_reflected()) {
-    roster_.Close(tcb, Ending::Aborted(chunk, "the peer refused"));
+    association_table_.Close(tcb, Ending::Aborted(chunk, "the peer refused"));
   } else if (chunk.type() == ChunkType::kError && echoed && ReportsStaleCookie(chunk)) {
-    roster_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
+    association_table_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
   }
   return false;
 }
 
 // Our INIT may have restarted an association that the peer still had, and nothing on the wire says so.
 bool Initiator::OnCookieAck(const Tcb& echoed) {
-  const Tcb& tcb = roster_.Establish(echoed.ToImage(), context_.stamp());
+  const Tcb& tcb = association_table_.Establish(echoed.ToImage(), context_.stamp());
   size_t leftovers = 0;
   for (const PeerAddress& address : tcb.addresses.list) {
     leftovers += leftovers_.erase(PeerEndpoint::Of(tcb.identity, address.ip));
@@ -122,19 +123,19 @@ bool Initiator::OnCookieAck(const Tcb& echoed) {
   // A restarted usrsctp rejects every AUTH chunk, and may wait for ever for the rest of an old message. Now we have a
   // tag to abort it with.
   if (leftovers > 0) {
-    roster_.Close(tcb, {CloseReason::kGatewayFailed, "it may be a restart of one that was lost, so we dial it anew",
-                        Objection{CauseCode::kUserInitiatedAbort, AsBytes("state was lost; dialling again")}});
+    association_table_.Close(
+        tcb, {CloseReason::kGatewayFailed, "it may be a restart of one that was lost, so we dial it anew",
+              Objection{CauseCode::kUserInitiatedAbort, AsBytes("state was lost; dialling again")}});
     return false;
   }
   // After any other restart, it at least needs a SACK, or it goes on counting what it had in flight.
-  if (MayHaveRestartedPeer(tcb)) roster_.Attend(tcb).Resume(Association::Wakening::kSweptAsBusy);
+  if (MayHaveRestartedPeer(tcb)) association_table_.Attend(tcb).Resume(Association::Wakening::kSweptAsBusy);
   return true;
 }
 
-// Otherwise RFC 9260, 6.2 allows no SACK unasked. A journal may have forgotten an association altogether.
+// Otherwise RFC 9260, 6.2 allows no SACK unasked. A WAL may have forgotten an association altogether.
 bool Initiator::MayHaveRestartedPeer(const Tcb& tcb) const {
-  return tcb.probation.inbound || context_.startup.from_journal ||
-         context_.store.tombstones().WasAbandoned(tcb.identity);
+  return tcb.probation.inbound || context_.startup.from_wal || context_.store.tombstones().WasAbandoned(tcb.identity);
 }
 
 void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
@@ -157,7 +158,8 @@ void Initiator::OnInitAck(const Tcb& tcb, const Incoming& incoming) {
     return owner && owner != &tcb;
   };
   if (absl::c_any_of(offer->addresses, is_anothers)) {
-    return roster_.Close(tcb, {CloseReason::kProtocolViolation, "the peer names another association's address"});
+    return association_table_.Close(tcb,
+                                    {CloseReason::kProtocolViolation, "the peer names another association's address"});
   }
   image.control.state = State::kCookieEchoed;
   image.control.peer_cookie.assign(offer->state_cookie.begin(), offer->state_cookie.end());
@@ -173,7 +175,7 @@ void Initiator::Reject(const Tcb& tcb, const Incoming& incoming, const wire::Ini
     writer.NestChunk(ChunkType::kAbort, reflects ? wire::kTagReflected : 0,
                      [&] { writer.PutCause(objection.code, objection.information); });
   });
-  roster_.Close(tcb, {CloseReason::kProtocolViolation, "the INIT ACK is invalid"});
+  association_table_.Close(tcb, {CloseReason::kProtocolViolation, "the INIT ACK is invalid"});
 }
 
 void Initiator::Flush() {
@@ -188,7 +190,7 @@ void Initiator::Flush() {
       continue;
     }
     attempts_.erase(id);
-    if (unfinished) roster_.Close(*tcb, {CloseReason::kPeerUnreachable, "the peer does not answer"});
+    if (unfinished) association_table_.Close(*tcb, {CloseReason::kPeerUnreachable, "the peer does not answer"});
   }
 }
 

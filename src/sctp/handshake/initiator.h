@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "sctp/association/roster.h"
+#include "sctp/association/association_table.h"
 #include "sctp/handshake/negotiation.h"
 
 namespace hitless::sctp {
@@ -10,7 +10,7 @@ namespace hitless::sctp {
 // The active side of the handshake (RFC 9260, 5.1). Each step is a fact, so a successor goes on with the same tag.
 class Initiator {
  public:
-  Initiator(Context& context, Roster& roster);
+  Initiator(Context& context, AssociationTable& association_table);
 
   AssociationId Open(const Dial& dial, uint64_t connect_context = 0);
   // Takes up a predecessor's handshake, unless that has been done.
@@ -38,7 +38,7 @@ class Initiator {
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   // An entry outlives its handshake until it next falls due.
   absl::flat_hash_map<AssociationId, Attempt> attempts_;
   absl::btree_set<std::pair<Instant, AssociationId>> schedule_;

@@ -70,7 +70,7 @@ Answer OrderDesk::HoldDial(const DialHold& hold, bool held) {
     if (!held || !is_named(dial)) continue;
     const Tcb* const tcb =
         context_.store.table().FindByEndpoint({dial.addresses.front(), dial.port, dial.local_port, dial.transport});
-    if (tcb && !tcb->is_up()) roster_.Close(*tcb, Withdrawal());
+    if (tcb && !tcb->is_up()) association_table_.Close(*tcb, Withdrawal());
   }
   if (!held) dialer_.OnReleased();
   return Answer::kDone;
@@ -99,7 +99,7 @@ Answer OrderDesk::Connect(const std::string& application, const Order& order) {
   for (const IpAddress& address : dial.addresses) {
     const Tcb* const tcb = context_.store.table().FindByEndpoint({address, dial.port, dial.local_port, dial.transport});
     if (tcb && !tcb->is_up() && tcb->connect_context != 0 && tcb->application == application) {
-      roster_.Close(*tcb, Withdrawal());
+      association_table_.Close(*tcb, Withdrawal());
     }
   }
   if (IsTaken(dial)) return Answer::kInUse;

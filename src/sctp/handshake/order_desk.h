@@ -7,8 +7,8 @@ namespace hitless::sctp {
 // Takes applications' requests to listen, to connect and to hold a dial down, and checks them against the permits.
 class OrderDesk {
  public:
-  OrderDesk(Context& context, Roster& roster, Initiator& initiator, Dialer& dialer)
-      : context_(context), roster_(roster), initiator_(initiator), dialer_(dialer) {}
+  OrderDesk(Context& context, AssociationTable& association_table, Initiator& initiator, Dialer& dialer)
+      : context_(context), association_table_(association_table), initiator_(initiator), dialer_(dialer) {}
 
   Answer Take(const std::string& application, const Order& order);
 
@@ -23,7 +23,7 @@ class OrderDesk {
   std::optional<uint16_t> DrawPort(Dial dial, const Permit& permit);
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   Initiator& initiator_;
   Dialer& dialer_;
 };

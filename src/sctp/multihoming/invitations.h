@@ -17,7 +17,7 @@ class Invitations {
   // alone comes first, because a peer that allowed deleting and refused adding would be left without the address.
   enum class Kind : uint8_t { kNone, kAdd, kDeleteAndAdd };
 
-  explicit Invitations(Instant now) : not_before_(now + kOwnProbePatience) {}
+  explicit Invitations(Instant now) : not_before_(now + kOwnProbeTimeout) {}
 
   // The peer has sent no DATA to that address, so deleting it strands nothing.
   static bool AreNeeded(const Control& control, Side mate) {
@@ -41,7 +41,7 @@ class Invitations {
   }
 
  private:
-  static constexpr Duration kOwnProbePatience = 500ms;
+  static constexpr Duration kOwnProbeTimeout = 500ms;
   static constexpr Duration kShortestPause = 100ms;
   static constexpr uint8_t kMostInARound = 4;  // Some peers have no route to that address at all.
 

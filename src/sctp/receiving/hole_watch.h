@@ -14,13 +14,13 @@ namespace hitless::sctp {
 class HoleWatch {
  public:
   // Longer than an ordinary peer takes to time out by itself.
-  static constexpr Duration kPatience = 2s;
+  static constexpr Duration kTimeout = 2s;
   // Longer than its second timeout. After Set-Primary the hole is on the old path and all the rest on the new one. To
   // put the rest back in flight fills the new path's window, and a retransmission that was about to come cannot leave.
-  static constexpr Duration kPatienceIfSteered = 5s;
+  static constexpr Duration kTimeoutIfSteered = 5s;
   // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks, so it is disturbed only
   // once. That once is needed: the outage before a resumption is just when both paths time out.
-  static constexpr Duration kPatienceOnProbation = 90s;
+  static constexpr Duration kProbationTimeout = 90s;
 
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
@@ -40,14 +40,14 @@ class HoleWatch {
     hides_gaps_ = deadline_ != kNever && !probations_turn;
     if (!hides_gaps_) highest_at_start_ = Wrap(tcb.inbound.received.highest());
     has_hidden_gaps_ |= hides_gaps_;
-    deadline_ = now + Patience(tcb);
+    deadline_ = now + Timeout(tcb);
     return hides_gaps_;
   }
 
  private:
-  Duration Patience(const Tcb& tcb) const {
-    if (tcb.probation.inbound && has_hidden_gaps_ && !hides_gaps_) return kPatienceOnProbation;
-    return tcb.steering.offered ? kPatienceIfSteered : kPatience;
+  Duration Timeout(const Tcb& tcb) const {
+    if (tcb.probation.inbound && has_hidden_gaps_ && !hides_gaps_) return kProbationTimeout;
+    return tcb.steering.offered ? kTimeoutIfSteered : kTimeout;
   }
 
   Instant deadline_ = kNever;

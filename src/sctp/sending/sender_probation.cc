@@ -1,4 +1,4 @@
-// A journal may have forgotten sends. The peer would take new ones under their TSNs for duplicates, and acknowledge
+// A WAL may have forgotten sends. The peer would take new ones under their TSNs for duplicates, and acknowledge
 // them. So the horizon stands still until the peer has shown that it has everything before it, and nothing more.
 
 #include "sctp/sending/sender.h"

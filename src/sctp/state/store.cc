@@ -28,7 +28,7 @@ void Store::PutOnProbation() {
   }
 }
 
-// Even an earlier resumption of this same journal may have given some out, so the step is random.
+// Even an earlier resumption of this same WAL may have given some out, so the step is random.
 void Store::SkipForgottenIds(Random& random) { next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32); }
 
 bool Store::On(const Founded& fact) {

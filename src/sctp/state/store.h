@@ -5,7 +5,7 @@
 
 namespace hitless::sctp {
 
-// All of SCTP's durable state. Primary, standby and journal recovery change it alike, by applying facts.
+// All of SCTP's durable state. Primary, standby and WAL recovery change it alike, by applying facts.
 class Store {
  public:
   explicit Store(User& user) : user_(user) {}
@@ -17,7 +17,7 @@ class Store {
   // The same, for a caller that knows which kind it has.
   [[nodiscard]] bool Apply(const auto& fact) { return On(fact); }
 
-  // For a store that was recovered from a journal, before it has a follower.
+  // For a store that was recovered from a WAL, before it has a follower.
   void PutOnProbation();
   void SkipForgottenIds(Random& random);
 

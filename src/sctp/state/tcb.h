@@ -18,8 +18,8 @@ struct InboundPosition {
   static void Fields(auto& self, auto&& visit) { visit(self.received, self.next_ssn); }
 };
 
-// A journal that was put back or cut short looks whole. So each direction of an association that is resumed from one is
-// on probation, until the peer shows that it stands where the journal says.
+// A WAL that was put back or cut short looks whole. So each direction of an association that is resumed from one is
+// on probation, until the peer shows that it stands where the WAL says.
 struct Probation {
   bool inbound = false;   // until the cumulative TSN advances: the peer would not send that TSN if we had SACKed it
   bool outbound = false;  // until the next HorizonMoved

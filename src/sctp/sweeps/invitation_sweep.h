@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/roster.h"
+#include "sctp/association/association_table.h"
 
 namespace hitless::sctp {
 
@@ -8,7 +8,8 @@ namespace hitless::sctp {
 // those whose paths through it must be probed.
 class InvitationSweep {
  public:
-  InvitationSweep(Context& context, Roster& roster) : context_(context), roster_(roster) {}
+  InvitationSweep(Context& context, AssociationTable& association_table)
+      : context_(context), association_table_(association_table) {}
 
   void Begin() {
     walked_ = {};
@@ -22,9 +23,9 @@ class InvitationSweep {
       const Tcb* const tcb = context_.store.table().After(walked_);
       if (!tcb) return next_step_ = kNever;
       walked_ = tcb->id;
-      const Association* const living = roster_.Find(tcb->id);
+      const Association* const living = association_table_.Find(tcb->id);
       if (Invitations::AreNeeded(*tcb, Other(context_.config.side)) || (living && living->HasQuestionsForMate())) {
-        roster_.Attend(*tcb);
+        association_table_.Attend(*tcb);
       }
     }
     return next_step_ = context_.now + kStep;
@@ -35,7 +36,7 @@ class InvitationSweep {
   static constexpr Duration kStep = 1ms;
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   AssociationId walked_;
   Instant next_step_ = kNever;
 };

@@ -13,9 +13,9 @@ constexpr Duration kAfterTheTakeover = 1s;  // Names can wait until the backlog 
 
 }  // namespace
 
-PeerSweep::PeerSweep(Context& context, Roster& roster)
+PeerSweep::PeerSweep(Context& context, AssociationTable& association_table)
     : context_(context),
-      roster_(roster),
+      association_table_(association_table),
       next_step_(context.now + (context.store.directives().empty() ? kAfterTheTakeover : 0s)) {}
 
 std::optional<std::string> PeerSweep::Give(Directive directive, const Selector& whom) {
@@ -73,8 +73,8 @@ size_t PeerSweep::Visit(const Tcb& tcb) {
 
   const size_t returned = tcb.outbound.sends().size() + tcb.held.chunks().size();
   const std::string_view why = blocked ? "the operator blocked it" : "the operator reset it";
-  roster_.Close(tcb,
-                {CloseReason::kOperatorAborted, why, Objection{wire::CauseCode::kUserInitiatedAbort, AsBytes(why)}});
+  association_table_.Close(
+      tcb, {CloseReason::kOperatorAborted, why, Objection{wire::CauseCode::kUserInitiatedAbort, AsBytes(why)}});
   return kVisitsForAnEnding + returned / kVisitsForAnEnding;
 }
 

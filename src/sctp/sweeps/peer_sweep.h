@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sctp/association/roster.h"
+#include "sctp/association/association_table.h"
 
 namespace hitless::sctp {
 
@@ -8,7 +8,7 @@ namespace hitless::sctp {
 // configuration. It walks them a few at a time whenever either changes, and once for each new primary.
 class PeerSweep {
  public:
-  PeerSweep(Context& context, Roster& roster);
+  PeerSweep(Context& context, AssociationTable& association_table);
 
   // Returns the reason if it cannot be done.
   std::optional<std::string> Give(Directive directive, const Selector& whom);
@@ -22,7 +22,7 @@ class PeerSweep {
   void Finish();
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   AssociationId walked_;
   Instant next_step_;
 };

@@ -16,9 +16,9 @@ constexpr size_t kUnhurriedPerStep = 32;
 
 }  // namespace
 
-TakeoverSweep::TakeoverSweep(Context& context, Roster& roster, Initiator& initiator)
+TakeoverSweep::TakeoverSweep(Context& context, AssociationTable& association_table, Initiator& initiator)
     : context_(context),
-      roster_(roster),
+      association_table_(association_table),
       initiator_(initiator),
       first_own_(context.store.next_id()),
       next_step_(context.now) {}
@@ -50,7 +50,7 @@ Instant TakeoverSweep::Step() {
 void TakeoverSweep::VisitDoubtful() {
   for (size_t visits = 0; visits < kDoubtfulPerStep && doubtful_visited_ < doubtful_; ++doubtful_visited_) {
     const Tcb* const tcb = context_.store.table().Find(busiest_first_[doubtful_visited_]);
-    if (!tcb || tcb->outbound.all_acknowledged() || roster_.Find(tcb->id)) continue;
+    if (!tcb || tcb->outbound.all_acknowledged() || association_table_.Find(tcb->id)) continue;
     Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
   }
@@ -60,7 +60,7 @@ void TakeoverSweep::VisitDoubtful() {
 void TakeoverSweep::VisitBusy(size_t most) {
   for (size_t visits = 0; visits < most && busy_visited_ < busiest_first_.size(); ++busy_visited_) {
     const Tcb* const tcb = context_.store.table().Find(busiest_first_[busy_visited_]);
-    if (!tcb || roster_.Find(tcb->id)) continue;
+    if (!tcb || association_table_.Find(tcb->id)) continue;
     Visit(*tcb, Association::Wakening::kSweptAsBusy);
     ++visits;
   }
@@ -80,7 +80,7 @@ void TakeoverSweep::VisitQuiet(size_t most) {
 
 void TakeoverSweep::Visit(const Tcb& tcb, Association::Wakening wakening) {
   if (tcb.is_up()) {
-    roster_.Attend(tcb, wakening);
+    association_table_.Attend(tcb, wakening);
   } else {
     initiator_.Resume(tcb);
   }

@@ -12,7 +12,7 @@ namespace hitless::sctp {
 // 3. all the others.
 class TakeoverSweep {
  public:
-  TakeoverSweep(Context& context, Roster& roster, Initiator& initiator);
+  TakeoverSweep(Context& context, AssociationTable& association_table, Initiator& initiator);
 
   // Returns when to be called again.
   Instant Step();
@@ -25,7 +25,7 @@ class TakeoverSweep {
   void Visit(const Tcb& tcb, Association::Wakening wakening);
 
   Context& context_;
-  Roster& roster_;
+  AssociationTable& association_table_;
   Initiator& initiator_;
   bool begun_ = false;
   std::vector<AssociationId> busiest_first_;

@@ -10,7 +10,7 @@ Gateway::Gateway() {
 void Gateway::Load(Instant now, Lineage lineage, ByteView log) {
   auto loaded = std::make_unique<Replica>();
   loaded->Replay(log);
-  const AssociationId first{(uint64_t{lineage.realm} * 100 + lineage.first_epoch.value) * 10'000 + 1};
+  const AssociationId first{(uint64_t{lineage.cluster_id} * 100 + lineage.first_epoch.value) * 10'000 + 1};
   if (log.empty()) loaded->Record(sctp::Founded{.next_id = first});
   Withdraw(now);
   replica = std::move(loaded);
@@ -22,8 +22,8 @@ void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
   sctp::PacketSink& sink = *this;
   EventLog& events = *this;
   engine_.emplace(config, epoch, replica->associations, *replica, sink, random_, events, sctp_counters_, now);
-  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, *engine_, first_since_journal,
-                     former});
+  server.Serve(
+      now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, *engine_, first_since_wal, former});
 }
 
 void Gateway::Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact) {

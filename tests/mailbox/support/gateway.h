@@ -30,7 +30,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
 
   Gateway();
 
-  // Each takes its state from `log`, and starts afresh if that is empty.
+  // Each takes its state from `log`, and makes a cold start if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
   // Hands the state in `log` to the shelf.
   void Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact);
@@ -50,8 +50,8 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   std::unique_ptr<Replica> replica;
   std::map<ConnectionId, Pipe> pipes;
   bool gate_shut = false;
-  std::optional<AssociationId> first_since_journal;  // for the next Serve
-  std::optional<Lineage> former;                     // likewise
+  std::optional<AssociationId> first_since_wal;  // for the next Serve
+  std::optional<Lineage> former;                 // likewise
   sim::SpoolFolder folder;
   std::vector<Lineage> to_come;  // of which it claims to have a copy still
   std::vector<std::string> alarms;

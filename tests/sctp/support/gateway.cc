@@ -132,7 +132,7 @@ void Gateway::Promote(const Startup& startup) {
   StartEngine(startup);
 }
 
-void Gateway::ResumeFromJournal(const Startup& startup) {
+void Gateway::ResumeFromWal(const Startup& startup) {
   standby_->store.PutOnProbation();
   standby_->store.SkipForgottenIds(*this);
   Promote(startup);

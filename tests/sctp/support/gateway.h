@@ -78,8 +78,8 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   // Packets of an unfinished turn are lost with the old primary.
   void HandOver(const Startup& startup = {});
 
-  // The primary restarts from a journal that holds its store as it is now.
-  void ResumeFromJournal(const Startup& startup = {});
+  // The primary restarts from a WAL that holds its store as it is now.
+  void ResumeFromWal(const Startup& startup = {});
 
   void StopReading();
   void ResumeReading();

@@ -76,7 +76,7 @@ void AssociationBook::OnInherited(const client::Up& up) {
 
 void AssociationBook::OnStillUp(client::Association association) {
   ApplicationAccount& account = associations_[association];
-  // An association can come back if a journal forgets its end.
+  // An association can come back if a WAL forgets its end.
   if (!account.down || !circumstances_.MayBeForgotten(account.down_at)) return;
   account.revived = true;
   account.down_in = {};

@@ -66,7 +66,7 @@ class AssociationBook {
   void CheckIsUp(client::Association association, const Occasion& occasion);
 
   uint16_t PortOf(Conversation conversation) const { return conversations_[conversation].port; }
-  // A journal may have forgotten that it opened.
+  // A WAL may have forgotten that it opened.
   bool MayBeForgotten(Conversation conversation) const;
   bool ToldOfLossSince(Instant instant) const { return loss_announced_ >= circumstances_.LossDatesFrom(instant); }
   bool ToldInboundMayBeMissing(Conversation conversation) const;

@@ -17,7 +17,7 @@ struct Circumstances {
   // The gateway may rightly refuse new associations.
   bool short_of_memory = false;
   // It is configured to confirm what only its memory holds, if need be.
-  bool may_do_without_journal = false;
+  bool may_do_without_wal = false;
 
   // A lineage was given up, so its associations may end. It excuses neither a loss nor a repeat: for a loss, see
   // Custody.
@@ -27,13 +27,13 @@ struct Circumstances {
 
   bool has_workers = false;  // each of whose ownerships is a line of transactions by itself
 
-  // A journal was put back, and is so recent that the record cannot tell. This is the one excuse for a repeat, or for a
+  // A WAL was put back, and is so recent that the record cannot tell. This is the one excuse for a repeat, or for a
   // spool that is wrongly called exact, and only the class `rollback` has it. These are the lineages that had ended by
   // then.
-  std::set<uint64_t> old_journal_passes;
+  std::set<uint64_t> old_wal_passes;
   // The same, of a live lineage.
   bool rolled_back = false;
-  // What a journal that was put back has forgotten: nothing that was revealed before the first of these, or after the
+  // What a WAL that was put back has forgotten: nothing that was revealed before the first of these, or after the
   // second. It excuses only what no peer can bear witness to.
   Instant forgotten_from = kNever;
   Instant forgotten_until = kLongAgo;
@@ -56,8 +56,8 @@ struct Circumstances {
     }
     return instant;
   }
-  // Nothing shows that such a journal is not the last, so its spool is wrongly called exact.
-  bool MayPassForExact(uint64_t lineage) const { return rolled_back || old_journal_passes.contains(lineage); }
+  // Nothing shows that such a WAL is not the last, so its spool is wrongly called exact.
+  bool MayPassForExact(uint64_t lineage) const { return rolled_back || old_wal_passes.contains(lineage); }
   bool lineage_broken() const { return lineage_ended || rolled_back; }
 };
 

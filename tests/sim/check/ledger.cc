@@ -68,7 +68,7 @@ void Ledger::OnReachedPeer(Conversation conversation, const Arrival& arrival) {
   run_.Trace("ledger", "letter {} has reached the peer", number);
   run_.Require(entry.transaction != 0, "promise 2: letter {} was refused, yet reached the peer", number);
   run_.Require(!std::exchange(entry.arrived, true), "promise 2: letter {} reached the peer twice", number);
-  // The association goes on if a journal forgets its end, and the ABORT never arrived.
+  // The association goes on if a WAL forgets its end, and the ABORT never arrived.
   run_.Require(entry.failure != client::SendOutcome::kNeverSent || circumstances_.MayBeForgotten(entry.failed_at),
                "promise 2: 'never sent' letter {} arrived", number);
   OnReal(entry.transaction);
@@ -99,7 +99,7 @@ void Ledger::OnSeen(const client::Event& event) {
   // one.
   if (event.maybe_seen) return;
   const std::optional<Instant> before = std::exchange(entry.seen_unflagged, run_.now());
-  // A message that a journal has forgotten, and whose SACK the peer never took for final, comes again like any other.
+  // A message that a WAL has forgotten, and whose SACK the peer never took for final, comes again like any other.
   run_.Require(!before || circumstances_.MayBeForgotten(*before),
                "promise 1: letter {} comes again, and is not flagged", number);
 }
@@ -165,7 +165,7 @@ void Ledger::OnAccepted(TransactionNumber number) {
   }
 }
 
-// Real transactions form one line in each lineage, unless a journal forgets some. Each line must then still be exact.
+// Real transactions form one line in each lineage, unless a WAL forgets some. Each line must then still be exact.
 bool Ledger::Remembers(TransactionNumber later, TransactionNumber earlier) const {
   if (!circumstances_.rolled_back) return true;
   while (later > earlier) later = transactions_[later].parent;
@@ -238,7 +238,7 @@ void Ledger::CheckStall(const Entry& entry, Conversation conversation) {
 // One that was confirmed with no second copy has been lost by the gateway, and not by the fault.
 bool Ledger::IsDestroyed(const Entry& entry) const {
   const uint32_t number = entry.letter.number;
-  return custody_.IsDestroyed(number) && (custody_.WasReplicated(number) || circumstances_.may_do_without_journal);
+  return custody_.IsDestroyed(number) && (custody_.WasReplicated(number) || circumstances_.may_do_without_wal);
 }
 
 bool Ledger::IsInboundSettled(const Entry& entry) const {
@@ -246,7 +246,7 @@ bool Ledger::IsInboundSettled(const Entry& entry) const {
   if (!entry.acknowledged && entry.skipped_in == 0) return true;
   if (book_.MayBeForgotten(entry.conversation) && entry.written <= circumstances_.forgotten_until) return true;
   const bool told = book_.ToldInboundMayBeMissing(entry.conversation) || book_.ToldOfLossSince(entry.written);
-  // A journal can forget some fragments before the last have come, so that no copy ever has the whole letter. Or
+  // A WAL can forget some fragments before the last have come, so that no copy ever has the whole letter. Or
   // the one that had it died before it had acknowledged them all.
   const bool died_unconfirmed =
       custody_.IsDestroyed(entry.letter.number) && entry.acknowledged_at > circumstances_.forgotten_until;

@@ -43,7 +43,7 @@ void Copies::OnSpooling(Machine& machine) {
 // What is owed may leave the disk only for another machine. Otherwise a power cut in the next moment would lose it, and
 // hardly any run has one just then. That machine may have died already, unless the record says that this one is alone.
 void Copies::OnRemoval(Machine& machine) {
-  if (circumstances_.single_faults || circumstances_.may_do_without_journal) return;
+  if (circumstances_.single_faults || circumstances_.may_do_without_wal) return;
   Custody::Holdings leaving;
   for (const auto& [segment, file] : machine.disk.files()) {
     if (machine.disk.IsBeingRemoved(segment)) SurveySegment(segment, file, leaving);
@@ -71,9 +71,9 @@ void Copies::Strike(Machine& machine, const Action& fault) {
   if (const Gateway* gateway = machine.gateway(); gateway && gateway->role() == node::Role::kPrimary) {
     const node::Status status = gateway->status();
     const pair::Config& config = machine.config.pair;
-    run_.Require(config.single || config.journal_optional || status.reading.record->standby ||
-                     status.journal != node::JournalState::kOff,
-                 "a lone primary was serving without its journal");
+    run_.Require(
+        config.single || config.wal_optional || status.reading.record->standby || status.wal != node::WalState::kOff,
+        "a lone primary was serving without its WAL");
   }
   if (circumstances_.single_faults) return fault();
   const Custody::Holdings before = Audit(machine);
@@ -97,7 +97,7 @@ void Copies::OnLineage(const Lineage& lineage) {
   if (!first_lineage_) first_lineage_ = lineage;
   if (lineage == first_lineage_) return;
   circumstances_.lineage_ended = true;
-  run_.Require(!circumstances_.single_faults, "promise 3: a node started afresh");
+  run_.Require(!circumstances_.single_faults, "promise 3: a node made a cold start");
 }
 
 Custody::Holdings Copies::Audit(Machine& machine) {
@@ -142,7 +142,7 @@ void Copies::SurveySegment(uint64_t segment, const Disk::File& file, Custody::Ho
       replica.lineage = header->name.lineage;
       replica.epoch = header->name.epoch;
     } else {
-      run_.Require(replica.Apply(std::get<replication::JournalBatch>(*entry).facts), "a segment does not stand alone");
+      run_.Require(replica.Apply(std::get<replication::WalBatch>(*entry).facts), "a segment does not stand alone");
     }
   }
   Add(ViewOf(replica), holdings);
@@ -197,16 +197,16 @@ void Copies::AddConsumed(ByteView checkpoint, Custody::Source source, Custody::H
   }
 }
 
-// To look takes long. So it looks whenever a journal is filling, which is when the copies share the work, and otherwise
+// To look takes long. So it looks whenever a WAL is filling, which is when the copies share the work, and otherwise
 // at one letter of some.
 void Copies::CheckSecondCopy(uint32_t letter) {
   constexpr uint32_t kSampleEvery = 64;
-  if (circumstances_.single_faults || circumstances_.may_do_without_journal || circumstances_.rolled_back) return;
+  if (circumstances_.single_faults || circumstances_.may_do_without_wal || circumstances_.rolled_back) return;
   if (ledger_.custody().WasReplicated(letter)) return;
-  const auto fills_journal = [](const Machine* machine) {
-    return machine->gateway() && machine->gateway()->status().journal == node::JournalState::kFilling;
+  const auto fills_wal = [](const Machine* machine) {
+    return machine->gateway() && machine->gateway()->status().wal == node::WalState::kFilling;
   };
-  if (letter % kSampleEvery != 0 && std::ranges::none_of(machines_, fills_journal)) return;
+  if (letter % kSampleEvery != 0 && std::ranges::none_of(machines_, fills_wal)) return;
   for (Machine* machine : machines_) Audit(*machine);
   run_.Require(ledger_.custody().WasReplicated(letter), "letter {} is confirmed, and has had no second copy", letter);
 }

@@ -7,7 +7,7 @@
 
 namespace hitless::sim {
 
-// Looks into each machine's memory, journal and spools, and tells the ledger's Custody which letters are there. It
+// Looks into each machine's memory, WAL and spools, and tells the ledger's Custody which letters are there. It
 // looks around each fault, and whenever a node is about to do something with its copies.
 class Copies {
  public:
@@ -19,7 +19,7 @@ class Copies {
 
   void Look(Machine& machine);
   void OnSpooling(Machine& machine);
-  void OnRemoval(Machine& machine);  // of segments of its journal
+  void OnRemoval(Machine& machine);  // of segments of its WAL
   // Carries out a fault that may destroy something on the machine.
   void Strike(Machine& machine, const Action& fault);
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }

@@ -135,12 +135,12 @@ void Gateway::OnPacket(const sctp::Route& route, Bytes packet) {
   });
 }
 
-void Gateway::OnJournalSynced(uint64_t ticket) {
-  Post(Source::kDisk, [this, ticket] { node_->OnJournalSynced(machine_.now(), ticket); });
+void Gateway::OnWalSynced(uint64_t ticket) {
+  Post(Source::kDisk, [this, ticket] { node_->OnWalSynced(machine_.now(), ticket); });
 }
 
-void Gateway::OnJournalFailed(uint64_t segment) {
-  Post(Source::kDisk, [this, segment] { node_->OnJournalFailed(machine_.now(), segment, "No space left on device"); });
+void Gateway::OnWalFailed(uint64_t segment) {
+  Post(Source::kDisk, [this, segment] { node_->OnWalFailed(machine_.now(), segment, "No space left on device"); });
 }
 
 void Gateway::SetHostLoad(node::HostLoad load) {
@@ -370,16 +370,16 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   });
 }
 
-void Gateway::AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) {
-  Do(Effect::kJournal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
+void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) {
+  Do(Effect::kWal, [this, segment, ticket, bytes = Copy(bytes)] { machine_.disk.Append(segment, bytes, ticket); });
 }
 
-void Gateway::PrepareJournal(uint64_t segment) {
-  Do(Effect::kJournal, [=, this] { machine_.disk.Prepare(segment); });
+void Gateway::PrepareWal(uint64_t segment) {
+  Do(Effect::kWal, [=, this] { machine_.disk.Prepare(segment); });
 }
 
-void Gateway::RemoveJournal(uint64_t first_segment, uint64_t end_segment) {
-  Do(Effect::kJournal, [=, this] {
+void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
+  Do(Effect::kWal, [=, this] {
     machine_.disk.Remove(first_segment, end_segment);
     if (first_segment < end_segment) machine_.around.copies.OnRemoval(machine_);
   });
@@ -387,7 +387,7 @@ void Gateway::RemoveJournal(uint64_t first_segment, uint64_t end_segment) {
 
 void Gateway::OrderSpool(spool::Order order) {
   spool_thread_.Expect(order);
-  Do(Effect::kJournal, [this, order = std::move(order)] { spool_thread_.Push(order); });
+  Do(Effect::kWal, [this, order = std::move(order)] { spool_thread_.Push(order); });
 }
 
 }  // namespace hitless::sim

@@ -15,19 +15,19 @@ namespace hitless::sim {
 class Gateway final : public Program, private node::Environment {
  public:
   // What a trap waits for.
-  enum class Effect : uint8_t { kAny, kPacket, kStream, kSwap, kJournal, kEvent };
+  enum class Effect : uint8_t { kAny, kPacket, kStream, kSwap, kWal, kEvent };
 
   explicit Gateway(Machine& machine);
 
   void OnPacket(const sctp::Route& route, Bytes packet);
-  void OnJournalSynced(uint64_t ticket);
-  void OnJournalFailed(uint64_t segment);
+  void OnWalSynced(uint64_t ticket);
+  void OnWalFailed(uint64_t segment);
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
   void AskForSwitchover();
   void AskForHandBack();
   void SetHostLoad(node::HostLoad load);
   void ResetConnections(Wire wire);
-  // A pause of the loop alone: the host's sentinels go on repeating its last heartbeats.
+  // A pause of the loop alone: the host's backup heartbeat threads go on repeating its last heartbeats.
   void HoldUpLoop();
   void ReleaseLoop();
 
@@ -85,9 +85,9 @@ class Gateway final : public Program, private node::Environment {
   transport::Quality Measure(ConnectionId link) override;
   void Close(ConnectionId connection) override;
   void AskArbiter(const pair::ArbiterRequest& request) override;
-  void AppendJournal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
-  void PrepareJournal(uint64_t segment) override;
-  void RemoveJournal(uint64_t first_segment, uint64_t end_segment) override;
+  void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
+  void PrepareWal(uint64_t segment) override;
+  void RemoveWal(uint64_t first_segment, uint64_t end_segment) override;
   void OrderSpool(spool::Order order) override;
   void Dispose(std::shared_ptr<void>) override {}
 

@@ -8,7 +8,7 @@ Lookout::Lookout(Machine& machine)
       spare_({{.names = {machine.NameAs(Side::kA), machine.NameAs(Side::kB)},
                .poll = machine.config.pair.arbiter_poll,
                .timeout = machine.config.pair.arbiter_timeout,
-               .afresh_after = machine.config.pair.afresh_after}}) {
+               .cold_start_after = machine.config.pair.cold_start_after}}) {
   run_.Trace(Name(machine.place), "is a spare");
   WakeSoon();
 }

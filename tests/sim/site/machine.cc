@@ -21,8 +21,8 @@ Machine::Machine(Surroundings surroundings, Place place, node::Config config, Lo
       place(place),
       config(std::move(config)),
       clock(clock),
-      disk(around.run, {[this](uint64_t ticket) { gateway()->OnJournalSynced(ticket); },
-                        [this](uint64_t segment) { gateway()->OnJournalFailed(segment); }}),
+      disk(around.run, {[this](uint64_t ticket) { gateway()->OnWalSynced(ticket); },
+                        [this](uint64_t segment) { gateway()->OnWalFailed(segment); }}),
       fenced_(fenced),
       has_side_(place != Place::kMachineC) {}
 
@@ -37,7 +37,7 @@ void Machine::StartGateway() {
   fence = tenure = kLongAgo;
   holds_addresses = {};
   if (!has_side_) return lookouts_.push_back(std::make_unique<Lookout>(*this));
-  has_unread_journal = false;
+  has_unread_wal = false;
   processes_.push_back(std::make_unique<Gateway>(*this));
 }
 

@@ -67,7 +67,7 @@ class Machine {
   Disk disk;
   Instant fence = kLongAgo;
   Instant tenure = kLongAgo;
-  bool has_unread_journal = false;        // one was put back, and no gateway has started since
+  bool has_unread_wal = false;            // one was put back, and no gateway has started since
   std::array<bool, 2> holds_addresses{};  // by Side
 
  private:

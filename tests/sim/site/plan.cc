@@ -17,13 +17,13 @@ pair::Config DrawPair(Dice& dice, Class kind) {
     pair.suspect_after = 4 * pair.heartbeat_interval;
   }
   pair.arbiter_poll = dice.OneOf({300ms, 1000ms});
-  pair.afresh_after = dice.OneOf({1500ms, 3000ms});
+  pair.cold_start_after = dice.OneOf({1500ms, 3000ms});
   pair.single = kind == Class::kMultiple && dice.Percent(5);
   pair.link_fallback = dice.Percent(60);
   pair.shadowing = !pair.single && dice.Percent(15);
   pair.adoption = !pair.single && (pair.shadowing || dice.Percent(25));
-  pair.journal_always = dice.Percent(pair.single ? 80 : 25);
-  pair.journal_optional = dice.Percent(50);
+  pair.wal_always = dice.Percent(pair.single ? 80 : 25);
+  pair.wal_optional = dice.Percent(50);
   return pair;
 }
 
@@ -255,8 +255,8 @@ Duration DrawTimer(Dice& dice, Duration least, Duration most) {
 
 bool HoldsUpTraffic(const pair::Timer& timer) {
   using pair::Config;
-  return absl::c_linear_search(std::array{&Config::suspect_after, &Config::patience, &Config::slow_standby,
-                                          &Config::arbiter_timeout, &Config::slow_journal},
+  return absl::c_linear_search(std::array{&Config::suspect_after, &Config::max_timeout, &Config::slow_standby,
+                                          &Config::arbiter_timeout, &Config::slow_wal},
                                timer.value);
 }
 
@@ -290,10 +290,10 @@ void FitSiteToTimers(Plan& plan) {
   quicken(Wire::kArbiter, pair.arbiter_timeout / 2);
   for (const Wire wire : {Wire::kLink, Wire::kManagement})
     quicken(wire, std::min(pair.slow_standby / 4, pair.suspect_after));
-  if (const pair::Config usual; pair.slow_standby + pair.patience < usual.slow_standby + usual.patience) {
+  if (const pair::Config usual; pair.slow_standby + pair.max_timeout < usual.slow_standby + usual.max_timeout) {
     plan.weather[Index(Wire::kLink)].per_byte = 1ns;
   }
-  plan.disk_latency = std::min(plan.disk_latency, pair.slow_journal / 10);
+  plan.disk_latency = std::min(plan.disk_latency, pair.slow_wal / 10);
 }
 
 // Any legal timers must keep every message safe, and bring the pair back. Those that the peers can wait for must also
@@ -330,7 +330,7 @@ Plan Plan::Draw(Dice& dice, std::optional<Class> kind) {
       {Class::kSingle, Class::kSingle, Class::kNoisy, Class::kMultiple, Class::kMultiple, Class::kMultiple}));
   plan.style = dice.OneOf({Style::kSurvivor, Style::kCommitter, Style::kTwins});
   plan.config.pair = DrawPair(dice, plan.kind);
-  plan.config.journal_slack = dice.OneOf({2 * kKiB, 32 * kKiB, 64 * kMiB});
+  plan.config.wal_slack = dice.OneOf({2 * kKiB, 32 * kKiB, 64 * kMiB});
   // Most states here are so small that a snapshot would otherwise never be seen half done.
   if (plan.kind == Class::kMultiple && dice.Percent(40)) plan.config.snapshot_steps_per_turn = 1;
   plan.fenced = dice.Percent(50);
@@ -371,7 +371,7 @@ std::string Plan::ToString() const {
                                  std::pair(signaling == Signaling::kOneEach, "one network each"),
                                  std::pair(pair.single, "one machine"), std::pair(pair.has_spares(), "a spare"),
                                  std::pair(pair.link_fallback, "fallback"), std::pair(pair.adoption, "adoption"),
-                                 std::pair(pair.shadowing, "shadowing"), std::pair(pair.journal_always, "journal")}) {
+                                 std::pair(pair.shadowing, "shadowing"), std::pair(pair.wal_always, "wal")}) {
     if (on) text += fmt::format(", {}", name);
   }
   if (timeouts.empty()) return text;

@@ -11,7 +11,7 @@ enum class Class : uint8_t {
   kSingle,    // one fault at a time: nothing may be lost, end or stall for 3 s
   kNoisy,     // the same on a peers' network that loses and delays, so without the 3 s
   kMultiple,  // anything at once: associations may end, if the application is told
-  kRollback,  // drawn as kMultiple, with a journal put back by a moment among the faults; only on request
+  kRollback,  // drawn as kMultiple, with a WAL put back by a moment among the faults; only on request
   kHitch,     // drawn as kSingle, with the log held up as by TCP's timeout just before each fault; only on request
   kRaces,     // drawn as kMultiple, with more faults, each aimed at the moments after the one before; only on request
   kRejoin,    // drawn as kMultiple, with much held and faults that send a node to catch up; only on request

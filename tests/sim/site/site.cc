@@ -10,7 +10,7 @@ Site::Site(Run& run, const Plan& plan, Defect defect) : run(run), plan(plan) {
   circumstances.timed = plan.kind == Class::kSingle;
   circumstances.short_of_memory = plan.config.sctp.receive_memory < sctp::Config{}.receive_memory;
   const pair::Config& pair = plan.config.pair;
-  circumstances.may_do_without_journal = pair.single ? !pair.journal_always : pair.journal_optional;
+  circumstances.may_do_without_wal = pair.single ? !pair.wal_always : pair.wal_optional;
   for (size_t wire = 0; wire < kWires; ++wire) fabric.weather(Wire(wire)) = plan.weather[wire];
   segment.SetFirstLoss(plan.first_loss);
 
@@ -66,8 +66,8 @@ Machine& Site::MateOf(const Machine& machine) const {
 
 Machine* Site::IdleWithSpoolToRead() const {
   for (Machine* machine : machines) {
-    // A journal that was put back becomes a spool only once its machine runs a gateway.
-    if (machine->idle() && machine->has_unread_journal) return machine;
+    // A WAL that was put back becomes a spool only once its machine runs a gateway.
+    if (machine->idle() && machine->has_unread_wal) return machine;
     for (const auto& [name, bytes] : machine->disk.spools.files) {
       const auto id = spool::IdOfFile(name);
       if (!id || !machine->idle()) continue;
@@ -138,7 +138,7 @@ bool Site::IsProtected() const {
   return std::all_of(machines.begin(), machines.end(), [&](const Machine* machine) {
     if (!machine->gateway()) return machine->idle();
     const node::Status status = machine->gateway()->status();
-    return status.is_protected && !status.promised && status.reading == arbiter.reading();
+    return status.is_protected && !status.failsafe && status.reading == arbiter.reading();
   });
 }
 

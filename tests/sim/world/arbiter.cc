@@ -8,7 +8,7 @@ std::string Describe(const pair::Member& member) {
 }
 
 std::string_view Describe(pair::Reason reason) {
-  constexpr std::array kNames = {"first start", "takeover", "switchover", "gave way", "resumed", "afresh", "ended"};
+  constexpr std::array kNames = {"first start", "takeover", "switchover", "gave way", "resumed", "cold-start", "ended"};
   return kNames.at(static_cast<size_t>(reason));
 }
 
@@ -50,10 +50,10 @@ void Arbiter::Serve(const pair::ArbiterRequest& request) {
   if (!before.record || before.record->epoch != record.epoch) {
     run_.Count(fmt::format("epoch: {}", Describe(record.reason)));
   }
-  run_.Trace("arbiter", "revision {}: epoch {} ({}) lineage {:x}/{} primary {} standby {} journal {:04x}@{}",
-             reading().revision, record.epoch.value, Describe(record.reason), record.lineage.realm,
+  run_.Trace("arbiter", "revision {}: epoch {} ({}) lineage {:x}/{} primary {} standby {} WAL {:04x}@{}",
+             reading().revision, record.epoch.value, Describe(record.reason), record.lineage.cluster_id,
              record.lineage.first_epoch.value, Describe(record.primary),
-             record.standby ? Describe(*record.standby) : "none", record.journal.id & 0xffff, record.journal.position);
+             record.standby ? Describe(*record.standby) : "none", record.wal.id & 0xffff, record.wal.position);
   if (record.holders != pair::Holders{}) {
     run_.Trace("arbiter", "held by '{}' and '{}'{}", record.holders.names[0], record.holders.names[1],
                record.holders.vacant ? ", vacant" : "");

@@ -9,7 +9,7 @@ void Disk::Append(uint64_t segment, ByteView bytes, uint64_t ticket) {
 void Disk::Prepare(uint64_t segment) { Queue({.segment = segment, .preparation = true}); }
 
 void Disk::Remove(uint64_t first_segment, uint64_t end_segment) {
-  run_.Trace("disk", "is to remove the journal's segments from {} to before {}", first_segment, end_segment);
+  run_.Trace("disk", "is to remove the WAL's segments from {} to before {}", first_segment, end_segment);
   Queue({.segment = first_segment, .removal = true, .end_segment = end_segment});
 }
 

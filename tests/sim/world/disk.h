@@ -8,7 +8,7 @@
 
 namespace hitless::sim {
 
-// A machine's disk, and the thread that writes its journal.
+// A machine's disk, and the thread that writes its WAL.
 class Disk {
  public:
   struct File {
@@ -34,7 +34,7 @@ class Disk {
   const Files& files() const { return files_; }
   bool IsBeingRemoved(uint64_t segment) const;
 
-  // As the host does before it reads a journal, which a process that crashed may have left in the page cache.
+  // As the host does before it reads a WAL, which a process that crashed may have left in the page cache.
   void SyncAll() {
     for (auto& [segment, file] : files_) file.synced = file.bytes.size();
   }

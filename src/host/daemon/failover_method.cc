@@ -1,0 +1,101 @@
+#include "host/daemon/failover_method.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr Duration kSwapAndPromotion = 20ms;
+// For a peer with RFC 9260's timers: its first retransmission, its second, and the last of the six on one path.
+constexpr Duration kAdoptionStall = 1200ms;
+constexpr Duration kSetPrimaryStall = 2s;
+constexpr Duration kFactoryStall = 63s;
+
+constexpr std::string_view kAddMachine = "add a second machine";
+constexpr std::string_view kAwaitProbe =
+    "the peer has not reached both addresses: wait for its next heartbeat, or check that it is multihomed to both";
+constexpr std::string_view kMendPath =
+    "one machine has no working path to the peer: see that it runs, and `hitless associations --exposed` for the paths";
+constexpr std::string_view kShortenTimers =
+    "the peer's declared failover is too slow: shorten its timers, or turn on steering.adoption";
+constexpr std::string_view kSteer =
+    "turn on steering.adoption or steering.shadowing, enable ASCONF on the peer, or declare its group's "
+    "peer_failover_ms";
+
+std::string_view RemedyFor(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  if (pair.single) return kAddMachine;
+  const bool declared = association.peer_failover > 0s;
+  const bool probe_would_do =
+      association.offers_set_primary || (declared && association.peer_failover < kPromisedStall);
+  if (probe_would_do && !(association.reached[0] && association.reached[1])) return kAwaitProbe;
+  return declared ? kShortenTimers : kSteer;
+}
+
+void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
+  const auto works = [](const sctp::PathStatus& path) { return path.state == sctp::PathState::kActive; };
+  ++peer.up;
+  peer.on_last_path +=
+      association.paths.size() > 1 && std::count_if(association.paths.begin(), association.paths.end(), works) <= 1;
+  peer.outbound_bytes += association.queued_bytes;
+  peer.oldest_opened_at = std::min(peer.oldest_opened_at, association.opened_at);
+}
+
+}  // namespace
+
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
+  const Duration takeover = pair.suspect_after + kSwapAndPromotion;
+  const auto consider = [&](bool applies, FailoverMethod failover_method, Duration stall) {
+    if (!applies || pair.single || takeover + stall >= outlook.stall) return;
+    outlook.failover_method = failover_method;
+    outlook.stall = takeover + stall;
+  };
+  consider(pair.shadowing, FailoverMethod::kShadowing, 0s);
+  // A peer that obeys Set-Primary recovers from what it lost in the same way, with adoption or without.
+  consider(pair.adoption, FailoverMethod::kAdoption,
+           association.offers_set_primary ? kSetPrimaryStall : kAdoptionStall);
+  // These two send the peer to the other address, which it uses only once it has confirmed it (RFC 9260, 5.4).
+  consider(outlook.probed && association.offers_set_primary, FailoverMethod::kSetPrimary, kSetPrimaryStall);
+  consider(outlook.probed && association.peer_failover > 0s, FailoverMethod::kPeerTimers, association.peer_failover);
+
+  if (outlook.failover_method == FailoverMethod::kNone) outlook.stall = kFactoryStall;
+  // Two paths from one machine would be lost together.
+  if (!pair.single && !(association.reaches[0] && association.reaches[1])) {
+    outlook = {.probed = outlook.probed, .stall = kFactoryStall, .remedy = kMendPath};
+  } else if (outlook.exposed()) {
+    outlook.failover_method = FailoverMethod::kNone;
+    outlook.remedy = takeover > kPromisedStall - kSetPrimaryStall ? "shorten failover.suspect_after_ms"
+                                                                  : RemedyFor(association, pair);
+  }
+  return outlook;
+}
+
+Duration Census::Peer::time_up() const {
+  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - oldest_opened_at, 0s);
+}
+
+void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair) {
+  if (association.state < sctp::State::kEstablished) {
+    ++opening;
+    return;
+  }
+  AddTo(peers[association.peer.ToString()], association);
+  const Outlook outlook = OutlookOf(association, pair);
+  ++by_method[static_cast<size_t>(outlook.failover_method)];
+  unprobed += !outlook.probed && !pair.single;
+  if (outlook.exposed()) ++remedies[outlook.remedy];
+  std::map<IpAddress, bool> works;
+  for (const sctp::PathStatus& path : association.paths) {
+    if (path.state != sctp::PathState::kUnavailable) works[path.local] |= path.state == sctp::PathState::kActive;
+  }
+  for (const auto& [local, reached] : works) {
+    ++reach[local].associations;
+    reach[local].reached += reached;
+  }
+  for (const Side side : kSides) {
+    // A peer that does not send there would still miss our own packets, if that machine has the only path.
+    if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
+    exposed_to[Index(side)] += outlook.exposed();
+    worst_stall[Index(side)] = std::max(worst_stall[Index(side)], outlook.stall);
+  }
+}
+
+}  // namespace hitless::host

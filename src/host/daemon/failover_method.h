@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "base/promise.h"
+#include "pair/config.h"
+#include "sctp/context/status.h"
+
+// What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
+namespace hitless::host {
+
+enum class FailoverMethod : uint8_t { kShadowing, kAdoption, kSetPrimary, kPeerTimers, kNone };
+inline constexpr std::array kFailoverMethodNames = {"shadowing", "adoption", "set-primary", "peer-timers", "none"};
+
+struct Outlook {
+  FailoverMethod failover_method = FailoverMethod::kNone;
+  bool probed = false;  // the peer has reached both machines' addresses
+  Duration stall{};
+  std::string_view remedy;  // empty unless it is exposed
+
+  bool exposed() const { return stall > kPromisedStall; }
+};
+
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair);
+
+// The outlooks of all associations, added up.
+struct Census {
+  struct Peer {
+    size_t up = 0;
+    size_t on_last_path = 0;  // have several paths, of which at most one works
+    size_t outbound_bytes = 0;
+    Duration oldest_opened_at = Duration::max();  // in Unix time
+
+    Duration time_up() const;
+  };
+
+  std::array<size_t, kFailoverMethodNames.size()> by_method{};  // by FailoverMethod; the exposed count as kNone
+  size_t opening = 0;  // dials that have not come up, which count as nothing else
+  size_t unprobed = 0;
+  std::array<size_t, 2> exposed_to{};  // by Side: those that its failure would stall beyond the promise
+  std::array<Duration, 2> worst_stall{};
+  std::map<std::string_view, size_t> remedies;
+  // For each service address that is in service: the associations that have paths from it, and those for which one
+  // works.
+  struct Reach {
+    size_t associations = 0;
+    size_t reached = 0;
+  };
+  std::map<IpAddress, Reach> reach;
+  std::map<std::string, Peer> peers;  // by name, or else address
+
+  void Add(const sctp::AssociationStatus& association, const pair::Config& pair);
+  Peer OfPeer(const std::string& name) const { return peers.contains(name) ? peers.at(name) : Peer{}; }
+  size_t exposed() const { return by_method[static_cast<size_t>(FailoverMethod::kNone)]; }
+};
+
+}  // namespace hitless::host

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "sctp/types/datagram.h"
+
+namespace hitless::host {
+
+class FrameSender;
+
+struct OutgoingPacket {
+  sctp::Datagram datagram;
+  int socket = -1;
+  uint32_t mark = 0;              // SO_MARK; zero for none
+  FrameSender* frames = nullptr;  // It is tried first.
+};
+
+struct SendOutcome {
+  size_t taken = 0;
+  size_t lost = 0;  // of those
+  int error = 0;    // why
+};
+
+inline constexpr size_t kMaxPacketsAtOnce = 40;
+
+// Sorts up to kMaxPacketsAtOnce packets for one peer so that they make long GSO batches: each association's first, from
+// large to small, then each one's second. So none passes another of its own association.
+void SortForGsoBatches(std::span<const OutgoingPacket*> packets);
+
+// Sends the first of these, as many as one system call takes. It never waits: a packet that the kernel refuses is lost,
+// as it could be anywhere on its way.
+//
+// With `in_gso_batches`, UDP packets for one peer go through the kernel together, as a GSO batch that the card or the
+// kernel cuts up at the last moment (UDP_SEGMENT). All of a GSO batch's packets but the last must be of one size.
+//
+// They are thrown away if `too_late` says so. It is asked at the last moment, as a process may be frozen anywhere.
+SendOutcome SendSome(std::span<const OutgoingPacket* const> packets, bool in_gso_batches,
+                     const std::function<bool()>& too_late);
+
+}  // namespace hitless::host

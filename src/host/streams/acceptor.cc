@@ -1,0 +1,237 @@
+#include "host/streams/acceptor.h"
+
+#include <fmt/format.h>
+#include <netinet/tcp.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <cstring>
+
+#include "host/streams/link_carrier.h"
+#include "host/system/clock.h"
+#include "host/system/errors.h"
+
+namespace hitless::host {
+namespace {
+
+constexpr ptrdiff_t kMaxHandshakesPerParty = 64;
+constexpr Duration kHandshakeTimeout = 3s;
+// TCP would repeat a lost SYN only after a second. The node dials again sooner.
+constexpr Duration kConnectTimeout = 250ms;
+
+std::string LinkIdentity(const Config& config, const Machine& dialler) {
+  return fmt::format("hitless link, pair {}, node {}", config.pair, dialler.name);
+}
+
+// To the mate, and from it. While the key is being changed, the dialler's identity also says which one it uses.
+auto LinkContexts(const Config& config) {
+  const auto naming = [](const std::string& identity, const Key& key) {
+    return fmt::format("{}, key {:08x}", identity, Crc32c(key.Derive("name").bytes));
+  };
+  const std::string own = LinkIdentity(config, config.self()), mate = LinkIdentity(config, config.mate());
+  TlsContext::Identities accepted = {{mate, config.key.Derive(mate)}};
+  for (const Key& key : config.accepted_keys()) accepted[naming(mate, key)] = key.Derive(mate);
+  return std::pair(TlsContext::ForClient(config.spare_key ? naming(own, config.key) : own, config.key.Derive(own)),
+                   TlsContext::ForServer(std::move(accepted)).value());
+}
+
+void Tune(int socket, Party party) {
+  SetOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // The host's default may be BBR, which every ten seconds or so sends next to nothing for 200 ms, to measure the round
+  // trip. Reno is always there, and needs no privilege.
+  for (const std::string_view control : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, control.data(), control.size()) == 0) break;
+  }
+  // The protocols above notice silence first. This only frees the connections that they have no reason to watch.
+  SetOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  SetOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  // A takeover's backlog arrives on a connection that has been idle. This makes room for it, so that the kernel
+  // acknowledges it without waiting for us to read. SO_RCVBUF would do that too, but keep the buffer from growing.
+  for (const int low_water_mark : {1 << 20, 1}) SetOption(socket, SOL_SOCKET, SO_RCVLOWAT, low_water_mark);
+  if (party != Party::kMate) return;
+  // While the log moves to a new connection, one lost segment of the handshake stalls every association for a
+  // retransmission timeout. That is 200 ms, unless the kernel (6.15 and later) can be asked for less.
+  constexpr int kRtoMinUs = 45, kDelayedAckMaxUs = 46;  // TCP_RTO_MIN_US, TCP_DELACK_MAX_US
+  SetOption(socket, IPPROTO_TCP, kRtoMinUs, 20'000);
+  SetOption(socket, IPPROTO_TCP, kDelayedAckMaxUs, 10'000);
+}
+
+absl::StatusOr<FileDescriptor> BindUnixSocket(const std::filesystem::path& path) {
+  sockaddr_un address = {.sun_family = AF_UNIX};
+  path.native().copy(address.sun_path, sizeof address.sun_path - 1);
+  unlink(path.c_str());
+  FileDescriptor bound(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (bind(bound.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 || chmod(path.c_str(), 0660) != 0) {
+    return SystemError("bind to " + path.string());
+  }
+  return bound;
+}
+
+}  // namespace
+
+Acceptor::~Acceptor() {
+  loop_.Post([this] { stopping_ = true; });
+  if (thread_.joinable()) thread_.join();
+}
+
+absl::Status Acceptor::Start(const Config& config) {
+  absl::Status status = SetApplications(config);
+  status.Update(Listen(Party::kApplication, BindUnixSocket(config.application_socket())));
+  status.Update(
+      Listen(Party::kApplication, BindSocket({config.self().management, config.ports.application}, SOCK_STREAM)));
+  if (!config.node.pair.single) {
+    std::tie(to_mate_, from_mate_) = LinkContexts(config);
+    link_dscp_ = config.link_dscp.value_or(0);
+    for (const pair::Network network : pair::kNetworks) {
+      own_addresses_[Index(network)] = {config.self().On(network), 0};
+      mate_addresses_[Index(network)] = {config.mate().On(network), config.ports.link};
+      status.Update(Listen(Party::kMate, BindSocket({config.self().On(network), config.ports.link}, SOCK_STREAM)));
+    }
+  }
+  if (status.ok()) thread_ = std::thread([this] { Run(); });
+  return status;
+}
+
+void Acceptor::Dial(ConnectionId id, pair::Network network) {
+  loop_.Post([this, id, network] { Connect(id, network); });
+}
+
+void Acceptor::SetLinkKeys(const Config& config) {
+  loop_.Post([this, contexts = LinkContexts(config)] { std::tie(to_mate_, from_mate_) = contexts; });
+}
+
+absl::Status Acceptor::SetApplications(const Config& config) {
+  TlsContext::Identities identities;
+  for (const ApplicationConfig& application : config.applications) identities[application.name] = application.key;
+  const auto context = TlsContext::ForServer(std::move(identities), config.application_tls);
+  if (context.ok()) loop_.Post([this, context] { from_applications_ = *context; });
+  return context.status();
+}
+
+absl::Status Acceptor::Listen(Party party, absl::StatusOr<FileDescriptor> socket) {
+  if (!socket.ok()) return socket.status();
+  if (listen(socket->get(), SOMAXCONN) != 0) return SystemError("listen");
+  Listener& listener = listeners_.emplace_back();
+  listener.party = party;
+  listener.socket = *std::move(socket);
+  listener.watch.emplace(loop_, listener.socket.get(), Urgency::kLoad, [this, &listener] { Accept(listener); });
+  return absl::OkStatus();
+}
+
+void Acceptor::Run() {
+  pthread_setname_np(pthread_self(), "acceptor");
+  while (!stopping_) {
+    Instant next = kNever;
+    for (auto rest = handshakes_.begin(); rest != handshakes_.end();) {
+      const auto handshake = rest++;
+      if (handshake->deadline > Now()) {
+        next = std::min(next, handshake->deadline);
+      } else {
+        Fail(handshake, "it did not answer in time");
+      }
+    }
+    loop_.Wait(next, Urgency::kLoad);
+    loop_.Dispatch();
+  }
+}
+
+void Acceptor::Accept(const Listener& listener) {
+  SocketAddress remote;
+  socklen_t size = sizeof remote;
+  FileDescriptor socket(accept4(listener.socket.get(), remote.raw(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket.valid()) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    log_.Write(Severity::kAlarm, "accept_failed", std::string(SystemError("accept a connection").message()));
+    return std::this_thread::sleep_for(10ms);  // It is still waiting, and would keep this thread spinning.
+  }
+  if (remote.family() == AF_UNIX) {
+    return handler_({.party = listener.party, .stream = std::make_shared<Stream>(std::move(socket), nullptr)});
+  }
+  // The oldest makes room: an honest handshake is over long before it could become that.
+  const auto rival = [&](const Handshake& other) { return other.party == listener.party && !other.dialled; };
+  if (std::count_if(handshakes_.begin(), handshakes_.end(), rival) >= kMaxHandshakesPerParty) {
+    Fail(std::find_if(handshakes_.begin(), handshakes_.end(), rival), "too many others were waiting");
+  }
+  Begin(listener.party, remote, std::move(socket), listener.party == Party::kMate ? from_mate_ : from_applications_);
+}
+
+void Acceptor::Connect(ConnectionId id, pair::Network network) {
+  const SocketAddress& mate = mate_addresses_[Index(network)];
+  absl::StatusOr<FileDescriptor> socket = BindSocket(own_addresses_[Index(network)], SOCK_STREAM);
+  if (socket.ok() && connect(socket->get(), mate.raw(), mate.size()) != 0 && errno != EINPROGRESS) {
+    socket = SystemError("connect");
+  }
+  if (!socket.ok()) return FailDial(id, mate, std::string(socket.status().message()));
+  Handshake& handshake = Begin(Party::kMate, mate, *std::move(socket), to_mate_);
+  handshake.dialled = id;
+  handshake.deadline = Now() + kConnectTimeout;
+  handshake.watch->WantWritable(true);
+}
+
+Acceptor::Handshake& Acceptor::Begin(Party party, const SocketAddress& remote, FileDescriptor socket,
+                                     std::shared_ptr<const TlsContext> context) {
+  Tune(socket.get(), party);
+  const auto handshake = handshakes_.emplace(handshakes_.end());
+  handshake->party = party;
+  handshake->remote = remote;
+  handshake->deadline = Now() + kHandshakeTimeout;
+  handshake->socket = std::move(socket);
+  handshake->context = std::move(context);
+  handshake->session = handshake->context->NewSession(handshake->socket.get());
+  handshake->watch.emplace(loop_, handshake->socket.get(), Urgency::kLoad, [this, handshake] { Advance(handshake); });
+  return *handshake;
+}
+
+void Acceptor::Advance(Handshakes::iterator handshake) {
+  if (handshake->watch->wants_writable()) {  // TCP has connected, or has failed to.
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(handshake->socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    if (error != 0) return Fail(handshake, std::strerror(error));
+    handshake->watch->WantWritable(false);
+    handshake->deadline = Now() + kHandshakeTimeout;
+  }
+  const TlsSession::Progress progress = handshake->session->Handshake();
+  if (progress == TlsSession::Progress::kWaiting) return;
+  if (progress == TlsSession::Progress::kFailed) return Fail(handshake, handshake->session->failure());
+  const std::string identity = handshake->session->identity();
+  if (!handshake->context->Knows(identity)) {
+    return Fail(handshake, fmt::format("its certificate is for \"{}\", which is no [[application]]", identity));
+  }
+  handshake->watch.reset();  // Before the socket, which its next owner may close at once.
+  absl::StatusOr<std::unique_ptr<Carrier>> carrier = CarrierFor(*handshake);
+  if (!carrier.ok()) return Fail(handshake, std::string(carrier.status().message()));
+  Arrival arrival = {handshake->party, handshake->dialled,
+                     std::make_shared<Stream>(*std::move(carrier), std::move(handshake->session)), identity};
+  handshakes_.erase(handshake);
+  handler_(std::move(arrival));
+}
+
+absl::StatusOr<std::unique_ptr<Carrier>> Acceptor::CarrierFor(Handshake& handshake) const {
+  if (handshake.party != Party::kMate) return std::make_unique<SocketCarrier>(std::move(handshake.socket));
+  const bool on_link = handshake.remote.address() == mate_addresses_[Index(pair::Network::kLink)].address();
+  return LinkCarrier::Open(std::move(handshake.socket), handshake.session->Export("hitless link token"), link_dscp_,
+                           on_link ? transport::Sharing::kOurs : transport::Sharing::kShared);
+}
+
+void Acceptor::FailDial(ConnectionId id, const SocketAddress& mate, std::string_view why) {
+  log_.Write(Severity::kWarning, "link_not_opened", fmt::format("No link to {}: {}.", mate.ToString(), why));
+  handler_({.party = Party::kMate, .dialled = id});
+}
+
+void Acceptor::Fail(Handshakes::iterator handshake, std::string_view why) {
+  const std::string remote = handshake->remote.ToString();
+  if (handshake->dialled) {
+    FailDial(*handshake->dialled, handshake->remote, why);
+  } else if (handshake->party == Party::kMate) {
+    log_.Write(Severity::kWarning, "link_refused",
+               fmt::format("Refused a link from {}, which is not this pair's other node: {}.", remote, why));
+  } else {
+    log_.Write(Severity::kWarning, "application_refused",
+               fmt::format("Refused an application at {}: {}.", remote, why));
+  }
+  handshakes_.erase(handshake);
+}
+
+}  // namespace hitless::host

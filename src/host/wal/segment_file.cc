@@ -1,0 +1,91 @@
+#include "host/wal/segment_file.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include "host/system/errors.h"
+
+namespace hitless::host {
+namespace {
+
+absl::Status SyncFolder(const std::filesystem::path& path) {
+  const FileDescriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return folder.valid() && fsync(folder.get()) == 0 ? absl::OkStatus() : SystemError("sync " + path.string());
+}
+
+absl::Status Unreadable(const std::filesystem::path& path) {
+  const int error = errno;
+  return absl::DataLossError(SystemError("read " + path.string(), error).message());
+}
+
+}  // namespace
+
+std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment) {
+  return folder / fmt::format("{:020}.wal", segment);
+}
+
+absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& folder) {
+  std::set<uint64_t> segments;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    uint64_t segment = 0;
+    if (absl::SimpleAtoi(entry->path().stem().string(), &segment) && entry->path() == SegmentPath(folder, segment)) {
+      segments.insert(segment);
+    }
+  }
+  if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));
+  return segments;
+}
+
+absl::Status ReadSegment(const std::filesystem::path& path, const std::function<void(ByteView)>& take) {
+  take({});
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.valid()) return Unreadable(path);
+  // A process that crashed may have left its last appends in memory only, and we are about to build on them.
+  absl::Status synced =
+      fdatasync(file.get()) == 0 ? SyncFolder(path.parent_path()) : SystemError("sync " + path.string());
+  Bytes buffer(kMiB);
+  while (const ssize_t size = read(file.get(), buffer.data(), buffer.size())) {
+    if (size < 0) return Unreadable(path);
+    take(ByteView(buffer).first(static_cast<size_t>(size)));
+  }
+  return synced;
+}
+
+bool IsInMemory(const std::filesystem::path& folder) {
+  struct statfs system;
+  return statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
+}
+
+absl::StatusOr<SegmentFile> SegmentFile::Create(const std::filesystem::path& path) {
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!file.valid()) return SystemError("create " + path.string());
+  return SegmentFile(std::move(file), path);
+}
+
+absl::StatusOr<SegmentFile> SegmentFile::OpenPrepared(const std::filesystem::path& path) {
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file.valid()) return SystemError("open " + path.string());
+  SegmentFile opened(std::move(file), path);
+  opened.name_is_durable_ = true;
+  return opened;
+}
+
+absl::Status SegmentFile::Append(ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = write(file_.get(), bytes.data(), bytes.size());
+    if (written < 0) return SystemError("write " + path_.string());
+    bytes = bytes.subspan(static_cast<size_t>(written));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SegmentFile::Sync() {
+  if (fdatasync(file_.get()) != 0) return SystemError("sync " + path_.string());
+  return std::exchange(name_is_durable_, true) ? absl::OkStatus() : SyncFolder(path_.parent_path());
+}
+
+}  // namespace hitless::host

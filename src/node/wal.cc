@@ -1,0 +1,114 @@
+#include "node/wal.h"
+
+#include <fmt/core.h>
+
+namespace hitless::node {
+namespace {
+
+using replication::Position;
+
+// A ticket is a segment and a position, so that one from an earlier WAL is recognised.
+constexpr int kPositionBits = 40;
+
+// Unless the WAL is struck from the record first, output waits until a new segment has been written.
+constexpr Duration kRetryAfter = 1s;
+
+}  // namespace
+
+Wal::Wal(Context& context, Log& log, const replication::WalName& name, Position after)
+    : context_(context), log_(log), name_(name), durable_(after) {
+  StartOver(after);
+}
+
+void Wal::StartOver(Position after) {
+  follower_.emplace(log_, after, context_.config.snapshot_steps_per_turn);
+  failed_at_.reset();
+  whole_ = false;
+  first_segment_ = context_.next_segment;
+  BeginSegment();
+}
+
+void Wal::BeginSegment() {
+  segment_ = context_.next_segment++;
+  segment_size_ = 0;
+  stands_alone_ = false;
+  ++context_.counters.wal_segments;
+  // The header goes out with the first batch, so that both take one sync.
+  encoded_.clear();
+  AppendEntry(encoded_, segment_, replication::SegmentHeader{.name = name_, .after = follower_->feed().sealed()});
+  follower_->BeginSnapshot();
+}
+
+void Wal::EndTurn() {
+  const replication::Batch* batch = follower_->Seal(context_.watch.awake());
+  if (failed_at_) {
+    if (context_.watch.AwakeSince(*failed_at_) < kRetryAfter) return;
+    mending_ = true;
+    StartOver(follower_->feed().sealed());
+    batch = follower_->Seal(context_.watch.awake());
+  }
+  if (batch) Write({batch->position, durable_, batch->facts});
+  RemoveReplacedSegments();
+  WatchSize();
+  if (stands_alone_ && !replacement_ && WorthCompacting()) BeginSegment();
+}
+
+// A snapshot leaves out what has been committed, so the segments before it stay until the standby has those commits.
+void Wal::RemoveReplacedSegments() {
+  if (!replacement_ || log_.HasUnreplicatedCommitThrough(replacement_->whole_at)) return;
+  context_.environment.RemoveWal(context_.first_segment, std::exchange(replacement_, std::nullopt)->segment);
+}
+
+void Wal::Write(const replication::WalBatch& batch) {
+  AppendEntry(encoded_, segment_, batch);
+  context_.environment.AppendWal(segment_, encoded_, segment_ << kPositionBits | batch.position.value);
+  segment_size_ += encoded_.size();
+  context_.counters.wal_bytes += encoded_.size();
+  encoded_.clear();
+  if (encoded_.capacity() > 4 * kMiB) encoded_ = Bytes();
+}
+
+void Wal::WatchSize() {
+  if (context_.watch.AwakeSince(sized_at_) < 1s) return;
+  sized_at_ = context_.watch.awake();
+  const size_t size = follower_->snapshot_size();
+  draining_ = std::exchange(size_then_, size) > size + context_.config.wal_slack;
+}
+
+// While a backlog drains, a snapshot would slow it down only to copy what is about to go.
+bool Wal::WorthCompacting() const {
+  return !draining_ && segment_size_ > 2 * follower_->snapshot_size() + context_.config.wal_slack;
+}
+
+void Wal::OnSynced(uint64_t ticket) {
+  const Position position{ticket & ((uint64_t{1} << kPositionBits) - 1)};
+  if (failed_at_ || ticket >> kPositionBits < first_segment_) return;
+  if (!follower_->feed().OnAcknowledged(position, context_.watch.awake())) return;
+  mending_ = mending_ && !follower_->has_snapshot();
+  if (!mending_) durable_ = follower_->feed().acknowledged();
+  if (!stands_alone_ && follower_->has_snapshot()) {
+    stands_alone_ = whole_ = true;
+    replacement_ = {segment_, log_.latest()};
+    RemoveReplacedSegments();
+  }
+}
+
+void Wal::OnFailed(uint64_t segment, std::string_view why) {
+  if (failed_at_ || segment < first_segment_) return;
+  failed_at_ = context_.watch.awake();
+  ++context_.counters.wal_failures;
+  context_.environment.Write(Severity::kAlarm, "wal_failed", fmt::format("Cannot write the WAL: {}.", why));
+}
+
+pair::WalProgress Wal::progress() const {
+  return {.durable = {name_.id, durable_.value},
+          .failed = failed_at_.has_value(),
+          .delay = follower_->feed().Delay(context_.watch.awake())};
+}
+
+WalState Wal::state() const {
+  if (failed_at_) return WalState::kFailed;
+  return whole_ ? WalState::kComplete : WalState::kFilling;
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "node/context.h"
+#include "node/follower.h"
+#include "node/status.h"
+#include "replication/wal_format.h"
+
+namespace hitless::node {
+
+// The follower on the local disk. Earlier segments are removed once its own snapshot is whole.
+class Wal {
+ public:
+  Wal(Context& context, Log& log, const replication::WalName& name, replication::Position after);
+
+  // Removes every segment: for when they are void.
+  static void Erase(Context& context) { context.environment.RemoveWal(context.first_segment, context.next_segment); }
+
+  // For a node that may have to begin a WAL in a hurry.
+  static void Prepare(Context& context) { context.environment.PrepareWal(context.next_segment); }
+
+  void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
+  void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
+  void OnSynced(uint64_t ticket);
+  void OnFailed(uint64_t segment, std::string_view why);
+  void EndTurn();
+
+  const Follower& follower() const { return *follower_; }
+  // Nothing, until a WAL that has failed is whole again: recovery would fall back on the segment before the gap.
+  replication::LogIndex Holds() const { return mending_ ? replication::LogIndex{} : follower_->Holds(); }
+  uint64_t id() const { return name_.id; }
+  pair::WalProgress progress() const;
+  WalState state() const;
+
+ private:
+  // A segment that stands alone, while earlier ones are still there.
+  struct Replacement {
+    uint64_t segment;
+    replication::LogIndex whole_at;
+  };
+
+  void StartOver(replication::Position after);
+  void BeginSegment();
+  void Write(const replication::WalBatch& batch);
+  void RemoveReplacedSegments();
+  void WatchSize();
+  bool WorthCompacting() const;
+
+  Context& context_;
+  Log& log_;
+  replication::WalName name_;
+  std::optional<Follower> follower_;
+  replication::Position durable_;
+  uint64_t first_segment_ = 0;
+  uint64_t segment_ = 0;
+  size_t segment_size_ = 0;
+  bool stands_alone_ = false;  // the current segment's snapshot is on the disk
+  bool whole_ = false;         // some segment's is
+  bool mending_ = false;       // from the retry after a failure until it is whole again
+  std::optional<Replacement> replacement_;
+  std::optional<AwakeTime> failed_at_;
+  AwakeTime sized_at_ = kLongAgoAwake;
+  size_t size_then_ = 0;
+  bool draining_ = false;
+  Bytes encoded_;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,53 @@
+#include "pair/wal_duty.h"
+
+#include <fmt/core.h>
+
+#include "pair/backoff.h"
+
+namespace hitless::pair {
+namespace {
+
+// Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
+constexpr int kLaggingFraction = 10;
+
+}  // namespace
+
+void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby) {
+  if (named_id() != id_) OnVoided();
+  // A WAL that was needed during a rest is named, so it goes on when a standby returns.
+  if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
+  const Disk before = std::exchange(disk_, Judge(wal, has_standby));
+  if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
+  context_.log.Write(
+      Severity::kAlarm, "wal_awaited",
+      "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
+}
+
+void WalDuty::OnVoided() {
+  id_ = named_id();
+  next_id_ = context_.random.Next();
+  if (disk_ != Disk::kToBeStruck) return;
+  rest_ = Doubled(rest_);
+  rests_until_ = context_.watch.awake() + rest_;
+  context_.log.Write(Severity::kAlarm, "wal_given_up",
+                     fmt::format("The disk is full, failing or too slow. Going on without the WAL for {:.0f} ms.",
+                                 Milliseconds(rest_)));
+}
+
+WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_standby) {
+  const Duration limit = context_.config.slow_wal;
+  const bool current = wal && wal->durable.id == id_;
+  const bool bad = current && (wal->failed || wal->delay > limit);
+  const bool lags = lag_.Note(context_.watch.awake(), current && wal->delay > limit / kLaggingFraction, limit);
+  if ((bad && CanSpare(has_standby)) || (lags && has_standby)) return Disk::kToBeStruck;
+  return bad ? Disk::kAwaited : Disk::kGood;
+}
+
+std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
+  const bool needed = context_.config.wal_always || (!context_.config.single && !has_standby);
+  const bool resting = CanSpare(has_standby) && context_.watch.awake() < rests_until_;
+  if (!needed || resting) return std::nullopt;
+  return named_id();
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "pair/context.h"
+#include "pair/lag.h"
+#include "pair/progress.h"
+
+namespace hitless::pair {
+
+// Whether a primary writes a WAL, and under which id. A bad disk that it can do without is struck from the record,
+// as a bad standby is, and tried again later.
+class WalDuty {
+ public:
+  explicit WalDuty(const Context& context) : context_(context) {}
+
+  void Step(const std::optional<WalProgress>& wal, bool has_standby);
+
+  // The WAL to write, and that output waits for.
+  std::optional<uint64_t> Wanted(bool has_standby) const;
+  bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
+  bool CanSpare(bool has_standby) const {
+    return has_standby || (context_.config.wal_optional && !context_.config.single);
+  }
+  // A record that names this voids the present WAL.
+  uint64_t next_id() const { return next_id_; }
+
+ private:
+  enum class Disk { kGood, kToBeStruck, kAwaited };
+
+  void OnVoided();
+  Disk Judge(const std::optional<WalProgress>& wal, bool has_standby);
+  uint64_t named_id() const { return context_.arbiter.record()->wal.id; }
+
+  const Context context_;
+  uint64_t id_ = named_id();
+  uint64_t next_id_ = context_.random.Next();
+  Disk disk_ = Disk::kGood;
+  Lag lag_{context_.watch.awake()};
+  Duration rest_{};
+  AwakeTime rests_until_ = kLongAgoAwake;
+};
+
+}  // namespace hitless::pair

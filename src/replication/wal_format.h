@@ -1,0 +1,49 @@
+#pragma once
+
+#include <variant>
+
+#include "base/codec.h"
+#include "base/names.h"
+#include "replication/position.h"
+
+// The WAL on disk: numbered segments, each a header and then batches, as records of base/codec.h. Every record
+// ends with the CRC32c of its fields, started from the segment's number so that no stray block can pass for one.
+//
+// Each segment holds a snapshot, mixed in with the log, and replaces all earlier ones once that is whole. So
+// compaction is nothing but starting a segment.
+namespace hitless::replication {
+
+inline constexpr uint32_t kWalVersion = 1;
+
+// Whose WAL it is.
+struct WalName {
+  uint64_t id = 0;  // as in the arbiter's record
+  Lineage lineage;
+  Epoch epoch;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.id, self.lineage, self.epoch); }
+};
+
+struct SegmentHeader {
+  static constexpr uint8_t kType = 1;
+  uint32_t version = kWalVersion;
+  WalName name;
+  Position after;  // the position before the segment's first batch
+  static void Fields(auto& self, auto&& visit) { visit(self.version, self.name, self.after); }
+};
+
+struct WalBatch {
+  static constexpr uint8_t kType = 2;
+  Position position;
+  Position durable;  // what had been synced when this was written: damage up to there is no torn tail
+  ByteView facts;
+  static void Fields(auto& self, auto&& visit) { visit(self.position, self.durable, self.facts); }
+};
+
+using WalEntry = std::variant<SegmentHeader, WalBatch>;
+
+void AppendEntry(Bytes& out, uint64_t segment, const WalEntry& entry);
+// Returns nothing if the record is damaged.
+std::optional<WalEntry> DecodeEntry(uint64_t segment, const RawRecord& raw);
+
+}  // namespace hitless::replication

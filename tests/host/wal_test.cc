@@ -1,0 +1,146 @@
+#include "host/wal/wal.h"
+
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <map>
+
+#include "host/wal/segment_file.h"
+#include "loopback_pair.h"
+#include "node/recovery.h"
+
+// How much of the file that was last synced would outlive a loss of power.
+static std::atomic<off_t> durable_size = 0;
+
+extern "C" int fdatasync(int file) {
+  durable_size = lseek(file, 0, SEEK_CUR);
+  return static_cast<int>(syscall(SYS_fdatasync, file));
+}
+
+namespace hitless::host {
+namespace {
+
+using Contents = std::map<uint64_t, std::string>;
+
+class WalTest : public testing::Test {
+ protected:
+  // As a process would: recovers, works, and exits. Returns what it recovered.
+  Contents Live(const std::function<void(Wal&)>& work = [](Wal&) {}) {
+    Wal wal(folder_.path(), 0, log_,
+            {.synced =
+                 [&](std::vector<uint64_t> tickets) { synced_.insert(synced_.end(), tickets.begin(), tickets.end()); },
+             .failed = [&](uint64_t segment, std::string) { failed_.push_back(segment); }});
+    Contents found;
+    EXPECT_TRUE(
+        wal.Recover([&](uint64_t segment, ByteView piece) { found[segment].append(piece.begin(), piece.end()); }, [] {})
+            .ok());
+    work(wal);
+    return found;
+  }
+
+  ScratchFolder folder_;
+  RecordingLog log_;
+  std::vector<uint64_t> synced_, failed_;
+};
+
+TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
+  folder_.Write("notes.wal", "not ours");
+  Live([](Wal& wal) {
+    wal.Append(9, AsBytes("ab"), 1);
+    wal.Append(9, AsBytes("c"), 2);
+    wal.Append(10, {}, 3);
+  });
+  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2, 3}));
+  EXPECT_EQ(Live(), (Contents{{9, "abc"}, {10, ""}}));
+}
+
+TEST_F(WalTest, TicketIsReportedOnlyOnceItsBytesHaveBeenSynced) {
+  std::vector<off_t> durable_when_reported;
+  durable_size = 0;
+  {
+    Wal wal(folder_.path(), 0, log_,
+            {.synced = [&](std::vector<uint64_t>) { durable_when_reported.push_back(durable_size); }});
+    wal.Append(1, AsBytes("seven b"), 1);
+  }
+  EXPECT_EQ(durable_when_reported, std::vector<off_t>{7});
+}
+
+TEST_F(WalTest, RemovalTakesEarlierSegmentsOfAnyProcessAndNoLaterOne) {
+  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  Live([](Wal& wal) {
+    wal.Append(2, AsBytes("b"), 1);
+    wal.Append(3, AsBytes("c"), 2);
+    wal.Remove(0, 3);
+    wal.Append(3, AsBytes("d"), 3);
+  });
+  EXPECT_EQ(Live(), (Contents{{3, "cd"}}));
+}
+
+TEST_F(WalTest, PreparedSegmentIsWrittenFromItsStartEvenIfSomebodyHasRemovedIt) {
+  if (IsInMemory(folder_.path())) GTEST_SKIP() << "Nothing is prepared in memory.";
+  Live([&](Wal& wal) {
+    for (const uint64_t segment : {1, 2}) {
+      const std::filesystem::path path = SegmentPath(folder_.path(), segment);
+      wal.Prepare(segment);
+      for (std::error_code absent; std::filesystem::file_size(path, absent) == 0 || absent;) std::this_thread::yield();
+      if (segment == 2) std::filesystem::remove(path);
+      wal.Append(segment, AsBytes("ab"), segment);
+    }
+  });
+  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
+  const Contents found = Live();
+  EXPECT_GT(found.at(1).size(), 2u);
+  EXPECT_EQ(found.at(1), "ab" + std::string(found.at(1).size() - 2, 0));
+  EXPECT_EQ(found.at(2), "ab");
+}
+
+TEST_F(WalTest, ExistingSegmentIsNeverOverwritten) {
+  Live([](Wal& wal) { wal.Append(1, AsBytes("old"), 1); });
+  Live([](Wal& wal) {
+    wal.Prepare(1);
+    wal.Append(1, AsBytes("new"), 2);
+  });
+  EXPECT_EQ(failed_, std::vector<uint64_t>{1});
+  EXPECT_EQ(Live(), (Contents{{1, "old"}}));
+}
+
+TEST_F(WalTest, SegmentThatCannotBeReadIsNotTakenForATornTail) {
+  const auto is_sound = [&] {
+    node::Recovery recovery(log_);
+    Wal wal(folder_.path(), 0, log_, {});
+    EXPECT_TRUE(wal.Recover([&](uint64_t segment, ByteView piece) { recovery.Read(segment, piece); },
+                            [&] { recovery.OnUnreadable(); })
+                    .ok());
+    return recovery.Finish().at(0).remains.sound;
+  };
+  Bytes facts, segment;
+  AppendRecord(facts, sctp::Founded{.next_id = {1}});
+  AppendRecord(facts, node::SnapshotEnded{});
+  replication::AppendEntry(segment, 1, replication::SegmentHeader{});
+  replication::AppendEntry(segment, 1, replication::WalBatch{.position = {1}, .facts = facts});
+  Live([&](Wal& wal) { wal.Append(1, segment, 1); });
+  EXPECT_TRUE(is_sound());
+
+  std::filesystem::create_directory(SegmentPath(folder_.path(), 2));  // which opens, and then fails every read
+  EXPECT_FALSE(is_sound());
+}
+
+TEST_F(WalTest, FullDiskFailsTheSegmentOnceAndConfirmsNothingMoreOfIt) {
+  rlimit usual;
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tiny = {4, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tiny);
+  Live([](Wal& wal) {
+    wal.Append(1, AsBytes("too long"), 1);
+    wal.Append(1, {}, 2);
+    wal.Append(2, AsBytes("fits"), 3);
+  });
+  setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_EQ(failed_, std::vector<uint64_t>{1});
+  EXPECT_EQ(synced_, std::vector<uint64_t>{3});
+}
+
+}  // namespace
+}  // namespace hitless::host

@@ -1,0 +1,64 @@
+#include "host/daemon/failover_method.h"
+
+#include <gmock/gmock.h>
+
+namespace hitless::host {
+namespace {
+
+using sctp::AssociationStatus;
+using testing::HasSubstr;
+
+TEST(FailoverMethod, IsWhicheverMovesTheTrafficSoonest) {
+  const AssociationStatus quick = {.offers_set_primary = true, .reached = {true, true}, .peer_failover = 400ms};
+  EXPECT_EQ(OutlookOf(quick, {.adoption = true, .shadowing = true}).failover_method, FailoverMethod::kShadowing);
+  EXPECT_EQ(OutlookOf(quick, {.adoption = true}).failover_method, FailoverMethod::kPeerTimers);
+  const AssociationStatus slow = {.offers_set_primary = true, .reached = {true, true}, .peer_failover = 30s};
+  EXPECT_EQ(OutlookOf(slow, {.adoption = true}).failover_method, FailoverMethod::kAdoption);
+  EXPECT_EQ(OutlookOf(slow, {}).failover_method, FailoverMethod::kSetPrimary);
+}
+
+TEST(FailoverMethod, ByTheOtherAddressCountsOnlyOnceThePeerHasReachedIt) {
+  const AssociationStatus fresh = {.offers_set_primary = true, .reached = {true, false}, .peer_failover = 400ms};
+  EXPECT_TRUE(OutlookOf(fresh, {}).exposed());
+  EXPECT_THAT(OutlookOf(fresh, {}).remedy, HasSubstr("both addresses"));
+  EXPECT_FALSE(OutlookOf(fresh, {.adoption = true}).exposed());
+}
+
+TEST(FailoverMethod, NothingCoversAnAssociationWhosePathsAllRunThroughOneMachine) {
+  const AssociationStatus lame = {.peer_primary = Side::kB, .reached = {true, true}, .reaches = {true, false}};
+  EXPECT_THAT(OutlookOf(lame, {.adoption = true, .shadowing = true}).remedy, HasSubstr("no working path"));
+  Census census;
+  census.Add(lame, {.adoption = true, .shadowing = true});
+  EXPECT_EQ(census.exposed_to[Index(Side::kA)], 1);
+}
+
+TEST(FailoverMethod, CensusShowsAnAddressThatReachesNobody) {
+  const IpAddress first = *IpAddress::Parse("192.0.2.1"), second = *IpAddress::Parse("198.51.100.1");
+  using enum sctp::PathState;
+  Census census;
+  census.Add(
+      {.paths = {{.local = first}, {.local = first, .state = kUnconfirmed}, {.local = second, .state = kInactive}}},
+      {});
+  EXPECT_EQ(census.reach[first].reached, 1);
+  EXPECT_EQ(census.reach[second].reached, 0);
+  EXPECT_EQ(census.reach[second].associations, 1);
+}
+
+TEST(FailoverMethod, TimersThatMissThePromiseAreNoFailoverMethod) {
+  const Outlook outlook = OutlookOf({.reached = {true, true}, .peer_failover = 2990ms}, {});
+  EXPECT_EQ(outlook.failover_method, FailoverMethod::kNone);
+  EXPECT_THAT(outlook.remedy, HasSubstr("shorten its timers"));
+}
+
+TEST(FailoverMethod, CensusBlamesOnlyTheMachineThatThePeerSendsTo) {
+  Census census;
+  census.Add({.peer_primary = Side::kA}, {});
+  census.Add({}, {});
+  census.Add({.peer_primary = Side::kB, .reached = {true, true}, .peer_failover = 400ms}, {});
+  EXPECT_EQ(census.exposed(), 2);
+  EXPECT_EQ(census.unprobed, 2);
+  EXPECT_THAT(census.exposed_to, testing::ElementsAre(2, 1));
+}
+
+}  // namespace
+}  // namespace hitless::host

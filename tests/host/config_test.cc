@@ -55,6 +55,13 @@ nodes.x = {service = ["2001:db8::1/64", "192.0.2.1/24"], interface = "lo", manag
   EXPECT_EQ(config->node.sctp.addresses[0].size(), 2);
 }
 
+TEST_F(ConfigTest, KeysOfTheFirstReleaseGoOnWorkingButNotBesideTheirNewNames) {
+  const Config config = LoadPairWith("[journal]\nalways = true\n[failover]\nafresh_after_ms = 9000").value();
+  EXPECT_TRUE(config.node.pair.wal_always);
+  EXPECT_EQ(config.node.pair.cold_start_after, 9s);
+  EXPECT_FALSE(LoadPairWith("[journal]\nalways = true\n[wal]\nalways = false").ok());
+}
+
 TEST_F(ConfigTest, EachServiceAddressHasItsInterface) {
   const auto load = [&](std::string_view interface) {
     return Load(fmt::format(R"(pair = "p"

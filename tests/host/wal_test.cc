@@ -55,6 +55,13 @@ TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
   EXPECT_EQ(Live(), (Contents{{9, "abc"}, {10, ""}}));
 }
 
+TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
+  folder_.Write("00000000000000000007.journal", "acknowledged");
+  Wal wal(folder_.path(), 0, log_, {});
+  EXPECT_TRUE(absl::IsFailedPrecondition(wal.Recover([](uint64_t, ByteView) {}, [] {})));
+  EXPECT_TRUE(std::filesystem::exists(folder_.path() / "00000000000000000007.journal"));
+}
+
 TEST_F(WalTest, TicketIsReportedOnlyOnceItsBytesHaveBeenSynced) {
   std::vector<off_t> durable_when_reported;
   durable_size = 0;

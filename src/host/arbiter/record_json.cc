@@ -35,6 +35,7 @@ Lineage LineageFromJson(uint64_t lineage) {
   return {static_cast<uint32_t>(lineage >> 32), {static_cast<uint32_t>(lineage)}};
 }
 
+// The record keeps the key "journal" for it, so that a rolling upgrade can begin before 1.0.0.
 Json WalToJson(const pair::WalMark& mark) { return {{"id", mark.id}, {"position", mark.position}}; }
 pair::WalMark WalFromJson(const Json& json) { return {json.at("id"), json.at("position")}; }
 

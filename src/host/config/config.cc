@@ -295,6 +295,25 @@ void ReadApplications(Section& file, Config& config) {
   });
 }
 
+// A file that gives both names keeps the former one, which is then reported as unknown.
+void RenameKey(toml::table& table, std::string_view former, std::string_view present) {
+  toml::node* value = table.get(former);
+  if (value && !table.contains(present)) {
+    table.insert(present, std::move(*value));
+    table.erase(former);
+  }
+}
+
+// A file that was written for 0.1.0 goes on working.
+void RenameFormerKeys(toml::table& file) {
+  RenameKey(file, "shards", "io_threads");
+  RenameKey(file, "journal", "wal");
+  if (toml::table* failover = file["failover"].as_table()) {
+    RenameKey(*failover, "patience_ms", "max_timeout_ms");
+    RenameKey(*failover, "afresh_after_ms", "cold_start_after_ms");
+  }
+}
+
 }  // namespace
 
 Config Seated(Config config, const Seat& seat) {
@@ -317,7 +336,8 @@ absl::StatusOr<Config> LoadConfig(const std::filesystem::path& file) {
   Problems problems(file);
   Config config = {.file = file};
   try {
-    const toml::table table = toml::parse(in);
+    toml::table table = toml::parse(in);
+    RenameFormerKeys(table);
     Section top(table, "the file", problems);
     ReadProcess(top, config);
     ReadMachines(top, config);

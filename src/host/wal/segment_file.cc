@@ -34,6 +34,11 @@ absl::StatusOr<std::set<uint64_t>> ListSegments(const std::filesystem::path& fol
     uint64_t segment = 0;
     if (absl::SimpleAtoi(entry->path().stem().string(), &segment) && entry->path() == SegmentPath(folder, segment)) {
       segments.insert(segment);
+    } else if (entry->path().extension() == ".journal") {
+      // It may be the only copy of acknowledged messages, so we must not begin a lineage as if the disk were empty.
+      return absl::FailedPreconditionError(fmt::format(
+          "{} is the log of a version before 1.0.0; let that version deliver what it holds, or move the file away",
+          entry->path().string()));
     }
   }
   if (error) return absl::UnavailableError(fmt::format("cannot list {}: {}", folder.string(), error.message()));

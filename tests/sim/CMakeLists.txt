@@ -24,6 +24,8 @@ add_test(NAME sim.survives_swarms COMMAND hitless-sim --class swarm --seeds 100)
 add_test(NAME sim.keeps_workers_through_several_faults COMMAND hitless-sim --class crews --seeds 150)
 add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spares --seeds 150 --reach
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
+# A displaced node spools an ended lineage too, and then returns to the live one.
+add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319)
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)

@@ -43,6 +43,12 @@ class Custody {
   void OnSpooling(Place machine, const Holdings& holdings) {
     for (const auto& [letter, source] : holdings) spooled_[Index(machine)][letter] = source.on_disk;
   }
+  // The machine follows that lineage again, so it must keep those letters as if it had never spooled them.
+  void OnSpoolReplaced(Place machine, const Lineage& lineage) {
+    for (const auto& [letter, held] : holders_[Index(machine)]) {
+      if (held.source.lineage == lineage) spooled_[Index(machine)].erase(letter);
+    }
+  }
   void OnFault(Place machine, const Holdings& before, const Holdings& after) {
     for (const auto& [letter, source] : before) {
       const auto left = after.find(letter);

@@ -40,6 +40,16 @@ void Copies::OnSpooling(Machine& machine) {
   ledger_.custody().OnSpooling(machine.place, holdings);
 }
 
+// A spool that nobody has read may go only for a whole copy of its lineage. That copy is in memory, like any standby's.
+void Copies::OnDiscard(Machine& machine, mailbox::SpoolId spool) {
+  const spool::Index index = spool::ReadIndex(machine.disk.spools, spool);
+  if (index.label.application.empty()) return;  // A fault has taken it already.
+  const auto replaces = [&](const node::Replica* copy) { return copy->whole && copy->lineage == index.label.lineage; };
+  run_.Require(std::ranges::any_of(machine.gateway()->copies(), replaces),
+               "a node discards a spool, and has no whole copy of its lineage");
+  ledger_.custody().OnSpoolReplaced(machine.place, index.label.lineage);
+}
+
 // What is owed may leave the disk only for another machine. Otherwise a power cut in the next moment would lose it, and
 // hardly any run has one just then. That machine may have died already, unless the record says that this one is alone.
 void Copies::OnRemoval(Machine& machine) {

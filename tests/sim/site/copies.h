@@ -19,6 +19,7 @@ class Copies {
 
   void Look(Machine& machine);
   void OnSpooling(Machine& machine);
+  void OnDiscard(Machine& machine, mailbox::SpoolId spool);
   void OnRemoval(Machine& machine);  // of segments of its WAL
   // Carries out a fault that may destroy something on the machine.
   void Strike(Machine& machine, const Action& fault);

@@ -386,6 +386,8 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
 }
 
 void Gateway::OrderSpool(spool::Order order) {
+  if (const auto* discard = std::get_if<spool::Discard>(&order))
+    machine_.around.copies.OnDiscard(machine_, discard->id);
   spool_thread_.Expect(order);
   Do(Effect::kWal, [this, order = std::move(order)] { spool_thread_.Push(order); });
 }

@@ -2,6 +2,7 @@
 
 There is one entry for each decision. It begins with the decision in three sentences, and goes on to the problem, what was tried, the numbers, and what we guessed wrong. The most important
 come first. Figures and settings are those of the day on which an entry was written; [docs/](../docs) describes the system as it is.
+Older entries say `shards` for today's `io_threads`. The WAL is the gateway's write-ahead log on the disk.
 The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads/README.md) the peer profiles such as `tuned` and `bare`.
 
 - [worst-stall](worst-stall.md): What sets the worst stall after a failure, and how we lengthened it ourselves.
@@ -49,7 +50,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [probation](probation.md): Noticing a WAL that is a moment old, with the peers as witnesses.
 - [bad-disk](bad-disk.md): Why a lone primary with a bad disk waits.
 - [losing-a-site](losing-a-site.md): 300 takeovers within a second, when etcd's leader is lost with the primaries.
-- [etcd-on-two-cores](etcd-on-two-cores.md): the same on a small etcd, whose load turned out not to be the limit.
+- [etcd-on-two-cores](etcd-on-two-cores.md): The same on a small etcd, whose load turned out not to be the limit.
 - [soak-and-fleet](soak-and-fleet.md): What random workloads, the soak, separate machines and a fleet found.
 - [twins-after-a-loss](twins-after-a-loss.md): What happens to twins when every copy is lost, and what the drill had made of it.
 - [cookies](cookies.md): Cookies that work on either machine, and only once.
@@ -68,7 +69,7 @@ The [glossary](../docs/glossary.md) has our words, and [workloads/](../workloads
 - [commit-per-association](commit-per-association.md): Letting each association go at its own pace, with one cursor.
 - [workers](workers.md): Sharing the associations among several instances, a generation at a time.
 - [client-library](client-library.md): The client library's threads.
-- [m3ua](m3ua.md): A real signalling program through a failover.
+- [m3ua](m3ua.md): A real signaling program through a failover.
 - [operator-commands](operator-commands.md): Commands that never hold up the loop.
 - [structure](structure.md): A type for each role, the models' rules as assertions, two clocks, and what the whole legal range of the timers broke.
 - [mutants](mutants.md): Planting bugs to find out what the tests miss.

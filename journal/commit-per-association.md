@@ -1,6 +1,6 @@
 # Committing each association by itself
 
-A mailbox keeps its one cursor and its dense queue. A commit may name deliveries that the cursor passes but that stay, and these move to a
+**Decision.** A mailbox keeps its one cursor and its dense queue. A commit may name deliveries that the cursor passes but that stay, and these move to a
 small ordered map until a later commit releases them. The library, and not the gateway, knows which belong to which association.
 
 ## The problem

@@ -1,6 +1,6 @@
 # A dead process is not waited for
 
-Each gateway starts a tiny second process that waits for it to die. That process closes the fence, and sends the mate a signed notice. The mate then asks the arbiter
+**Decision.** Each gateway starts a tiny second process that waits for it to die. That process closes the fence, and sends the mate a signed notice. The mate then asks the arbiter
 at once, without the 20 ms of silence and without waiting for the lease to end.
 
 **The problem.** When only the process dies, its host knows at once, and yet the mate waited 20 ms to be sure. That is the commonest failure: an assertion, the

@@ -50,7 +50,7 @@ Each backup heartbeat thread wakes about 235 times a second and uses 0.4 to 0.55
 and a process that is confined to one core has only one. The simulator holds loops up too: with the bound taken out, 2
 seeds of 1,000 break the 3 s promise. The SPIN model needed no change, since any of its timeouts may already fire at any time.
 
-## A network or host that stalls: an extra timeout
+## A network or host that stalls: an adaptive timeout
 
 The limit grows after silences that were no failure, up to the same 250 ms, and fades in at most ten minutes
 (`pair/adaptive_timeout.h`). Each node tells the other, so a restart forgets nothing. `hitless status` shows the present limit.
@@ -64,7 +64,7 @@ takeover slower than the 100 ms that we promise. So there are two rules:
 - **A near miss** of any cause, up to twice the configured limit, makes the limit twice that silence: 80 ms at most. We had
   left this out as needless, until the probe showed the rationing above, 3 ms short of a takeover.
 
-A closed link connection cancels the extra timeout, since the network has just delivered it: a crashed process is found at
+A closed link connection cancels the timeout's growth, since the network has just delivered it: a crashed process is found at
 the short limit anywhere. We did not make it end the wait altogether. The lease must be waited out anyway, so that would
 save only the swap, and a reset connection would become a takeover.
 
@@ -168,7 +168,7 @@ Takeovers came 282 to 788 ms after the noted times, which says little: a fault b
 
 With no takeover, the last fault hit the standby. It stalled a message for 1,238 ms, over the limit too.
 
-The extra timeout did not cover it: that is earned by late heartbeats, and a log that is late earns none. It was the second needless
+The adaptive timeout did not cover it: that grows with late heartbeats, and not with a late log. It was the second needless
 drop to come just before a partition ([the first](soak-and-fleet.md#separate-machines)). [The cause was BBR](late-standby.md), these hosts' default for TCP, which
 every ten seconds or more sends four segments a round trip for 200 ms. The link no longer uses it, and a log that stands still is now given 250 ms. We tried
 400, and gave it up: `carrier` peers left the primary's address meanwhile.

@@ -1,6 +1,6 @@
 # Losses behind a narrow window
 
-When the peer's window is full and at most three chunks are in flight, we resend the earliest once after a few round trips without progress.
+**Decision.** When the peer's window is full and at most three chunks are in flight, we resend the earliest once after a few round trips without progress.
 That leaves the retransmission timer and the congestion window alone.
 It is there because several ordinary losses in one queue could add up to 3 s.
 

@@ -1,6 +1,6 @@
 # Losing a site when etcd has two cores
 
-**Decision.** We halved the requests that a fleet makes of etcd when a site fails. A patient pair sends its swap to one member, and the
+**Decision.** We halved the requests that a fleet makes of etcd when a site fails. A pair with a long `suspect_after_ms` sends its swap to one member, and the
 answer to a swap counts as a read. That bought room to spare and little speed, because etcd's processor time was not the limit.
 
 **Problem.** After [the four mends](losing-a-site.md), losing the site of etcd's leader passed on members with eight cores, but
@@ -32,7 +32,7 @@ only fewer requests help. gRPC would avoid that way; we neither built nor measur
 
 ## Fewer requests
 
-- **A patient pair's swap goes to one member.** It went to a second after 10 ms, so between sites every swap was made twice. It now waits
+- **With a long `suspect_after_ms`, a swap goes to one member.** It went to a second after 10 ms, so between sites every swap was made twice. It now waits
   a quarter of `suspect_after_ms`, and at least those 10 ms.
 - **Each pair asks the members in an order of its own.** A lost member's share used to fall on its one successor.
 - **The answer to a swap is a read.** A lone primary renewed its record every second, and read it too.

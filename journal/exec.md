@@ -1,6 +1,6 @@
 # Running programs that were written for sockets
 
-A preloaded library gives each SCTP socket a real Unix socket, whose other end is a sidecar that is an ordinary application of the gateway. The sidecar commits a
+**Decision.** A preloaded library gives each SCTP socket a real Unix socket, whose other end is a sidecar that is an ordinary application of the gateway. The sidecar commits a
 message only when the program has read it, and never commits a write before the reads that came first. It keeps each association's opening exchange as that
 association's checkpoint, and plays the peer's half to the next program.
 

@@ -1,6 +1,6 @@
 # Sharing the gateway between peers that are not fair
 
-Each packet is charged for the work that it caused, and a sender that has had its share waits in a queue of its own. A peer is known by the
+**Decision.** Each packet is charged for the work that it caused, and a sender that has had its share waits in a queue of its own. A peer is known by the
 tag in its packets and never by their source alone, and has one account for its memory, its counters and the operator's directives.
 A peer may use all that is to spare, and is held to a fixed rate only while its work delays others or carries no messages.
 

@@ -1,6 +1,6 @@
 # Machines that fail halfway
 
-A node changes the record against its mate only after the arbiter has answered a question that it asked after the silence began, and it lets a mate
+**Decision.** A node changes the record against its mate only after the arbiter has answered a question that it asked after the silence began, and it lets a mate
 go first if no peer or application has answered it. Both nodes probe the peers themselves, all the time, and a pair is protected only while both
 pass. A node that is joining knocks in the record before it ends a lineage.
 
@@ -84,8 +84,8 @@ A machine that starts as a lone primary's side takes its predecessor for dead, a
 | Have every primary rewrite the record every few seconds | 80 writes a second for 300 pairs, for ever, to catch a rare mistake |
 | **Knock: write the record again with a mark, and wait for one poll** | It costs nothing at rest, and 1.5 s at a cold start |
 
-The plain knock is unsafe, which we saw before we built it. The standby's promise is tied to one record, and any later record releases it. A third party's knock would release a standby whose primary had gone on alone.
-So a promise is now tied to the record's *edition*, which a knock does not change. `model.catches_knock_ends_failsafe` shows the counterexample.
+The plain knock is unsafe, which we saw before we built it. The standby's failsafe mode is tied to one record, and any later record ends it. A third party's knock would release a standby whose primary had gone on alone.
+So failsafe mode is now tied to the record's *edition*, which a knock does not change. `model.catches_knock_ends_failsafe` shows the counterexample.
 
 ## Fences under a wrong name
 

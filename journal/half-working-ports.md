@@ -1,6 +1,6 @@
 # Ports that half work
 
-Both nodes send every address of every peer a full-size heartbeat each second, and only what fails on one node and not on the other counts against it.
+**Decision.** Both nodes send every address of every peer a full-size heartbeat each second, and only what fails on one node and not on the other counts against it.
 A primary that loses many packets, or the large ones, gives way, and as a standby it then ignores the peers so that they leave it.
 A node that merely misses some peers keeps its role, but the pair says that it is unprotected.
 

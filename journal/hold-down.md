@@ -80,7 +80,7 @@ A cut of a single peer still takes up to 1.6 s to find, unless the mate has late
 - **A dial waited for its COOKIE ACK.** The peer had the association and sent DATA, but the primary could not hear it. The COOKIE ECHO is now repeated at once the way that the DATA came, and a shadowing standby relays every COOKIE ACK.
 - **A node that had just woken ignored fresh heartbeats** for half a second, in case they had waited through its pause. It now answers them once a new probe of its own has come back.
 - **A lost probe of a closed window passed for a refused one,** so its timeout did not count against the path, and leaving a dead path took a second longer. Only a SACK that follows a probe now excuses it.
-- **A moment's silence of the mate made its application seem new,** and a primary that had lost that application began its 1.5 s of timeout again.
+- **A moment's silence of the mate made its application seem new,** and a primary that had lost that application began its wait of 1.5 s again.
 - **The model lost an announcement.** The host announces its addresses when its fence opens, and the simulator's did not.
 - **We aborted a peer that was answering every heartbeat.** Its SACKs went to the only address that it trusted, which was cut off. We bear with that while one of our paths has failed, but *failed* meant six timeouts with back-off. The association's
   own count ran out first. Two timeouts are now enough.

@@ -1,6 +1,6 @@
 # A hot standby
 
-**Decision.** The standby has its next log segment on the disk, its overheard packets sifted, and a note of whose output may die with the primary. After the swap it tells the
+**Decision.** The standby has the next segment of its WAL on the disk, its overheard packets sifted, and a note of whose output may die with the primary. After the swap it tells the
 applications first, and then lets nothing go ahead of the oldest message. It does not build its engine or replay early, because that would gain about a millisecond and cost it its copy.
 
 **The problem.** With shadowing a failure loses no packet, so the whole stall is ours. It was 52 ms after a power cut, of which only 22 were the silence and the swap.

@@ -1,7 +1,7 @@
 # A bid that arrives late
 
-**Every bid for a mailbox has a name of its own, also one that only repeats a bid whose connection broke. The name's low bits count the library's tries, so the gateway can tell
-which of two tries is the later. An instance that resumes under a name has therefore owned the mailbox all along.**
+**Decision.** Every bid for a mailbox has a name of its own, also one that only repeats a bid whose connection broke. The name's low bits count the library's tries, so the gateway can tell
+which of two tries is the later. An instance that resumes under a name has therefore owned the mailbox all along.
 
 ## The problem
 

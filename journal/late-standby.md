@@ -6,7 +6,7 @@ that stands still while heartbeats pass is given 250. Longer waits would cost im
 The link has since [left TCP](link-transport.md), and a log that moves gets [back-pressure](back-pressure.md). The limits for one that stands still are as below.
 
 **The problem.** On separate machines a live standby was [dropped as too slow](detection.md#again-at-87ee4f6) 170 ms before a
-partition, so one failure restarted 1,999 associations. The limit was 150 ms plus the extra timeout. A needless drop is far worse
+partition, so one failure restarted 1,999 associations. The limit was 150 ms plus whatever the [adaptive timeout](detection.md) had grown by. A needless drop is far worse
 than a short stall, but output waits for the standby, and a peer with `carrier` timers aborts after 0.73 s of silence.
 
 Unless it says otherwise, every figure is from five virtual machines of 8 cores at rated load, with an MTU of 1500 and a round
@@ -42,7 +42,7 @@ BBR was one cause, and one timeout of TCP's must not cost the standby either. Th
 | heartbeats, and a log that stands still | 250 ms | more than a timeout, even on a kernel whose least is 200 ms |
 | heartbeats, and a log that moves | until it is 400 ms late, or has been over 150 ms late for 800 ms in all | the backlog after a timeout; the peers hear from us meanwhile |
 
-A cut link used to cost 150 ms, or up to 380 with the extra timeout. Lateness of the log earns no extra timeout: that would slow takeovers, and
+A cut link used to cost 150 ms, or up to 380 with the adaptive timeout. Lateness of the log does not lengthen that timeout: that would slow takeovers, and
 the limits are already as long as peers bear.
 
 **400 ms for everything was the first try** (71ec7f9). It keeps clear of the abort, which we took for the only limit. The simulator
@@ -53,7 +53,7 @@ and † where the standby was dropped:
 | | TCP alone for 100 ms | 200 ms | 300 ms | 2 s | the whole link for 120 ms | 2 s | verdict at 1.5 s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 150 ms (31713ce) | 164 | 337† | 282† | 290† | 295† | 303† | passed |
-| 400 ms, and the extra timeout on top for a silent link (not committed) | 181 | 636† | 559† | **2,186**† | 232 | **2,084**† | **failed** |
+| 400 ms, and the adaptive timeout's growth on top for a silent link (not committed) | 181 | 636† | 559† | **2,186**† | 232 | **2,084**† | **failed** |
 | 400 ms, and the standby answers no heartbeats meanwhile (5e6e503) | 167 | 571† | 580† | **2,298**† | 209 | 297† | **failed** |
 | 250 ms unless it moves (kept) | 172 | 356† | 373† | 406† | 336 | 278† | passed |
 | the same, another seed (c9a77e5) | 138 | 351 | 392† | 382† | 343 | 265† | passed |

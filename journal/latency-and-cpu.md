@@ -1,6 +1,6 @@
 # Latency against processor time, at the rated load and when idle
 
-At the rated load, input gathers for 250 µs and not 500, and a second packet thread is woken sooner. That takes about 0.4 ms off the p99 on the plain network, and costs a fifth more processor time than `4f1461a`.
+**Decision.** At the rated load, input gathers for 250 µs and not 500, and a second packet thread is woken sooner. That takes about 0.4 ms off the p99 on the plain network, and costs a fifth more processor time than `4f1461a`.
 The loop does not spin, and an idle pair does not put off its wake-ups, so the targets of 1 ms, a third of the baseline and 5% of a core are all missed.
 
 ## The problem
@@ -44,7 +44,7 @@ Nothing spins. The loop wakes 1,500 to 2,000 times a second, and on these virtua
 | the same, with a heartbeat every 20 ms | 3.5 |
 | `--baseline`, with 2,000 associations | 12.2 |
 
-So the pair's own heartbeats, the sentinels and the application's pings already exceed 5%. The rest comes with the associations: their HEARTBEATs, of which those on the standby's paths cross the link twice, and the probes of each peer.
+So the pair's own heartbeats, the backup heartbeat threads and the application's pings already exceed 5%. The rest comes with the associations: their HEARTBEATs, of which those on the standby's paths cross the link twice, and the probes of each peer.
 We had guessed that needless gathering was the cause, and input no longer gathers below 4,000 packets a second. That changed little.
 
 Putting every wake-up off until the next heartbeat might come near 5%. We did not build it, because the first message after a quiet spell would wait up to 4 ms, and so would the news of the mate's death.

@@ -1,6 +1,6 @@
 # Instruments that cost less than the gateway
 
-High rates are offered by a lean peer of our own, with a few usrsctp peers beside it as witnesses. A second kind of network, `--cards`, makes each machine pay for the packets that it receives and not for
+**Decision.** High rates are offered by a lean peer of our own, with a few usrsctp peers beside it as witnesses. A second kind of network, `--cards`, makes each machine pay for the packets that it receives and not for
 waking its peers. Processor time is reported on both networks, for `--baseline` too, so that a better rig is never counted as a faster gateway.
 
 ## The problem

@@ -1,6 +1,6 @@
 # One load controller, and what each thread is for
 
-`node::LoadController` alone decides who waits when there is too much to do, and the host only measures and carries out its `Pace`. Every kind of thread stays, because each does work that would hold up the loop for longer than the p99 allows.
+**Decision.** `node::LoadController` alone decides who waits when there is too much to do, and the host only measures and carries out its `Pace`. Every kind of thread stays, because each does work that would hold up the loop for longer than the p99 allows.
 ThreadSanitizer runs a drill in `make test`.
 
 ## The controller
@@ -21,7 +21,7 @@ Each was taken away in turn, on the machine of [packet-rings](packet-rings.md).
 | `packets` (`shards = 1`) | rated | 2.9 · 1.4 · 1.6 | 3.3 · 3.4 · 45 |
 | `streams` | 600,000/s | 30 · 24 · 39 | 236 · 847 · 1,703 |
 
-At 400,000/s, on another host, `streams` gained nothing: 13 and 32 ms with it, and 13 and 10 without. It earns its place only near the limit. The sentinels were [measured before](detection.md#half-an-hour-with-every-core-busy).
+At 400,000/s, on another host, `streams` gained nothing: 13 and 32 ms with it, and 13 and 10 without. It earns its place only near the limit. The backup heartbeat threads were [measured before](detection.md#half-an-hour-with-every-core-busy).
 
 ## The threads that wait
 

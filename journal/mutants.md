@@ -1,6 +1,6 @@
 # Testing the tests
 
-`make mutants` plants bugs one at a time, and demands that named tests of `make test` fail. Each is caught by a test that needs no lucky seed wherever we could write one.
+**Decision.** `make mutants` plants bugs one at a time, and demands that named tests of `make test` fail. Each is caught by a test that needs no lucky seed wherever we could write one.
 The bugs are a search and replace in a table, so that `make test` can tell at once when one no longer fits the code.
 
 **The problem.** Six bugs were planted by hand at 4f1461a, and `make test` passed with each. The simulator had run a million seeds, so we had assumed that it covered them.

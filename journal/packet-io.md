@@ -53,9 +53,9 @@ neighbour discovery with it, and not the peer's wake-up.
 | --- | --- |
 | The loop itself | It is saturated below the rated load: p50 366 ms. This is still what `shards = 1` does. |
 | Helper threads, each with a fixed share of the peers | At 100,000/s three helpers were 99, 78 and 56% busy, and p99 was 1,367 ms. The loop woke every one in every turn. |
-| Helpers that take any peer's queue, or *lane* (f5f86c4) | 91, 91 and 90% busy, p99 8.8 ms. The loop wakes at most one. |
+| Helpers that take any peer's queue (f5f86c4) | 91, 91 and 90% busy, p99 8.8 ms. The loop wakes at most one. |
 
-The second row was measured at Zipf 1.0 and before the next section's change, so the gain is not all the lanes'.
+The second row was measured at Zipf 1.0 and before the next section's change, so the gain is not all the shared queues'.
 
 | `shards`, at 100,000/s | CPU µs | p50 ms | p99 ms | packets sent a second |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Paths
 
-A path is a pair of addresses, ours and the peer's, and one from the standby's address runs through the standby. Health belongs to the
+**Decision.** A path is a pair of addresses, ours and the peer's, and one from the standby's address runs through the standby. Health belongs to the
 path, but the retransmission timer and the congestion window still belong to the peer's address. A SACK goes back the way that its DATA came,
 unless we have a reason to think that another way is better.
 

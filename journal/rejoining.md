@@ -1,6 +1,6 @@
 # Keeping every copy, and rejoining by difference
 
-A node keeps each copy of the state until a whole, later one has replaced it, or until it is in the spool. A standby that the primary drops
+**Decision.** A node keeps each copy of the state until a whole, later one has replaced it, or until it is in the spool. A standby that the primary drops
 is only demoted, and catches up from its place in the log. Any other node that holds payloads lists them with digests, and the primary
 sends only those that differ.
 

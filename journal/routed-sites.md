@@ -1,6 +1,6 @@
 # Routed sites: both machines announce both addresses, and the routes die with the gateway
 
-Each machine announces its own service address and, as a backup, its mate's, all the time. A primary that adopts an address announces it with a better MED than its owner's, so a
+**Decision.** Each machine announces its own service address and, as a backup, its mate's, all the time. A primary that adopts an address announces it with a better MED than its owner's, so a
 takeover waits for nothing. The gateway hands these routes to bird over a BGP session of its own, so they last only as long as the gateway does.
 
 ## The problem

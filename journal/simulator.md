@@ -42,9 +42,9 @@ beside its successor, and each is now one of the planted defects.
 
 | flaw | mend |
 | --- | --- |
-| A restarted node gave the promise for its earlier self, which had already taken over. | Only the standby that the record names can promise. |
+| A restarted node entered failsafe mode for its earlier self, which had already taken over. | Only the standby that the record names can enter that mode. |
 | On finding a wiped arbiter, a node forgot its unsettled swaps, though the mate might have acted on one. | They stay unsettled. |
-| The primary restored its record on a promise from before the wipe. | The mate must say that it has found the new store too. |
+| The primary restored its record on the strength of a failsafe mode from before the wipe. | The mate must say that it has found the new store too. |
 
 ## Found by the simulator
 
@@ -182,7 +182,7 @@ unproven, so a loss went unreported. A resumption now only adds to the probation
 
 | check | change | why |
 | --- | --- | --- |
-| A message is not consumed again after a confirmed commit | New. It excuses a damaged disk, a lost or reset arbiter, a commit that was carried over to another lineage or never accepted, and a primary that retires beside a standby that had promised | The promise is new |
+| A message is not consumed again after a confirmed commit | New. It excuses a damaged disk, a lost or reset arbiter, a commit that was carried over to another lineage or never accepted, and a primary that retires beside a standby in failsafe mode | The promise is new |
 | A send that is listed as never sent does not arrive | Excused if the notice fell within what a rollback forgot | No WAL or peer can show it, and failures.md has always said so. It was most of the one `rollback` seed in 100,000 |
 | A message behind a hole may be kept back if the state was shared | Shared from the swap that proposes an admission, not from its answer | The swap may have landed unseen |
 

@@ -1,6 +1,6 @@
 # Spares: an offer in the record, and addresses that go with the side
 
-A primary whose mate has been silent for 5 s offers that side in the pair's record, and the first spare to swap its name in has it. The side's link and management addresses move with it, so nobody
+**Decision.** A primary whose mate has been silent for 5 s offers that side in the pair's record, and the first spare to swap its name in has it. The side's link and management addresses move with it, so nobody
 else's configuration changes. A machine uses those addresses only while the arbiter or its mate has lately confirmed that the side is its own.
 
 ## The problem
@@ -33,7 +33,7 @@ while it was paused, and a process that runs removes the addresses itself. The f
 
 - A fence guards both sides' service addresses. The closed one that a machine leaves as node a would stop it from ever serving as node b, so a machine that loses its side removes it.
 - The old machine's copy belongs to a lineage that lives on. Spooled like any other, it would be offered to applications when that lineage ended, perhaps months later. So it is marked provisional, and the next whole copy on that machine removes it.
-- A primary restores a wiped arbiter only with its mate's agreement. If the lost store had taken a claim that the primary never saw, the primary would ignore the one mate that it has. So while the arbiter has been reset, any machine is heard.
+- A primary restores a wiped arbiter only with its mate's agreement. If the lost store had taken a claim that the primary never saw, the primary would ignore the one mate that it has. So until a reset arbiter has the record again, any machine is heard.
 - The simulator found a pair that stayed unprotected for good, in 3 of 20,000 seeds. The arbiter was wiped just after a side had been given back, and before its machine had seen so. That machine waited for a record, and the
   primary waited for a mate before it would restore one. A side's own machine now goes back if the record stays lost. Two more seeds failed because the checker counted only machines A and B as holders of a copy.
 - The model found that a machine can be given its own side back just as it claims another. We left that: it serves one, and the other is offered again.

@@ -32,9 +32,9 @@ with its WAL, that fills it exactly. If that WAL was still filling, its last com
 could tell it is gone. So the record also names the last instances that lost their mailbox, and every `Role` repeats them. That costs a
 lone primary one swap, beside its WAL's sync, before a new owner hears anything.
 
-**Without the arbiter** the primary goes on and says so (`ahead_of_record`). A standby that has promised cannot tell "the primary
+**Without the arbiter** the primary goes on and says so (`ahead_of_record`). A standby in failsafe mode cannot tell "the primary
 died" from "I was cut off, the primary went on, and then died". To skip would lose messages after two failures, to save a repeat after
-three. To make the primary wait would undo the promise. So that repeat remains.
+three. To make the primary wait would defeat that mode. So that repeat remains.
 
 ## What the simulator found
 

@@ -1,7 +1,7 @@
 # The spool
 
-**Nothing of an ended lineage enters an application's events. Each node writes what it has left to a spool on its disk, which the application reads
-apart and releases. Every message has a name that is the same in every copy, so a repeat can be told and nothing need be held back.**
+**Decision.** Nothing of an ended lineage enters an application's events. Each node writes what it has left to a spool on its disk, which the application reads
+apart and releases. Every message has a name that is the same in every copy, so a repeat can be told and nothing need be held back.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Roles, rules, time and layers
 
-Each role has a type of its own, each rule of the models is a named assertion, and awake time is a different type from clock time. The legal range of every timer is one table, which
+**Decision.** Each role has a type of its own, each rule of the models is a named assertion, and awake time is a different type from clock time. The legal range of every timer is one table, which
 `hitless check` and the simulator both read. The folders of `src/sctp` are layers, and a test keeps them so.
 
 ## The problem

@@ -1,6 +1,6 @@
 # Twins after the state is lost
 
-**Decision.** When every copy of the state is lost, the library tells a waiting caller so, and never calls its commit safe. After a fresh
+**Decision.** When every copy of the state is lost, the library tells a waiting caller so, and never calls its commit safe. After a cold
 start the gateway aborts the first association that it dials to each peer, because that may be a restart in disguise. A close that only the
 peer saw fail may be reported as graceful, since no packet tells the two apart.
 

@@ -1,7 +1,7 @@
 # Commits that are not replicated yet
 
-**A copy keeps what a commit has consumed until every follower has that commit. Each commit says how many of those before it are still in doubt, so the primary, the standby and a WAL's reader
-all free the same messages in the same `Apply`. A spool that is not exact includes what its copy was keeping.**
+**Decision.** A copy keeps what a commit has consumed until every follower has that commit. Each commit says how many of those before it are still in doubt, so the primary, the standby and a WAL's reader
+all free the same messages in the same `Apply`. A spool that is not exact includes what its copy was keeping.
 
 ## The problem
 
@@ -17,7 +17,7 @@ Only the last was finished. The third was written and tested first.
 
 | design | why not |
 | --- | --- |
-| The successor WALs all that was offered before it sends anything. | It adds up to 65,536 messages and a sync to every takeover. |
+| The successor writes to its WAL all that was offered before it sends anything. | It adds up to 65,536 messages and a sync to every takeover. |
 | The WAL is written only after the standby has acknowledged. | It adds the link's round trip to every sync, and a late link would be taken for a slow disk. It also leaves the primary's memory unprotected. |
 | The primary frees when its gate opens, and each batch of the WAL says how many commits are in doubt. | It missed the mirror image: a standby that has a commit which the WAL lacks, and a primary that resumes from that WAL. The link needed the same field, and three places had to trim. |
 | **The count is in the commit's own fact.** | |
@@ -48,7 +48,7 @@ An empty commit would have needed no new frame. But it would have made the mailb
 In `multiple` 71418126 at be6f9cf, an application's only instance was told that it was deposed. One node had ended a lineage and begun the next. The arbiter was then wiped, and the other node, which had been cut off, restored its older record.
 When that lineage ended again, its successor got the same name as the forgotten one. The wrong notice was the least of it: a node with a copy of the one would have freed it for a copy of the other.
 
-The library could have taken a mailbox without an owner for a loss, but that mends only the notice. A new realm for each restore would have made our own swap look like another arbiter's. A random skip in the epochs fails too: if it is
+The library could have taken a mailbox without an owner for a loss, but that mends only the notice. A new cluster id for each restore would have made our own swap look like another arbiter's. A random skip in the epochs fails too: if it is
 shorter than the forgotten one, the library has lineages ended until their number passes it, and hits it half of the time. So the record counts its restores, and the next lineage skips 1,000 epochs for each.
 The count is kept in `former`, which a restore has made doubtful anyway. An older build therefore carries it along unread.
 

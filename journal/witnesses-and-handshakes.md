@@ -1,6 +1,6 @@
 # Faults that strike while an association opens or closes
 
-A node is held back only by a question that went unanswered, and every question is one that a sound machine always gets an answer to.
+**Decision.** A node is held back only by a question that went unanswered, and every question is one that a sound machine always gets an answer to.
 A peer that may be opening or closing gets a stateless probe, and an application must echo a stamp.
 An application that has just been lost weighs more than a peer's missing answer, because only the application can be asked again.
 
@@ -34,7 +34,7 @@ Each row is 600,000 new seeds of `cuts`, and adds to the one before. The rate be
 | the standby finishes a handshake only if its store is committed | 7 | 8 | |
 | the COOKIE ACK and the probe share a packet, and closing associations are a last resort | 4 | 13 | Kept |
 
-**A wrong guess:** that whatever a standby holds is committed. A primary that has just handed over holds more than its successor got. A standby that has promised will never serve what it holds,
+**A wrong guess:** that whatever a standby holds is committed. A primary that has just handed over holds more than its successor got. A standby in failsafe mode will never serve what it holds,
 and with `wal.always` the disk must have it too. In each case the COOKIE ACK told the peer of an association that the pair then did not have.
 
 ## The invariant

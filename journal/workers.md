@@ -1,6 +1,6 @@
 # Workers
 
-Workers share one mailbox, and each has the associations whose id falls on its seat. Whenever one comes or goes, all are deposed and resume from
+**Decision.** Workers share one mailbox, and each has the associations whose id falls on its seat. Whenever one comes or goes, all are deposed and resume from
 their checkpoints with new shares. That is the path which a twin already took, so the library has no new event and the gateway no state for each association.
 
 ## The problem

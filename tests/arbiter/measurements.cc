@@ -1,4 +1,4 @@
-// The figures in the WAL: arbiter_tests --gtest_also_run_disabled_tests --gtest_filter='Measure*'
+// The figures in the journal: arbiter_tests --gtest_also_run_disabled_tests --gtest_filter='Measure*'
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-// The figures in the WAL: kernel_tests --gtest_also_run_disabled_tests --gtest_filter='*Measure*'
+// The figures in the journal: kernel_tests --gtest_also_run_disabled_tests --gtest_filter='*Measure*'
 
 #include <fmt/core.h>
 

@@ -62,6 +62,9 @@ revision, a node calls a WAL exact although its lineage was revived and went on.
 A deposed twin read its own machine's spool after its successor had read the other's. We first meant to make spool reads prove ownership. That cannot be done: an instance may be paused with messages in its library, and take them
 at any later time. What holds is the order of the owners. The first owner's reading is unflagged and every later one is `late`, whichever of them runs first, and the checker now asks for that.
 
+That order fails when a lone primary wakes, cut off, after its mate has begun a later lineage (`multiple` 3108502895 at 762bdb2). Its first owner then begins after the mate's, and was given an unflagged spool.
+To wait for the arbiter would hold up spools in its outage. So the primary says with each `Verified` whether it may have been superseded, which takes a knock that it has not answered, and then the spool is `late`.
+
 The seed did point to a real hole. An application that committed what it had made of some messages and then released them could lose both, if it had been deposed: the commit was never accepted, but the release was carried out. A release now waits
 for the requests before it.
 

@@ -118,6 +118,7 @@ Session::Verdict Session::OnFrame(const frame::FromGateway& frame, size_t frame_
                         },
                         [&](const frame::Verified& verified) {
                           if (attachment_.answered) verified_ = std::max(verified_, verified.number);
+                          if (verified.may_be_superseded) directly_follows_.reset();
                         },
                         [&](const frame::Confirmed& confirmed) {
                           if (attachment_.answered) ledger_.OnConfirmed(confirmed.association, confirmed.through);

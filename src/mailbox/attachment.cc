@@ -71,7 +71,7 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   if (const auto verify = std::exchange(to_verify_, std::nullopt)) {
     // This fact changes nothing. But the answer now waits for the standby, which a deposed primary no longer has.
     service_.recorder.Record(Offered{application_, mailbox_.position().offered});
-    AppendRecord(out, frame::Verified{verify->number});
+    AppendRecord(out, frame::Verified{verify->number, line_.outbox.may_be_superseded()});
   }
   if (share_.is_workers()) PassOthersBacklog();
   const bool offered = OfferMore();

@@ -326,7 +326,8 @@ struct SpoolGone {
 struct Verified {
   static constexpr uint8_t kType = 60;
   uint64_t number = 0;
-  static void Fields(auto& self, auto&& visit) { visit(self.number); }
+  bool may_be_superseded = false;  // by a later lineage, whose owner may have read the spools
+  static void Fields(auto& self, auto&& visit) { visit(self.number, Appended(self.may_be_superseded)); }
 };
 
 using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,

@@ -116,6 +116,7 @@ class Node final : private mailbox::Outbox, private mailbox::Spools {
   void Send(ConnectionId connection, ByteView frames) override;
   GateMark Mark() override { return gate().Mark(); }
   GateMark passed() override { return gate().passed(); }
+  bool may_be_superseded() override { return context_.membership.may_be_superseded(); }
   void SendNow(ConnectionId connection, ByteView frames) override { context_.environment.Send(connection, frames); }
   void Close(ConnectionId connection) override { context_.environment.Close(connection); }
   mailbox::SpoolListing List(const std::string& application) const override;

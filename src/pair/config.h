@@ -61,6 +61,9 @@ struct Config {
   // A mate that has been silent for so long counts as gone, whatever it was excused for.
   Duration longest_silence() const { return std::max(suspect_after, max_timeout); }
 
+  // A lineage is ended against its primary only once a knock has gone unanswered for so long.
+  Duration knock_timeout() const { return arbiter_poll + 2 * arbiter_timeout; }
+
   bool has_spares() const { return vacant_after > 0s; }
   // How long a machine uses its side's link and management addresses on one confirmation that the side is its own.
   Duration tenure() const { return vacant_after / 2; }

@@ -27,7 +27,7 @@ class Knock {
  private:
   void Forget();
   bool NamesAnybody() const;
-  Duration answer_within() const { return context_.config.arbiter_poll + 2 * context_.config.arbiter_timeout; }
+  Duration answer_within() const { return context_.config.knock_timeout(); }
 
   const Context context_;
   bool has_knocked_ = false;

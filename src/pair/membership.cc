@@ -342,6 +342,10 @@ Instant Membership::confirmed_at() const {
   return std::max(context_.arbiter.confirmed_at(), from_standby ? lease.from : kLongAgo);
 }
 
+bool Membership::may_be_superseded() const {
+  return !record() || record()->knocked || confirmed_at() <= context_.watch.now() - context_.config.knock_timeout();
+}
+
 NodeStatus Membership::node_status() const {
   return {.member = self(),
           .machine = context_.config.machine,

@@ -60,6 +60,8 @@ class Membership {
   bool may_leave() const;
   // When the latest round trip began that found this node still primary.
   Instant confirmed_at() const;
+  // For all that this primary knows, its mate has given up on it and begun another lineage.
+  bool may_be_superseded() const;
   // The part of the node status that is about roles.
   NodeStatus node_status() const;
   // For a role that begins when a lease runs out.

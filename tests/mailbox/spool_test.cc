@@ -81,6 +81,15 @@ TEST_F(Spools, NothingEntersTheEventStreamAndTheSpoolIsGoneOnceReleased) {
   EXPECT_THAT(application->Receive(), IsEmpty());
 }
 
+TEST_F(Spools, FirstOwnersSpoolIsLateIfItsPrimaryMayHaveBeenSuperseded) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  b().cut_off = true;
+  ComeBack(wal, /*exact=*/true);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+}
+
 TEST_F(Spools, MessageBehindAHoleIsNotHeldBack) {
   a().replica->ArriveBehindHole(id, "held");
   const Bytes copy = a().replica->log;

@@ -26,6 +26,8 @@ add_test(NAME sim.replaces_machines_with_a_spare COMMAND hitless-sim --class spa
          "event: displaced" "event: spool_replaced" "fault: hand-back" "spare: took its own side")
 # A displaced node spools an ended lineage too, and then returns to the live one.
 add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spares --seed 2210146319)
+# A lone primary wakes after its mate has begun another lineage, and its twin reads a spool last.
+add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --seed 3108502895)
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
          "application: resumed an association from its checkpoint")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)

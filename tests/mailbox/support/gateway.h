@@ -54,6 +54,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   std::optional<Lineage> former;                 // likewise
   sim::SpoolFolder folder;
   std::vector<Lineage> to_come;  // of which it claims to have a copy still
+  bool cut_off = false;          // from its mate and the arbiter
   std::vector<std::string> alarms;
   const std::vector<spool::Status>& spools() const { return spools_; }
   ByteView replicated() const { return ByteView(replica->log).first(replicated_); }
@@ -64,6 +65,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   void Send(ConnectionId id, ByteView frames) override { Append(pipes[id].gated, frames); }
   GateMark Mark() override { return passed_.next(); }
   GateMark passed() override { return passed_; }
+  bool may_be_superseded() override { return cut_off; }
   void SendNow(ConnectionId id, ByteView frames) override { Append(pipes[id].to_client, frames); }
   void Close(ConnectionId id) override { pipes[id].closed = true; }
   SpoolListing List(const std::string& application) const override;

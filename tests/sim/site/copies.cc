@@ -40,13 +40,16 @@ void Copies::OnSpooling(Machine& machine) {
   ledger_.custody().OnSpooling(machine.place, holdings);
 }
 
-// A spool that nobody has read may go only for a whole copy of its lineage. That copy is in memory, like any standby's.
+// A spool that nobody has read may go only for a whole, later copy of its lineage. That copy is in memory, like any
+// standby's.
 void Copies::OnDiscard(Machine& machine, mailbox::SpoolId spool) {
   const spool::Index index = spool::ReadIndex(machine.disk.spools, spool);
   if (index.label.application.empty()) return;  // A fault has taken it already.
-  const auto replaces = [&](const node::Replica* copy) { return copy->whole && copy->lineage == index.label.lineage; };
+  const auto replaces = [&](const node::Replica* copy) {
+    return copy->whole && copy->lineage == index.label.lineage && copy->epoch >= index.label.epoch;
+  };
   run_.Require(std::ranges::any_of(machine.gateway()->copies(), replaces),
-               "a node discards a spool, and has no whole copy of its lineage");
+               "a node discards a spool, and has no whole, later copy of its lineage");
   ledger_.custody().OnSpoolReplaced(machine.place, index.label.lineage);
 }
 

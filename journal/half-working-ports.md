@@ -76,6 +76,13 @@ With adoption it does not, since it then has its address only for a trial. Its v
 
 Each figure is one run. Most of the first column is the wait for the next routine probe and the ten rounds.
 
+## A rejoin wiped the verdict
+
+In one `ports` run (seed 3112111557), a primary that dropped large packets gave way 1.3 s into the fault. Its successor dropped it as standby and admitted it again 43 ms later.
+A node forgot its evidence whenever the pair parted, so the pair said "protected" while the ten rounds were run again, past the 2 s.
+A node now keeps what it knows of each peer through a parting of less than a second, and publishes it in the turn in which the pair forms again. One answer still clears it.
+To keep it for longer would let a primary give way for a fault that was mended long ago. The trial of loss is still forgotten, because it rests on the counts of a mate that may have been replaced.
+
 ## What it found
 
 `hitless-sim --class ports` has these faults. One seed in a thousand of every class then never became protected again, always with one network for each machine. The engine had recorded that a path worked which cannot exist.

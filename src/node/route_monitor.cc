@@ -9,6 +9,7 @@ using pair::Health;
 
 constexpr Duration kBetweenSteps = 12ms;
 constexpr Duration kBetweenHints = 1s;
+constexpr Duration kEvidenceLasts = 1s;  // as between two routine probes
 constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kPeersPerStep = 16;
 // Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
@@ -64,11 +65,18 @@ void RouteMonitor::Suspend() {
   }
 }
 
-void RouteMonitor::Forget() {
-  peers_.clear();
+// A trial of loss rests on the mate's counts, and the next mate may be another.
+void RouteMonitor::OnParted() {
+  parted_at_ = context_.watch.awake();
   trial_.Forget();
   context_.coverage = {};
   trial_.FillIn(context_.coverage);
+}
+
+void RouteMonitor::OnPaired() {
+  if (context_.watch.AwakeSince(parted_at_) >= kEvidenceLasts) return peers_.clear();
+  Publish();
+  context_.coverage.testing = false;  // until the next step
 }
 
 // A peer's probes go to one association after another, because one of them may be dead at the peer.

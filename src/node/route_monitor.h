@@ -18,7 +18,10 @@ class RouteMonitor {
   void Step(const sctp::Store& store, const pair::Coverage& mate);
   // In place of Step, while probes cannot leave or answers may lie unread. The verdicts stand.
   void Suspend();
-  void Forget();
+  // The pair has parted, and has formed again. In between nothing counts against this machine. What it knew of each
+  // peer outlasts a short parting, or a port that is still broken would pass for sound until it was convicted again.
+  void OnParted();
+  void OnPaired();
   void OnAnswer(const sctp::Prober::Answer& answer);
 
  private:
@@ -54,6 +57,7 @@ class RouteMonitor {
   pair::LossTrial trial_{context_.watch};
   absl::btree_map<IpAddress, Peer> peers_;  // by the first address
   AwakeTime stepped_at_ = kLongAgoAwake;
+  AwakeTime parted_at_ = kLongAgoAwake;
   size_t next_place_ = 0;  // in the table of associations
   uint64_t pass_ = 0;
   IpAddress last_probed_;

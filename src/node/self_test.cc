@@ -54,7 +54,8 @@ void SelfTest::FollowRecord() {
   if (gave_way_ && role == pair::Role::kStandby && context_.coverage.misses_peers)
     gave_way_at_ = context_.watch.awake();
   context_.reachability.Retest();
-  if (!role) routes_.Forget();
+  if (!role) routes_.OnParted();
+  if (!former) routes_.OnPaired();
   if (former || role != pair::Role::kStandby) return;
   context_.reachability.Forget();
   audience_.Distrust();

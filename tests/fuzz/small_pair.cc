@@ -64,6 +64,7 @@ class SmallPair::Host final : public node::Environment {
     const auto packet = sim::Packet::Parse(datagram.packet);
     if (packet && packet->Has(sim::ChunkType::kInitAck)) pair_.last_init_ack_ = *packet;
     if (packet && packet->Has(sim::ChunkType::kSack)) ++pair_.sacks;
+    if (packet) pair_.on_packet(side_, *packet);
   }
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override {
     Bytes bytes(heartbeat.begin(), heartbeat.end());

@@ -59,6 +59,7 @@ class SmallPair {
   size_t spooled_bytes = 0;
   Hook on_link = [](Bytes&) {};
   Hook on_heartbeat = [](Bytes&) {};
+  std::function<void(Side from, const sim::Packet&)> on_packet = [](Side, const sim::Packet&) {};
 
  private:
   class Host;

@@ -1,0 +1,67 @@
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+// A pair whose peer answers heartbeats, and whose standby's port has been dropping the large ones.
+class StandbyWithBrokenPort : public testing::Test {
+ protected:
+  void SetUp() override {
+    pair_.on_packet = [this](Side from, const sim::Packet& packet) {
+      for (const sim::Chunk& chunk : packet.chunks) {
+        const bool dropped = broken_ && from == Side::kB && chunk.value.size() > 600;
+        if (chunk.type == sim::ChunkType::kHeartbeat && !dropped) questions_.emplace_back(from, chunk.value);
+      }
+    };
+    pair_.Form();
+    tag_ = pair_.Open(Side::kA).value();
+    ASSERT_TRUE(IsEverProtected(1s));
+    broken_ = true;
+    IsEverProtected(2s);
+    ASSERT_FALSE(IsEverProtected(1s));
+  }
+
+  bool IsEverProtected(Duration duration) {
+    bool ever = false;
+    for (; duration > 0s; duration -= 8ms) {
+      for (auto& [side, information] : std::exchange(questions_, {})) {
+        if (pair_.paused != side) pair_.FromPeer(side, tag_, {sim::ChunkType::kHeartbeatAck, 0, information});
+      }
+      pair_.RunFor(8ms);
+      ever |= pair_.node(Side::kA).status().is_protected;
+    }
+    return ever;
+  }
+
+  void HaveItDropped() {
+    pair_.paused = Side::kB;
+    IsEverProtected(2s);
+    pair_.paused.reset();
+    for (int turns = 0; turns < 50 && pair_.node(Side::kB).role() == Role::kStandby; ++turns) IsEverProtected(8ms);
+    ASSERT_NE(pair_.node(Side::kB).role(), Role::kStandby);
+  }
+
+  fuzz::SmallPair pair_;
+  bool broken_ = false;
+
+ private:
+  uint32_t tag_ = 0;
+  std::vector<std::pair<Side, Bytes>> questions_;
+};
+
+TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundByRejoining) {
+  HaveItDropped();
+  EXPECT_FALSE(IsEverProtected(3s));
+  EXPECT_EQ(pair_.node(Side::kB).role(), Role::kStandby);
+}
+
+TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {
+  HaveItDropped();
+  broken_ = false;
+  EXPECT_TRUE(IsEverProtected(500ms));
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -60,7 +60,9 @@ for the previous version to refuse.
   become an association and carried a message, whose TSN we then used again. Nothing is exempt now.
 - **An honest application was refused** for overrunning a send queue: it had had confirmations that we had forgotten.
 - **A send that had arrived came back as never sent.** The library repeated a request whose acceptance it had not heard, and the association had
-  ended meanwhile. What is returned from an association of the WAL's time is now of unknown outcome.
+  ended meanwhile. What is returned from an association of the WAL's time is now of unknown outcome. At first only the primary that had resumed knew
+  which associations those were. If it gave way before the application reached it, its successor said "never sent" again (seed 3118097377, one in 200,000).
+  The boundary is now part of the store, and so of every snapshot.
 - **Associations that were opened in the lost moment** are in no WAL, and so on no probation. See below.
 
 - **A second resumption forgot an open probation** (found by reading, then shown by a test). The bits were set outside the log, and the images

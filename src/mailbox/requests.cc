@@ -173,7 +173,7 @@ void Requests::Queue(const frame::Outgoing& outgoing) {
     service_.engine.Send(outgoing.association, std::move(send));
   } else {
     ++counters_.sends_returned;
-    const bool may_have_left = outgoing.association < service_.first_since_wal;
+    const bool may_have_left = outgoing.association < service_.associations.first_since_wal();
     service_.recorder.Record(Returned{application_, outgoing.association, std::move(send), may_have_left});
   }
 }

@@ -254,7 +254,7 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
 void Server::BeforeOwnerChanges(const std::string& application) {
   ++counters_.owner_changes;
   const DeliveryNumber inherited = last_inherited_[application];
-  if (service_->first_since_wal && inherited > service_->store.PositionOf(application).offered) {
+  if (service_->from_wal && inherited > service_->store.PositionOf(application).offered) {
     service_->recorder.Record(Offered{application, inherited});
   }
 }

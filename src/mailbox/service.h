@@ -42,9 +42,7 @@ struct Service {
   sctp::Store& associations;
   Recorder& recorder;
   sctp::Engine& engine;
-  // Set if the state is from a WAL, which may have forgotten offering what it holds, or sending to associations
-  // before this.
-  std::optional<AssociationId> first_since_wal;
+  bool from_wal = false;          // A WAL may have forgotten offering what it holds.
   std::optional<Lineage> former;  // the lineage that this one replaced
 };
 

@@ -64,7 +64,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   if (wal_after) {
     replica.associations.PutOnProbation();
     replica.associations.SkipForgottenIds(context_.environment);
-    first_since_wal_ = replica.associations.next_id();
+    from_wal_ = true;
   }
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
@@ -92,7 +92,7 @@ mailbox::Service Primary::service() {
           .associations = log_.replica().associations,
           .recorder = log_,
           .engine = *engine_,
-          .first_since_wal = first_since_wal_,
+          .from_wal = from_wal_,
           .former = term_.former ? std::optional(term_.former->lineage) : std::nullopt};
 }
 

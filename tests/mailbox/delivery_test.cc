@@ -1,3 +1,5 @@
+#include "mailbox/snapshot.h"
+#include "sctp/state/snapshot.h"
 #include "site.h"
 
 namespace hitless::mailbox::testing {
@@ -182,10 +184,32 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   const AssociationId id = a().replica->Open();
   Application& application = StartOwner();
   application.Receive();
-  a().first_since_wal = id.next();
+  a().from_wal = true;
   a().Withdraw(now);
   a().Serve(now, kFirst, {2}, Bytes(a().replica->log));
+  SeededRandom random(1);
+  a().replica->associations.SkipForgottenIds(random);
   a().End(id);
+  application.Send(id, "repeated");
+  Run(100ms);
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));
+}
+
+TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
+  const AssociationId id = a().replica->Open();
+  Application& application = StartOwner();
+  application.Receive();
+  SeededRandom random(1);
+  a().replica->associations.SkipForgottenIds(random);
+  a().End(id);
+  Replica standby;
+  Snapshot mailboxes(a().replica->mailboxes, standby);
+  for (sctp::Snapshot associations(a().replica->associations, standby); associations.StepControl();) {
+  }
+  while (mailboxes.StepPayloads()) {
+  }
+  a().Withdraw(now);
+  b().Serve(now, kFirst, {2}, standby.log);
   application.Send(id, "repeated");
   Run(100ms);
   EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));

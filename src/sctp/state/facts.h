@@ -19,7 +19,8 @@ struct Founded {
   static constexpr uint8_t kType = 1;
   Secret secret{};  // signs cookies
   AssociationId next_id;
-  static void Fields(auto& self, auto&& visit) { visit(self.secret, self.next_id); }
+  AssociationId first_since_wal{};  // in a snapshot: see Store::first_since_wal
+  static void Fields(auto& self, auto&& visit) { visit(self.secret, self.next_id, Appended(self.first_since_wal)); }
 };
 
 // A new association, or the next step in the handshake of one that we dialled.

@@ -26,7 +26,7 @@ std::optional<AssociationId> SubjectOf(const Fact& fact) {
 Snapshot::Snapshot(const Store& store, Recorder& out, Reuser* reuser)
     : store_(store), out_(out), reuser_(reuser), first_unborn_(store.next_id()) {
   if (!store.founded()) return;
-  out_.Record(Founded{store.secret(), store.next_id()});
+  out_.Record(Founded{store.secret(), store.next_id(), store.first_since_wal()});
   if (!store.directives().empty()) out_.Record(DirectivesChanged{store.directives()});
   const auto& tombstones = store.tombstones().oldest_first();
   out_.Record(TombstonesRestated{store.tombstones().floor(), {tombstones.begin(), tombstones.end()}});

@@ -29,12 +29,16 @@ void Store::PutOnProbation() {
 }
 
 // Even an earlier resumption of this same WAL may have given some out, so the step is random.
-void Store::SkipForgottenIds(Random& random) { next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32); }
+void Store::SkipForgottenIds(Random& random) {
+  next_id_.value += (uint64_t{1} << 24) + (random.Next() >> 32);
+  first_since_wal_ = next_id_;
+}
 
 bool Store::On(const Founded& fact) {
   if (fact.next_id == AssociationId{} || (founded() && fact.secret != secret_)) return false;
   secret_ = fact.secret;
   next_id_ = std::max(next_id_, fact.next_id);
+  first_since_wal_ = std::max(first_since_wal_, fact.first_since_wal);
   return true;
 }
 
@@ -230,8 +234,9 @@ bool ReachesAssociation(const Store& store, const Datagram& outgoing) {
 
 bool operator==(const Store& a, const Store& b) {
   const auto summary = [](const Store& store) {
-    return std::tie(store.secret_, store.next_id_, store.tombstones_, store.directives_, store.orders_,
-                    store.associations_up_, store.unread_bytes_, store.held_bytes_, store.outbound_bytes_);
+    return std::tie(store.secret_, store.next_id_, store.first_since_wal_, store.tombstones_, store.directives_,
+                    store.orders_, store.associations_up_, store.unread_bytes_, store.held_bytes_,
+                    store.outbound_bytes_);
   };
   if (summary(a) != summary(b) || a.table_.size() != b.table_.size()) return false;
   for (const Tcb* tcb = a.table_.After({}); tcb; tcb = a.table_.After(tcb->id)) {

@@ -62,6 +62,8 @@ class Store {
   bool founded() const { return next_id_ != AssociationId{}; }
   const Secret& secret() const { return secret_; }
   AssociationId next_id() const { return next_id_; }
+  // A WAL may have forgotten sends to the associations before this one. It is zero if the lineage was never resumed.
+  AssociationId first_since_wal() const { return first_since_wal_; }
 
   friend bool operator==(const Store& a, const Store& b);
 
@@ -100,6 +102,7 @@ class Store {
   User& user_;
   Secret secret_{};
   AssociationId next_id_;
+  AssociationId first_since_wal_;
   TcbTable table_;
   Tombstones tombstones_;
   PeerAccounts accounts_;

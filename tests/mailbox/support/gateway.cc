@@ -22,8 +22,7 @@ void Gateway::Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log) {
   sctp::PacketSink& sink = *this;
   EventLog& events = *this;
   engine_.emplace(config, epoch, replica->associations, *replica, sink, random_, events, sctp_counters_, now);
-  server.Serve(
-      now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, *engine_, first_since_wal, former});
+  server.Serve(now, {lineage, epoch, replica->mailboxes, replica->associations, *replica, *engine_, from_wal, former});
 }
 
 void Gateway::Spool(Instant now, Lineage lineage, Epoch epoch, ByteView log, bool exact) {

@@ -50,8 +50,8 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   std::unique_ptr<Replica> replica;
   std::map<ConnectionId, Pipe> pipes;
   bool gate_shut = false;
-  std::optional<AssociationId> first_since_wal;  // for the next Serve
-  std::optional<Lineage> former;                 // likewise
+  bool from_wal = false;          // for the next Serve
+  std::optional<Lineage> former;  // likewise
   sim::SpoolFolder folder;
   std::vector<Lineage> to_come;  // of which it claims to have a copy still
   bool cut_off = false;          // from its mate and the arbiter

@@ -55,6 +55,10 @@ The few packets that the loop sends itself were still dropped, as it must not sl
 in doubt, packets stay in their queues, whichever thread would send them, and the turn that renews the lease sends them.
 *NoPacketIsLostToABriefLapseWhicheverThreadSendsIt* tries that against the real fence.
 
+**A late lease hid a long lapse.** One soak of 522 faults failed with three old SACKs from a deposed primary, 30 ms after it woke from a pause of 0.6 s. They had been waiting for company
+when the pause began. The mark changed only when a lease *opened* a fence that had long been closed. That node's first turn as a follower took 19.8 ms, so by our reading its first lease had already run out when it
+was set. It opened nothing, but it made the next lease look like the end of a brief lapse. A test of that sequence let an old packet out. Now any recent deadline ends a long lapse. The peers saw only delayed duplicates.
+
 **Telling pairs apart.** The first idea was a hash of the pair's name in the mark. Sixteen spare bits collide more
 often than not among 300 pairs. The filter matches the source address instead, and the mark says only "a gateway's".
 

@@ -52,6 +52,19 @@ TEST_P(FenceTest, PacketFromBeforeABriefLapseLeavesOnceTheLeaseIsRenewedButNotFr
   EXPECT_TRUE(StaysSilent(at_peer_));
 }
 
+TEST_P(FenceTest, LeaseThatComesTooLateDoesNotMakeALongLapseABriefOne) {
+  NEEDS_FENCE();
+  const auto a = StartServing(ConfigOf(Side::kA));
+  const uint32_t before = a->mark();
+  a->SetFence(kLongAgo);
+  a->SetFence(Now() - 1ms);
+  a->SetFence(kNever);
+  Send(at_a_, kA, kPeer, before);
+  EXPECT_TRUE(StaysSilent(at_peer_));
+  Send(at_a_, kA, kPeer, a->mark());
+  EXPECT_EQ(Count(at_peer_, 1), 1);
+}
+
 TEST_P(FenceTest, NoPacketIsLostToABriefLapseWhicheverThreadSendsIt) {
   NEEDS_FENCE();
   constexpr int kPackets = 50;

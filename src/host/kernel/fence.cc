@@ -118,9 +118,9 @@ void Fence::Detach(uint32_t handle, int interface_index) {
 bool Fence::SetDeadline(Instant deadline, Instant now) {
   const bool reopens = !IsOpen(now) && now < deadline;
   // A node that loses its place closes the fence outright. One whose lease only lapsed for a moment is what it was, and
-  // so are the packets that it has queued.
+  // so are the packets that it has queued. A lease that has just run out when it comes also ends a long lapse.
   // The mark changes first, so that no packet of the last generation sees the new deadline.
-  if (reopens && !IsOpen(now - kBriefLapse)) {
+  if (const Instant recently = now - kBriefLapse; !IsOpen(recently) && recently < deadline) {
     std::atomic_ref(state_->mark) = (mark() & ~kFenceGeneration) | ((mark() + 1) & kFenceGeneration);
   }
   std::atomic_ref(state_->deadline) = deadline.time_since_epoch().count();

@@ -81,6 +81,8 @@ A cut of a single peer still takes up to 1.6 s to find, unless the mate has late
 - **A node that had just woken ignored fresh heartbeats** for half a second, in case they had waited through its pause. It now answers them once a new probe of its own has come back.
 - **A lost probe of a closed window passed for a refused one,** so its timeout did not count against the path, and leaving a dead path took a second longer. Only a SACK that follows a probe now excuses it.
 - **A moment's silence of the mate made its application seem new,** and a primary that had lost that application began its wait of 1.5 s again.
+- **A trial ended after 23 ms, though the cut was over.** The standby's first report was good, and its second said that it missed some peers, we think from what it had seen before the hold-down. The address was withheld for 4 s more,
+  and the primary lost two peers in that time (`workers` 3130100427 at 762bdb2). A trial now lasts its 400 ms even if it begins well.
 - **The model lost an announcement.** The host announces its addresses when its fence opens, and the simulator's did not.
 - **We aborted a peer that was answering every heartbeat.** Its SACKs went to the only address that it trusted, which was cut off. We bear with that while one of our paths has failed, but *failed* meant six timeouts with back-off. The association's
   own count ran out first. Two timeouts are now enough.

@@ -39,9 +39,15 @@ void HoldDown::Step(const NodeStatus& mate, bool needs_mate) {
     if (!needs_mate && watch_.AwakeSince(entered_at_) < wait_) return;
     wait_ = std::min(2 * wait_, kLongestWait);
     Enter(State::kOnTrial);
-  } else if (misses_peers && !needs_mate && (state_ == State::kLent || IsTrialOver(fitness))) {
+  } else if (misses_peers && !needs_mate && (HasSettled() || IsTrialOver(fitness))) {
     Enter(State::kWithheld);
   }
+}
+
+// A standby that has just got its address back may first judge by what it knew before. It gets the time to test that.
+bool HoldDown::HasSettled() const {
+  const bool was_withheld = wait_ > kFirstWait;
+  return state_ == State::kLent && (!was_withheld || watch_.AwakeSince(entered_at_) >= kToReachEveryPeer);
 }
 
 // Each trial costs the missed peers a timeout, so it is long only while the address may still be on its way.

@@ -24,6 +24,7 @@ class HoldDown {
  private:
   enum class State { kOnTrial, kLent, kWithheld };
 
+  bool HasSettled() const;
   bool IsTrialOver(const Fitness& fitness) const;
   void Enter(State state);
 

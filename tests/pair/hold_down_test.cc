@@ -53,6 +53,14 @@ TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer
   EXPECT_FALSE(hold_down_.withholds());
 }
 
+TEST_F(StandbysAddress, StaysForAWholeTrialThoughAnOldVerdictFollowsAGoodOne) {
+  MissSomePeers();
+  Stays();
+  standby_.fitness.coverage.misses_peers = false;
+  MissSomePeers();
+  EXPECT_EQ(Stays(), 399ms);
+}
+
 TEST_F(StandbysAddress, IsGivenTheTimeThatItTakesToMove) {
   config_.address_move = 5s;
   standby_.fitness.reach = Reach::kCutOff;

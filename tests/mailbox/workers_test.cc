@@ -111,11 +111,11 @@ TEST_F(Workers, OneThatHasSeenMoreOfItsOwnSeatShowsTheStateToBeStale) {
   Staff(2, 2);
   for (int count = 0; count < 10; ++count) workers.back().application->Send(FirstOf(workers.back()), "busy");
   Run();
-  auto earlier = a().replicated();
+  const Bytes earlier(a().replicated().begin(), a().replicated().end());
   workers.front().application->Send(FirstOf(workers.front()), "forgotten");
   Run();
   machines[0].silent = true;
-  b().Serve(now, kFirst, {2}, std::move(earlier));
+  b().Serve(now, kFirst, {2}, earlier);
   Run();
   EXPECT_TRUE(b().server.saw_later_state());
 }

@@ -24,14 +24,16 @@ function(hitless_layer name)
   endforeach()
 endfunction()
 
-# hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder.
+# hitless_unit_tests(NAME [DEPENDENCY...]) makes one GoogleTest program, and one test, from the current folder. A
+# second test demands that the cases named KnownBug... still fail.
 function(hitless_unit_tests name)
   file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cc)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_compile_options(${name}_tests PRIVATE -O0 -g1)  # The suite must build on two cores.
   target_link_libraries(${name}_tests PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  add_test(NAME ${name} COMMAND ${name}_tests --gtest_brief=1)
+  add_test(NAME ${name} COMMAND ${name}_tests --gtest_brief=1 --gtest_filter=-*.KnownBug*)
+  add_test(NAME known_bugs/${name} COMMAND ${PROJECT_SOURCE_DIR}/tools/expect-failures.sh $<TARGET_FILE:${name}_tests>)
 endfunction()
 
 # hitless_python_tests(NAME [LAUNCHER...]) makes one test that runs pytest on the current folder, under LAUNCHER if there

@@ -5,6 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 JOBS ?= $(shell nproc)
 COMPILE = cmake --build $(BUILD) -j $(JOBS)
 CTEST = ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(JOBS)
+BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers)'
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
@@ -23,6 +24,7 @@ demo: all
 
 # The tests labelled `waits`, such as the drills, run in real time, so none that keeps a core busy runs beside them. But a
 # small machine plays them one by one and is mostly idle meanwhile, so there the other tests are compiled in the gaps.
+# Many of the rest have real daemons and deadlines too, so the BUSY ones, which look at no clock, come last by themselves.
 test: setup
 	cmake --preset $(PRESET)
 ifneq ($(filter 1 2 3 4 5,$(JOBS)),)
@@ -33,7 +35,8 @@ else
 	$(COMPILE)
 	$(CTEST) --label-regex waits
 endif
-	$(CTEST) --label-exclude waits
+	$(CTEST) --label-exclude waits --exclude-regex $(BUSY)
+	$(CTEST) --label-exclude waits --tests-regex $(BUSY)
 
 # Plants bugs one by one, each in a copy of the tree, and demands that the tests catch them. MUTANTS may name some.
 mutants: setup

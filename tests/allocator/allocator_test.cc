@@ -1,7 +1,10 @@
 #include "host/system/allocator.h"
 
 #include <gtest/gtest.h>
+#include <jemalloc/jemalloc.h>
 #include <malloc.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <random>
@@ -10,6 +13,19 @@
 #include "mailbox/delivery.h"
 #include "sctp/state/reassembly_queue.h"
 #include "sctp/state/send_queue.h"
+
+// These take the place of the C library's, to count what each thread gives back to the kernel.
+static thread_local size_t given_back = 0;
+
+extern "C" int madvise(void* address, size_t size, int advice) {
+  if (advice == MADV_DONTNEED || advice == MADV_FREE) given_back += size;
+  return static_cast<int>(syscall(SYS_madvise, address, size, advice));
+}
+
+extern "C" int munmap(void* address, size_t size) {
+  given_back += size;
+  return static_cast<int>(syscall(SYS_munmap, address, size));
+}
 
 namespace hitless::host {
 namespace {
@@ -34,12 +50,26 @@ void InFreshProcess(bool (*holds)()) {
   EXPECT_EXIT((TuneAllocator(), _exit(!holds())), testing::ExitedWithCode(0), "");
 }
 
+// What is resident would not tell: the other thread may purge at any moment.
 TEST(Allocator, FreeingLeavesThePurgeToAnotherThread) {
   InFreshProcess([] {
     std::vector<Payload> payloads = Fill(8000);
-    const size_t full = Resident();
+    const size_t before = given_back;
     payloads.clear();
-    return Resident() > full - kHeld / 10;
+    bool in_background = false;
+    size_t size = sizeof in_background;
+    mallctl("background_thread", &in_background, &size, nullptr, 0);
+    return given_back == before && in_background;
+  });
+}
+
+TEST(Allocator, APurgeByTheTestsOwnThreadIsCounted) {
+  InFreshProcess([] {
+    bool in_background = false;
+    mallctl("background_thread", nullptr, nullptr, &in_background, sizeof in_background);
+    Fill(8000);
+    mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0);
+    return given_back > kHeld / 2;
   });
 }
 

@@ -30,6 +30,7 @@ struct Context {
   // Of the WAL. Segments before the first are of an ended lineage, and stay until its spool is safe.
   uint64_t first_segment = 0;
   uint64_t next_segment = 1;
+  uint64_t wal_tickets = 0;  // that this process has given out
   LoadController load;
   Duration requests_wait{};  // in the libraries and their connections, before we read them
 };

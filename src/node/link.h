@@ -85,7 +85,16 @@ struct Holdings {
   static void Fields(auto& self, auto&& visit) { visit(self.queues, self.last); }
 };
 
-using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings>;
+// From a primary with `wal.always`, before its first batch on a connection and whenever this changes.
+struct Saved {
+  static constexpr uint8_t kType = 9;
+  replication::Position position;  // A successor need not hurry what came up to here onto its own disk.
+  bool whole = false;              // The primary's WAL stands alone, so the follower needs none that it wrote earlier.
+  friend bool operator==(const Saved&, const Saved&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.position, self.whole); }
+};
+
+using Message = std::variant<Hello, Facts, Acknowledgement, Relay, Emit, HandOver, Dismissal, Holdings, Saved>;
 
 }  // namespace link
 

@@ -15,6 +15,7 @@ constexpr int kRoundTripsToMendLoss = 2;
 
 MateFeed::MateFeed(Context& context, Log& log, pair::Incarnation incarnation, Session session, bool in_sync)
     : context_(context),
+      log_(log),
       follower_(log, {}, context.config.snapshot_steps_per_turn),
       incarnation_(incarnation),
       epoch_(context.membership.term().epoch),
@@ -28,6 +29,7 @@ bool MateFeed::Resume(Session session, replication::Position position) {
   if (position < follower_.feed().acknowledged() || !OnAcknowledged(position)) return false;
   session_ = session;
   sent_ = position;
+  told_.reset();
   MeasureLink();  // at once, or a long link would be judged by the round trip of a short one
   SendUpTo(kConnectionBacklog);
   ++context_.counters.link_resumptions;
@@ -45,6 +47,13 @@ void MateFeed::OnHoldings(const link::Holdings& piece) {
   if (Holdings* const holdings = follower_.holdings()) holdings->Add(piece.queues, piece.last);
 }
 
+void MateFeed::OnSaved(replication::LogIndex index, bool whole) {
+  for (; !unsaved_.empty() && unsaved_.front().first <= index; unsaved_.pop_front()) {
+    saved_.position = unsaved_.front().second;
+  }
+  saved_.whole = whole;
+}
+
 void MateFeed::NoteStanding(bool gating) {
   if (gating && standing_ == Standing::kDemoted) {
     ++context_.counters.catch_ups;
@@ -56,7 +65,7 @@ void MateFeed::NoteStanding(bool gating) {
 void MateFeed::EndTurn(bool gating) {
   NoteStanding(gating);
   const AwakeTime awake = context_.watch.awake();
-  follower_.Seal(awake);
+  if (const replication::Batch* batch = follower_.Seal(awake)) unsaved_.emplace_back(log_.latest(), batch->position);
   SendUpTo(kConnectionBacklog);
   if (session()) MeasureLink();
   context_.counters.back_pressure += back_pressure_.Note(awake, {.backlog = gating ? backlog() : 0,
@@ -74,6 +83,9 @@ void MateFeed::MeasureLink() {
 void MateFeed::SendUpTo(size_t backlog) {
   const replication::Feed& feed = follower_.feed();
   sent_ = std::max(sent_, feed.acknowledged());
+  if (context_.config.pair.wal_always && session() && std::exchange(told_, saved_) != saved_) {
+    context_.link.Send(session_.connection, saved_);
+  }
   while (sent_ < feed.sealed() && session() && context_.environment.Backlog(session_.connection) < backlog) {
     const replication::Batch& batch = feed.unacknowledged()[sent_.value - feed.acknowledged().value];
     context_.link.SendFacts(session_.connection, link::Facts{epoch_, batch.position, batch.facts});

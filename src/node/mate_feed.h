@@ -18,6 +18,8 @@ class MateFeed {
   bool Resume(Session session, replication::Position position);
   bool OnAcknowledged(replication::Position position);
   void OnHoldings(const link::Holdings& piece);
+  // The primary's own WAL has the log up to `index`, or there is none to wait for.
+  void OnSaved(replication::LogIndex index, bool whole);
   // `gating` if output waits for this follower.
   void EndTurn(bool gating);
   // Sends the last facts and the word that they are the last.
@@ -39,11 +41,16 @@ class MateFeed {
   void SendUpTo(size_t backlog);
 
   Context& context_;
+  const Log& log_;
   Follower follower_;
   const pair::Incarnation incarnation_;
   const Epoch epoch_;
   Session session_;
   replication::Position sent_;  // on this session
+  std::deque<std::pair<replication::LogIndex, replication::Position>>
+      unsaved_;  // each batch, and the turn that made it
+  link::Saved saved_;
+  std::optional<link::Saved> told_;  // on this session
   Duration round_trip_{};
   enum class Standing { kCatchingUp, kGating, kDemoted };
   Standing standing_ = Standing::kCatchingUp;

@@ -153,8 +153,8 @@ void Node::ShareReceiveMemory() {
 Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
-  if (standby() && replica_->whole && !kept_.empty()) FreeReplacedCopies();
-  if (standby() && standby()->PollSuccessorAlive()) EraseWal();  // Until then it may be the only second copy.
+  if (standby() && replica_->whole && !kept_.empty()) kept_.ReplaceWith(*replica_);
+  if (standby() && kept_.empty() && standby()->PollWalReplaced()) EraseWal();
 
   context_.requests_wait = server_.RequestsWait();
   const Instant load_deadline = context_.load.BeginTurn(now);

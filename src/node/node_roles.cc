@@ -105,12 +105,6 @@ void Node::BeginCatchingUp() {
   work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
 }
 
-// The WAL, if there is one, holds the same as one of the kept copies, or less.
-void Node::FreeReplacedCopies() {
-  kept_.ReplaceWith(*replica_);
-  EraseWal();
-}
-
 void Node::EraseWal() {
   HITLESS_RULE(WalOutlastsKeptCopies, kept_.empty() || replica_->whole);
   Wal::Erase(context_);

@@ -74,6 +74,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   // Before any input, so that the WAL hears as live facts all that the first output reveals.
   if (wal_after || rules().wal()) StartWal(term_.wal.id, wal_after.value_or(replication::Position{}));
   if (wal_ && legacy.unreplicated) wal_->RestateFirst(*std::move(legacy.unreplicated));
+  if (wal_ && legacy.unsaved) wal_->RestateFirst(*std::move(legacy.unsaved));
   if (term_.reason == pair::Reason::kTakeover) {
     if (wal_) wal_->PauseSnapshot(context_.watch.awake() + kBeforeFirstSnapshot);
     predecessor_heard_at_ = context_.watch.awake() - context_.mate.silence();
@@ -230,6 +231,7 @@ Instant Primary::EndTurn() {
   if (barrier_.oldest() != kNever && !rules().gating_mate()) context_.arbiter.ReadSoon();
 
   gate_.EndTurn(log_.EndTurn(), context_.watch.now());
+  if (mate_) mate_->OnSaved(wal_ ? wal_->Holds() : log_.latest(), wal_ && wal_->state() == WalState::kComplete);
   if (mate_) mate_->EndTurn(mate_gates());
   if (wal_) wal_->EndTurn();
   const bool released = Release();
@@ -345,6 +347,7 @@ bool Primary::IsOwn(const IpAddress& address) const {
 
 std::optional<Session> Primary::HandOver() {
   if (mate_) mate_->HandOver();
+  if (wal_) wal_->EndTurn();  // If the successor dies, we may be the first to reveal these facts after all.
   return session();
 }
 

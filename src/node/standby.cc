@@ -186,6 +186,7 @@ bool Standby::OnLinkMessage(ConnectionId id, const link::Message& message) {
   bool sound = true;
   std::visit(Overloaded{
                  [&](const link::Facts& batch) { sound = Apply(batch); },
+                 [&](const link::Saved& saved) { OnSaved(saved); },
                  [&](const link::Emit& emit) { Forward(emit); },
                  [&](const link::HandOver& hand_over) {
                    sound = handed_over_ = hand_over.last == applied_ && replica_.whole;
@@ -220,7 +221,24 @@ bool Standby::Apply(const link::Facts& batch) {
     return false;
   }
   applied_ = batch.position;
+  if (saved_ && applied_ > saved_->position) unsaved_.emplace_back(applied_, Unreplicated::In(batch.facts));
   return true;
+}
+
+void Standby::OnSaved(const link::Saved& saved) {
+  saved_ = saved;
+  while (!unsaved_.empty() && unsaved_.front().first <= saved.position) unsaved_.pop_front();
+}
+
+std::optional<Unreplicated> Standby::Unsaved() const {
+  if (unsaved_.empty()) return std::nullopt;
+  Unreplicated all;
+  for (const auto& [position, batch] : unsaved_) all.Add(batch);
+  return all;
+}
+
+bool Standby::PollWalReplaced() {
+  return fed() && replica_.whole && (!saved_ || saved_->whole) && !std::exchange(wal_replaced_, true);
 }
 
 Instant Standby::EndTurn() {
@@ -275,7 +293,7 @@ Standby::Legacy Standby::Promote() {
   const AwakeTime answered_until =
       context_.mate.node_status().keeps_up ? awake - context_.mate.silence() - UsualLag() : kLongAgoAwake;
   return {tail_.Take(log_ended_at, answered_until), session_, last_batches_.touch_count(),
-          fed() ? std::nullopt : std::move(unreplicated_)};
+          fed() ? std::nullopt : std::move(unreplicated_), Unsaved()};
 }
 
 }  // namespace hitless::node

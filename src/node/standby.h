@@ -37,20 +37,24 @@ class Standby {
 
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
-  // True once, when the successor has fed a former primary.
-  bool PollSuccessorAlive() { return fed() && std::exchange(unreplicated_, std::nullopt); }
+  // True once, when a WAL that this node wrote earlier is no longer needed. The primary has fed us, and we are whole.
+  // If it keeps everything on a disk, its own WAL is whole too.
+  bool PollWalReplaced();
 
   // What a new primary takes over. There is a session only if the former primary is in sync at its other end.
   struct Legacy {
     PacketQueue packets;
     std::optional<Session> session;
-    uint64_t doubtful_after = 0;  // see sctp::Startup
-    std::optional<Unreplicated> unreplicated;
+    uint64_t doubtful_after = 0;               // see sctp::Startup
+    std::optional<Unreplicated> unreplicated;  // of a former primary that was never fed
+    std::optional<Unreplicated> unsaved;       // of any other: what its predecessor's WAL may lack
   };
   Legacy Promote();
 
  private:
   bool Apply(const link::Facts& batch);
+  void OnSaved(const link::Saved& saved);
+  std::optional<Unreplicated> Unsaved() const;
   bool ShouldDriveAway(const sctp::Datagram& datagram) const;
   bool IsToUs(const sctp::Datagram& datagram) const;
   // Whether the primary may not have heard it for itself.
@@ -84,6 +88,9 @@ class Standby {
   bool dismissed_ = false;
   bool handed_over_ = false;
   std::optional<Unreplicated> unreplicated_;
+  std::optional<link::Saved> saved_;  // nothing unless the primary has `wal.always`
+  std::deque<std::pair<replication::Position, Unreplicated>> unsaved_;
+  bool wal_replaced_ = false;
 
   EarlierCopies earlier_;
   Inventory inventory_{earlier_};

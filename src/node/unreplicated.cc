@@ -13,9 +13,11 @@ void AddFacts(ByteView facts, Unreplicated& unreplicated) {
     Decoder{fact->fields}(id, tsn);
     switch (fact->type) {
       case sctp::ChunkHeld::kType:
+      case sctp::ChunkRestated::kType:
         unreplicated.chunks.emplace_back(id, tsn);
         break;
       case sctp::SendQueued::kType:
+      case sctp::SendRestated::kType:
         unreplicated.send_bytes[id] += sctp::Charge(fact->fields.size());
         break;
       case sctp::HorizonMoved::kType:
@@ -34,6 +36,18 @@ Unreplicated Unreplicated::In(const replication::Feed& feed) {
   for (const replication::Batch& batch : feed.unacknowledged()) AddFacts(batch.facts, unreplicated);
   AddFacts(feed.open(), unreplicated);
   return unreplicated;
+}
+
+Unreplicated Unreplicated::In(ByteView facts) {
+  Unreplicated unreplicated;
+  AddFacts(facts, unreplicated);
+  return unreplicated;
+}
+
+void Unreplicated::Add(const Unreplicated& more) {
+  deliveries += more.deliveries;
+  chunks.insert(chunks.end(), more.chunks.begin(), more.chunks.end());
+  for (const auto& [id, bytes] : more.send_bytes) send_bytes[id] += bytes;
 }
 
 }  // namespace hitless::node

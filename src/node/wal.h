@@ -50,6 +50,9 @@ class Wal {
   replication::WalName name_;
   std::optional<Follower> follower_;
   replication::Position durable_;
+  // Since the last start, each batch has taken the next position and the next ticket.
+  replication::Position began_after_;
+  uint64_t tickets_before_ = 0;
   uint64_t first_segment_ = 0;
   uint64_t segment_ = 0;
   size_t segment_size_ = 0;

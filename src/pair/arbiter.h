@@ -60,7 +60,8 @@ class Arbiter {
 
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
   bool unsettled() const { return !unsettled_.empty(); }
-  bool MayNameStandby() const;
+  // A mere renewal does not count, if it would make the edition on which the standby is in failsafe mode.
+  bool MayNameStandby(uint64_t failsafe_edition) const;
 
  private:
   struct Pending {
@@ -76,6 +77,7 @@ class Arbiter {
   void Expire(std::optional<Pending>& pending);
   void NoteFailure();
   void OnLateReply(const ArbiterReply& reply);
+  bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
   bool IsLater(const Reading& reading) const;
   bool Continues(const Reading& reading, const Pending& request) const;
   uint64_t sequence() const { return record() ? record()->sequence : 0; }

@@ -58,7 +58,7 @@ void Audit::CheckGating(const PrimaryRules& primary) const {
   if (record().standby && !primary.mate_in_failsafe()) {
     HITLESS_RULE(OutputWaitsForTheNamedStandby, primary.gating_mate() == record().standby->incarnation);
   }
-  HITLESS_RULE(OutputWaitsWhileAnAdmissionMayLand, primary.gating_mate() || !context_.arbiter.MayNameStandby());
+  HITLESS_RULE(OutputWaitsWhileAnAdmissionMayLand, primary.gating_mate() || !primary.swap_may_let_mate_promote());
   HITLESS_RULE(NamedWalIsWritten, wal_ != record().wal.id || primary.wal() == wal_);
 }
 

@@ -11,7 +11,10 @@ Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(contex
 }
 
 void Gating::Step(const std::optional<FollowerProgress>& follower) {
-  if (mate_in_failsafe_mode()) failsafe_on_ = record().edition();
+  if (const NodeStatus& mate = context_.mate.node_status(); mate.failsafe_on == record().edition()) {
+    failsafe_on_ = mate.failsafe_on;
+    failsafe_through_ = mate.failsafe_through;
+  }
   troubles_.WatchLink();
   if (state_ == State::kAlone && candidacy_.Step(follower)) {
     state_ = State::kAdmitting;
@@ -47,11 +50,14 @@ void Gating::Demote(Trouble why) {
 }
 
 bool Gating::mate_in_failsafe_mode() const {
-  return context_.mate.node_status().failsafe_on == record().edition() || failsafe_on_ == record().edition();
+  const uint64_t edition = record().edition();
+  return context_.mate.node_status().failsafe_on == edition || failsafe_on_ == edition || failsafe_through_ == edition;
 }
 
+bool Gating::SwapMayLetMatePromote() const { return context_.arbiter.MayNameStandby(failsafe_through_); }
+
 bool Gating::MateCannotPromote() const {
-  return !context_.arbiter.MayNameStandby() && (!record().standby || mate_in_failsafe_mode());
+  return !SwapMayLetMatePromote() && (!record().standby || mate_in_failsafe_mode());
 }
 
 }  // namespace hitless::pair

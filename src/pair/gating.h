@@ -25,6 +25,7 @@ class Gating {
   const Candidacy& candidacy() const { return candidacy_; }
 
   bool mate_in_failsafe_mode() const;
+  bool SwapMayLetMatePromote() const;  // one that is unsettled
   bool MateCannotPromote() const;
 
  private:
@@ -42,6 +43,7 @@ class Gating {
   Trouble trouble_ = Trouble::kNone;
   Trouble last_trouble_ = Trouble::kNone;  // It may have passed by the time that the swap lands.
   uint64_t failsafe_on_ = 0;               // Failsafe mode holds even if the mate restarts and forgets it.
+  uint64_t failsafe_through_ = 0;
 };
 
 }  // namespace hitless::pair

@@ -51,6 +51,7 @@ struct NodeStatus {
   std::optional<Network> log_avoids;  // from a primary: see Detour
 
   bool in_maintenance = false;
+  uint64_t failsafe_through = 0;  // nor on this edition, which a renewal that is under way may yet make
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -58,7 +59,8 @@ struct NodeStatus {
     visit(self.member, self.machine, self.role, self.reading, self.hears, self.lease, self.arbiter_lost,
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
-          self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage));
+          self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
+          Appended(self.failsafe_through));
   }
 };
 

@@ -29,6 +29,7 @@ class PrimaryRules {
   // The mate that output waits for.
   const std::optional<Incarnation>& gating_mate() const { return gating_.mate(); }
   bool mate_in_failsafe() const { return gating_.mate_in_failsafe_mode(); }
+  bool swap_may_let_mate_promote() const { return gating_.SwapMayLetMatePromote(); }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> wal() const { return wal_.Wanted(has_standby()); }
   // A follower that is to get nothing more.

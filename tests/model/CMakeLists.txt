@@ -78,4 +78,9 @@ model_test(safe_through_knocks 4 1 0)
 model_needs(PromiseOutlastsAKnock 4 0 0)
 set_tests_properties(model.safe_through_knocks model.needs_PromiseOutlastsAKnock PROPERTIES ENVIRONMENT KNOCKS=1)
 
+model_test(safe_through_renewals 4 1 0)
+model_test(catches_a_renewal_that_ends_failsafe_mode 4 0 0 RENEWAL_ENDS_FAILSAFE_MODE)
+set_tests_properties(model.safe_through_renewals model.catches_a_renewal_that_ends_failsafe_mode
+                     PROPERTIES ENVIRONMENT RENEWALS=1)
+
 add_test(NAME model.rules_are_asserted COMMAND ${HITLESS_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/rules.py)

@@ -31,6 +31,7 @@ typedef Node {
   unsigned failsafe_on : 4; /* the revision on which it will never promote */
   bit unsettled;         /* a swap of its own may yet land... */
   bit admitting;         /* ...and one such names the mate */
+  bit renewing;          /* ...or only says again what the record says */
   bit witnessed;         /* the arbiter has answered it since the loss began */
   bit writing_wal;
   bit whole;             /* ghost: its memory has every fact revealed in its lineage */
@@ -84,13 +85,18 @@ inline Level() {
   mate.whole = self.whole
 }
 
-#define MateInFailsafe (failsafe_sent[1 - me] != 0 && failsafe_sent[1 - me] == edition)
+/* Failsafe mode also covers the edition that a renewal under way would make. The gateway never replaces one standby by
+   another in a single swap, so it need not compare their names. */
+#define Follows(promised) (promised + 1 == edition && history[promised].standby_incarnation == known.standby_incarnation)
+#define Covers(promised) (promised != 0 && (promised == edition || (RENEWALS && Follows(promised))))
+#define MateInFailsafe Covers(failsafe_sent[1 - me])
+#define RenewalIsCovered (!self.renewing || failsafe_sent[1 - me] == edition)
 #if defined(WITHOUT_OutputWaitsForTheNamedStandby)
 #define MateCannotPromote true
 #elif defined(WITHOUT_OutputWaitsWhileAnAdmissionMayLand)
 #define MateCannotPromote (known.standby_incarnation == NOBODY || MateInFailsafe)
 #else
-#define MateCannotPromote (!self.admitting && (known.standby_incarnation == NOBODY || MateInFailsafe))
+#define MateCannotPromote (!self.admitting && RenewalIsCovered && (known.standby_incarnation == NOBODY || MateInFailsafe))
 #endif
 #define MayGoAlone (self.role == PRIMARY && self.gated_on != NOBODY && MateCannotPromote)
 
@@ -133,6 +139,7 @@ end:
   :: d_step { MaySpoolWal -> SpoolWal() }
 
   :: Swap(MayAdmit, Admit)
+  :: Swap(MayRenew, Renew)
   :: Swap(MayDrop, Drop)
   :: Swap(MaySwitchOver, SwitchOver)
   :: Swap(MayTakeOver, TakeOver)

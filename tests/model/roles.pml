@@ -19,6 +19,7 @@ inline Rejoin() {
   self.failsafe_on = 0;
   self.unsettled = false;
   self.admitting = false;
+  self.renewing = false;
   self.writing_wal = false;
   self.whole = false
 }
@@ -87,6 +88,7 @@ inline Trust(revision) {
   self.foreign = 0;
   self.unsettled = false;
   self.admitting = false;
+  self.renewing = false;
   if
   :: known.epoch == self.epoch -> skip
   :: known.epoch != self.epoch && NamesMePrimary -> Promote()
@@ -103,6 +105,7 @@ inline NoticeReset(revision) {
 #ifdef WITHOUT_OnlyALaterRecordSettlesASwap
   self.unsettled = false;
   self.admitting = false;
+  self.renewing = false;
 #endif
   self.foreign = revision;
   reset_sent[me] = self.seen;

@@ -44,6 +44,14 @@ inline Admit() {
   self.admitting = true
 }
 
+/* The same record again, which in the gateway tells how far the WAL reaches. */
+#define MayRenew (RENEWALS && MayAdmit && !self.foreign && known.standby_incarnation == self.gated_on)
+inline Renew() {
+  DraftAsPrimary();
+  draft.standby_incarnation = self.gated_on;
+  self.renewing = true
+}
+
 /* A primary that is alone already uses it to void a WAL that it cannot keep up. */
 #define MayDrop (MayRewrite && MayActAgainstMate)
 inline Drop() {
@@ -63,8 +71,10 @@ inline SwitchOver() {
 
 #ifdef WITHOUT_PromiseIsKept
 #define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate)
-#else
+#elif defined(DEFECT_RENEWAL_ENDS_FAILSAFE_MODE)
 #define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && self.failsafe_on != edition)
+#else
+#define MayTakeOver (MaySwap && !self.foreign && NamesMeStandby && MayActAgainstMate && !Covers(self.failsafe_on))
 #endif
 inline TakeOver() {
   DraftNewEpoch();

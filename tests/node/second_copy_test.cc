@@ -41,10 +41,12 @@ class SecondCopy : public ::testing::Test, EventLog {
   std::set<uint32_t> InWal(Side side) {
     Recovery recovery(*this);
     for (const auto& [segment, bytes] : pair.wal(side)) recovery.Read(segment, bytes);
-    return TsnsIn(*recovery.Finish().at(0).replica);
+    const std::vector<Recovery::Found> found = recovery.Finish();
+    return found.empty() ? std::set<uint32_t>{} : TsnsIn(*found.front().replica);
   }
 
   static std::set<uint32_t> TsnsIn(const Replica& copy) {
+    if (!copy.mailboxes.Find("echo")) return {};
     const spool::Extract extract({nullptr, &copy.mailboxes, &copy.associations}, "echo");
     std::set<uint32_t> tsns;
     for (uint32_t block = 1; block <= extract.blocks(); ++block) {
@@ -174,6 +176,58 @@ TEST_F(WalBesideAStandby, IsErasedOnceTheSuccessorFeedsTheFormerPrimary) {
   Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
   pair.RunFor(100ms);
   EXPECT_TRUE(pair.wal(Side::kA).empty());
+}
+
+// Both machines may lose power at any moment, so whatever the peer has seen SACKed must be on one of the disks.
+class OnSomeDisk : public WalBesideAStandby {
+ protected:
+  static constexpr uint32_t kLast = 400;
+
+  void SendWhatMissesTheDiskOfA() {
+    pair.disk_stalls = Side::kA;
+    Send(Side::kA, kBacklog + 1, kLast / 2, /*ordered=*/false);
+    Send(Side::kA, kBacklog + kLast / 2 + 1, kLast / 2, /*ordered=*/true);
+    pair.RunFor(16ms);
+  }
+  void ExpectUntilComplete(Side primary, size_t messages) {
+    for (int turn = 0; turn < 1000 && pair.node(primary).status().wal != WalState::kComplete; ++turn) {
+      pair.RunFor(1ms);
+      std::set<uint32_t> tsns = InWal(Side::kA);
+      tsns.merge(InWal(Side::kB));
+      ASSERT_EQ(tsns.size(), messages);
+    }
+    EXPECT_EQ(pair.node(primary).status().wal, WalState::kComplete);
+  }
+};
+
+TEST_F(OnSomeDisk, IsWhatASuccessorInheritsBeforeThatIsSacked) {
+  SendWhatMissesTheDiskOfA();
+  pair.Kill(Side::kA);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
+}
+
+TEST_F(OnSomeDisk, IsWhatIsHandedOverBeforeThatIsSacked) {
+  SendWhatMissesTheDiskOfA();
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
+}
+
+TEST_F(OnSomeDisk, IsTheBacklogThroughoutASwitchover) {
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  while (pair.node(Side::kB).role() != Role::kPrimary) pair.RunFor(1ms);
+  Send(Side::kB, kBacklog + 1, 1, /*ordered=*/false);
+  ExpectUntilComplete(Side::kB, kBacklog + 1);
+}
+
+TEST_F(OnSomeDisk, IsTheBacklogThoughTheFormerPrimaryRejoinsFasterThanItsSuccessorWrites) {
+  pair.disk_stalls = Side::kB;
+  pair.Kill(Side::kA);
+  pair.Start(Side::kA);
+  while (pair.node(Side::kA).role() != Role::kStandby) pair.RunFor(1ms);
+  pair.RunFor(50ms);
+  EXPECT_EQ(InWal(Side::kA).size(), kBacklog);
 }
 
 // The application consumes all that was offered, in two commits. Its association's Up is the first delivery.

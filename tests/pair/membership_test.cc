@@ -264,6 +264,42 @@ TEST_F(Pair, ProtectedPrimaryGivesUpADiskThatIsSteadilySlowButNotOneThatHiccups)
   EXPECT_NE(world_.store.record->wal.id, wal);
 }
 
+// With a WAL the primary renews the record at every poll, so the first request to fail is a swap.
+class LostRenewal : public Pair {
+ protected:
+  LostRenewal() {
+    a_->config.wal_always = b_->config.wal_always = true;
+    Run(3s);
+    a_->reaches_arbiter = b_->reaches_arbiter = false;
+    Run(10s);
+  }
+};
+
+TEST_F(LostRenewal, DoesNotKeepThePrimaryFromGoingOnInFailsafeMode) {
+  b_->running = false;
+  Run(100ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(LostRenewal, ThatLandsLateDoesNotLetAStaleStandbyTakeOver) {
+  Flip(b_->running, 100ms);
+  ASSERT_FALSE(AWaitsForB());
+  a_->running = false;
+  ++world_.store.revision;
+  ++world_.store.record->sequence;
+  b_->reaches_arbiter = true;
+  Run(5s);
+  EXPECT_NE(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_F(LostRenewal, DoesNotKeepTheStandbyInFailsafeModeOnceTheArbiterIsBack) {
+  a_->reaches_arbiter = b_->reaches_arbiter = true;
+  Run(1100ms);
+  a_->running = false;
+  Run(100ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
 TEST_F(Pair, SlowWalIsNotGivenUpTogetherWithTheStandby) {
   a_->config.wal_always = true;
   const uint64_t wal = world_.store.record->wal.id;

@@ -83,6 +83,7 @@ class Custody {
     }
     return destroyed;
   }
+  bool WasWritten(uint32_t letter) const { return written_.contains(letter); }
   // Whether it has ever been anywhere but in one machine's memory.
   bool WasReplicated(uint32_t letter) const { return written_.contains(letter) || CountHolders(letter) > 1; }
   size_t CountHolders(uint32_t letter) const {

@@ -5,6 +5,12 @@ target_link_libraries(sctp_test_support PUBLIC hitless_sctp)
 
 hitless_unit_tests(sctp sctp_test_support)
 
+add_executable(hostile_peers hostile/hostile_peer.cc hostile/main.cc)
+set_target_properties(hostile_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_include_directories(hostile_peers PRIVATE ../sim)
+target_link_libraries(hostile_peers PRIVATE sctp_test_support)
+add_test(NAME sctp.hostile_peers COMMAND hostile_peers 1 2000)
+
 add_executable(engine_speed speed/engine_speed.cc)
 set_target_properties(engine_speed PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(engine_speed PRIVATE hitless_sctp)

@@ -21,7 +21,7 @@ absl::Status AddNode(const host::arbiter::Machine& machine, FleetMember& member)
     return absl::DataLossError("its record has a malformed name or address");
   }
   member.addresses.push_back(admin->first);
-  member.pair.nodes.push_back({machine.name, host::AdminClient::Remote(admin->first, admin->second, {})});
+  member.pair.nodes.push_back({machine.name, host::AdminClient::ForQueries(admin->first, admin->second)});
   return absl::OkStatus();
 }
 

@@ -21,7 +21,7 @@ absl::StatusOr<std::vector<FleetSpare>> ListSpares(const FleetOptions& options, 
     FleetSpare& spare = spares[index];
     const auto address = ParseAdmin(spare.address);
     if (!address) return true;
-    const Json status = ParseReply(host::AdminClient::Remote(address->first, address->second, {}).Query("/status"))
+    const Json status = ParseReply(host::AdminClient::ForQueries(address->first, address->second).Query("/status"))
                             .value_or(Json::object());
     if (!status.is_object() || status.value("spare", Json()) != spare.name) return true;
     spare.state = Text(status.value("state", Json()));

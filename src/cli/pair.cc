@@ -64,11 +64,10 @@ void Node::Refresh() {
 
 Pair Pair::Around(const host::Config& config) {
   const host::Machine& self = config.self();
-  Pair pair{{{self.name, config.away ? host::AdminClient::Remote(self.management, config.ports.admin, config.key)
-                                     : host::AdminClient::Local(config)}}};
+  Pair pair{{{self.name, config.away ? host::AdminClient::Remote(config, self) : host::AdminClient::Local(config)}}};
   if (!config.node.pair.single) {
     const host::Machine& mate = config.mate();
-    pair.nodes.push_back({mate.name, host::AdminClient::Remote(mate.management, config.ports.admin, config.key)});
+    pair.nodes.push_back({mate.name, host::AdminClient::Remote(config, mate)});
   }
   pair.Refresh();
   return pair;

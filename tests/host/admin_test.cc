@@ -1,6 +1,12 @@
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <thread>
+
 #include "host/admin/client.h"
 #include "host/admin/request.h"
 #include "host/admin/server.h"
+#include "host/authenticator.h"
 #include "host/system/socket.h"
 #include "loopback_pair.h"
 
@@ -20,7 +26,9 @@ class AdminTest : public LoopbackPair {
   }
 
   AdminClient Remote(const Key& key) {
-    return AdminClient::Remote(config_.self().management, config_.ports.admin, key);
+    Config config = config_;
+    config.key = key;
+    return AdminClient::Remote(config, config.self());
   }
 
   FileDescriptor Begin(std::string_view request) {
@@ -92,11 +100,93 @@ TEST_F(AdminTest, IdleCallersAndThoseWhoDoNotReadHoldUpNobody) {
   EXPECT_EQ(Remote(config_.key).Command("/count").value(), "1");
 }
 
+// Someone without the key answers on the mate's admin port, and passes what it is given on to our server.
+class ImpostorTest : public AdminTest {
+ protected:
+  ImpostorTest() {
+    impostor_.Get("/challenge", [this](const httplib::Request&, httplib::Response& response) {
+      response.set_content(Remote({}).Query("/challenge").value() + added_to_challenge_, "text/plain");
+    });
+    impostor_.Post(".*", [this](const httplib::Request& request, httplib::Response& response) {
+      const std::string body =
+          added_to_challenge_.empty() ? request.body : fmt::format("{{}}\n{}\n{}", request.path, request.body);
+      httplib::Client(config_.self().management.ToString(), config_.ports.admin)
+          .Post("/count", {{kSignatureHeader, request.get_header_value(kSignatureHeader)}}, body, "application/json");
+      response.status = 401;
+    });
+    EXPECT_TRUE(impostor_.bind_to_port(config_.mate().management.ToString(), config_.ports.admin));
+    thread_ = std::jthread([this] { impostor_.listen_after_bind(); });
+    while (!impostor_.is_running()) std::this_thread::yield();
+  }
+  ~ImpostorTest() override { impostor_.stop(); }
+
+  // A client that means our server, but whose way there leads through the impostor.
+  AdminClient Intercepted() {
+    Machine machine = config_.self();
+    machine.management = config_.mate().management;
+    return AdminClient::Remote(config_, machine);
+  }
+
+  std::string added_to_challenge_;
+  httplib::Server impostor_;
+  std::jthread thread_;
+};
+
+TEST_F(ImpostorTest, ChallengeCannotCarryACommandOfItsOwn) {
+  added_to_challenge_ = "\n/count\n{}";
+  EXPECT_FALSE(Intercepted().Command("/refuse").ok());
+  EXPECT_EQ(count_, 0);
+}
+
+TEST_F(ImpostorTest, CommandCannotBeMovedToTheOtherMachine) {
+  EXPECT_FALSE(AdminClient::Remote(config_, config_.mate()).Command("/count").ok());
+  EXPECT_EQ(count_, 0);
+}
+
+TEST_F(ImpostorTest, CommandThatIsSaidToBeRefusedIsNotSignedAgain) {
+  EXPECT_FALSE(Intercepted().Command("/count").ok());
+  EXPECT_EQ(count_, 1);
+}
+
+// It signed whatever it was given as a challenge.
+std::string SignAsFirstVersion(std::string_view challenge, std::string_view path, std::string_view body) {
+  const std::string message = fmt::format("{}\n{}\n{}", challenge, path, body);
+  return fmt::format("{:02x}", fmt::join(Authenticator(Key{}.Derive("admin")).Sign(AsBytes(message)), ""));
+}
+
+TEST(ChallengerTest, FirstVersionCommandsAndIsCommandedButGivesAnImpostorNothing) {
+  Challenger challenger(Key{});
+  const Instant now;
+  for (int repeats = 0; repeats < 2; ++repeats) {
+    const std::string signature = SignAsFirstVersion(challenger.Current(now), "/drain", "{}");
+    EXPECT_TRUE(challenger.Admit(now, signature, "/drain", "{}"));
+    EXPECT_FALSE(challenger.Admit(now, signature, "/drain", "{}"));
+  }
+  const std::string tricked = SignAsFirstVersion(challenger.Current(now) + "\n/block\n{}", "/settings", "{}");
+  EXPECT_FALSE(challenger.Admit(now, tricked, "/block", "{}\n/settings\n{}"));
+
+  const std::string without_name = challenger.Current(now).substr(0, 32);
+  const std::string signature = SignCommand({}, without_name, "/drain", "{}", "pair/a").value();
+  EXPECT_EQ(signature, SignAsFirstVersion(without_name, "/drain", "{}"));
+  EXPECT_FALSE(challenger.Admit(now, signature, "/drain", "{}"));
+  EXPECT_FALSE(challenger.Admit(now, signature + " ", "/drain", "{}"));
+}
+
+TEST(ChallengerTest, CommandsThatCrossDoNotUseUpEachOthersChallenge) {
+  Challenger challenger(Key{});
+  const Instant now;
+  const std::string first = *SignCommand({}, challenger.Current(now), "/drain", "{}");
+  const std::string second = *SignCommand({}, challenger.Current(now + 10s), "/drain", "{}");
+  challenger.Current(now + 11s);
+  EXPECT_TRUE(challenger.Admit(now + 11s, second, "/drain", "{}"));
+  EXPECT_TRUE(challenger.Admit(now + 11s, first, "/drain", "{}"));
+}
+
 TEST(ChallengerTest, SignatureIsGoodOnceBrieflyAndForItsOwnCommand) {
   const Key key;
   Challenger challenger(key);
   const Instant now;
-  const std::string signature = SignCommand(key, challenger.Current(now), "/drain", "{}");
+  const std::string signature = *SignCommand(key, challenger.Current(now), "/drain", "{}");
   EXPECT_FALSE(challenger.Admit(now, signature, "/switchover", "{}"));
   EXPECT_FALSE(challenger.Admit(now, signature, "/drain", "{ }"));
   EXPECT_FALSE(challenger.Admit(now + 1min, signature, "/drain", "{}"));

@@ -1,5 +1,6 @@
 #include "host/admin/challenge.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
@@ -14,12 +15,39 @@ namespace {
 // Whoever is told a challenge has at least the difference to use it.
 constexpr Duration kReplacedAfter = 10s;
 constexpr Duration kExpiresAfter = kReplacedAfter + 5s;
+constexpr size_t kMostChallenges = 8;
+constexpr size_t kWordSize = 32;
+
+std::string RandomWord() {
+  SecureRandom random;
+  return fmt::format("{:016x}{:016x}", random.Next(), random.Next());
+}
+
+bool BeginsWithWord(std::string_view text) {
+  return text.size() >= kWordSize && std::ranges::all_of(text.substr(0, kWordSize), absl::ascii_isxdigit);
+}
+
+// A newline within a part would let the signature of one command pass for another's.
+bool IsOneLine(std::string_view text) { return text.find('\n') == text.npos; }
+
+std::string SignatureOf(const Key& pair_key, std::string_view challenge, std::string_view nonce, std::string_view path,
+                        std::string_view body) {
+  const std::string message = fmt::format("{}{}\n{}\n{}", challenge, nonce, path, body);
+  return fmt::format("{:02x}", fmt::join(Authenticator(pair_key.Derive("admin")).Sign(AsBytes(message)), ""));
+}
 
 }  // namespace
 
-std::string SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path, std::string_view body) {
-  const std::string message = fmt::format("{}\n{}\n{}", challenge, path, body);
-  return fmt::format("{:02x}", fmt::join(Authenticator(pair_key.Derive("admin")).Sign(AsBytes(message)), ""));
+std::string AddresseeName(const Config& config, const Machine& machine) { return config.pair + "/" + machine.name; }
+
+std::optional<std::string> SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path,
+                                       std::string_view body, std::optional<std::string_view> addressee) {
+  if (!BeginsWithWord(challenge) || !IsOneLine(challenge)) return std::nullopt;
+  const std::string_view name = challenge.substr(kWordSize);
+  if (name.empty()) return SignatureOf(pair_key, challenge, "", path, body);
+  if (addressee && name != fmt::format(" {}", *addressee)) return std::nullopt;
+  const std::string nonce = " " + RandomWord();
+  return SignatureOf(pair_key, challenge, nonce, path, body) + nonce;
 }
 
 void Challenger::SetKeys(std::vector<Key> accepted) {
@@ -27,27 +55,35 @@ void Challenger::SetKeys(std::vector<Key> accepted) {
   keys_ = std::move(accepted);
 }
 
-std::string Challenger::Current(Instant now) {
+void Challenger::SetName(std::string addressee) {
   const std::lock_guard lock(mutex_);
-  if (now - issued_ > kReplacedAfter) {
-    SecureRandom random;
-    challenge_ = fmt::format("{:016x}{:016x}", random.Next(), random.Next());
-    issued_ = now;
-  }
-  return challenge_;
+  name_ = std::move(addressee);
 }
 
-bool Challenger::Admit(Instant now, std::string_view signature, std::string_view path, std::string_view body) {
+std::string Challenger::Current(Instant now) {
   const std::lock_guard lock(mutex_);
-  if (now - issued_ > kExpiresAfter) return false;
-  const auto signed_it = [&](const Key& key) {
-    const std::string expected = SignCommand(key, challenge_, path, body);
-    return signature.size() == expected.size() &&
-           CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
-  };
-  if (std::none_of(keys_.begin(), keys_.end(), signed_it)) return false;
-  issued_ = kLongAgo;
-  return true;
+  if (challenges_.empty() || !challenges_.front().is_offered || now - challenges_.front().issued > kReplacedAfter) {
+    challenges_.push_front({RandomWord() + " " + name_, now});
+    if (challenges_.size() > kMostChallenges) challenges_.pop_back();
+  }
+  return challenges_.front().text;
+}
+
+bool Challenger::Admit(Instant now, std::string_view header, std::string_view path, std::string_view body) {
+  if (!BeginsWithWord(header) || !IsOneLine(body)) return false;
+  const std::string_view signature = header.substr(0, kWordSize), nonce = header.substr(kWordSize);
+  if (!nonce.empty() && (nonce.size() != 1 + kWordSize || nonce.front() != ' ')) return false;
+  const std::lock_guard lock(mutex_);
+  for (Challenge& challenge : challenges_) {
+    const auto signed_it = [&](const Key& key) {
+      return CRYPTO_memcmp(signature.data(), SignatureOf(key, challenge.text, nonce, path, body).data(), kWordSize) ==
+             0;
+    };
+    if (now - challenge.issued > kExpiresAfter || std::ranges::none_of(keys_, signed_it)) continue;
+    if (nonce.empty()) challenge.is_offered = false;  // That sender could not give the same command again.
+    return challenge.used.emplace(signature).second;
+  }
+  return false;
 }
 
 }  // namespace hitless::host

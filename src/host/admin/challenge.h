@@ -1,17 +1,30 @@
 #pragma once
 
+#include <deque>
 #include <mutex>
+#include <set>
 
 #include "base/time.h"
 #include "host/config/config.h"
 
 namespace hitless::host {
 
-// A command that changes anything proves that its sender has the pair's key. It signs the command together with the
-// gateway's current challenge, which is good for one command and a few seconds, so a recording is of no use.
+// A command that changes anything proves that its sender has the pair's key. It signs the command together with a
+// challenge, which names the gateway and is good for a few seconds. No signature is good twice.
+//
+//   the challenge   RANDOM PAIR/NODE
+//   the header      SIGNATURE RANDOM
+//   what is signed  the challenge and the header's " RANDOM", a newline, the path, a newline, and the body
+//
+// Version 1.0.0 has only the first word of each. Either version can command the other, and an impostor gains nothing by
+// seeming to be that one: no later gateway gives a challenge without its name.
 inline constexpr char kSignatureHeader[] = "Hitless-Signature";
 
-std::string SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path, std::string_view body);
+std::string AddresseeName(const Config& config, const Machine& machine);
+
+// The header's value; or nothing, if `challenge` is malformed or another's than the `addressee`'s, where that is given.
+std::optional<std::string> SignCommand(const Key& pair_key, std::string_view challenge, std::string_view path,
+                                       std::string_view body, std::optional<std::string_view> addressee = {});
 
 // The gateway's half. For any thread.
 class Challenger {
@@ -19,14 +32,22 @@ class Challenger {
   explicit Challenger(const Key& pair_key) : keys_{pair_key} {}
 
   void SetKeys(std::vector<Key> accepted);
+  void SetName(std::string addressee);
   std::string Current(Instant now);
-  bool Admit(Instant now, std::string_view signature, std::string_view path, std::string_view body);
+  bool Admit(Instant now, std::string_view header, std::string_view path, std::string_view body);
 
  private:
+  struct Challenge {
+    std::string text;
+    Instant issued;
+    std::set<std::string, std::less<>> used;  // signatures
+    bool is_offered = true;
+  };
+
   std::mutex mutex_;
   std::vector<Key> keys_;
-  std::string challenge_;
-  Instant issued_ = kLongAgo;
+  std::string name_;
+  std::deque<Challenge> challenges_;  // the latest first
 };
 
 }  // namespace hitless::host

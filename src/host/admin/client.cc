@@ -5,12 +5,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "host/admin/challenge.h"
-
 namespace hitless::host {
 namespace {
 
-constexpr int kAttempts = 3;            // Another operator's command may use up the challenge first.
 constexpr Duration kQueryTimeout = 3s;  // A frozen gateway's kernel still accepts the connection.
 constexpr Duration kCommandTimeout = 10s;
 
@@ -40,14 +37,16 @@ absl::StatusOr<std::string> AdminClient::Query(const std::string& path) const {
   return BodyOf(Connect(host_, port_, kQueryTimeout).Get(path), host_);
 }
 
+// It is signed only once. Whoever says that it was refused may have passed it on.
 absl::StatusOr<std::string> AdminClient::Command(const std::string& path, const std::string& body) const {
-  for (int attempt = 1;; ++attempt) {
-    const absl::StatusOr<std::string> challenge = Query("/challenge");
-    if (!challenge.ok()) return challenge;
-    const httplib::Headers headers = {{kSignatureHeader, SignCommand(key_, *challenge, path, body)}};
-    const httplib::Result result = Connect(host_, port_, kCommandTimeout).Post(path, headers, body, "application/json");
-    if (!result || result->status != 401 || attempt == kAttempts) return BodyOf(result, host_);
+  const absl::StatusOr<std::string> challenge = Query("/challenge");
+  if (!challenge.ok()) return challenge;
+  const std::optional<std::string> signature = SignCommand(key_, *challenge, path, body, addressee_);
+  if (!signature) {
+    return absl::UnavailableError(fmt::format("what answers at {} is not the gateway that was meant", host_));
   }
+  const httplib::Headers headers = {{kSignatureHeader, *signature}};
+  return BodyOf(Connect(host_, port_, kCommandTimeout).Post(path, headers, body, "application/json"), host_);
 }
 
 }  // namespace hitless::host

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "host/config/config.h"
+#include "host/admin/challenge.h"
 
 namespace hitless::host {
 
@@ -9,20 +9,23 @@ namespace hitless::host {
 class AdminClient {
  public:
   // This machine's gateway, by its Unix socket.
-  static AdminClient Local(const Config& config) { return {config.admin_socket(), 0, config.key}; }
-  static AdminClient Remote(const IpAddress& address, uint16_t port, const Key& pair_key) {
-    return {address.ToString(), port, pair_key};
+  static AdminClient Local(const Config& config) { return {config.admin_socket(), 0, config.key, std::nullopt}; }
+  static AdminClient Remote(const Config& config, const Machine& machine) {
+    return {machine.management.ToString(), config.ports.admin, config.key, AddresseeName(config, machine)};
   }
+  static AdminClient ForQueries(const IpAddress& address, uint16_t port) { return {address.ToString(), port, {}, ""}; }
 
   absl::StatusOr<std::string> Query(const std::string& path) const;
   absl::StatusOr<std::string> Command(const std::string& path, const std::string& body = "{}") const;
 
  private:
-  AdminClient(std::string host, uint16_t port, const Key& key) : host_(std::move(host)), port_(port), key_(key) {}
+  AdminClient(std::string host, uint16_t port, const Key& key, std::optional<std::string> addressee)
+      : host_(std::move(host)), port_(port), key_(key), addressee_(std::move(addressee)) {}
 
   std::string host_;  // or the socket's path
   uint16_t port_;     // zero for a Unix socket
   Key key_;
+  std::optional<std::string> addressee_;  // none for a Unix socket, in whose folder no impostor can listen
 };
 
 }  // namespace hitless::host

@@ -115,6 +115,7 @@ void AdminServer::AddCommand(const std::string& path, Handler handler) {
 }
 
 absl::Status AdminServer::Start(const Config& config) {
+  challenger_.SetName(AddresseeName(config, config.self()));
   absl::StatusOr<FileDescriptor> local = ListenAt(config.admin_socket());
   if (!local.ok()) return local.status();
   absl::StatusOr<FileDescriptor> remote = ListenAt(SocketAddress(config.self().management, config.ports.admin));

@@ -28,7 +28,7 @@ absl::StatusOr<std::shared_ptr<arbiter::Arbiter>> LogInAgain(const Config& confi
 // Whether the new keys would leave each machine accepting the other's. A mate that does not answer cannot be split off.
 bool KeysKeepThePairTogether(const Config& config, const std::vector<std::string>& changed) {
   if (config.node.pair.single || std::none_of(changed.begin(), changed.end(), IsCredential)) return true;
-  const AdminClient mate = AdminClient::Remote(config.mate().management, config.ports.admin, config.key);
+  const AdminClient mate = AdminClient::Remote(config, config.mate());
   if (!mate.Query("/status").ok()) return true;
   const std::string reply = mate.Command("/settings").value_or("{}");  // fails unless it accepts our key
   const auto settings = nlohmann::json::parse(reply, nullptr, /*allow_exceptions=*/false);

@@ -11,7 +11,7 @@ Gating::Gating(const Context& context, const Vacancy& vacancy) : context_(contex
 }
 
 void Gating::Step(const std::optional<FollowerProgress>& follower) {
-  if (const NodeStatus& mate = context_.mate.node_status(); mate.failsafe_on == record().edition()) {
+  if (const NodeStatus& mate = context_.mate.node_status(); context_.mate.HasPromisedOn(record())) {
     failsafe_on_ = mate.failsafe_on;
     failsafe_through_ = mate.failsafe_through;
   }
@@ -51,7 +51,7 @@ void Gating::Demote(Trouble why) {
 
 bool Gating::mate_in_failsafe_mode() const {
   const uint64_t edition = record().edition();
-  return context_.mate.node_status().failsafe_on == edition || failsafe_on_ == edition || failsafe_through_ == edition;
+  return context_.mate.HasPromisedOn(record()) || failsafe_on_ == edition || failsafe_through_ == edition;
 }
 
 bool Gating::SwapMayLetMatePromote() const { return context_.arbiter.MayNameStandby(failsafe_through_); }

@@ -12,8 +12,7 @@ bool NamesWal(const Record& record, const Remains& remains) {
 }
 
 bool StandbyMayTakeOver(const Record& record, const Mate& mate) {
-  return record.standby && !mate.HasOutlived(record.standby->incarnation) &&
-         mate.node_status().failsafe_on != record.edition();
+  return record.standby && !mate.HasOutlived(record.standby->incarnation) && !mate.HasPromisedOn(record);
 }
 
 // Whether the lineage in the record, or the lack of one, is beyond anybody's continuing.

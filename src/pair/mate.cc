@@ -42,6 +42,11 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   if (heartbeat.sent.process != latest_.sent.process) {
     // It may be a straggler from before a restart, or a second machine with the same name. A successor can wait.
     if (alive()) return true;
+    // Or it is a recording, of any age and from any cluster, unless it answers something that no other process has.
+    if (!answers_us || heartbeat.echo.at <= echoed_) {
+      Echo(heartbeat.sent);
+      return true;
+    }
     ForgetProcess();
   }
 
@@ -53,16 +58,29 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
 
   if (heartbeat.sequence <= latest_.sequence) return true;
   latest_ = heartbeat;
-  latest_arrived_at_ = watch_.now();
+  Echo(heartbeat.sent);
   if (answers_us) Believe(heartbeat);
   return true;
+}
+
+void Mate::Echo(const Stamp& stamp) {
+  if (stamp.process == to_echo_.process && stamp.at < to_echo_.at) return;
+  to_echo_ = stamp;
+  to_echo_arrived_at_ = watch_.now();
+}
+
+// Editions begin again in each cluster.
+bool Mate::HasPromisedOn(const Record& record) const {
+  const std::optional<Record>& theirs = node_status().reading.record;
+  return node_status().failsafe_on == record.edition() && theirs &&
+         theirs->lineage.cluster_id == record.lineage.cluster_id;
 }
 
 // Its fence is closed, so the lease that we granted it is over.
 void Mate::OnDeath(const DeathNotice& notice) {
   if (notice.process != latest_.sent.process) return;
   has_died_ = true;
-  lease_granted_until_ = granted_to_predecessors_until_;
+  lease_granted_until_ = granted_to_others_until_;
 }
 
 Bytes Mate::OurDeathNotice() const {
@@ -73,7 +91,7 @@ Bytes Mate::OurDeathNotice() const {
 
 void Mate::ForgetProcess() {
   has_died_ = false;
-  granted_to_predecessors_until_ = lease_granted_until_;
+  granted_to_others_until_ = lease_granted_until_;
   latest_ = {};
   sequences_ = {};
   heard_at_ = repeated_at_ = {kLongAgoAwake, kLongAgoAwake};
@@ -112,12 +130,13 @@ std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
   node_status.extra_timeout = extra_timeout();
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && node_status == ours_.node_status)
     return std::nullopt;
-  ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, latest_.sent, node_status};
+  ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, to_echo_, node_status};
   distance_.OnHeartbeatSent();
   if (node_status.lease > 0s) {
     // The mate counts from when it sent the echoed heartbeat, which was before that arrived; 1% covers drift.
     lease_granted_until_ =
-        std::max(lease_granted_until_, latest_arrived_at_ + node_status.lease + node_status.lease / 100);
+        std::max(lease_granted_until_, to_echo_arrived_at_ + node_status.lease + node_status.lease / 100);
+    if (to_echo_.process != latest_.sent.process) granted_to_others_until_ = lease_granted_until_;
   }
   encoded_.clear();
   AppendRecord(encoded_, ours_);

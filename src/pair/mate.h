@@ -31,8 +31,10 @@ class Mate {
   // What the host is to send in place of our heartbeats when this process has died.
   Bytes OurDeathNotice() const;
 
-  // The last that it said, however long ago.
+  // The last that it said, however long ago. Only a process that has once answered us is listened to.
   const NodeStatus& node_status() const { return latest_.node_status; }
+  // It will never promote on this record.
+  bool HasPromisedOn(const Record& record) const;
   // Of its loop.
   Duration silence() const { return std::min(Silence(Network::kLink), Silence(Network::kManagement)); }
   // Since it last showed that it has heard something new of us. That grows whichever direction has failed.
@@ -77,6 +79,7 @@ class Mate {
   Duration Silence(Network network) const { return watch_.AwakeSince(heard_at_[Index(network)]); }
   Duration UntilSilent(Network network) const;
   void OnDeath(const DeathNotice& notice);
+  void Echo(const Stamp& stamp);
   void ForgetProcess();
   void Believe(const Heartbeat& heartbeat);
   bool AnswersUs(const Heartbeat& heartbeat) const;
@@ -85,7 +88,8 @@ class Mate {
   const Watch& watch_;
 
   Heartbeat latest_{};
-  Instant latest_arrived_at_ = kLongAgo;
+  Stamp to_echo_{};  // the latest's, or that of a process which has yet to show that it is no recording
+  Instant to_echo_arrived_at_ = kLongAgo;
   std::array<uint64_t, 2> sequences_{};
   std::array<AwakeTime, 2> heard_at_{kLongAgoAwake, kLongAgoAwake};
   std::array<AwakeTime, 2> repeated_at_{kLongAgoAwake, kLongAgoAwake};
@@ -98,7 +102,7 @@ class Mate {
   bool has_died_ = false;
   Lease lease_held_;
   Instant lease_granted_until_ = kLongAgo;
-  Instant granted_to_predecessors_until_ = kLongAgo;
+  Instant granted_to_others_until_ = kLongAgo;
 
   Heartbeat ours_{};
   Bytes encoded_;

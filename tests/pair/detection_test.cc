@@ -22,6 +22,21 @@ TEST_F(Pair, DeathNoticeSparesTheSilenceAndTheLeaseButOnlyOfTheProcessThatItName
   EXPECT_LE(TimeTakeover(), 4ms);
 }
 
+// Such as a promise not to promote, on an edition that a later cluster has too.
+TEST_F(Pair, RecordingOfAnotherProcessSaysNothing) {
+  Heartbeat recording{.sequence = 1, .sent = {77, world_.now}, .node_status = a_->mate.node_status()};
+  recording.node_status.failsafe_on = world_.store.record->edition();
+  Bytes bytes;
+  AppendRecord(bytes, recording);
+  b_->running = false;
+  a_->reaches_arbiter = false;
+  Run(100ms);
+  a_->mate.OnHeartbeat(Network::kLink, bytes);
+  Run(1s);
+  EXPECT_EQ(a_->mate.node_status().failsafe_on, 0u);
+  EXPECT_TRUE(AWaitsForB()) << "the standby can still take over";
+}
+
 TEST_F(Pair, HungLoopIsTakenOverAfterTheMaxTimeout) {
   a_->vouched_for = true;
   EXPECT_NEAR(Milliseconds(TimeTakeover()), Milliseconds(b_->config.max_timeout), 4);

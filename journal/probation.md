@@ -2,7 +2,7 @@
 
 **Decision.** A primary that restarts resumes from its WAL, though that may have lost its last second. Each association is then on
 probation until its peer has shown that it stands where the WAL says. If any peer shows otherwise, the lineage ends and the application
-is told.
+is told. (It now takes [two peers](bug-one-peer-condemns-the-wal.md), where there are several.)
 
 What is left then goes to [the spool](spool.md), which replaced the salvage that this entry mentions.
 

@@ -20,6 +20,7 @@ struct Connection {
   Instant heard_before = kLongAgo;  // the time before that
   RequestDelay delay;
   int spool_requests = 0;  // not answered yet
+  bool disputes = false;   // in this term, it says that it has seen more of the lineage than we hold, or its end
 
   // At most one of these.
   std::optional<frame::Attach> candidacy;

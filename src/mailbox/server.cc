@@ -112,7 +112,7 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
                  [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
                  [&](const frame::LineageEnded& ended) {
-                   OnLineageEnded(connection, ended);
+                   if (service_ && ended.term == term_) OnDispute(connection, "the end of this node's lineage");
                    return Outcome();
                  },
                  [&](const auto& request) { return attachment ? attachment->requests().Execute(request) : Outcome(); }},
@@ -161,9 +161,7 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   const Share share = position.HolderOf(attach.worker) == attach.instance ? position.ShareOf(attach.worker) : Share{};
   const bool ahead = attach.received > position.offered || attach.accepted > position.LastRequestOf(share);
   if (ahead) {
-    saw_later_state_ = true;
-    log_.Write(Severity::kAlarm, "stale_state",
-               fmt::format("Application '{}' has seen later state than this node holds.", connection.application));
+    OnDispute(connection, "later state than this node holds");
   } else if (attach.worker != WorkerId{}) {
     OnWorkerAttach(connection, attach);
   } else if (position.owner == attach.instance) {
@@ -190,12 +188,26 @@ void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
   outbox_.SendNow(id, frame);
 }
 
-// The arbiter has forgotten the end, or this node has not heard of it. But the application has acted on it.
-void Server::OnLineageEnded(const Connection& connection, const frame::LineageEnded& ended) {
-  if (!service_ || ended.term != term_ || std::exchange(saw_later_state_, true)) return;
-  log_.Write(
-      Severity::kAlarm, "stale_state",
-      fmt::format("Application '{}' has seen the end of the lineage that this node serves.", connection.application));
+void Server::OnDispute(Connection& connection, std::string_view what) {
+  connection.disputes = true;
+  if (!disputers_.insert(connection.application).second) return;
+  log_.Write(Severity::kAlarm, "stale_state",
+             fmt::format("Application '{}' says that it has seen {}.", connection.application, what));
+}
+
+// An application may be lying. Its word ends the lineage only if the node has doubts of its own, or if no application
+// is left that it could wrong. Until then it is not served on that connection.
+void Server::WeighDisputes() {
+  std::set<std::string_view> disputing;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->disputes) disputing.insert(connection->application);
+  }
+  if (disputing.empty()) return;
+  const auto disputes = [&](const std::string& application) { return disputing.contains(application); };
+  const auto its_owner_disputes = [&](const auto& named_mailbox) { return disputes(named_mailbox.first); };
+  saw_later_state_ = saw_later_state_ || outbox_.doubts_state() ||
+                     (std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
+                      std::ranges::all_of(ApplicationsOf(config_), disputes));
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
@@ -293,11 +305,13 @@ void Server::Withdraw(Instant now) {
 
 void Server::ChangeTerm(Instant now) {
   ++term_;
+  disputers_.clear();
   saw_later_state_ = false;
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();
     connection->candidacy.reset();
+    connection->disputes = false;
     Announce(*connection);
   }
 }
@@ -329,6 +343,7 @@ Instant Server::Flush(Instant now) {
     if (service_) FreeReplicatedCommits();
   }
   if (connections_.empty()) return kNever;
+  if (!disputers_.empty()) WeighDisputes();
   Instant deadline = asked_at_ + frame::kRoleInterval;
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {

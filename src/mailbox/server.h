@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/codec.h"
 #include "base/event_log.h"
@@ -44,7 +45,8 @@ class Server {
   // After the gate has released what it can. Returns whether another turn would deliver more.
   bool Deliver();
 
-  // An application has seen more of this lineage than the store holds, or its end. The lineage must end here too.
+  // An application has seen more of this lineage than the store holds, or its end, and is believed. The lineage
+  // must end here too.
   bool saw_later_state() const { return saw_later_state_; }
   // The longest that an owner's latest requests waited to be read.
   Duration RequestsWait() const;
@@ -62,7 +64,8 @@ class Server {
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
-  void OnLineageEnded(const Connection& connection, const frame::LineageEnded& ended);
+  void OnDispute(Connection& connection, std::string_view what);
+  void WeighDisputes();
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void BeforeOwnerChanges(const std::string& application);
@@ -92,6 +95,7 @@ class Server {
   Instant proven_at_ = kLongAgo;
   Succession succession_;
   WorkerTimeout worker_timeout_;
+  std::set<std::string> disputers_;  // the applications that have done so in this term
   bool saw_later_state_ = false;
 };
 

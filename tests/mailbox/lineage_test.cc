@@ -98,6 +98,7 @@ TEST_F(Lineages, NodeThatResumesFromAnOldWalIsFoundOut) {
   application->Receive();
   machines[1].silent = true;
   Reboot(0);
+  a().from_wal = true;
   a().Serve(now, kFirst, {1}, old_wal);
   a().replica->Arrive(id, "under the same number");
   Run(3s);
@@ -111,6 +112,7 @@ TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
   Run();
   application->Receive();
   machines[0].silent = false;
+  a().cut_off = true;
   a().replica->Arrive(id, "of the ended lineage");
   Run(1s);
   EXPECT_FALSE(a().server.saw_later_state());

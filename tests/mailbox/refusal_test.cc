@@ -36,6 +36,25 @@ class Refusals : public Site {
   ConnectionId connection = a().Accept();
 };
 
+TEST_F(Refusals, OneApplicationsWordDoesNotEndALineageThatNothingElseSuspects) {
+  Write(frame::Hello{.application = "other"}, frame::LineageEnded{2});
+  Write(frame::Attach{.term = 2, .instance = {7}, .received = {1}}, frame::LineageEnded{2});
+  EXPECT_FALSE(a().server.saw_later_state());
+  EXPECT_EQ(a().counters.attachments, 0);
+  EXPECT_THAT(a().alarms, ::testing::ElementsAre("stale_state"));
+
+  a().cut_off = true;
+  a().Turn(now);
+  EXPECT_TRUE(a().server.saw_later_state());
+}
+
+TEST_F(Refusals, WordOfAllApplicationsEndsALineage) {
+  Write(frame::Hello{.application = "other"}, frame::LineageEnded{2});
+  connection = a().Accept();
+  Write(frame::Hello{.application = "app"}, frame::LineageEnded{2});
+  EXPECT_TRUE(a().server.saw_later_state());
+}
+
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }
 
 TEST_F(Refusals, AnythingBeforeHello) { ExpectRefusedAndHarmless("Hello must be", frame::Ping{}); }

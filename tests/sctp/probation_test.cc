@@ -204,6 +204,60 @@ TEST_F(OnProbation, SuccessorInheritsWhatIsStillUnproven) {
   EXPECT_EQ(Abort(), (Inbox::Down{id, CloseReason::kPeerAborted, true, false}));
 }
 
+class OnProbationWithAnotherPeer : public OnProbation {
+ protected:
+  OnProbationWithAnotherPeer() {
+    other.route.remote = kPeerSecond;
+    other.Connect();
+  }
+  void ExpectThatOnlyItsOwnHasEnded() {
+    EXPECT_FALSE(condemned());
+    EXPECT_EQ(inbox().downs, std::vector{(Inbox::Down{id, CloseReason::kGatewayFailed, true, true})});
+    EXPECT_EQ(peer.Take(kAbort).size(), 1u);
+    EXPECT_EQ(std::ranges::count(gateway.events, "wal_disputed"), 1);
+  }
+
+  ScriptedPeer other{gateway};
+};
+
+TEST_F(OnProbationWithAnotherPeer, OnePeersForgottenSendEndsOnlyItsAssociation) {
+  Resume();
+  Send(1);
+  peer.Send(peer.Sack(1));
+  ExpectThatOnlyItsOwnHasEnded();
+  EXPECT_EQ(inbox().confirmed, RequestNumber{});
+  EXPECT_EQ(inbox().failed_sends.at(0).second, SendOutcome::kUnknown);
+}
+
+TEST_F(OnProbationWithAnotherPeer, OnePeersForgottenShutdownEndsOnlyItsAssociation) {
+  Resume();
+  peer.Send(ScriptedPeer::Plain(kShutdownAck));
+  ExpectThatOnlyItsOwnHasEnded();
+}
+
+TEST_F(OnProbationWithAnotherPeer, OnePeerThatDiscardsOurSacksEndsOnlyItsAssociation) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(5, "x"));
+  Resend(5);
+  Resend(5);
+  ExpectThatOnlyItsOwnHasEnded();
+}
+
+TEST_F(OnProbationWithAnotherPeer, SecondPeerCondemnsTheWalButASecondAssociationDoesNot) {
+  ScriptedPeer twin{gateway};
+  twin.port += 1;
+  twin.Connect();
+  ScriptedPeer third{gateway};
+  third.route.remote = Ip("198.51.100.3");
+  third.Connect();
+  Resume();
+  peer.Send(peer.Sack(1));
+  twin.Send(twin.Sack(1));
+  EXPECT_FALSE(condemned());
+  other.Send(other.Sack(1));
+  EXPECT_TRUE(condemned());
+}
+
 TEST_F(OnProbation, IdsThatMayHaveBeenGivenOutAreNotGivenAgain) {
   Resume();
   Abort();

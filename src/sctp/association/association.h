@@ -86,7 +86,7 @@ class Association {
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
-  void HearTestimony(wire::Tsn tsn);
+  Outcome HearTestimony(wire::Tsn tsn);
   Outcome DropMalformed(Reading& reading);
   Route ReplyRoute(const Reading& reading) const;
 

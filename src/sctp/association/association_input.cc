@@ -98,16 +98,16 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
     peer_repeats_ = received.Contains(Unwrap(data->tsn, received.cumulative()));
   }
   if (Outcome outcome = receiver_.OnData(*data, reading.incoming, reading.replies)) return outcome;
-  if (probation_) HearTestimony(data->tsn);
-  return std::nullopt;
+  return probation_ ? HearTestimony(data->tsn) : std::nullopt;
 }
 
-void Association::HearTestimony(wire::Tsn tsn) {
+Outcome Association::HearTestimony(wire::Tsn tsn) {
   using Verdict = InboundProbation::Verdict;
   const ReceivedTsns& received = tcb_.inbound.received;
   const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), received, context_.now);
-  if (verdict == Verdict::kForgotten) context_.Condemn(tcb_, "discards our SACKs, because it has had later ones");
   if (verdict != Verdict::kOpen) probation_.reset();
+  if (verdict != Verdict::kForgotten) return std::nullopt;
+  return context_.Accuse(tcb_, "discards our SACKs, because it has had later ones");
 }
 
 Outcome Association::OnSack(const wire::Chunk& chunk, Reading& reading) {
@@ -128,7 +128,7 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
 
 Outcome Association::OnShutdownAck(Reading& reading) {
   if ((tcb_.probation.inbound || tcb_.probation.outbound) && tcb_.state < State::kShutdownSent) {
-    context_.Condemn(tcb_, "answers a SHUTDOWN that we do not remember");
+    if (Outcome outcome = context_.Accuse(tcb_, "answers a SHUTDOWN that we do not remember")) return outcome;
   }
   return closer_.OnShutdownAck(ReplyRoute(reading), reading.replies);
 }

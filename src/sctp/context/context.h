@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/event_log.h"
+#include "sctp/context/ending.h"
 #include "sctp/context/recent_shutdowns.h"
 #include "sctp/context/work.h"
 #include "sctp/state/store.h"
@@ -48,6 +49,7 @@ struct Context {
   size_t window_limit = SIZE_MAX;  // while the link cannot take all that the peers would send
   Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
+  std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
   bool condemned = false;
   RecentShutdowns shutdowns{started};
   Duration work{};                      // in all; see work.h
@@ -84,8 +86,9 @@ struct Context {
     ++counters.malformed_packets;
     Complain("malformed_packet", what, route);
   }
-  // The peer of an association on probation has shown that the WAL was not the latest.
-  void Condemn(const Tcb& witness, std::string_view testimony);
+  // The peer of an association on probation has shown that the WAL was not the latest. It may be lying, so that ends
+  // only its association. The whole state is condemned once a second peer agrees, or if there is no other.
+  [[nodiscard]] Outcome Accuse(const Tcb& witness, std::string_view testimony);
 };
 
 // Such as "association 7 (192.0.2.1 port 2905)", with the peer's name before the address if it has one.

@@ -30,11 +30,11 @@ void Sender::AskPosition(Bundler& bundler) {
   if (destination.retransmit_at == kNever) destination.retransmit_at = context_.now + destination.rto.value();
 }
 
+// Returns false if the peer has more than the WAL knows to have been sent.
 bool Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   const Tsn horizon = outstanding_.horizon();
   const auto is_forgotten = [&](const wire::GapBlock& gap) { return cumulative + gap.end >= horizon; };
   if (cumulative >= horizon || (sack && std::any_of(sack->gaps.begin(), sack->gaps.end(), is_forgotten))) {
-    context_.Condemn(tcb_, "has acknowledged sends that we do not remember");
     return false;
   }
   if (cumulative.next() == horizon && (sack || IsShutdownWholeAnswer())) {

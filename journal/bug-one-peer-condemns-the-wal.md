@@ -1,0 +1,15 @@
+# One peer's false SACK ended every association
+
+Review: B17, X2. Status: mended.
+
+**How it showed.** After a resumption from the WAL, a peer acknowledged a TSN that had never been sent. All associations of all peers were aborted.
+
+**Cause.** The probation believed its first witness.
+
+**Fix.** `Context::Accuse` ends the witness's own association, as one of which messages may be missing both ways, and raises `wal_disputed`. The lineage ends
+when a second peer says the same, or if no other peer has an association. A peer is a name of the configuration, or else the address of the handshake.
+
+**Test.** `OnProbationWithAnotherPeer.*`.
+
+**Cost.** An old WAL that only one of several peers can give away no longer ends the lineage, unless an application knows too. That peer's association
+still ends with its notice, and the others keep their own probation. The first witness is not remembered through a takeover.

@@ -1,7 +1,7 @@
 """Defects planted in the capture."""
 
 import pytest
-from recorded_run import Chunk, Origin, Seen
+from recorded_run import MS, Chunk, Origin, Seen
 
 ENDS = [Origin.A, Origin.PEERS]
 
@@ -42,6 +42,32 @@ def test_an_abort_that_answers_a_late_packet_is_normal_even_once_the_association
 def test_an_init(run, origin):
     run.capture.copy(data_from(run, origin), type=Chunk.INIT, tag=0, tsn=12345)
     run.assert_finds(init=1)
+
+
+@pytest.mark.parametrize(
+    "but", [None, "nothing failed", "the address was in use", "the burst was over", "the gateway sent it"]
+)
+def test_an_init_that_waited_in_the_peers_host_for_a_dead_address_is_older_than_the_association(run, but):
+    capture, abort = run.capture, run.fault("abort")
+    echo = capture[capture.where(abort["begin_ns"], type=Chunk.ECHO)[0]].copy()
+    opened, unused_address = echo["time_ns"], capture.rows["destination"].max() + 1
+
+    def send(after_ms, **fields):
+        at = opened + after_ms * MS
+        fields = {name: echo[name] for name in ("origin", "source", "source_port", "destination_port")} | fields
+        fields = dict(kind=Seen.FIRST_CHUNK, time_ns=at, destination=unused_address) | fields
+        capture.copy(0, capture.where(at)[0] - 1, **fields)
+
+    if but != "nothing failed":
+        outage = dict(do="cut-peers", target="standby", host="b", begin_ns=abort["begin_ns"], end_ns=int(opened) + MS)
+        run.manifest["faults"].append(abort | outage)
+    for after_ms in {"the address was in use": [50], "the burst was over": range(100, 300, 50)}.get(but, []):
+        send(after_ms, type=Chunk.HEARTBEAT_ACK, tag=echo["tag"])
+    back = dict(origin=Origin.A, source=echo["destination"], destination=echo["source"])
+    back |= dict(source_port=echo["destination_port"], destination_port=echo["source_port"])
+    send(300, type=Chunk.HEARTBEAT_ACK, tag=echo["tag"])
+    send(300, type=Chunk.INIT, tag=0, tsn=12345, **(back if but == "the gateway sent it" else {}))
+    run.assert_finds(init=1) if but else run.assert_passes()
 
 
 @pytest.mark.parametrize("origin", ENDS)

@@ -33,7 +33,7 @@ Flow::Event Flow::Follow(const Sighting& chunk, Direction direction) {
     return OnOwnChunk(chunk, direction);
   }
   if (std::count(past_tags_.begin(), past_tags_.end(), chunk.tag) != 0) return Event::kStray;
-  if (chunk.type == ChunkType::kCookieEcho) return OnCookieEcho(chunk.tag, direction);
+  if (chunk.type == ChunkType::kCookieEcho) return OnCookieEcho(chunk, direction);
   // An unused offer's tag is that of a handshake which lost to another (RFC 9260, 5.2).
   return IsLive() && FindOffer(chunk.tag) == nullptr ? Event::kTagChange : Event::kStray;
 }
@@ -61,13 +61,13 @@ Flow::Event Flow::OnOwnChunk(const Sighting& chunk, Direction direction) {
 }
 
 // The echo says which of the INIT-ACKs the initiator took, and that one says which INIT it answered.
-Flow::Event Flow::OnCookieEcho(uint32_t tag, Direction direction) {
-  const Offer* responder = FindOffer(tag);
+Flow::Event Flow::OnCookieEcho(const Sighting& echo, Direction direction) {
+  const Offer* responder = FindOffer(echo.tag);
   const Offer* initiator = responder != nullptr ? FindOffer(responder->answers) : nullptr;
   const Event event = IsLive() ? Event::kTagChange : Event::kStray;
   if (initiator == nullptr) return event;
   for (const uint32_t past : latest_.tags) PushBounded(past_tags_, past);
-  latest_ = {.state = State::kOpening};
+  latest_ = {.state = State::kOpening, .opened = TimeOf(echo.time_ns)};
   latest_.tags[direction] = responder->tag;
   latest_.tags[Opposite(direction)] = initiator->tag;
   latest_.data[direction] = TsnWindow(initiator->initial_tsn);

@@ -15,6 +15,7 @@ class Flow {
 
     ByDirection<uint32_t> tags{};  // Those of the packets that travel that way.
     State state = State::kClosed;
+    Time opened;  // By its first COOKIE ECHO.
     ByDirection<TsnWindow> data;
     bool disowned = false;
     size_t term = 0;  // The latest in which the gateway has sent DATA or a SACK.
@@ -44,7 +45,7 @@ class Flow {
   bool IsLive() const;
   const Offer* FindOffer(uint32_t tag) const;
   void Remember(const Sighting& initiation);
-  Event OnCookieEcho(uint32_t tag, Direction direction);
+  Event OnCookieEcho(const Sighting& echo, Direction direction);
   Event OnOwnChunk(const Sighting& chunk, Direction direction);
 
   Association latest_;

@@ -14,6 +14,9 @@ namespace {
 // From the drill's command to the last ABORT of a peer with many associations.
 constexpr Duration kLongestAbort = 2s;
 
+// What has waited in a peer's host for an answer to ARP leaves within this time. It has waited for longer.
+constexpr Duration kBurst = 100ms;
+
 // An acknowledged TSN can be sent again by a machine that slept through the acknowledgement, or whose SACK was lost.
 Duration TsnMemory(const Run& run) {
   Duration longest{0};
@@ -29,6 +32,18 @@ struct Host {
   std::optional<size_t> gateway_address;
 };
 
+// The latest pause in what one address of a peer sends to one of the gateway's.
+struct Pause {
+  Time begin;
+  Time end;
+  Time last_packet;
+
+  void OnPacket(Time now) {
+    if (now - last_packet > kBurst) begin = last_packet, end = now;
+    last_packet = now;
+  }
+};
+
 struct Capture {
   BinaryFile<Sighting> file;
   const Sighting* next = nullptr;
@@ -36,6 +51,8 @@ struct Capture {
   bool complete = false;
   std::optional<unsigned> next_forwarded_in;  // The residue of an epoch, for the next packet and for the one in hand.
   std::optional<unsigned> forwarded_in;
+  absl::flat_hash_map<std::pair<uint16_t, uint16_t>, Pause> pauses;  // By source and destination.
+  Pause pause;                                                       // That of the packet in hand, if it is a peer's.
 };
 
 class WireReader {
@@ -71,11 +88,16 @@ class WireReader {
         return;
       case Sighting::Kind::kFirstChunk:
         capture.forwarded_in = std::exchange(capture.next_forwarded_in, std::nullopt);
+        if (sighting.origin == Origin::kPeers) {
+          Pause& pause = capture.pauses[{sighting.source, sighting.destination}];
+          pause.OnPacket(time_);
+          capture.pause = pause;
+        }
         CountPacket(sighting, capture.hosts[sighting.destination]);
         [[fallthrough]];
       case Sighting::Kind::kNextChunk:
         const Host& far_end = capture.hosts[sighting.origin == Origin::kPeers ? sighting.source : sighting.destination];
-        if (far_end.peer && time_ <= run_.end) ReadChunk(sighting, *far_end.peer, capture.forwarded_in);
+        if (far_end.peer && time_ <= run_.end) ReadChunk(sighting, *far_end.peer, capture);
     }
   }
 
@@ -103,7 +125,7 @@ class WireReader {
     if (destination.gateway_address) ++wire_.to_address.at(*destination.gateway_address)[bins_.Of(time_)];
   }
 
-  void ReadChunk(const Sighting& chunk, size_t peer, std::optional<unsigned> forwarded_in) {
+  void ReadChunk(const Sighting& chunk, size_t peer, const Capture& capture) {
     const Direction direction = chunk.origin == Origin::kPeers ? kInbound : kOutbound;
     const uint32_t ports = direction == kInbound ? uint32_t{chunk.source_port} << 16 | chunk.destination_port
                                                  : uint32_t{chunk.destination_port} << 16 | chunk.source_port;
@@ -120,6 +142,7 @@ class WireReader {
         if (direction == kOutbound || !WasToldToAbort(peer)) FindRestart(Defect::kAbort, chunk, peer);
         return;
       case Flow::Event::kInit:
+        if (direction == kInbound && WasHeldBack(capture.pause, flow.latest())) return;
         return FindRestart(Defect::kInit, chunk, peer);
       case Flow::Event::kTagChange:
         return FindRestart(Defect::kTagChange, chunk, peer);
@@ -132,7 +155,7 @@ class WireReader {
           ReadAcknowledgement(chunk, Opposite(direction), flow.latest());
         }
         if (direction == kOutbound && (chunk.type == ChunkType::kData || chunk.type == ChunkType::kSack)) {
-          CheckTerm(chunk, flow.latest(), peer, forwarded_in);
+          CheckTerm(chunk, flow.latest(), peer, capture.forwarded_in);
         }
     }
   }
@@ -170,6 +193,16 @@ class WireReader {
     if (!term || *term < association.term) return Find(Defect::kStaleOutput, chunk, peer);
     association.term = *term;
     wire_.first_output[*term] = std::min(wire_.first_output[*term], time_);
+  }
+
+  // While an address is dead, a peer's host keeps its packets for it, the INITs of a dial that it then gives up too.
+  // They come in one burst when the address answers, and are older than an association that has opened meanwhile.
+  bool WasHeldBack(const Pause& pause, const Flow::Association& association) const {
+    const auto explains = [&](const Fault& fault) {
+      return std::max(fault.begin, pause.begin) < std::min(fault.end, pause.end);
+    };
+    return pause.begin < association.opened && association.opened < pause.end && time_ - pause.end < kBurst &&
+           std::any_of(run_.faults.begin(), run_.faults.end(), explains);
   }
 
   bool WasToldToAbort(size_t peer) const {

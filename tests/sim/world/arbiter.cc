@@ -47,6 +47,7 @@ void Arbiter::Serve(const pair::ArbiterRequest& request) {
     run_.Trace("arbiter", "an offer is {}", record.holders.vacant ? "posted" : "taken");
     return run_.Count("arbiter: an offer was posted or taken");
   }
+  last_written_ = record;
   if (!before.record || before.record->epoch != record.epoch) {
     run_.Count(fmt::format("epoch: {}", Describe(record.reason)));
   }

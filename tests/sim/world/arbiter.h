@@ -16,6 +16,8 @@ class Arbiter {
 
   const pair::Reading& reading() const { return history_.back(); }
   const std::vector<pair::Reading>& history() const { return history_; }
+  // The truth, which a wiped or restored arbiter has forgotten.
+  const std::optional<pair::Record>& last_written() const { return last_written_; }
   // When a record of another lineage first followed one of this lineage, if one has.
   std::optional<Instant> EndOf(const Lineage& lineage) const;
 
@@ -31,6 +33,7 @@ class Arbiter {
   Fabric& fabric_;
   Action on_swap_;
   std::vector<pair::Reading> history_;
+  std::optional<pair::Record> last_written_;
   std::vector<std::pair<Lineage, std::optional<Instant>>> lineages_;  // each with its end
 };
 

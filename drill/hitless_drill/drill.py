@@ -20,6 +20,7 @@ from .workload import profiles, schedule
 
 _SETUP_TIMEOUT_S = 30
 _DRAIN_TIMEOUT_S = 4
+_LONGEST_BACK_OFF_S = 64  # Past RFC 9260's RTO.Max.
 _POLL_S = 0.25
 _FLEET_POLL_S = 1
 _HASTY_POLL_S = 0.03  # While the drill is waiting for the answers.
@@ -187,8 +188,17 @@ class Drill:
         live = [player for player in self._players if player.running]
         await until(lambda: all(player.status_asked_ns > began_ns for player in live), 2)
         while not (now := self.tally()).balanced:
-            if not await until(lambda: self.tally() != now, self._drain_timeout_s(now)):
+            if await until(lambda: self.tally() != now, limit_s := self._drain_timeout_s(now)):
+                continue
+            # The run has failed, and what is left to find out is whether the messages are lost or late.
+            if not (
+                now.waiting
+                and self._counts_must_agree()
+                and await until(lambda: self.tally() != now, _LONGEST_BACK_OFF_S)
+            ):
                 break
+            complaint = f"{now.waiting:,} messages were waiting after the load, and none moved for over {limit_s:g} s."
+            self.subject.failures.append(complaint)
         workload = self.setting.workload
         if workload.peers.churn_per_s:  # The counts do not show a close that has only its handshake left to do.
             await asyncio.sleep(
@@ -197,6 +207,16 @@ class Drill:
         limit_s = workload.expect.redundant_s
         if limit_s and self.setting.subject == "pair":  # A machine that came back late has its full time too.
             await until(lambda: not (self.subject.is_in("resyncing") or self.subject.awaits_spare()), limit_s)
+
+    def _counts_must_agree(self):
+        """Nothing in this run makes a player forget what it has counted, or count it twice."""
+        workload = self.setting.workload
+        return (
+            self.setting.subject == "pair"
+            and workload.expect.restarts == "none"
+            and (workload.application.placement, workload.application.workers) == ("remote", 1)
+            and not any(blow.fault.target in ("peer", "application") for blow in self.injector.blows)
+        )
 
     def _drain_timeout_s(self, now):
         """A late message must not be taken for a lost one. But once something has died, the counts may never agree."""

@@ -9,7 +9,7 @@ BUSY = '^(sim\.|model\.|fuzz_|build_fuzzers)'
 SCRIPTS = $(shell git ls-files '*.py')
 SOURCES = $(shell git ls-files '*.cc' '*.h' '*.c' ':!reference-peer')
 
-.PHONY: all setup demo test mutants bench stalls held acceptance package format lint clean
+.PHONY: all setup demo test mutants promises bench stalls held acceptance package format lint clean
 
 all: setup
 	cmake --preset $(PRESET)
@@ -41,6 +41,11 @@ endif
 # Plants bugs one by one, each in a copy of the tree, and demands that the tests catch them. MUTANTS may name some.
 mutants: setup
 	/usr/bin/python3 -B tests/mutants/plant.py $(MUTANTS)
+
+# Checks docs/promises.md from outside, which needs root and ten cores. PROMISES holds scenarios and options of run.py.
+promises: all
+	out=$$(mktemp -d $(abspath $(BUILD))/promises-XXXX); tests/promises/run.py . $$out $(PROMISES); status=$$?; \
+	  tests/promises/verdicts.py $$out >$$out/verdicts.md && echo "The verdicts: $$out/verdicts.md" && exit $$status
 
 # These measure what docs/results/ lacks for this commit, and rewrite the tables. BENCH holds options of hitless-bench.
 bench stalls held acceptance: all

@@ -1,0 +1,324 @@
+// An application on the public C interface, with open-loop traffic of its own.
+// With mode=twin all that it does goes through hitless_commit, and its schedule is in the checkpoint.
+// With mode=worker it goes through hitless_commit_progress, and each association has a checkpoint.
+// In every mode it reads and releases spools, and logs each message's name.
+//   app log= control= key= a= b= rate= seed= mode=plain|twin|worker [buffer=] [size=] [unordered=] [connects=PER_SECOND
+//   peers=]
+#include <hitless/hitless.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "common.h"
+
+namespace {
+
+struct Association {
+  uint64_t id;
+  uint32_t conn;
+  uint64_t close_at;
+};
+struct Checkpoint {
+  uint64_t tenure, commit, due;  // a tenure is one spell as the owner
+};
+
+Log* out;
+Control* control;
+hitless_client* client;
+bool commits, worker, owner, dirty, spool_open, spool_ended;
+uint8_t spool_flags;
+Checkpoint state;
+uint64_t next_id;
+std::vector<Association> up;
+std::map<uint64_t, uint32_t> conns, spooled_conns;
+std::map<uint64_t, uint64_t> progress;                 // a worker's, since its last commit
+std::deque<std::pair<uint64_t, uint64_t>> unaccepted;  // a ticket, and the message or commit that it stands for
+
+// Whether to commit this deliberate error now. The self-test asks for each once.
+enum Plant {
+  kLoseIn = 1,
+  kRepeatIn,
+  kSwapIn,
+  kCorruptIn,
+  kLoseOut,
+  kRepeatOut,
+  kSwapOut,
+  kCorruptOut,
+  kLoseSpooled,
+  kRepeatSpooled,
+  kRenameSpooled
+};
+bool Planted(Plant what) { return control->plant == what && (control->plant = 0, true); }
+
+uint32_t ConnOf(const hitless_association& a) {
+  const std::string first(a.peer_addresses, strcspn(a.peer_addresses, " "));
+  return first.empty()
+             ? 0
+             : atoi(&first[first.rfind('.') + 1]) << 16 | (a.peer_port == kSctpPort ? a.local_port : a.peer_port);
+}
+bool Churns(uint32_t conn) { return (conn & 0xffff) >= kChurnPorts; }
+
+void Opened(const hitless_association& a) {
+  const uint32_t conn = conns[a.association] = ConnOf(a);
+  if (conn >> 16 != kHostile) up.push_back({a.association, conn, Churns(conn) && conn % 2 ? Now() + DrawGap(1.5) : 0});
+}
+
+uint64_t NameOf(const hitless_name& name) {
+  return uint64_t(Hash(&name.lineage, 8, 0) | 1) << 48 | uint64_t(Hash(&name, sizeof name, 1) & 0xffff) << 32 |
+         Hash(&name, sizeof name, 2);
+}
+
+Record Described(const hitless_event& e, uint32_t conn) {
+  const hitless_message& m = e.message;
+  Record r = Describe(e.type == HITLESS_MESSAGE ? kReceive : kSendFailed, conn,
+                      m.stream | (m.unordered ? kUnordered : 0), m.payload_protocol, m.payload, m.size);
+  r.flags = e.flags, r.name = NameOf(e.name);
+  return r;
+}
+
+Checkpoint Read(const void* data, size_t size) {
+  Checkpoint c{.due = Now()};
+  if (size == sizeof c) memcpy(&c, data, size);
+  return c;
+}
+
+void Received(const Record& r) {
+  static Record held;
+  if (Planted(kLoseIn)) return;
+  if (Planted(kRepeatIn)) out->Add(r);
+  if (Planted(kSwapIn)) return void(held = r);
+  Record copy = r;
+  copy.hash ^= Planted(kCorruptIn);
+  out->Add(copy);
+  if (held.type && held.conn == r.conn && held.stream == r.stream) out->Add(held), held = {};
+}
+
+// The hostile peer gets echoes, so that it has something to lie about.
+bool IsHostile(const hitless_event& e) {
+  if (e.type == HITLESS_UP) conns[e.association] = ConnOf(e.associations[0]);
+  if (!e.association || conns[e.association] >> 16 != kHostile) return false;
+  hitless_message echo = e.message;
+  echo.association = e.association;
+  if (e.type == HITLESS_MESSAGE && !commits) hitless_send(client, &echo, 0, nullptr);
+  return true;
+}
+
+void Handle(const hitless_event& e) {
+  if (IsHostile(e)) return;
+  Record r{.conn = conns[e.association], .flags = uint8_t(e.flags)};
+  if (worker && e.sequence && e.association) progress[e.association] = e.sequence;
+  switch (e.type) {
+    case HITLESS_MESSAGE:
+    case HITLESS_SEND_FAILED:
+      r = Described(e, r.conn), dirty = true;
+      return e.type == HITLESS_MESSAGE ? Received(r) : out->Add(r);
+    case HITLESS_UP:
+      Opened(e.associations[0]);
+      r.conn = up.back().conn, r.type = kUp, dirty = true;
+      break;
+    case HITLESS_DOWN:
+      std::erase_if(up, [&](const Association& a) { return a.id == e.association; });
+      r.aux = e.reason, r.type = kDown, dirty = true;
+      break;
+    case HITLESS_RESUMED:
+      state = Read(e.checkpoint, e.checkpoint_size);
+      if (Now() - state.due > 5e9) state.due = Now();  // after a long outage, do not make up for all of it at once
+      r.id = state.tenure, r.aux = state.commit, r.hash = e.generation, r.type = kResumed;
+      r.len = state.tenure = __atomic_add_fetch(&control->tenures, 1, __ATOMIC_SEQ_CST);
+      state.commit = 0, next_id = (1000 + state.tenure) << 40, owner = true, dirty = false;
+      up.clear(), unaccepted.clear(), progress.clear();
+      out->Add(r);
+      for (size_t i = 0; i < e.association_count; ++i) {
+        Opened(e.associations[i]);
+        if (!worker) continue;
+        const Checkpoint c = Read(e.progress[i].checkpoint, e.progress[i].checkpoint_size);
+        out->Add({.id = c.tenure, .aux = c.commit, .conn = up.back().conn, .type = kInherited});
+      }
+      return;
+    case HITLESS_DEPOSED:
+      owner = false, r.type = kDeposed;
+      break;
+    case HITLESS_LOST:
+      owner = false, r.type = kLost;
+      break;
+    case HITLESS_ACCEPTED:
+      for (; !unaccepted.empty() && unaccepted.front().first <= e.ticket; unaccepted.pop_front())
+        r.id = unaccepted.front().second, r.type = kAccepted;
+      break;
+    case HITLESS_SPOOLED: {
+      const Checkpoint c = Read(e.checkpoint, e.checkpoint_size);
+      r.id = c.tenure, r.aux = c.commit, r.name = NameOf(e.name), r.len = e.spooled_messages, r.type = kSpooled;
+      spool_open = true, spool_ended = false, spool_flags = kFromSpool | (e.flags & (kLate | kExact));
+      spooled_conns.clear();
+      printf("%.3f spooled: flags %u, %lu messages, %lu sends\n", Now() / 1e9, e.flags, e.spooled_messages,
+             e.spooled_sends),
+          fflush(stdout);
+      break;
+    }
+    case HITLESS_ANSWERED:
+      r.conn = e.contexts[0], r.aux = e.answer, r.type = kDialFailed;
+      break;
+    case HITLESS_REFUSED:
+      fprintf(stderr, "%s: %s\n", e.endpoint, e.refusal);
+      break;
+    case HITLESS_PATH_CHANGED:
+      dirty = true;
+      break;
+    case HITLESS_REACHABILITY:
+    case HITLESS_WRITABLE:
+      break;
+  }
+  if (r.type) out->Add(r);
+  if (e.type == HITLESS_LOST || e.type == HITLESS_DEPOSED)
+    printf("%.3f %s\n", Now() / 1e9, e.type == HITLESS_LOST ? "lost" : "deposed"), fflush(stdout);
+}
+
+// One batch, between batches of live events. The log is its database, so it may release whatever it has read.
+void ReadSpool(size_t limit) {
+  size_t count = 0;
+  if (!spool_ended) {
+    const hitless_status status = hitless_read_spool(client, limit, 0, &count);
+    for (size_t i = 0; i < count; ++i) {
+      const hitless_event& e = *hitless_event_at(client, i);
+      if (e.type == HITLESS_UP) {
+        spooled_conns[e.association] = ConnOf(e.associations[0]);
+        continue;
+      }
+      Record r = Described(e, spooled_conns[e.association]);
+      if (r.conn >> 16 == kHostile) continue;
+      r.flags |= spool_flags;
+      const int64_t plant =
+          r.type == kReceive && control->plant >= kLoseSpooled ? control->plant : 0;  // each leads to the next
+      if (plant) control->plant = plant == kRenameSpooled ? 0 : plant + 1;
+      if (plant != kLoseSpooled) out->Add(r);
+      r.name += plant == kRenameSpooled;
+      if (plant > kLoseSpooled) out->Add(r);
+    }
+    spool_ended = status == HITLESS_END_OF_SPOOL || status == HITLESS_SPOOL_DAMAGED;
+    if (spool_ended) out->Add({.aux = status, .type = kSpoolEnd});
+    spool_open = spool_ended || status == HITLESS_OK || status == HITLESS_TIMED_OUT;
+  }
+  if (spool_ended)
+    spool_open = hitless_release_spool(client, 0) == HITLESS_TIMED_OUT;
+  else if (count && drand48() < .2)
+    hitless_release_spool(client, 0);
+}
+
+void Connect() {
+  static const double rate = Number("connects");
+  static uint64_t due;
+  if (!rate || !control->load || Now() < due) return;
+  due = Now() + DrawGap(rate);
+  const uint32_t peer = 1 + lrand48() % long(Number("peers")), port = kConnectPorts + control->connects,
+                 conn = peer << 16 | port;
+  control->connects = control->connects + 1;
+  if (hitless_connect(client, ("10.1.1." + std::to_string(peer)).c_str(), kSctpPort, conn, port, nullptr, nullptr) ==
+      HITLESS_OK)
+    out->Add({.conn = conn, .type = kDial});
+}
+
+void SendOne(hitless_message m, const Record& r) {
+  uint64_t ticket = 0;
+  if (Planted(kLoseOut)) return out->Add(r);
+  if (Planted(kRepeatOut)) hitless_send(client, &m, 0, nullptr);
+  std::string changed;
+  if (Planted(kCorruptOut))
+    changed.assign(static_cast<const char*>(m.payload), m.size), m.payload = (changed += '!').data(), ++m.size;
+  if (Planted(kSwapOut)) {
+    const std::string later = MakeMessage(++next_id, r.aux, 100);
+    hitless_message first = m;
+    first.payload = later.data(), first.size = later.size();
+    hitless_send(client, &first, 0, nullptr), hitless_send(client, &m, 0, nullptr);
+    return out->Add(r), out->Add(Describe(kSend, r.conn, r.stream, m.payload_protocol, later.data(), later.size()));
+  }
+  out->Add(r);  // first, in case this process is killed
+  if (hitless_send(client, &m, 0, &ticket) != HITLESS_OK) return out->Retract();  // refused, so never promised
+  unaccepted.push_back({ticket, r.id});
+}
+
+// A worker stamps an association that stays up in every commit, so that its successors can tell which took effect.
+hitless_status CommitProgress(const std::vector<hitless_message>& sends, uint64_t* ticket) {
+  const auto steady = std::ranges::find_if(up, [](const Association& a) { return !Churns(a.conn); });
+  const uint64_t stamped = steady == up.end() ? 0 : steady->id;
+  if (stamped) progress[stamped];
+  std::vector<hitless_progress> all;
+  for (auto [id, through] : progress)
+    all.push_back({id, through, id == stamped ? &state : nullptr, id == stamped ? sizeof state : 0});
+  return hitless_commit_progress(client, all.data(), all.size(), sends.data(), sends.size(), nullptr, 0, 0, ticket);
+}
+
+bool Commit(const std::vector<hitless_message>& sends) {
+  uint64_t ticket;
+  ++state.commit;
+  out->Add({.aux = state.commit, .type = kCommit});
+  if (const hitless_status status =
+          worker ? CommitProgress(sends, &ticket)
+                 : hitless_commit(client, sends.data(), sends.size(), &state, sizeof state, 0, &ticket))
+    return out->Add({.aux = status, .type = kCommitRefused}), false;
+  unaccepted.push_back({ticket, state.commit});
+  dirty = false, progress.clear();
+  return true;
+}
+
+void Work(double rate) {
+  const uint64_t now = Now();
+  if (!control->load || up.empty()) state.due = now;
+  std::deque<std::string> payloads;
+  std::vector<hitless_message> sends;
+  for (; state.due < now && payloads.size() < 500; state.due += DrawGap(rate)) {
+    const Association* a;
+    do a = &up[DrawZipf(up.size())];
+    while (Spared(a->conn));
+    const std::string& p = payloads.emplace_back(MakeMessage(++next_id, state.due, DrawSize()));
+    const hitless_message m{a->id,
+                            next_id,
+                            p.data(),
+                            p.size(),
+                            Protocol(next_id),
+                            uint16_t(DrawZipf(kStreams)),
+                            uint16_t(DrawUnordered() != 0)};
+    const Record r =
+        Describe(kSend, a->conn, m.stream | (m.unordered ? kUnordered : 0), m.payload_protocol, p.data(), p.size());
+    if (commits)
+      sends.push_back(m), out->Add(r);
+    else
+      SendOne(m, r);
+  }
+  if (commits && (dirty || !sends.empty()) && !Commit(sends) && !sends.empty()) Commit({});
+  for (Association& a : up)
+    if (a.close_at && a.close_at < now && hitless_shutdown(client, a.id, nullptr) == HITLESS_OK) a.close_at = 0;
+  Connect();
+}
+
+}  // namespace
+
+int main(int, char** argv) {
+  arguments = argv;
+  out = new Log(Option("log"));
+  control = static_cast<Control*>(Map(Option("control"), 4096));
+  commits = Option("mode") != "plain", worker = Option("mode") == "worker";
+  srand48(Number("seed"));
+  const std::string key = Option("key"), a = Option("a"), b = Option("b");
+  const char* endpoints[] = {a.c_str(), b.c_str()};
+  const hitless_options options{.size = sizeof options,
+                                .application = "check",
+                                .endpoints = endpoints,
+                                .endpoint_count = 2,
+                                .key_file = key.c_str(),
+                                .receive_buffer = size_t(Number("buffer")),
+                                .flags = uint32_t(HITLESS_REPORT_ACCEPTANCE | (worker    ? HITLESS_WORKER
+                                                                               : commits ? HITLESS_MANUAL_COMMIT
+                                                                                         : 0))};
+  char error[256];
+  if (!(client = hitless_open(&options, error, sizeof error))) return fprintf(stderr, "%s\n", error), 2;
+  for (const double rate = Number("rate");;) {
+    const size_t limit = control->app_slow_us ? 16 : 4096;
+    const size_t count = control->app_deaf ? 0 : hitless_receive(client, limit, 0);
+    for (size_t i = 0; i < count; ++i) Handle(*hitless_event_at(client, i));
+    if (owner) Work(rate);
+    if (owner && spool_open && !control->app_deaf) ReadSpool(std::min<size_t>(limit, 512));
+    if (count < 512) usleep(500 + control->app_slow_us);
+  }
+}

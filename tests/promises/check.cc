@@ -1,0 +1,443 @@
+// Compares the peers' logs, the application's and the capture. It knows nothing of the faults: run.py decides what is
+// excused.
+//   check DIR mode=plain|twin|worker  prints  "count NAME N", "finding NAME N TIME CONN DETAIL" and "stall DIRECTION
+//   PEER TIME MS" check DIR dump=CONN  prints every record of one association instead
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <ranges>
+#include <unordered_map>
+#include <vector>
+
+#include "common.h"
+
+namespace {
+
+enum Direction { kIn, kOut };  // in is from the peer to the application
+const std::string kNames[] = {"in", "out"};
+
+struct Tenure {  // one spell of one process as the owner
+  const Record* resumed = nullptr;
+  const Log* process = nullptr;
+  std::vector<std::pair<uint64_t, const Record*>> committed;
+  uint64_t accepted = 0, kept = 0, spooled = 0;
+  bool lost = false, last = false;
+};
+struct Step {
+  const Record* record;
+  const Tenure* tenure;
+};
+struct Message {
+  const Record* sent;
+  uint32_t position;  // among the association's sends in this direction
+  bool accepted = false, on_wire = false, acked = false, cumulatively = false, never_sent = false;
+  bool abandoned = false;  // never accepted, and its sender was killed or deposed
+  const Record* received = nullptr;
+  const Tenure *tenure = nullptr, *listed = nullptr;
+};
+struct Chunk {
+  uint64_t id = 0;
+  uint32_t hash = 0;
+  uint8_t flags = 0;
+  bool seen = false, gap_acked = false;
+};
+struct Flow {  // one direction of one association
+  uint32_t sends = 0, last_position[kStreams] = {}, base = 0, tag = 0;
+  int64_t cumulative = -1;
+  std::vector<Chunk> chunks;  // by TSN - base
+  uint32_t window = 0;        // the last that was advertised
+  bool drained() const {
+    return cumulative + 1 == int64_t(chunks.size()) && window > kMaxSize;
+  }  // so nothing holds the sender back
+};
+struct Association {
+  Flow flow[2];
+  const Record *dial = nullptr, *peer_up = nullptr, *peer_down = nullptr, *app_up = nullptr, *app_down = nullptr;
+  const Record* dial_failed = nullptr;
+  uint8_t told = 0;
+  uint16_t lineage = 0;
+  size_t served_in = -1;     // the last reign whose primary sent it DATA or a SACK
+  uint64_t established = 0;  // when the first COOKIE ACK passed
+  bool failed() const { return (peer_down && peer_down->aux) || (app_down && app_down->aux); }
+};
+struct Reign {  // a time throughout which this machine was certainly the primary
+  uint64_t from, to;
+  bool b;
+};
+
+std::map<std::string, uint64_t> counts;
+std::map<std::tuple<std::string, uint64_t, uint32_t>, std::tuple<uint64_t, uint64_t, uint32_t, std::string>> findings;
+std::map<std::tuple<int, int, uint64_t>, uint64_t> stalls;
+std::unordered_map<uint32_t, Association> associations;
+std::unordered_map<uint64_t, Message> messages[2];
+std::vector<uint64_t> losses;  // when the application got Lost, or a fresh Resumed
+std::map<uint64_t, Tenure> tenures;
+std::map<uint16_t, const Record*> exact_spools;  // by lineage
+std::vector<std::pair<uint64_t, const Record*>> names;
+
+// Findings of one kind are gathered by the peer, and by the tenth of a second.
+void Find(const std::string& name, const Record& r, const std::string& detail = "") {
+  auto& [count, time, conn, text] = findings[{name, r.time / 100000000, r.conn >> 16}];
+  if (!count++) time = r.time, conn = r.conn, text = "id=" + std::to_string(r.id) + " " + detail;
+}
+
+// What the application did in the end. Where it commits, only the commits count that are shown to have taken effect.
+std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::string& mode, const Log& wire) {
+  const bool commits = mode != "plain";
+  for (const Log& log : logs) {
+    Tenure* tenure = nullptr;
+    std::vector<const Record*> open;
+    for (const Record* r = log.begin(); r != log.end(); ++r) {
+      const auto shown = [&] { tenures[r->id].kept = std::max(tenures[r->id].kept, r->aux); };
+      if (r->type == kResumed) {
+        tenure = &tenures[r->len], tenure->resumed = r, tenure->process = &log, open.clear(), shown();
+        if (r->flags & kFresh) losses.push_back(r->time);
+      } else if (r->type == kInherited) {
+        shown();
+      } else if (r->type == kSpooled) {
+        ++counts[r->flags & kExact ? "spools_exact" : "spools_inexact"],
+            counts["spools_late"] += bool(r->flags & kLate);
+        if (r->flags & kExact) exact_spools[r->name >> 48] = r;
+        tenures[r->id].spooled = std::max(tenures[r->id].spooled, r->aux);
+      } else if (r->type == kSpoolEnd) {
+        if (r->aux != 8) Find("spool_damaged", *r);
+      } else if (r->type == kLost) {
+        losses.push_back(r->time), Find("application_told_lost", *r), tenure->lost = true;
+      } else if (r->type == kDeposed) {
+        ++counts["deposed"];
+        if (!commits) Find("deposed_without_rival", *r);
+      } else if (r->type == kAccepted) {
+        tenure->accepted = r->id;
+      } else if (!commits || tenure->lost || r->flags & kFromSpool) {  // these need no commit
+        tenure->committed.push_back({0, r});
+      } else if (r->type == kCommitRefused) {
+        std::erase_if(open, [](auto* x) { return x->type == kSend; }), ++counts["commits_refused"];
+      } else if (r->type != kCommit) {
+        open.push_back(r);
+      } else if (r + 1 == log.end() || r[1].type != kCommitRefused) {
+        for (const Record* x : open) tenure->committed.push_back({r->aux, x});
+        open.clear(), ++counts["commits"];
+      }
+    }
+  }
+  std::erase_if(tenures, [](const auto& t) { return !t.second.resumed; });
+  counts["tenures"] = tenures.size();
+  std::vector<Tenure*> order;
+  for (auto& [number, tenure] : tenures) order.push_back(&tenure);
+  if (mode == "worker") std::ranges::stable_sort(order, {}, [](const Tenure* t) { return t->resumed->hash; });
+  // A tenure whose process and lineage ended together has no successor to show how far it got.
+  const Tenure* next = nullptr;
+  bool orphaned = false;
+  for (Tenure* t : order | std::views::reverse) {
+    t->last = !next || (mode == "worker" && t->resumed->hash == order.back()->resumed->hash);
+    if (t->last || t->lost) {
+      t->kept = -1;
+    } else if (mode == "twin" && orphaned && !t->kept) {
+      if (t->accepted) Find("checkpoint_lost", *next->resumed);
+      std::unordered_map<uint64_t, uint64_t> sends;
+      for (auto [commit, r] : t->committed)
+        if (r->type == kSend) sends[r->id] = commit;
+      t->kept = std::max(t->accepted, t->spooled);
+      for (const Record& r : wire)
+        if (r.type == kWireData && r.id >> 40 == 1000 + t->resumed->len && sends.contains(r.id))
+          t->kept = std::max(t->kept, sends[r.id]);
+    }
+    if (commits && t->accepted > t->kept)
+      Find("accepted_commit_undone", *next->resumed, "tenure " + std::to_string(t->resumed->len));
+    orphaned = !t->resumed->id, next = t;
+  }
+  std::vector<Step> history;
+  for (const Tenure* t : order)
+    for (auto [commit, r] : t->committed)
+      if (commit <= t->kept)
+        history.push_back({r, t});
+      else
+        ++counts["records_rolled_back"];
+  return history;
+}
+
+void Sent(Direction d, const Record& r) { messages[d][r.id] = {&r, ++associations[r.conn].flow[d].sends}; }
+
+// A message may come again only to a later tenure: flagged, if that does not commit, or from a spool that warns of it.
+void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool commits) {
+  const bool spooled = r.flags & kFromSpool, spooled_before = m.received->flags & kFromSpool;
+  if (r.name != m.received->name)
+    Find("name_changed", r);
+  else if (&tenure == m.tenure)
+    Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r);
+  else if (spooled && !spooled_before && tenure.process == m.tenure->process && (commits || m.tenure->lost))
+    Find("in_duplicate_from_spool", r, "same process");
+  else if (spooled && !spooled_before && commits && r.flags & kExact)
+    Find("exact_spool_repeats_commit", r);
+  else if (!(r.flags & kMaybeSeen) || (commits && !spooled))
+    Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r, "flags " + std::to_string(r.flags));
+  else
+    ++counts["in_repeated_to_successor"];
+}
+
+void Received(Direction d, const Record& r, const Tenure* tenure = nullptr, bool commits = false) {
+  const auto found = messages[d].find(r.id);
+  if (found == messages[d].end()) return Find(kNames[d] + "_phantom", r);
+  Message& m = found->second;
+  if (m.received) return d == kIn ? Repeated(m, r, *tenure, commits) : Find("out_duplicate", r);
+  m.received = &r, m.tenure = tenure, ++counts[kNames[d] + "_delivered"],
+  counts[kNames[d] + "_fragmented"] += r.len > 1460;
+  if (d == kIn) names.push_back({r.name, &r}), associations[m.sent->conn].lineage = r.name >> 48;
+  if (!r.conn && r.hash == m.sent->hash)
+    return Find("message_without_up", r, "flags " + std::to_string(r.flags) + " of " + std::to_string(m.sent->conn));
+  if (r.hash != m.sent->hash || r.len != m.sent->len || r.conn != m.sent->conn || r.stream != m.sent->stream)
+    return Find(kNames[d] + "_corrupt", r);
+  const bool spooled = d == kIn && r.flags & kFromSpool;
+  if (!(r.stream & kUnordered)) {
+    uint32_t& last = associations[r.conn].flow[d].last_position[r.stream];
+    if (m.position < last && spooled && r.flags & kLate)
+      ++counts["in_earlier_from_late_spool"];
+    else if (m.position < last)
+      Find(kNames[d] + "_reordered", r, "flags " + std::to_string(r.flags));
+    last = std::max(last, m.position);
+  }
+  if (spooled) return void(++counts["in_from_spool"]);
+  uint64_t& worst = stalls[{d, r.conn >> 16, r.aux / 20000000}];
+  worst = std::max(worst, r.time - r.aux);
+}
+
+void CheckTag(Association& a, Direction d, const Record& r) {
+  const bool other = r.type == kWireOther;
+  const uint32_t tag = r.aux >> 32;
+  if (other && r.stream == 1) {  // INIT
+    const bool asked_for = (r.conn & 0xffff) >= kConnectPorts && (!a.established || r.id == a.flow[kIn].tag);
+    if (d == kOut && !asked_for)
+      Find("init_from_gateway", r);
+    else
+      a.flow[!d].tag = r.id;
+  } else if (other && r.stream == 10 && !a.established) {  // COOKIE ECHO
+    a.flow[d].tag = tag;
+  } else if (other && (r.stream == 6 || r.stream == 14) && r.flags & kReflected) {
+  } else if (other && r.stream == 2) {  // the answer to a repeated INIT
+  } else if (a.established && tag != a.flow[d].tag) {
+    Find("tag_changed", r, kNames[d] + " chunk " + std::to_string(r.stream));
+  }
+  if (other && r.stream == 11 && !a.established) a.established = r.time;
+  if (other && r.stream == 6) {  // ABORT
+    const bool live = a.peer_up && a.peer_up->time < r.time + 5000000 &&
+                      (!a.peer_down || a.peer_down->aux || a.peer_down->time > r.time + 5000000);
+    Find(std::string(d == kOut ? "abort_from_gateway" : "abort_from_peer") + (live        ? ""
+                                                                              : a.peer_up ? "_after_close"
+                                                                                          : "_in_handshake"),
+         r, "cause " + std::to_string(r.len) + (r.flags & kFromB ? " b" : ""));
+  }
+  if (other && r.stream == 9 && d == kOut) Find("error_from_gateway", r, "cause " + std::to_string(r.len));
+}
+
+void ReadWire(const Log& wire, const std::vector<Reign>& reigns) {
+  counts["wire_chunks"] = wire.end() - wire.begin();
+  if (wire.records[0].aux) Find("capture_incomplete", *wire.begin(), std::to_string(wire.records[0].aux));
+  size_t reign = 0;
+  uint64_t reign_began = 0;  // when its primary first sent DATA or SACK
+  for (const Record& r : wire) {
+    Association& a = associations[r.conn];
+    const Direction d = r.flags & kFromGateway ? kOut : kIn;
+    CheckTag(a, d, r);
+    if (r.type == kWireOther) continue;
+    if (r.type == kWireData && r.len == 1 && r.flags & kFirst && r.flags & kLast)
+      continue;  // the probe after resuming from a WAL
+    Flow& flow = a.flow[r.type == kWireData ? d : !d];
+    if (!flow.base) flow.base = uint32_t(r.aux) - 64;
+    auto index = [&](uint32_t tsn) { return int64_t(int32_t(tsn - flow.base)); };
+    const int64_t i = index(r.aux), size = flow.chunks.size();
+    bool news = false;
+    if (r.type == kWireData) {
+      if (i < 0) continue;
+      if (i > size + (1 << 20)) {
+        Find(kNames[d] + "_tsn_far_ahead", r);
+        continue;
+      }
+      if (i >= size) flow.chunks.resize(i + 1);
+      Chunk& chunk = flow.chunks[i];
+      if (chunk.seen && chunk.hash != r.hash) Find(kNames[d] + "_tsn_rewritten", r);
+      if (chunk.seen)
+        ++counts[kNames[d] + "_retransmitted"];
+      else
+        news = true, chunk = {r.id, r.hash, r.flags, true};
+    } else if (r.type == kWireAck) {
+      if (d == kOut && size && i >= size) Find("sack_of_unsent_tsn", r);
+      if (r.stream == 3) flow.window = r.len;
+      news = i > flow.cumulative, flow.cumulative = std::max(flow.cumulative, i);
+    } else {
+      for (int64_t g = std::max<int64_t>(0, index(r.id >> 32)); g <= index(r.id) && g < size; ++g)
+        news |= !flow.chunks[g].gap_acked && g > flow.cumulative, flow.chunks[g].gap_acked = true;
+    }
+    while (reign < reigns.size() && r.time > reigns[reign].to) ++reign, reign_began = 0;
+    if (d == kIn || reign == reigns.size() || r.time < reigns[reign].from) continue;
+    if (bool(r.flags & kFromB) == reigns[reign].b)
+      reign_began = reign_began ? reign_began : r.time, a.served_in = reign;
+    else if (reign_began)
+      Find(news ? a.served_in == reign ? "stale_primary_sent_news" : "stale_primary_served_apart"
+                : "stale_primary_sent_repeat",
+           r, std::to_string((r.time - reign_began) / 1000) + " us into the reign");
+  }
+  for (auto& [conn, a] : associations)
+    for (Direction d : {kIn, kOut}) {
+      const Flow& flow = a.flow[d];
+      Message* m = nullptr;
+      bool acked = false;
+      for (int64_t i = 0; i < int64_t(flow.chunks.size()); ++i) {
+        const Chunk& chunk = flow.chunks[i];
+        if (!chunk.seen) m = nullptr;
+        if (chunk.flags & kFirst) {
+          const auto found = messages[d].find(chunk.id);
+          m = found == messages[d].end() ? nullptr : &found->second, acked = true;
+          if (!m && d == kOut) Find("out_phantom_on_wire", {.time = a.established, .id = chunk.id, .conn = conn});
+          if (m && m->on_wire) Find(kNames[d] + "_sent_under_two_tsns", *m->sent);
+          if (m) m->on_wire = true;
+        }
+        acked &= i <= flow.cumulative || chunk.gap_acked;
+        if (m && chunk.flags & kLast)
+          m->acked = acked, m->cumulatively = i <= flow.cumulative, counts[kNames[d] + "_seen_sacked"] += acked;
+      }
+    }
+}
+
+void Account() {
+  std::ranges::sort(names);
+  for (size_t i = 1; i < names.size(); ++i)
+    if (names[i].first == names[i - 1].first && names[i].second->conn == names[i - 1].second->conn)
+      Find("name_shared", *names[i].second);
+  const uint64_t last_loss = losses.empty() ? 0 : std::ranges::max(losses);
+  for (auto& [id, m] : messages[kIn]) {
+    if (m.received) continue;
+    const Association& a = associations[m.sent->conn];
+    const bool lost_unseen = !a.app_down && last_loss > m.sent->time;
+    if (!m.acked && a.failed())
+      ++counts["in_unsacked_when_association_failed"];
+    else if (!m.on_wire && a.flow[kIn].drained())
+      Find("peer_never_transmitted", *m.sent);
+    else if (!m.acked)
+      Find("in_never_delivered", *m.sent);
+    else if (exact_spools.contains(a.lineage) && !(a.app_down && a.app_down->aux != 6 && a.told & kInboundMayBeMissing))
+      Find("exact_spool_lacks_message", *m.sent);
+    else
+      Find(a.told & kInboundMayBeMissing || lost_unseen ? "in_sacked_lost_told" : "in_sacked_lost_silently", *m.sent);
+  }
+  for (auto& [id, m] : messages[kOut]) {
+    const Association& a = associations[m.sent->conn];
+    if (m.never_sent && (m.received || m.on_wire)) Find("out_never_sent_was_sent", *m.sent);
+    if (m.received || m.listed) continue;
+    if (m.cumulatively && a.failed())
+      ++counts["out_sacked_but_unread_when_association_failed"];
+    else if (m.abandoned)
+      ++counts["out_abandoned_unaccepted"];
+    else if (!m.accepted)
+      Find("out_never_accepted", *m.sent);
+    else
+      Find(a.told & kSendsMayBeMissing || (!a.app_down && last_loss > m.sent->time) ? "out_lost_told"
+                                                                                    : "out_lost_silently",
+           *m.sent, m.on_wire ? "was on the wire" : "");
+  }
+  for (auto& [conn, a] : associations) {
+    const bool churns = (conn & 0xffff) >= kChurnPorts;
+    if (!a.dial) continue;
+    if (!a.peer_up) {
+      const bool connect = (conn & 0xffff) >= kConnectPorts,
+                 ended = a.peer_down || a.dial_failed || a.app_down || (connect && last_loss > a.dial->time);
+      Find(std::string(connect ? "connect" : "dial") + (ended ? "_failed" : "_unfinished"), *a.dial);
+      continue;
+    }
+    ++counts["associations"];
+    if (!a.app_up) Find("up_not_reported", *a.peer_up);
+    if (a.failed()) {
+      const Record* first =
+          a.peer_down && (!a.app_down || a.peer_down->time < a.app_down->time) ? a.peer_down : a.app_down;
+      Find("association_failed", *first,
+           "peer " + (a.peer_down ? std::to_string(a.peer_down->aux) : "-") + " application " +
+               (a.app_down ? std::to_string(a.app_down->aux) : "-"));
+    } else if (a.peer_down || a.app_down) {
+      ++counts["graceful_closes"];
+      if (!churns) Find("closed_unasked", a.peer_down ? *a.peer_down : *a.app_down);
+    }
+    if (a.app_up && a.peer_down && !a.app_down)
+      Find(last_loss > a.app_up->time ? "down_lost_with_lineage" : "down_not_reported", *a.peer_down);
+    if (a.app_down && !a.peer_down) Find("down_not_seen_by_peer", *a.app_down);
+  }
+}
+
+}  // namespace
+
+int main(int, char** argv) {
+  arguments = argv;
+  const std::filesystem::path folder = argv[1];
+  std::vector<Log> peers, applications;
+  const std::string mode = Option("mode");
+  const uint32_t dump = Number("dump");
+  for (const auto& file : std::filesystem::directory_iterator(folder)) {
+    const std::string name = file.path().filename();
+    if (!name.ends_with(".rec")) continue;
+    if (name.starts_with("peer")) peers.emplace_back(file.path());
+    if (name.starts_with("app") || name.starts_with("twin") || name.starts_with("worker"))
+      applications.emplace_back(file.path());
+    if (dump)
+      for (const Record& r : Log(file.path()))
+        if (r.conn == dump || r.type == kResumed || r.type == kLost || r.type == kDeposed || r.type == kSpooled ||
+            r.type == kSpoolEnd)
+          printf("%.6f %s type=%d flags=%02x stream=%d id=%lx aux=%lx len=%u\n", r.time / 1e9, name.c_str(), r.type,
+                 r.flags, r.stream, r.id, r.aux, r.len);
+  }
+  if (dump) return 0;
+  std::vector<Reign> reigns;
+  std::ifstream lines(folder / "reigns.txt");
+  for (Reign r; lines >> r.from >> r.to >> r.b;) reigns.push_back(r);
+
+  const Log wire(folder / "wire.rec");
+  const bool commits = mode != "plain";
+  const std::vector<Step> history = ApplicationHistory(applications, mode, wire);
+  for (const Log& log : peers)
+    for (const Record& r : log) {
+      Association& a = associations[r.conn];
+      if (r.type == kSend) Sent(kIn, r);
+      if (r.type == kDial) a.dial = &r;
+      if (r.type == kUp) a.peer_up = &r;
+      if (r.type == kDown) a.peer_down = &r;
+    }
+  for (const auto [r, tenure] : history) {
+    Association& a = associations[r->conn];
+    const bool may_repeat = !commits && r->flags & kMaybeSeen;
+    if (r->type == kSend) {
+      Sent(kOut, *r);
+      Message& m = messages[kOut][r->id];
+      m.accepted = commits || r->id <= tenure->accepted, m.abandoned = !m.accepted && !tenure->last && !tenure->lost;
+    }
+    if (r->type == kReceive) Received(kIn, *r, tenure, commits);
+    if (r->type == kDial) a.dial = r;
+    if (r->type == kDialFailed) a.dial_failed = r;
+    if (r->type == kUp && a.app_up && !may_repeat) Find("up_reported_twice", *r);
+    if (r->type == kUp) a.app_up = r;
+    if (r->type == kDown && (a.app_down || !r->conn) && !may_repeat)
+      Find(r->conn ? "down_reported_twice" : "down_without_up", *r);
+    if (r->type == kDown) a.app_down = a.app_down ? a.app_down : r, a.told |= r->flags;
+    if (r->type != kSendFailed) continue;
+    const auto found = messages[kOut].find(r->id);
+    if (found == messages[kOut].end() || found->second.sent->hash != r->hash)
+      Find("notice_for_unknown_send", *r);
+    else if (!found->second.listed)
+      found->second.listed = tenure, found->second.never_sent = r->flags & kNeverSent,
+      ++counts[r->flags & kFromSpool ? "out_listed_in_spool" : "out_listed"];
+    else if (found->second.listed == tenure || !(may_repeat || r->flags & kFromSpool))
+      Find("send_listed_twice", *r, "flags " + std::to_string(r->flags));
+  }
+  for (const Log& log : peers)
+    for (const Record& r : log)
+      if (r.type == kReceive) Received(kOut, r);
+  ReadWire(wire, reigns);
+  Account();
+
+  for (Direction d : {kIn, kOut}) counts[kNames[d] + "_sent"] = messages[d].size();
+  for (auto& [name, n] : counts) printf("count %s %lu\n", name.c_str(), n);
+  for (auto& [key, f] : findings)
+    printf("finding %s %lu %.6f %u %s\n", get<0>(key).c_str(), get<0>(f), get<1>(f) / 1e9, get<2>(f),
+           get<3>(f).c_str());
+  for (auto& [key, ns] : stalls)
+    if (ns > 20000000)
+      printf("stall %s %d %.2f %lu\n", kNames[get<0>(key)].c_str(), get<1>(key), get<2>(key) * .02, ns / 1000000);
+  fflush(stdout), _exit(0);
+}

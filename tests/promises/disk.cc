@@ -1,0 +1,27 @@
+// Preloaded into the gateways, to give their disks a latency and a speed. A sync waits before it begins, so that a
+// power cut meanwhile loses what it was to save.
+#include <dlfcn.h>
+
+#include "common.h"
+
+namespace {
+
+uint64_t Written() {  // by this thread
+  char text[256] = {};
+  const int fd = open("/proc/thread-self/io", O_RDONLY | O_CLOEXEC);
+  const bool known = read(fd, text, sizeof text - 1) > 0 && strstr(text, "wchar:");
+  close(fd);
+  return known ? atoll(strstr(text, "wchar:") + 6) : 0;
+}
+
+}  // namespace
+
+extern "C" int fdatasync(int fd) {
+  static const auto real = reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "fdatasync"));
+  static const double ms = atof(getenv("DISK_MS")), mb_per_s = atof(getenv("DISK_MB_PER_S"));
+  thread_local uint64_t synced;
+  const uint64_t written = Written();
+  usleep(ms * 1000 + (written - synced) / mb_per_s);
+  synced = written;
+  return real(fd);
+}

@@ -99,6 +99,7 @@ void LoadController::Decide() {
   pace_.runs_engine = !pauses_engine && commit_.gate_bytes < 2 * kGateLimit;
   pace_.processes_packets = !commit_.link_full && commit_.wal_bytes < kWalLimit && commit_.gate_bytes < kGateLimit;
   pace_.reads_input = host_.unsent_packets < kPauseInputAt;
+  if (saving_) pace_.runs_engine = pace_.processes_packets = pace_.reads_input = false;
 }
 
 }  // namespace hitless::node

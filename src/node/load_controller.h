@@ -77,6 +77,8 @@ class LoadController {
     commit_ = load;
     Decide();
   }
+  // A primary that is saving its state before it stops takes nothing more, from the next turn on.
+  void OnSaving(bool saving) { saving_ = saving; }
   void OnTakeover(Instant now) { took_over_at_ = now; }
   // Returns when to be called again. Nothing tells the node when the host has caught up with its sending.
   Instant BeginTurn(Instant now);
@@ -92,6 +94,7 @@ class LoadController {
 
   HostLoad host_;
   CommitLoad commit_;
+  bool saving_ = false;
   Pace pace_;
 
   Instant sampled_at_ = kLongAgo;

@@ -32,7 +32,7 @@ void Node::FinishRecovery(Joining& joining) {
 
   std::vector<Spooler::Ended> ended;
   for (auto one = found.begin(); one != current; ++one) ended.push_back({std::move(one->replica)});
-  if (!ended.empty()) spooler_.Keep(std::move(ended), current->first_segment);
+  if (!ended.empty()) spooler_.Keep(std::move(ended), current->first_segment, Spooler::Source::kWal);
   for (; current != found.end(); ++current) kept_.Keep(std::exchange(replica_, std::move(current->replica)));
   joining.recovered_to = replication::Position{remains.mark.position};
   context_.membership.Inherit(remains);
@@ -173,6 +173,7 @@ Instant Node::Turn(Instant now) {
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);
+  if (stopping() && Depart()) deadline = now;
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
   return std::min({deadline, load_deadline, context_.mate.deadline(), context_.membership.deadline()});
@@ -227,7 +228,9 @@ void Node::SpeakToMateAndArbiter() {
   node_status.keeps_up = primary() && primary()->keeps_up();
   node_status.fitness = self_test_.fitness();
   node_status.gives_way = self_test_.gives_way();
-  node_status.in_maintenance = in_maintenance_;
+  // Or a mate of an earlier version that is in maintenance would hand the role straight back.
+  node_status.in_maintenance = in_maintenance_ || stopping();
+  node_status.stopping = stopping();
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

@@ -112,7 +112,10 @@ void Node::EraseWal() {
 
 void Node::SpoolCopies(pair::LineageEnd end) {
   HITLESS_ASSERT(std::holds_alternative<Joining>(work_));
-  if (end.lineage_lives) {
+  if (end.lineage_lives && stopping()) {
+    context_.environment.Write(Severity::kWarning, "saving",
+                               "No mate is known to go on with this node's copy, so it goes to the spool first.");
+  } else if (end.lineage_lives) {
     context_.environment.Write(
         Severity::kWarning, "displaced",
         "Another machine holds this side. This node's old copy goes to the spool, in case the later ones are lost.");
@@ -126,7 +129,8 @@ void Node::SpoolCopies(pair::LineageEnd end) {
   for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy), false, end.lineage_lives});
   ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), end.exact, end.lineage_lives});
   HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
-  spooler_.Keep(std::move(ended), context_.next_segment);
+  const bool recovered = std::exchange(std::get<Joining>(work_).recovered_to, std::nullopt).has_value();
+  spooler_.Keep(std::move(ended), context_.next_segment, recovered ? Spooler::Source::kWal : Spooler::Source::kMemory);
 }
 
 void Node::DiscardState() {

@@ -9,10 +9,11 @@ constexpr Duration kInspectEvery = 1s;
 
 Spooler::Spooler(Context& context) : context_(context) {}
 
-void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal) {
+void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source) {
   EndTurn();  // The shelf must have read its folder first.
   last_ = last_.next();
   Consignment& consignment = unsafe_[last_];
+  consignment.source = source;
   consignment.first_segment = std::exchange(context_.first_segment, end_of_wal);
   consignment.end_segment = end_of_wal;
   spool::Keep order{last_, {context_.environment.Next()}};
@@ -34,6 +35,15 @@ void Spooler::OnReport(const spool::Report& report) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
     context_.environment.RemoveWal(safe.first_segment, safe.end_segment);
   }
+  if (all_safe()) return largest_sizes_.clear();
+  for (const spool::Status& spool : spools_) {
+    uint64_t& largest = largest_sizes_[spool.id];
+    if (spool.file_size > largest) bytes_written_ += spool.file_size - std::exchange(largest, spool.file_size);
+  }
+}
+
+bool Spooler::has_only_copy() const {
+  return std::ranges::any_of(unsafe_, [](const auto& entry) { return entry.second.source == Source::kMemory; });
 }
 
 void Spooler::OnWholeCopy(const Lineage& lineage) {

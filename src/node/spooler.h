@@ -17,10 +17,12 @@ class Spooler {
     bool provisional = false;  // see spool::Copy
   };
 
+  enum class Source { kWal, kMemory };
+
   explicit Spooler(Context& context);
 
   // Takes the WAL's segments before `end_of_wal` too.
-  void Keep(std::vector<Ended> copies, uint64_t end_of_wal);
+  void Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source);
   void OnReport(const spool::Report& report);
   // The node follows that lineage, and has all of it.
   void OnWholeCopy(const Lineage& lineage);
@@ -31,10 +33,15 @@ class Spooler {
   const std::vector<spool::Status>& spools() const { return spools_; }
   size_t bytes_in_memory() const;
   bool all_safe() const { return unsafe_.empty(); }
+  // Something that is not safe yet is in no WAL either.
+  bool has_only_copy() const;
+  // What an attempt writes again, after one that failed, does not count.
+  uint64_t bytes_written() const { return bytes_written_; }
 
  private:
   struct Consignment {
     std::vector<Lineage> lineages;
+    Source source = Source::kMemory;
     size_t bytes = 0;
     uint64_t first_segment = 0;
     uint64_t end_segment = 0;
@@ -45,6 +52,8 @@ class Spooler {
   spool::Consignment last_;
   std::optional<spool::Consignment> listed_;  // nothing until the shelf has read its folder
   std::vector<spool::Status> spools_;
+  std::map<mailbox::SpoolId, uint64_t> largest_sizes_;  // while any is unsafe
+  uint64_t bytes_written_ = 0;
   AwakeTime inspected_at_ = kLongAgoAwake;
 };
 

@@ -20,6 +20,8 @@ class Wal {
 
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
   void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
+  // For when there is no live traffic that its snapshot could delay.
+  void Hurry() { follower_->feed().pacer().Tolerate(context_.config.pair.slow_wal / 4); }
   void OnSynced(uint64_t ticket);
   void OnFailed(uint64_t segment, std::string_view why);
   void EndTurn();
@@ -30,6 +32,9 @@ class Wal {
   uint64_t id() const { return name_.id; }
   pair::WalProgress progress() const;
   WalState state() const;
+  // Once it has been whole, it stays so through any failure of the disk, because output waits for it.
+  bool has_all_revealed() const { return has_all_revealed_; }
+  size_t longest_segment() const { return longest_segment_; }  // as of a sync
 
  private:
   // A segment that stands alone, while earlier ones are still there.
@@ -48,6 +53,8 @@ class Wal {
   Context& context_;
   Log& log_;
   replication::WalName name_;
+  bool has_all_revealed_;
+  size_t longest_segment_ = 0;
   std::optional<Follower> follower_;
   replication::Position durable_;
   // Since the last start, each batch has taken the next position and the next ticket.

@@ -52,6 +52,7 @@ struct NodeStatus {
 
   bool in_maintenance = false;
   uint64_t failsafe_through = 0;  // nor on this edition, which a renewal that is under way may yet make
+  bool stopping = false;          // so it is to be given nothing to keep
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -60,7 +61,7 @@ struct NodeStatus {
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
           self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
-          Appended(self.failsafe_through));
+          Appended(self.failsafe_through), Appended(self.stopping));
   }
 };
 

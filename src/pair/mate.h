@@ -53,6 +53,8 @@ class Mate {
   Duration distance() const { return distance_.lease_margin(); }
   Duration lease_to_grant() const { return config_.suspect_after + distance_.lease_margin(); }
   bool IsAliveAs(Incarnation incarnation) const { return alive() && node_status().member.incarnation == incarnation; }
+  // Its latest word answers a heartbeat that we sent at `instant` or later.
+  bool HasAnsweredSince(Instant instant) const { return AnswersUs(latest_) && latest_.echo.at >= instant; }
   // It has been heard under another name, so whatever `incarnation` held in memory is gone.
   bool HasOutlived(Incarnation incarnation) const { return alive() && node_status().member.incarnation != incarnation; }
 

@@ -33,7 +33,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
             .holders = record().holders};
   }
   // A WAL is void from the swap that lets us stop writing it.
-  const bool relieved = desired.standby && !gating_.admitted() && !context_.config.wal_always;
+  const bool relieved = desired.standby && !gating_.admitted() && !wal_.always();
   // The swap that drops the standby must leave the WAL, which may then be the only second copy.
   const bool struck = wal_.to_be_struck() && wal_.CanSpare(desired.standby.has_value());
   if (relieved || struck) desired.wal = {wal_.next_id()};
@@ -93,6 +93,7 @@ bool PrimaryRules::stuck() const {
 std::optional<std::string> PrimaryRules::WhyUnprotected() const {
   if (context_.config.single) return "this is a single gateway";
   if (!context_.mate.alive()) return Describe(Trouble::kSilent);
+  if (context_.mate.node_status().stopping) return "the mate is stopping";
   if (!context_.mate.LogNetwork() || (has_standby() && !linked_)) return Describe(Trouble::kNoLink);
   if (context_.arbiter.after_reset()) return "the arbiter has lost the pair's record";
   if (context_.arbiter.lost()) return "the arbiter cannot be reached";

@@ -24,6 +24,9 @@ class PrimaryRules {
   // Returns why not, if it would not be hitless.
   std::optional<std::string> RequestSwitchover();
 
+  // For the rest of the epoch a WAL is written, and never struck. Returns whether that is news.
+  bool InsistOnWal() { return wal_.Insist(); }
+
   Vacancy& vacancy() { return vacancy_; }
 
   // The mate that output waits for.

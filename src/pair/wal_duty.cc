@@ -39,12 +39,12 @@ WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_sta
   const bool current = wal && wal->durable.id == id_;
   const bool bad = current && (wal->failed || wal->delay > limit);
   const bool lags = lag_.Note(context_.watch.awake(), current && wal->delay > limit / kLaggingFraction, limit);
-  if ((bad && CanSpare(has_standby)) || (lags && has_standby)) return Disk::kToBeStruck;
+  if ((bad || (lags && has_standby)) && CanSpare(has_standby)) return Disk::kToBeStruck;
   return bad ? Disk::kAwaited : Disk::kGood;
 }
 
 std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
-  const bool needed = context_.config.wal_always || (!context_.config.single && !has_standby);
+  const bool needed = always() || (!context_.config.single && !has_standby);
   const bool resting = CanSpare(has_standby) && context_.watch.awake() < rests_until_;
   if (!needed || resting) return std::nullopt;
   return named_id();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "pair/context.h"
 #include "pair/lag.h"
 #include "pair/progress.h"
@@ -13,12 +15,14 @@ class WalDuty {
   explicit WalDuty(const Context& context) : context_(context) {}
 
   void Step(const std::optional<WalProgress>& wal, bool has_standby);
+  bool Insist() { return !std::exchange(indispensable_, true); }
 
+  bool always() const { return context_.config.wal_always || indispensable_; }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
   bool CanSpare(bool has_standby) const {
-    return has_standby || (context_.config.wal_optional && !context_.config.single);
+    return !indispensable_ && (has_standby || (context_.config.wal_optional && !context_.config.single));
   }
   // A record that names this voids the present WAL.
   uint64_t next_id() const { return next_id_; }
@@ -35,6 +39,7 @@ class WalDuty {
   uint64_t next_id_ = context_.random.Next();
   Disk disk_ = Disk::kGood;
   Lag lag_{context_.watch.awake()};
+  bool indispensable_ = false;
   Duration rest_{};
   AwakeTime rests_until_ = kLongAgoAwake;
 };

@@ -30,6 +30,8 @@ class Faults {
 
   void Crash(Machine& machine);
   void PowerOff(Machine& machine);
+  void Stop(Machine& machine);
+  void StopBoth(Machine& machine);
   void Pause(Machine& machine);
   void HoldUpLoop(Machine& machine);
   void Cut(Machine& machine);
@@ -55,6 +57,7 @@ class Faults {
   void MendLater(Action mend) { MendAfter(DrawLength(), std::move(mend)); }
   void MendAfter(Duration length, Action mend);
   void Restart(Machine& machine);
+  void RestartOnceGone(Machine& machine, const Gateway* gateway);
   void DamageDisk(Machine& machine);
   void CutWire(Wire wire, Place place, bool inbound, bool outbound, Duration length);
   Duration DrawLength();

@@ -15,12 +15,12 @@ class Daemon {
   // The configuration's folders must be ours.
   Daemon(Config config, Log& log);
 
-  // Serves until the descriptor from CatchSignals has one other than SIGHUP, which reloads. A primary first
-  // switches over, or else completes its WAL.
+  // Serves until the descriptor from CatchSignals has one other than SIGHUP, which reloads. It then leaves what it
+  // holds with its mate or on the disk, and returns an error if it could not.
   absl::Status Run(int signals);
 
   // After Run: it ended unasked, because another machine holds the side.
-  bool displaced() const { return stop_at_ == kNever; }
+  bool displaced() { return !gateway_.node().stopping(); }
 
   // For other threads: has the loop run `task`, which must be brief, between two turns. Returns nothing if the loop
   // does not get to it soon, in which case it still may.
@@ -49,7 +49,6 @@ class Daemon {
 
   void Wait(Instant due, Instant load_due);
   void OnSignal(int signals);
-  void BeginStopping();
   void ReportRole(std::string_view role);
   void NoteOwnershipOnce();
   absl::Status RefuseSide();
@@ -61,8 +60,7 @@ class Daemon {
   EventLoop loop_;
   Gateway gateway_;
   std::optional<DutyCycle> duty_cycle_;
-  Instant stop_at_ = kNever;                // at the latest
-  Instant relieved_at_ = kNever;            // while stopping: since when we have not been primary
+  Instant asked_for_time_at_ = kLongAgo;
   std::optional<std::string> maintenance_;  // its reason
   std::string_view reported_role_ = "stopped";
   bool ownership_noted_ = false;

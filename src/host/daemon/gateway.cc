@@ -96,6 +96,7 @@ Instant Gateway::Turn() {
 }
 
 Instant Gateway::RunNode(Instant now) {
+  if (node_.exit()) return now;
   node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);

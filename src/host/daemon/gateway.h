@@ -28,6 +28,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   Instant Turn();
   // What the next Wait should heed.
   Urgency heed() const;
+  bool stands_still() const { return helper_hangs_; }
 
   void OnReconfigured();
   // What the old one was asked is never answered, which the node allows for.

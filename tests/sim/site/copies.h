@@ -23,6 +23,8 @@ class Copies {
   void OnRemoval(Machine& machine);  // of segments of its WAL
   // Carries out a fault that may destroy something on the machine.
   void Strike(Machine& machine, const Action& fault);
+  // Ends a gateway that was asked to stop at `asked_at`, and says that all is safe.
+  void OnExit(Machine& machine, Instant asked_at);
   void OnSwap() { OnLineage(arbiter_.reading().record->lineage); }
   // It is in the record, or a primary serves it.
   void OnLineage(const Lineage& lineage);
@@ -50,6 +52,7 @@ class Copies {
   Ledger& ledger_;
   Circumstances& circumstances_;
   const std::vector<Machine*>& machines_;
+  std::map<uint32_t, Instant> struck_at_;  // by letter: when a fault last struck a machine that had it
   std::optional<Lineage> first_lineage_;
   std::map<std::pair<uint64_t, Epoch>, Term> terms_;  // by lineage and epoch
 };

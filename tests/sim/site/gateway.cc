@@ -70,10 +70,13 @@ void Gateway::ReportCounters() const {
 }
 
 Instant Gateway::Turn() {
+  if (node_->exit()) return kNever;
+  run_.Require(run_.now() - 30min < asked_to_stop_at_, "a node that was asked to stop never does");
   const Instant deadline = std::min({node_->Turn(machine_.now()), FlushLinks()});
   if (std::exchange(changed_role_, false)) machine_.around.copies.Look(machine_);
   if (role() == node::Role::kPrimary) WatchLineage();
   if (machine_.config.pair.has_spares()) KeepTenure();
+  if (node_->exit()) Do(Effect::kAny, [this] { run_.After(0s, [this] { Exit(); }); });
   if (holding_) {
     run_.Count("fault: fell in the middle of a turn");
     SpringTrap();
@@ -83,10 +86,18 @@ Instant Gateway::Turn() {
 
 void Gateway::KeepTenure() {
   Do(Effect::kAny, [this, tenure = node_->tenure()] { machine_.tenure = tenure; });
-  if (!node_->MayLeave()) return;
+  if (node_->stopping() || !node_->MayLeave()) return;
   run_.After(0s, [this] {
     if (alive() && pauses() == 0) machine_.LeaveSide();
   });
+}
+
+void Gateway::Exit() {
+  if (!alive()) return;
+  run_.Count(fmt::format("stop: left as {}", ToString(role())));
+  if (node_->exit() == node::Node::Exit::kSafe) return machine_.around.copies.OnExit(machine_, asked_to_stop_at_);
+  run_.Require(machine_.disk.was_full_since(asked_to_stop_at_), "a node gives up on a sound disk");
+  machine_.around.copies.Strike(machine_, [this] { machine_.KillGateway(); });
 }
 
 Machine& Gateway::MateOn(Wire wire) const {
@@ -153,6 +164,11 @@ void Gateway::AskForSwitchover() {
     run_.Trace(name_, "switchover: {}", refusal.value_or("begun"));
     if (refusal) run_.Count("operator: switchover refused");
   });
+}
+
+void Gateway::AskToStop() {
+  asked_to_stop_at_ = std::min(asked_to_stop_at_, run_.now());
+  Post(Source::kOperator, [this] { node_->Stop(machine_.now()); });
 }
 
 void Gateway::AskForHandBack() {

@@ -25,6 +25,7 @@ class Gateway final : public Program, private node::Environment {
   void AcceptApplication(std::shared_ptr<StreamEnd> end, std::string name);
   void AskForSwitchover();
   void AskForHandBack();
+  void AskToStop();
   void SetHostLoad(node::HostLoad load);
   void ResetConnections(Wire wire);
   // A pause of the loop alone: the host's backup heartbeat threads go on repeating its last heartbeats.
@@ -60,6 +61,7 @@ class Gateway final : public Program, private node::Environment {
   void Recover();
   void WatchLineage();
   void KeepTenure();
+  void Exit();
   Machine& MateOn(Wire wire) const;
   template <typename Function>
   void Do(Effect effect, Function function);
@@ -102,6 +104,7 @@ class Gateway final : public Program, private node::Environment {
   bool changed_role_ = false;       // in this turn
   std::optional<Lineage> lineage_;  // of a primary
   std::vector<Action> held_;
+  Instant asked_to_stop_at_ = kNever;
   ConnectionId last_connection_;
   std::map<ConnectionId, std::shared_ptr<StreamEnd>> streams_;  // for the link, these are the lifelines
   std::map<ConnectionId, LinkEnd> links_;

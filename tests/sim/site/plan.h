@@ -23,6 +23,7 @@ enum class Class : uint8_t {
   kCrews,     // drawn as kMultiple or kRaces, with workers; only on request
   kSwarm,     // drawn as kRaces, kRejoin or kRollback, with many faults of a few kinds; only on request
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request
+  kStops,     // drawn as one of several others, with SIGTERM to either node or both among the faults; only on request
 };
 
 // All that a seed decides before its run begins.
@@ -54,6 +55,7 @@ struct Plan {
   bool rejoins = false;
   bool half_cuts = false;
   bool races = false;
+  bool stops = false;
   std::optional<size_t> kinds_of_fault;  // at most
   std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered
 };

@@ -1,0 +1,23 @@
+# An orderly stop lost the last copy
+
+Review: B1, B2, B3, B4. Status: mended.
+
+**How it showed.** SIGTERM lost up to 100,210 SACKed messages, and every process exited with 0. There were four ways.
+With the arbiter away, a primary wrote no WAL. A primary handed over to a standby that was dead or stopping, and left. A node that was not
+primary left at once, even with the last copy or a spool that was only in memory. And a stop gave up after 8 s, however far its WAL was.
+
+**Cause.** The daemon decided when to exit, by role and by the clock. It never asked who had the state, and the simulator never ran it.
+
+**Fix.** `node::Departure` decides, in the core. A node leaves when a mate that is not stopping has answered a fresh heartbeat as the primary of its lineage,
+or when its disk has all that it holds. A primary that cannot hand over takes no more input and writes the WAL that the record names, whoever else follows it.
+Any other node takes over if it can, and otherwise writes a provisional spool. The only limit is 30 s without progress of the disk: then it raises `stopped_unsaved` and fails.
+The daemon asks systemd for time while the node runs, so a gateway that hangs is still killed. That was tested against a socket, and not against systemd itself.
+
+**Tests.** `Stopping.*` in `tests/node`, `tests/operations/test_stopping.py`, and the simulator's class `stops`, which checks every exit against the copies that are left.
+The four mutants `stopping-*` bring back one way each.
+
+**Cost.** A stop can take as long as the disk needs, and peers get no answer while a primary saves. A second SIGTERM no longer cuts it short.
+When both nodes stop, both write, and the standby's spool lies there until it has caught up again. Heartbeats have one more flag, `stopping`, which an earlier version
+ignores. A mate of that version still leaves as it used to.
+
+**Not done.** A standby does not wait for its primary's WAL. So a primary that dies just after its standby has left is a double failure, as before.

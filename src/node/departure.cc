@@ -1,0 +1,77 @@
+#include "node/departure.h"
+
+namespace hitless::node {
+namespace {
+
+// The successor needs us while it takes up its role: we relay for it, and it gates on us.
+constexpr Duration kLingerAfterSwitchover = 200ms;
+// In units of suspect_after: more than all the handicaps of pair::Witnesses together.
+constexpr int kLongestHandicap = 16;
+
+}  // namespace
+
+Departure::Step Departure::Next(const Belongings& belongings) {
+  const AwakeTime awake = context_.watch.awake();
+  if (const bool primary = context_.membership.role() == pair::Role::kPrimary; primary != primary_) {
+    relieved_ = std::exchange(primary_, primary);
+    since_ = progress_at_ = awake;
+    ready_at_ = kNever;
+  }
+  const Step step = primary_ ? AsPrimary(belongings) : AsFollower(belongings);
+  const bool awaits_disk = step == Step::kWriteWal || (step == Step::kLeave && belongings.spool);
+  if (std::exchange(saved_, belongings.saved) != saved_ || !(awaits_disk || belongings.spool)) progress_at_ = awake;
+  if (!awaits_disk) return step;
+  if (awake - progress_at_ >= kDiskTimeout) return Step::kGiveUp;
+  return step == Step::kLeave ? Step::kWait : step;
+}
+
+Departure::Step Departure::AsPrimary(const Belongings& belongings) {
+  const pair::Config& config = context_.config.pair;
+  // Its next process would not keep a WAL up to date, so it must not resume one.
+  if (config.single && !config.wal_always) return Step::kSpool;
+
+  // Even a standby with a flaw would take over once we have gone, and less gently.
+  const bool hands_over = !context_.membership.primary()->RequestSwitchover();
+  // A swap that landed after we had gone could void the WAL. Its messages would be spooled, but its associations end.
+  const bool swapping = context_.arbiter.unsettled() && !context_.arbiter.lost();
+  const bool patient = context_.watch.AwakeSince(since_) < pair::kSwitchoverTimeout;
+  if (hands_over && patient) return Step::kWait;
+  if (belongings.copy) return Step::kWriteWal;
+  return swapping && patient ? Step::kWait : Step::kLeave;
+}
+
+Departure::Step Departure::AsFollower(const Belongings& belongings) {
+  if (!belongings.copy) return Step::kLeave;
+  const pair::Config& config = context_.config.pair;
+  const Duration waited = context_.watch.AwakeSince(since_);
+  const Duration linger = relieved_ ? kLingerAfterSwitchover + config.suspect_after : 0s;
+  if (waited < linger) return Step::kWait;
+
+  // A mate that has just died still counts as alive for a while, so it must answer a heartbeat that is sent from now
+  // on.
+  ready_at_ = belongings.spool ? kNever : std::min(ready_at_, context_.watch.now());
+  const Duration patience =
+      linger + config.longest_silence() + kLongestHandicap * config.suspect_after + pair::kSwitchoverTimeout;
+  if (MateServesOurState() && context_.mate.since_round_trip() < patience) {
+    return belongings.spool || context_.mate.HasAnsweredSince(ready_at_) ? Step::kLeave : Step::kWait;
+  }
+  return MayYetTakeOver() && waited < patience ? Step::kWait : Step::kSpool;
+}
+
+// One that is stopping too may have a disk that fails it.
+bool Departure::MateServesOurState() const {
+  const std::optional<pair::Record>& record = context_.arbiter.record();
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  return record && record->lineage == context_.membership.lineage_held() && context_.mate.alive() &&
+         mate.member == record->primary && mate.role == pair::Role::kPrimary && !mate.stopping;
+}
+
+// As primary it can write a WAL, which keeps the associations too.
+bool Departure::MayYetTakeOver() const {
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  const bool mate_saves = context_.mate.alive() && mate.role == pair::Role::kPrimary && mate.stopping;
+  return context_.membership.role() == pair::Role::kStandby && !context_.membership.in_failsafe_mode() &&
+         !context_.arbiter.lost() && !mate_saves;
+}
+
+}  // namespace hitless::node

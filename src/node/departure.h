@@ -1,0 +1,51 @@
+#pragma once
+
+#include "node/context.h"
+
+namespace hitless::node {
+
+// How a node that has been asked to stop gets to where it may.
+//
+// To exit is to free every copy. So it leaves only when a mate that stays has just shown that it serves with this
+// state, or when its own disk has all that it holds. It waits for the disk for as long as that makes progress.
+class Departure {
+ public:
+  // Of a disk that takes nothing. An operator who sees the alarm may still make room.
+  static constexpr Duration kDiskTimeout = 30s;
+
+  // What would be lost with the process.
+  struct Belongings {
+    bool copy = false;   // of the state, that is not on the disk
+    bool spool = false;  // likewise
+    uint64_t saved = 0;  // grows whenever the disk gets further with either
+  };
+  enum class Step {
+    kWait,
+    kWriteWal,  // and take no more input
+    kSpool,     // leave the pair, and hand every copy to the spool
+    kLeave,
+    kGiveUp,
+  };
+
+  explicit Departure(Context& context) : context_(context) {}
+
+  // At the end of each turn.
+  Step Next(const Belongings& belongings);
+
+ private:
+  // Each returns kLeave if the copy is no reason to stay.
+  Step AsPrimary(const Belongings& belongings);
+  Step AsFollower(const Belongings& belongings);
+  bool MateServesOurState() const;
+  bool MayYetTakeOver() const;
+
+  Context& context_;
+  bool primary_ = context_.membership.role() == pair::Role::kPrimary;
+  bool relieved_ = false;                     // It has been primary since it was asked.
+  AwakeTime since_ = context_.watch.awake();  // it was asked, or `primary_` changed
+  Instant ready_at_ = kNever;                 // Since then, only the mate's answer is missing.
+  uint64_t saved_ = 0;
+  AwakeTime progress_at_ = since_;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,44 @@
+// What a node does once it has been asked to stop. When it may leave is node/departure.h's matter.
+
+#include "node/node.h"
+#include "node/primary.h"
+
+namespace hitless::node {
+
+void Node::Stop(Instant now) {
+  context_.watch.Advance(now);
+  if (!departure_) departure_.emplace(context_);
+}
+
+// Returns whether it has begun something that the next turn must carry on.
+bool Node::Depart() {
+  using enum Departure::Step;
+  const Departure::Step step = departure_->Next(GatherBelongings());
+  context_.load.OnSaving(step == kWriteWal);
+  if (step == kLeave) exit_ = Exit::kSafe;
+  if (step == kGiveUp) {
+    exit_ = Exit::kUnsaved;
+    context_.environment.Write(Severity::kAlarm, "stopped_unsaved",
+                               "The disk takes nothing, so this node stops without saving what it holds. Unless the "
+                               "mate has a copy, acknowledged messages are lost.");
+  }
+  if (step == kSpool) context_.membership.Withdraw();
+  if (step == kWriteWal && context_.membership.primary()->InsistOnWal()) {
+    const std::string why = context_.membership.primary()->WhyUnprotected().value_or("it takes too long");
+    context_.environment.Write(Severity::kAlarm, "stopping_as_primary",
+                               "No switchover: " + why + ". This node takes no more input, and completes its WAL.");
+  }
+  if (step == kWriteWal && wal()) wal()->Hurry();
+  return step == kSpool;
+}
+
+Departure::Belongings Node::GatherBelongings() const {
+  const auto* const joining = std::get_if<Joining>(&work_);
+  const bool has_copy = replica_->associations.founded() || !kept_.empty();
+  const bool on_disk = joining ? joining->recovered_to.has_value() : wal() && wal()->has_all_revealed();
+  return {.copy = has_copy && !on_disk,
+          .spool = spooler_.has_only_copy(),
+          .saved = spooler_.bytes_written() + (wal() ? wal()->longest_segment() : 0)};
+}
+
+}  // namespace hitless::node

@@ -1,0 +1,190 @@
+// A node that is asked to stop leaves only what a serving mate has, or its own disk.
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+using enum Node::Exit;
+
+class Stopping : public ::testing::Test {
+ protected:
+  Stopping() {
+    pair.wal_always = false;
+    pair.writes_spools = true;
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    while (last_tsn < kMessages) Send();
+    pair.RunFor(1s);
+  }
+
+  void Send() {
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++last_tsn, sim::kUnordered | fuzz::kWholeMessage, kSize));
+  }
+
+  std::optional<Node::Exit> AwaitExit(Side side, Duration limit = 5s) {
+    for (Duration waited{}; waited < limit && !pair.node(side).exit(); waited += 8ms) pair.RunFor(8ms);
+    return pair.node(side).exit();
+  }
+
+  void ExpectToResume(Side side) {
+    for (const Side each : kSides) pair.Kill(each);
+    pair.arbiter_away = false;
+    pair.sync_takes = 0s;
+    pair.Start(side);
+    pair.RunFor(3s);
+    EXPECT_EQ(pair.node(side).status().reading.record->reason, pair::Reason::kResumed);
+    EXPECT_GE(pair.node(side).status().inbound_bytes, kMessages * kSize);
+  }
+
+  static constexpr size_t kMessages = 2000;
+  static constexpr size_t kSize = 500;
+  fuzz::SmallPair pair;
+  uint32_t tag = 0;
+  uint32_t last_tsn = 0;
+};
+
+TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswers) {
+  pair.Stop(Side::kB);
+  EXPECT_EQ(AwaitExit(Side::kB, 50ms), kSafe);
+  EXPECT_EQ(pair.spooled_bytes, 0);
+}
+
+TEST_F(Stopping, PrimaryHandsOverAndWritesNothing) {
+  pair.Stop(Side::kA);
+  EXPECT_EQ(AwaitExit(Side::kA, 400ms), kSafe);
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+  EXPECT_EQ(pair.spooled_bytes, 0);
+  EXPECT_TRUE(pair.wal(Side::kA).empty());
+}
+
+TEST_F(Stopping, PrimaryWithoutTheArbiterWritesItsWalThoughItHasAStandby) {
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.Stop(Side::kA);
+  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, BothSaveIfTheyAreStoppedTogetherWithTheArbiter) {
+  pair.arbiter_away = true;
+  for (const Side side : kSides) pair.Stop(side);
+  for (const Side side : kSides) ASSERT_EQ(AwaitExit(side), kSafe);
+  EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, PrimaryThatHandedOverToADeadStandbyTakesTheRoleBack) {
+  pair.Kill(Side::kB);
+  pair.Stop(Side::kA);
+  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, StandbyDoesNotRelyOnAPrimaryThatHasJustDied) {
+  pair.Kill(Side::kA);
+  pair.Stop(Side::kB);
+  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ExpectToResume(Side::kB);
+}
+
+TEST_F(Stopping, StandbyThatCannotTakeOverSpoolsTheLastCopy) {
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.Kill(Side::kA);
+  pair.RunFor(1s);
+  pair.Stop(Side::kB);
+  EXPECT_EQ(AwaitExit(Side::kB), kSafe);
+  EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
+}
+
+TEST_F(Stopping, NodeWhoseSpoolIsOnlyInMemoryWaitsAndThenFails) {
+  pair.writes_spools = false;
+  pair.arbiter_away = true;
+  pair.Kill(Side::kA);
+  pair.Stop(Side::kB);
+  EXPECT_EQ(AwaitExit(Side::kB, Departure::kDiskTimeout), std::nullopt);
+  EXPECT_EQ(AwaitExit(Side::kB), kUnsaved);
+}
+
+TEST_F(Stopping, PrimaryTakesNoInputAndStaysWhileASlowDiskMakesProgress) {
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.sync_takes = Departure::kDiskTimeout / 4;
+  pair.Stop(Side::kA);
+  pair.RunFor(100ms);
+  const size_t held = pair.node(Side::kA).status().inbound_bytes;
+  Send();
+  EXPECT_EQ(AwaitExit(Side::kA, 2 * Departure::kDiskTimeout), std::nullopt);
+  EXPECT_EQ(pair.node(Side::kA).status().inbound_bytes, held);
+  ASSERT_EQ(AwaitExit(Side::kA, 20 * Departure::kDiskTimeout), kSafe);
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, PrimaryWhoseDiskTakesNothingFails) {
+  pair.disk_full = true;
+  pair.Kill(Side::kB);
+  pair.Stop(Side::kA);
+  EXPECT_EQ(AwaitExit(Side::kA, 2 * Departure::kDiskTimeout), kUnsaved);
+}
+
+TEST_F(Stopping, WalThatFailedAfterItWasWholeHasAllThatWasRevealed) {
+  pair.Kill(Side::kB);
+  pair.RunFor(2s);
+  pair.disk_full = true;
+  Send();
+  pair.RunFor(100ms);
+  pair.Stop(Side::kA);
+  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  pair.disk_full = false;
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, NodeThatHasOnlyReadItsWalLeavesThatAsItIs) {
+  pair.Kill(Side::kB);
+  pair.RunFor(2s);
+  pair.Kill(Side::kA);
+  pair.arbiter_away = true;
+  pair.Start(Side::kA);
+  pair.Stop(Side::kA);
+  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  ExpectToResume(Side::kA);
+}
+
+// It is no stop, but the same pair: a lone primary sleeps for long enough to be given up.
+class Waking : public Stopping {
+ protected:
+  Waking() {
+    pair.Kill(Side::kB);
+    pair.RunFor(2s);
+    pair.paused = Side::kA;
+    pair.Start(Side::kB);
+    pair.RunFor(4s);
+    pair.arbiter_away = true;
+    pair.Kill(Side::kB);  // with its heartbeats, which would give the news away
+    pair.paused.reset();
+    pair.on_packet = [this](Side, const sim::Packet&) { ++packets; };
+    Send();
+    Send();
+  }
+  size_t packets = 0;
+};
+
+TEST_F(Waking, PrimaryShowsPeersNothingUntilTheArbiterHasTimedOut) {
+  pair.RunFor(pair::Config().arbiter_timeout - 20ms);
+  EXPECT_EQ(packets, 0);
+  pair.RunFor(100ms);
+  EXPECT_GT(packets, 0);
+}
+
+TEST_F(Waking, PrimaryThatWasSupersededShowsPeersNothingAtAll) {
+  pair.arbiter_away = false;
+  pair.RunFor(100ms);
+  EXPECT_NE(pair.node(Side::kA).status().reading.record->lineage.first_epoch, Epoch{1});
+  EXPECT_EQ(pair.node(Side::kA).status().associations, 0);
+  EXPECT_EQ(packets, 0);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -16,6 +16,9 @@ typedef struct {
   uint64_t count;
 } Counter;
 
+/* A backlog or a takeover can fill a healthy peer's send buffer, but not for this long. */
+enum { kPatienceMs = 4000 };
+
 static void* counters; /* a tree of them */
 
 static int Compare(const void* a, const void* b) { return memcmp(a, b, sizeof(uint64_t)); }
@@ -62,9 +65,11 @@ static void Consume(hitless_client* client, const hitless_event* event) {
     sends = 1;
   }
   /* After HITLESS_NOT_OWNER there is nothing to do: the event comes again, to this worker or another. */
-  while (hitless_commit_progress(client, &progress, 1, &answer, sends, NULL, 0, 10, NULL) == HITLESS_QUEUE_FULL) {
+  while (hitless_commit_progress(client, &progress, 1, &answer, sends, NULL, 0, kPatienceMs, NULL) ==
+         HITLESS_QUEUE_FULL) {
     if (hitless_full_association() == 0) continue;
-    hitless_abort(client, event->association, NULL); /* It has stopped reading, and must not hold up the others. */
+    hitless_abort(client, event->association,
+                  NULL); /* It has stopped reading, and must not hold up the others for ever. */
   }
   if (event->type == HITLESS_DOWN) Forget(CounterOf(event->association));
 }

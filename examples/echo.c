@@ -7,12 +7,15 @@
 #include <poll.h>
 #include <stdio.h>
 
-/* It never waits for one peer, which would stop all the others. The simplest thing to do about a peer that has let its
- * whole send buffer fill is to abort it; echo.cc shows how to be patient. */
+/* A backlog or a takeover can fill a healthy peer's send buffer, but not for this long. */
+enum { kPatienceMs = 4000 };
+
+/* While it waits for one peer, all the others wait too. So it aborts one that has stopped reading. echo.cc shows how
+ * to do neither. */
 static hitless_status Echo(hitless_client* client, const hitless_message* message) {
-  hitless_status status = hitless_send(client, message, 0, NULL);
+  hitless_status status = hitless_send(client, message, kPatienceMs, NULL);
   while (status == HITLESS_QUEUE_FULL && hitless_full_association() == 0)
-    status = hitless_send(client, message, 10, NULL);
+    status = hitless_send(client, message, kPatienceMs, NULL);
   if (status == HITLESS_QUEUE_FULL) hitless_abort(client, message->association, NULL);
   return status;
 }

@@ -1,5 +1,7 @@
 #include <bit>
+#include <cstddef>
 #include <cstdio>
+#include <cstring>
 #include <sstream>
 
 #include "c/events.h"
@@ -52,6 +54,7 @@ Options ToOptions(const hitless_options& given) {
                   .per_association = (given.flags & HITLESS_PER_ASSOCIATION) != 0,
                   .worker = (given.flags & HITLESS_WORKER) != 0,
                   .report_acceptance = (given.flags & HITLESS_REPORT_ACCEPTANCE) != 0};
+  options.pair = text(given.pair);
   for (size_t i = 0; i < given.endpoint_count; ++i) options.endpoints.push_back(text(given.endpoints[i]));
   if (given.receive_buffer != 0) options.receive_buffer = given.receive_buffer;
   if (given.silence_timeout_ms != 0) options.silence_timeout = std::chrono::milliseconds(given.silence_timeout_ms);
@@ -72,8 +75,10 @@ hitless_status Report(Result result, uint64_t* ticket) {
 
 hitless_client* hitless_open(const hitless_options* options, char* error, size_t error_size) {
   std::string reason = "hitless_options.size is not one that this library knows";
-  if (options->size == sizeof *options) {
-    if (auto client = Client::Open(ToOptions(*options), reason)) return new hitless_client{std::move(client)};
+  if (options->size == sizeof *options || options->size == offsetof(hitless_options, pair)) {
+    hitless_options whole{};
+    std::memcpy(&whole, options, options->size);
+    if (auto client = Client::Open(ToOptions(whole), reason)) return new hitless_client{std::move(client)};
   }
   std::snprintf(error, error_size, "%s", reason.c_str());
   return nullptr;
@@ -148,6 +153,10 @@ hitless_status hitless_hold_dial(hitless_client* client, const char* address, ui
 
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms) {
   return static_cast<hitless_status>(client->client->AwaitAcceptance(ticket, ToTimeout(timeout_ms)));
+}
+
+hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ticket) {
+  return Report(client->client->Mark(ToTimeout(timeout_ms)), ticket);
 }
 
 hitless_status hitless_finish(hitless_client* client, int timeout_ms) {

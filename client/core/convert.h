@@ -32,6 +32,14 @@ inline Message ToMessage(AssociationId id, const Outgoing& send) {
   return {id.value, {send.payload.begin(), send.payload.end()}, send.stream, send.payload_protocol, send.unordered};
 }
 
+inline Message ToMessage(const frame::Outgoing& send) {
+  return {send.association.value,
+          {send.payload.begin(), send.payload.end()},
+          send.stream,
+          send.payload_protocol,
+          send.unordered};
+}
+
 inline Up ToUp(const sctp::AssociationInfo& info) {
   Up up{
       info.id.value,         {},          info.peer_port, info.local_port, info.inbound_streams, info.outbound_streams,

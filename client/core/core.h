@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "core/outage.h"
+#include "core/pair_choice.h"
 #include "core/spool_reader.h"
 
 namespace hitless::client {
@@ -33,6 +34,8 @@ class Core {
                         std::optional<ByteView> checkpoint);
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
+  Result Mark();
+  Result Finish();                         // the ticket to wait for
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
@@ -62,6 +65,7 @@ class Core {
   Random& random_;
   mailbox::WorkerId worker_;
   Inbox inbox_;
+  PairChoice pair_;
   Outage outage_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;
@@ -69,7 +73,6 @@ class Core {
   std::deque<LostOwnership> losses_;  // one for each of the latest Lost events
   SpoolReader spools_{inbox_, losses_};
   Ticket last_ticket_ = 0;
-  Ticket last_ticket_before_deposition_ = 0;
 };
 
 }  // namespace hitless::client

@@ -40,27 +40,39 @@ void Inbox::NoteReachability(Reachability reachability) {
 
 void Inbox::NoteAccepted(Ticket ticket) {
   settled_ = std::max(settled_, ticket);
+  to_report_ = std::max(to_report_, ticket);
   if (tally_) tally_->Settle(ticket, had_);
 }
 
 void Inbox::NoteWrittenOff(Ticket ticket) {
   if (tally_) tally_->Settle(ticket, had_);
-  if (ticket <= settled_) return;
-  if (written_off_.empty() || written_off_.back().second != settled_) written_off_.emplace_back(settled_, settled_);
-  written_off_.back().second = settled_ = ticket;
+  to_report_ = std::max(to_report_, ticket);
+  NoteGap(ticket, Status::kStateLost);
 }
 
-bool Inbox::IsWrittenOff(Ticket ticket) const {
-  return std::ranges::any_of(written_off_, [&](auto range) { return range.first < ticket && ticket <= range.second; });
+void Inbox::NoteDropped(Ticket ticket) { NoteGap(ticket, Status::kNotOwner); }
+
+void Inbox::NoteGap(Ticket through, Status status) {
+  if (through <= settled_) return;
+  if (gaps_.empty() || gaps_.back().through != settled_ || gaps_.back().status != status) {
+    gaps_.push_back({settled_, settled_, status});
+  }
+  gaps_.back().through = settled_ = through;
+}
+
+Status Inbox::Acceptance(Ticket ticket) const {
+  if (ticket > settled_) return Status::kTimedOut;
+  const auto gap = std::ranges::lower_bound(gaps_, ticket, {}, &Gap::through);
+  return gap != gaps_.end() && gap->after < ticket ? gap->status : Status::kOk;
 }
 
 void Inbox::Take(std::vector<Event>& events, size_t limit) {
   const size_t start = events.size();
   const auto has_room = [&] { return events.size() - start < limit; };
   const auto report_acceptance = [&] {
-    if (!report_acceptance_ || settled() == settled_reported_ || has_own_waiting() || !has_room()) return;
-    settled_reported_ = settled();
-    events.push_back({Accepted{settled()}});
+    if (!report_acceptance_ || to_report_ == reported_ || has_own_waiting() || !has_room()) return;
+    reported_ = to_report_;
+    events.push_back({Accepted{reported_}});
   };
   report_acceptance();
   for (; !refused_.empty() && has_room(); refused_.pop_front()) events.push_back({std::move(refused_.front())});
@@ -138,9 +150,14 @@ void Inbox::Depose() {
   entries_.back().own = true;
 }
 
+void Inbox::ReturnAfterDeposition(SendFailed send) {
+  Push({std::move(send)});
+  entries_.back().own = true;
+}
+
 bool Inbox::readable() const {
   return !entries_.empty() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
-         spooled_ || (report_acceptance_ && settled() > settled_reported_);
+         spooled_ || (report_acceptance_ && to_report_ > reported_);
 }
 
 }  // namespace hitless::client

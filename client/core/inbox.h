@@ -28,6 +28,8 @@ class Inbox {
   // For a send that is made while a Lost waits. It comes back as the last notice of that loss, although the next
   // Resumed may have been pushed already: the new ownership could not commit it.
   void ReturnAfterLoss(SendFailed send) { returned_.push_back(std::move(send)); }
+  // It follows Deposed, and outlasts the next deposition.
+  void ReturnAfterDeposition(SendFailed send);
   // These have no place, need no commit and jump the queue.
   void NoteWritable(Association association) { writable_.push_back(association); }
   void NoteRefused(Refused refused);
@@ -36,6 +38,8 @@ class Inbox {
   void NoteAccepted(Ticket ticket);
   // No gateway has these requests, but the notices that follow Lost account for them.
   void NoteWrittenOff(Ticket ticket);
+  // The requests that are open, up to this one, were cut off by a deposition.
+  void NoteDropped(Ticket ticket);
 
   void Take(std::vector<Event>& events, size_t limit);
   // Keeps the buffers of messages that the application has done with, so that a steady load allocates nothing.
@@ -53,7 +57,7 @@ class Inbox {
   // The messages that this instance has committed, in any lineage, or has released from a spool.
   NameSet& had() { return had_; }
   Tally* tally() { return tally_ ? &*tally_ : nullptr; }  // only if each association is committed by itself
-  bool IsWrittenOff(Ticket ticket) const;
+  Status Acceptance(Ticket ticket) const;                 // kTimedOut while it is open
   Ticket settled() const { return settled_; }
   Place pushed() const { return pushed_; }
   Place taken() const { return taken_; }
@@ -72,6 +76,14 @@ class Inbox {
     uint64_t last_tsn;
   };
 
+  // Tickets that no gateway has accepted, or ever will.
+  struct Gap {
+    Ticket after;
+    Ticket through;
+    Status status;
+  };
+
+  void NoteGap(Ticket through, Status status);
   bool IsReturnDue() const;
   void NoteTaken(const Entry& entry);
 
@@ -92,9 +104,9 @@ class Inbox {
   Place last_own_;
   Place committed_;
   Ticket settled_ = 0;
-  std::vector<std::pair<Ticket, Ticket>>
-      written_off_;  // after the first, through the second; one for each Lost at most
-  Ticket settled_reported_ = 0;
+  std::vector<Gap> gaps_;  // ascending; one for each Lost or Deposed at most
+  Ticket to_report_ = 0;   // by Accepted, which never names a ticket that was dropped
+  Ticket reported_ = 0;
   bool owner_ = false;
 };
 

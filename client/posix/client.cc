@@ -127,10 +127,14 @@ class ThreadedClient : public Client {
     return core_.Acceptance(ticket);
   }
 
+  Result Mark(Duration timeout) override {
+    return Request(timeout, [&] { return core_.Mark(); });
+  }
+
   Status Finish(Duration timeout) override {
     const auto deadline = After(timeout);
-    const Result commit = Commit({}, std::nullopt, timeout);
-    return commit ? AwaitAcceptance(commit.ticket, deadline - SteadyClock::now()) : commit.status;
+    const Result last = Request(timeout, [&] { return core_.Finish(); });
+    return last ? AwaitAcceptance(last.ticket, deadline - SteadyClock::now()) : last.status;
   }
 
   Status ReadSpool(std::vector<Event>& events, Duration timeout, size_t limit) override {

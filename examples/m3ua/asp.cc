@@ -14,6 +14,7 @@ constexpr size_t kLinkSize = 8 + 1 + 2;
 constexpr size_t kPointCodeSize = 4;
 constexpr size_t kLabelSize = 12;
 constexpr size_t kMaxProtocolData = 4096;
+constexpr size_t kMaxMessage = 64 << 10;  // A heartbeat is returned whole, and many answers must fit one commit.
 
 }  // namespace
 
@@ -37,13 +38,16 @@ Bytes Asp::Checkpoint() const {
   return checkpoint;
 }
 
-void Asp::OnUp(const hitless::client::Up& up) {
+bool Asp::OnUp(const hitless::client::Up& up) {
+  if (kSerialSize + (links_.size() + 1) * kLinkSize > hitless::client::kMaxCheckpointSize) return false;
   links_[up.association].streams = up.outbound_streams;
   Enter(up.association, State::kDown);
+  return true;
 }
 
 void Asp::OnMessage(const hitless::client::Message& received) {
   const Association association = received.association;
+  if (received.payload.size() > kMaxMessage) return;
   const std::optional<Message> message = Message::Parse(received.payload);
   if (!message || !links_.contains(association)) return;
   switch (message->kind) {

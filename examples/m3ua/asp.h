@@ -19,7 +19,7 @@ class Asp {
   Asp(uint32_t routing_context, std::span<const uint8_t> checkpoint);
   Bytes Checkpoint() const;
 
-  void OnUp(const hitless::client::Up& up);
+  bool OnUp(const hitless::client::Up& up);  // false if the checkpoint has no room for another link
   void OnDown(Association association) { links_.erase(association); }
   void OnMessage(const hitless::client::Message& received);
 

@@ -5,6 +5,7 @@
 
 #include <hitless/client.h>
 
+#include <deque>
 #include <iostream>
 
 #include "asp.h"
@@ -13,14 +14,35 @@ using namespace hitless::client;
 
 namespace {
 
-void Handle(const Event& event, uint32_t routing_context, m3ua::Asp& asp) {
-  if (const auto* message = event.As<Message>()) {
-    asp.OnMessage(*message);
-  } else if (const auto* up = event.As<Up>()) {
-    asp.OnUp(*up);
-  } else if (const auto* down = event.As<Down>()) {
-    asp.OnDown(down->association);
-  } else if (const auto* resumed = event.As<Resumed>()) {
+// The events of each link that no commit has consumed. A link's receive window bounds its own.
+using Waiting = std::map<Association, std::deque<Event>>;
+
+// Serves a link's oldest events, or none if it has no room for the answers. Then only that link waits, for Writable.
+Result ServeSome(Client& client, Association link, std::deque<Event>& events, m3ua::Asp& asp) {
+  constexpr ptrdiff_t kEventsInCommit = 32;  // Their answers fit one, at 64 KiB each.
+  const auto end = events.begin() + std::min(std::ssize(events), kEventsInCommit);
+  m3ua::Asp next = asp;
+  for (auto event = events.begin(); event != end; ++event) {
+    if (const auto* message = event->As<Message>()) next.OnMessage(*message);
+    if (const auto* up = event->As<Up>(); up && !next.OnUp(*up)) std::ignore = client.Abort(link);
+    if (event->As<Down>()) next.OnDown(link);
+  }
+  const std::vector<Message> output = next.TakeOutput();
+  std::vector<Outgoing> sends;
+  for (const Message& message : output) sends.push_back(message.AsOutgoing());
+  // What was consumed, what it caused and the state that it led to: all three or none.
+  const Progress progress{link, end[-1].sequence};
+  const Result result = client.CommitProgress({&progress, 1}, sends, next.Checkpoint());
+  if (result) {
+    asp = std::move(next);
+    events.erase(events.begin(), end);
+  }
+  return result;
+}
+
+void OnNews(const Event& event, uint32_t routing_context, m3ua::Asp& asp, Waiting& waiting) {
+  if (const auto* resumed = event.As<Resumed>()) {
+    waiting.clear();
     asp = m3ua::Asp(routing_context, resumed->checkpoint);
     std::cout << "resumed with " << asp.active_links() << " active, after message " << asp.served() << std::endl;
   } else if (const auto* refused = event.As<Refused>()) {
@@ -40,7 +62,7 @@ int main(int argc, char** argv) {
   }
   const auto routing_context = static_cast<uint32_t>(std::strtoul(argv[1], nullptr, 10));
   const Options options{
-      .application = argv[2], .endpoints = {argv + 4, argv + argc}, .key_file = argv[3], .auto_commit = false};
+      .application = argv[2], .endpoints = {argv + 4, argv + argc}, .key_file = argv[3], .per_association = true};
   std::string error;
   const std::unique_ptr<Client> client = Client::Open(options, error);
   if (!client) {
@@ -49,16 +71,23 @@ int main(int argc, char** argv) {
   }
 
   m3ua::Asp asp(routing_context, {});
-  for (std::vector<Event> events; client->Receive(events, kForever, /*limit=*/256);) {
-    for (const Event& event : events) Handle(event, routing_context, asp);
-    const std::vector<Message> output = asp.TakeOutput();
-    std::vector<Outgoing> sends;
-    for (const Message& message : output) sends.push_back(message.AsOutgoing());
-    // What was consumed, what it caused and the state that it led to: all three or none.
-    const Result result = client->Commit(sends, asp.Checkpoint(), kForever);
-    if (!result && result.status != Status::kNotOwner) {
-      std::cerr << Describe(result.status) << '\n';
-      return 1;
+  Waiting waiting;
+  for (std::vector<Event> events; client->Receive(events);) {
+    for (Event& event : events) {
+      if (event.As<Resumed>() || event.sequence == 0) {
+        OnNews(event, routing_context, asp, waiting);
+      } else {
+        waiting[event.association()].push_back(std::move(event));
+      }
     }
+    for (auto& [link, queue] : waiting) {
+      Result result;
+      while (result && !queue.empty()) result = ServeSome(*client, link, queue, asp);
+      if (result.status == Status::kInvalid) {
+        std::cerr << Describe(result.status) << '\n';
+        return 1;
+      }
+    }
+    std::erase_if(waiting, [](const auto& entry) { return entry.second.empty(); });
   }
 }

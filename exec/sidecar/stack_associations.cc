@@ -40,7 +40,10 @@ void Stack::OnEvent(client::Event event) {
   };
   std::visit(
       Overloaded{[&](const client::Message& message) { queue(message.association); },
-                 [&](const client::SendFailed& failed) { queue(failed.message.association); },
+                 [&](const client::SendFailed& failed) {
+                   // Those that follow Deposed are of associations which the program has lost whole.
+                   if (is_owner()) queue(failed.message.association);
+                 },
                  [&](const client::PathChanged& path) { queue(path.association); },
                  [&](const client::Down& down) { queue(down.association); },
                  [&](const client::Up& up) { OnUp(up, event.sequence, /*inherited=*/false); },

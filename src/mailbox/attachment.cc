@@ -31,8 +31,8 @@ frame::PeerTerms PeerTermsOf(const sctp::Config& config, Share share) {
 }  // namespace
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-                       const frame::Attach& attach, Share share, bool first_owner, size_t send_memory, Line line,
-                       Counters& counters)
+                       const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor,
+                       size_t send_memory, Line line, Counters& counters)
     : service_(service),
       application_(application),
       mailbox_(*service.store.Find(application)),
@@ -42,7 +42,7 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       requests_(service, config, mailbox_, application, share, counters),
       term_(attach.term),
       resuming_(attach.resuming),
-      first_owner_(first_owner),
+      predecessor_(predecessor),
       send_memory_(send_memory),
       peer_terms_(PeerTermsOf(config, share)),
       delivered_(std::min(attach.received, mailbox_.position().last)),
@@ -135,11 +135,12 @@ void Attachment::Welcome(ByteBuffer& out) {
                            .maybe_seen = position.maybe_seen,
                            .send_memory = send_memory_,
                            .checkpoint = resuming_ ? Bytes() : position.checkpoint,
-                           .first_owner = first_owner_,
+                           .first_owner = predecessor_ == InstanceId{} && position.generation == 0,
                            .first_aside = mailbox_.aside().empty() ? DeliveryNumber{} : mailbox_.aside().begin()->first,
                            .share = share_,
                            .generation = position.generation,
-                           .peers = peer_terms_});
+                           .peers = peer_terms_,
+                           .predecessor = predecessor_});
 }
 
 // This worker wants more, and all that may be offered has been. A slow worker must not hold the cursor back.

@@ -18,10 +18,11 @@ struct Line {
 // by a fact, well ahead, and stay in the mailbox until that fact is committed.
 class Attachment {
  public:
-  // The instance must own the mailbox by now. `send_memory` is its application's share.
+  // The instance must own the mailbox by now. `send_memory` is its application's share. Only a new sole
+  // owner has a `predecessor`.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, Share share, bool first_owner, size_t send_memory, Line line,
-             Counters& counters);
+             const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor, size_t send_memory,
+             Line line, Counters& counters);
 
   Share share() const { return share_; }
   Requests& requests() { return requests_; }
@@ -63,7 +64,7 @@ class Attachment {
   Requests requests_;
   uint32_t term_;
   bool resuming_;
-  bool first_owner_;
+  std::optional<InstanceId> predecessor_;
   size_t send_memory_;
   frame::PeerTerms peer_terms_;
 

@@ -56,9 +56,12 @@ struct Attach {
   uint32_t credit = 0;
   bool incumbent = false;  // a candidate that owned the mailbox of an earlier lineage to its end
   WorkerId worker;         // zero unless it asks for a share, and not for the whole mailbox
+  // If it is resuming, what its first Attached said. A mailbox that stands before that has forgotten this ownership.
+  std::optional<InstanceId> predecessor;
+  uint64_t generation = 0;
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
-          Appended(self.worker));
+          Appended(self.worker), Appended(self.predecessor), Appended(self.generation));
   }
 };
 
@@ -187,10 +190,11 @@ struct Role {
   SpoolListing spools;
   Duration ping_interval = kPingInterval;
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
+  std::string pair;          // its name; an older gateway gives none
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
-          Appended(self.stamp));
+          Appended(self.stamp), Appended(self.pair));
   }
 };
 
@@ -246,17 +250,19 @@ struct Attached {
   Share share;
   uint64_t generation = 0;
   PeerTerms peers;
+  std::optional<InstanceId> predecessor;  // of a new sole owner; zero if there were workers, or nobody
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
           self.first_owner, self.first_aside, Appended(self.share.seat), Appended(self.share.seats),
-          Appended(self.generation), Appended(self.peers));
+          Appended(self.generation), Appended(self.peers), Appended(self.predecessor));
   }
 };
 
 struct Deposed {
   static constexpr uint8_t kType = 36;
   uint32_t term = 0;
-  static void Fields(auto& self, auto&& visit) { visit(self.term); }
+  std::optional<RequestNumber> last_request;  // that was carried out, if the instance was attached until now
+  static void Fields(auto& self, auto&& visit) { visit(self.term, Appended(self.last_request)); }
 };
 
 struct Accepted {

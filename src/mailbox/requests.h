@@ -23,6 +23,7 @@ class Requests {
   Outcome Execute(const frame::Order& request);
   // Records how far the requests have got. It must come in the turn that executed them.
   void Settle();
+  RequestNumber last() const { return last_; }
   // Moves the cursor and consumes nothing.
   void SetAsideThrough(DeliveryNumber through);
 

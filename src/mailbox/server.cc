@@ -27,6 +27,12 @@ std::set<std::string> ApplicationsOf(const sctp::Config& config) {
   return names;
 }
 
+// No name owns a mailbox twice, and generations only grow.
+bool HasForgotten(const Position& position, const frame::Attach& attach) {
+  return position.generation < attach.generation ||
+         (position.generation == attach.generation && position.owner == attach.predecessor);
+}
+
 void Detach(Connection& connection) {
   if (connection.attachment) connection.attachment->requests().Settle();
   connection.attachment.reset();
@@ -36,8 +42,14 @@ void Detach(Connection& connection) {
 }  // namespace
 
 Server::Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
-               Duration ping_interval)
-    : config_(config), outbox_(outbox), spools_(spools), log_(log), counters_(counters), succession_(ping_interval) {}
+               Duration ping_interval, std::string pair)
+    : config_(config),
+      pair_(std::move(pair)),
+      outbox_(outbox),
+      spools_(spools),
+      log_(log),
+      counters_(counters),
+      succession_(ping_interval) {}
 
 Server::~Server() = default;
 
@@ -159,7 +171,8 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   const Position& position = service_->store.PositionOf(connection.application);
   // A worker's requests are counted by its seat, which may be far behind the mailbox's count.
   const Share share = position.HolderOf(attach.worker) == attach.instance ? position.ShareOf(attach.worker) : Share{};
-  const bool ahead = attach.received > position.offered || attach.accepted > position.LastRequestOf(share);
+  const bool ahead = attach.received > position.offered || attach.accepted > position.LastRequestOf(share) ||
+                     HasForgotten(position, attach);
   if (ahead) {
     OnDispute(connection, "later state than this node holds");
   } else if (attach.worker != WorkerId{}) {
@@ -252,14 +265,13 @@ void Server::Admit(Connection& connection, frame::Attach attach) {
     connections_.erase(ConnectionId(previous->id));
   }
   const InstanceId former_owner = service_->store.PositionOf(application).owner;
-  const bool first_owner = former_owner == InstanceId{} && service_->store.PositionOf(application).generation == 0;
   if (former_owner != attach.instance) {
     BeforeOwnerChanges(application);
     service_->recorder.Record(Claimed{application, attach.instance});
     log_.Write(Severity::kInfo, "application_owner_changed",
                fmt::format("Instance {:016x} now owns the mailbox of '{}'.", attach.instance.value, application));
   }
-  Begin(connection, attach, Share{}, first_owner);
+  Begin(connection, attach, Share{}, former_owner != attach.instance ? std::optional(former_owner) : std::nullopt);
 }
 
 // A WAL may have forgotten what was offered to the last owner.
@@ -271,18 +283,21 @@ void Server::BeforeOwnerChanges(const std::string& application) {
   }
 }
 
-void Server::Begin(Connection& connection, const frame::Attach& attach, Share share, bool first_owner) {
+void Server::Begin(Connection& connection, const frame::Attach& attach, Share share,
+                   std::optional<InstanceId> predecessor) {
   ++counters_.attachments;
   const size_t send_memory =
       config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1) / std::max(share.seats, 1u);
   connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, connection.application, attach, share, first_owner, send_memory,
+  connection.attachment.emplace(*service_, config_, connection.application, attach, share, predecessor, send_memory,
                                 Line{outbox_, connection.id}, counters_);
 }
 
 void Server::Depose(Connection& connection) {
+  frame::Deposed deposed{term_};
+  if (connection.attachment) deposed.last_request = connection.attachment->requests().last();
   Detach(connection);
-  outbox_.Send(connection.id, Encode(frame::Deposed{term_}));
+  outbox_.Send(connection.id, Encode(deposed));
 }
 
 void Server::Serve(Instant now, Service service) {
@@ -322,7 +337,8 @@ void Server::Announce(const Connection& connection) {
                    .serving = service_.has_value(),
                    .spools = spools_.List(connection.application),
                    .ping_interval = succession_.ping_interval(),
-                   .stamp = std::max(asked_at_, connection.greeted_at)};
+                   .stamp = std::max(asked_at_, connection.greeted_at),
+                   .pair = pair_};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   outbox_.SendNow(connection.id, Encode(role));

@@ -24,7 +24,7 @@ struct Connection;
 class Server {
  public:
   Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
-         Duration ping_interval = frame::kPingInterval);
+         Duration ping_interval = frame::kPingInterval, std::string pair = "");
   ~Server();
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
@@ -69,7 +69,7 @@ class Server {
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void BeforeOwnerChanges(const std::string& application);
-  void Begin(Connection& connection, const frame::Attach& attach, Share share, bool first_owner);
+  void Begin(Connection& connection, const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor);
   OwnerSigns SignsOf(const std::string& application, InstanceId owner) const;
   void OnWorkerAttach(Connection& connection, const frame::Attach& attach);
   void AdmitWorker(Connection& connection, frame::Attach attach);
@@ -83,6 +83,7 @@ class Server {
   Connection* FindAttached(std::string_view application, AssociationId association = {}) const;
 
   const sctp::Config& config_;
+  std::string pair_;
   Outbox& outbox_;
   Spools& spools_;
   EventLog& log_;

@@ -37,7 +37,7 @@ void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
   if (position().seats[share.seat].instance != attach.instance) {
     service_->recorder.Record(Seated{application, share.seat, attach.instance});
   }
-  Begin(connection, attach, share, /*first_owner=*/false);
+  Begin(connection, attach, share, /*predecessor=*/std::nullopt);
 }
 
 // Everybody's share changes, so everybody is deposed. What they ask from now on is dropped, until they have bid again.

@@ -14,6 +14,7 @@ struct Config {
   size_t wal_slack = 64 * kMiB;
   // Steps are counted as well as bytes, because one that finds nothing to restate still takes time.
   int snapshot_steps_per_turn = 8192;
+  std::string pair_name;  // by which an application tells this pair from another
 };
 
 }  // namespace hitless::node

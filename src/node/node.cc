@@ -11,7 +11,7 @@ Node::Node(Config config, Environment& environment, Instant now)
       replica_(std::make_unique<Replica>()),
       work_(Joining{.recovery = std::make_unique<Recovery>(environment)}),
       server_(context_.config.sctp, *this, *this, environment, context_.counters.mailbox,
-              context_.config.pair.ping_interval()) {}
+              context_.config.pair.ping_interval(), context_.config.pair_name) {}
 
 Node::~Node() = default;
 

@@ -20,9 +20,7 @@ def folder(tmp_path_factory):
 
 @pytest.fixture
 def near(folder):
-    settings = (
-        'listener = [{ port = 7, application = "app" }]\nwal.always = true\ngroup.default.path_max_retransmissions = 0'
-    )
+    settings = 'listener = [{ port = 7, application = "app" }]\nwal.always = true\ngroup.default.path_max_retransmissions = 0'
     gateway = Gateway(folder, "near", "127.0.0.1", settings)
     yield gateway
     gateway.kill()
@@ -50,3 +48,24 @@ def peer(far, attach):
     peer = attach(far.socket)
     peer.association = peer.next(hitless.Up).association
     return peer
+
+
+@pytest.fixture
+def dialler(folder, near, attach):
+    """An application that opens associations with `near`, by its `dial`, from a gateway of its own."""
+    gateway = Gateway(
+        folder, "dialler", "127.0.0.4", 'permit = [{ application = "app" }]'
+    )
+    dialler = attach(gateway.socket, receive_buffer=4096)
+    dialler.next(hitless.Resumed)
+
+    def dial(**tuning):
+        answer = None
+        while not isinstance(answer, hitless.Up):  # `near` may not be listening yet.
+            dialler.client.connect([near.address], 7, context=1, **tuning)
+            answer = dialler.next((hitless.Up, hitless.Answered))
+        return answer.association
+
+    dialler.dial = dial
+    yield dialler
+    gateway.kill()

@@ -40,6 +40,13 @@ TEST_F(ConfigTest, SidesFollowTheOrderOfNames) {
   EXPECT_EQ(config.node.sctp.addresses[1].at(0).ToString(), "192.0.2.2");
 }
 
+TEST_F(ConfigTest, MachineThatServesAnotherPairDoesNotOfferItUnderTheUsualSocket) {
+  const Config config = LoadPairWith("").value();
+  EXPECT_EQ(Seated(config, {.own_pair = true}).application_socket(), "/run/hitless/application.sock");
+  EXPECT_EQ(Seated(config, {.own_pair = false}).application_socket(), "/run/hitless/for-site-1.sock");
+  EXPECT_EQ(config.node.pair_name, "site-1");
+}
+
 TEST_F(ConfigTest, AddressMayTakeAsLongToMoveAsItsHookMayRun) {
   EXPECT_LT(LoadPairWith("[steering]\nadoption = true").value().node.pair.address_move, 1s);
   EXPECT_GT(LoadPairWith("[steering]\nadoption = true\nhook = ['/bin/true']").value().node.pair.address_move, 5s);

@@ -110,6 +110,12 @@ Lines Application::Receive(size_t limit) {
   return lines;
 }
 
+Lines Application::Drain() {
+  Lines all;
+  for (Lines some; !(some = Receive()).empty();) all.insert(all.end(), some.begin(), some.end());
+  return all;
+}
+
 client::Status Application::Send(AssociationId id, std::string_view text) {
   return core.Send({id.value, AsBytes(text)}).status;
 }

@@ -35,6 +35,7 @@ class Application : client::Transport {
 
   // The waiting events, a line each.
   Lines Receive(size_t limit = SIZE_MAX);
+  Lines Drain();  // every batch
   client::Status Send(AssociationId id, std::string_view text);
   client::Status Commit(std::vector<std::pair<AssociationId, std::string>> sends, std::string_view checkpoint);
 

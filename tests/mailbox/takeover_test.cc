@@ -206,7 +206,7 @@ TEST_F(Twins, DeposedOwnersCommitIsRefusedAndItBecomesTheTwin) {
   Kill(second);
   Run();
   EXPECT_EQ(first.Commit({{id, "before it knows"}}, ""), Status::kNotOwner);
-  EXPECT_THAT(first.Receive(), ElementsAre("deposed", "resumed 'second' 1"));
+  EXPECT_THAT(first.Receive(), ElementsAre("deposed", "never sent first", "resumed 'second' 1"));
 }
 
 }  // namespace

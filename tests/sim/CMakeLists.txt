@@ -29,7 +29,7 @@ add_test(NAME sim.replaces_one_spool_of_several COMMAND hitless-sim --class spar
 # A lone primary wakes after its mate has begun another lineage, and its twin reads a spool last.
 add_test(NAME sim.flags_a_spool_behind_a_stale_primary COMMAND hitless-sim --class multiple --seed 3108502895)
 add_test(NAME sim.shares_among_workers COMMAND hitless-sim --class workers --seeds 150 --reach
-         "application: resumed an association from its checkpoint")
+         "application: resumed an association from its checkpoint" "application: send dropped by a deposition")
 add_test(NAME sim.bears_any_legal_timers COMMAND hitless-sim --class timers --seeds 100)
 add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops --seeds 300 --reach
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")

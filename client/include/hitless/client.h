@@ -52,9 +52,12 @@ class Client {
   virtual Result HoldDial(const std::string& address, uint16_t port, bool held, uint64_t context = 0) = 0;
 
   // kOk once the request is safe from the failure of any one machine. kStateLost if the gateway lost its state first:
-  // a commit's checkpoint is then in this process alone.
+  // a commit's checkpoint is then in this process alone. kNotOwner if it was open when this instance was deposed.
   virtual Status AwaitAcceptance(Ticket ticket, std::chrono::nanoseconds timeout = kForever) = 0;
-  // Commits every event received so far, and waits until that and all earlier requests are accepted.
+  // Consumes nothing. Its ticket is accepted once all earlier requests are, and all that Receive has committed.
+  virtual Result Mark(std::chrono::nanoseconds timeout = {}) = 0;
+  // Waits until all earlier requests are accepted. With auto_commit it first commits the last batch, as the next
+  // Receive would have: if you have not dealt with all of that, wait for a Mark instead. Without, it consumes nothing.
   virtual Status Finish(std::chrono::nanoseconds timeout) = 0;
 
   // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any: for each association

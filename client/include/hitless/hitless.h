@@ -101,6 +101,7 @@ typedef struct {
   size_t receive_buffer;
   uint32_t silence_timeout_ms;
   uint32_t flags;
+  const char* pair;
 } hitless_options;
 
 typedef struct {
@@ -209,6 +210,7 @@ hitless_status hitless_connect(hitless_client* client, const char* addresses, ui
 hitless_status hitless_hold_dial(hitless_client* client, const char* address, uint16_t port, int held, uint64_t context,
                                  uint64_t* ticket);
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms);
+hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ticket);
 hitless_status hitless_finish(hitless_client* client, int timeout_ms);
 
 /* Reads at most `limit` events of the spool, for hitless_event_at, and writes how many to `count`. They take the place

@@ -45,6 +45,8 @@ struct Options {
   // this a backlog of those starves the deliveries.
   size_t receive_buffer = 16 << 20;
   std::chrono::milliseconds silence_timeout{500};  // with a silent TCP endpoint, before it is dialled again
+  // The pair's name. An endpoint of any other is refused. If it is empty, the endpoints must agree among themselves.
+  std::string pair;
 };
 
 // A message to send. The library copies the payload.
@@ -194,12 +196,15 @@ struct Resumed {
 
 // Another instance owns the mailbox, or the workers have changed. Forget all uncommitted work and wait for Resumed.
 // Each request that had not been accepted took effect either wholly or not at all; the next owner's checkpoint shows
-// which.
+// which. SendFailed follows for each send among them, and needs no commit. What a commit without effect would have
+// consumed comes again, so do not repeat the sends that those events cause.
 struct Deposed {};
 
 // More has failed than the pair can hide, and every association has ended. SendFailed and Down follow for all that this
 // instance knows of, and need no commit. Keep what a Commit has returned kOk for, and wait for Resumed: the messages
 // that no Commit covered come again from the spool. Lost is never in one batch with the messages before it.
+// With twins or workers only an accepted commit is sure: another instance may have taken over unheard of, and have the
+// same.
 struct Lost {};
 
 // What was left of a lost lineage waits to be read with Client::ReadSpool. Only the mailbox's owner is told.
@@ -216,8 +221,8 @@ struct Spooled {
   bool damaged = false;  // some of it cannot be read
 };
 
-// Every request up to `ticket` is safe from the failure of any one machine; or, if it was open at the time of a Lost
-// that came before this event, is accounted for by the notices.
+// Every request up to `ticket` is safe from the failure of any one machine, except those that were open at a Lost or a
+// Deposed. The notices for those came before this event, and AwaitAcceptance tells them from the rest.
 struct Accepted {
   Ticket ticket = 0;
 };

@@ -29,6 +29,7 @@ unsigned DefaultIoThreads() {
 void ReadProcess(Section& file, Config& config) {
   file.Require("pair", R"("site-1")");
   file.ReadName("pair", config.pair);
+  config.node.pair_name = config.pair;
   file.Require("key_file", R"("/etc/hitless/pair.key")");
   file.Read("key_file", config.key);
   if (Key spare; file.Read("spare_key_file", spare)) config.spare_key = spare;
@@ -271,7 +272,10 @@ void ReadSparesIfAny(Section& file, Config& config) {
   if (config.node.pair.single || std::ranges::any_of(config.machines, is_unmanaged)) {
     file.Reject("spares", "needs two nodes, each with an `interface`: the gateway must move their addresses");
   }
-  if ((SpareFolder(config.run_dir) / "admin.sock").native().size() >= sizeof(sockaddr_un::sun_path)) {
+  const auto is_too_long = [](const std::filesystem::path& path) {
+    return path.native().size() >= sizeof(sockaddr_un::sun_path);
+  };
+  if (is_too_long(SpareFolder(config.run_dir) / "admin.sock") || is_too_long(config.application_socket_on_spare())) {
     file.Reject("run_dir", "is too long to hold a Unix socket; choose a shorter path");
   }
 }

@@ -122,7 +122,11 @@ struct Config {
   std::vector<Key> accepted_keys() const { return spare_key ? std::vector{key, *spare_key} : std::vector{key}; }
   const Machine& self() const { return machines.at(Index(node.pair.side)); }
   const Machine& mate() const { return machines.at(Index(Other(node.pair.side))); }
-  std::filesystem::path application_socket() const { return run_dir / "application.sock"; }
+  // The socket asks for no key, so on a machine that may serve several pairs its path must say which.
+  std::filesystem::path application_socket() const {
+    return seat && !seat->own_pair ? application_socket_on_spare() : run_dir / "application.sock";
+  }
+  std::filesystem::path application_socket_on_spare() const { return run_dir / ("for-" + pair + ".sock"); }
   std::filesystem::path admin_socket() const { return run_dir / "admin.sock"; }
 };
 

@@ -28,7 +28,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
     bool closed = false;
   };
 
-  Gateway();
+  explicit Gateway(std::string pair = "site");
 
   // Each takes its state from `log`, and makes a cold start if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
@@ -46,7 +46,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
 
   sctp::Config config;
   Counters counters;
-  Server server{config, *this, *this, *this, counters};
+  Server server;
   std::unique_ptr<Replica> replica;
   std::map<ConnectionId, Pipe> pipes;
   bool gate_shut = false;

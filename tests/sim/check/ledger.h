@@ -50,6 +50,12 @@ class Ledger : public Witness {
   // One of those that follow Lost, which no commit covers.
   void OnLibraryNotice(const client::Event& event);
 
+  // By a death or a deposition. The library then keeps no record of that owner's accepted sends.
+  void OnOwnershipCutShort(Instant owner_since) { cut_short_.insert(owner_since); }
+  void OnSendAccepted(uint32_t letter) { OnReal(entries_[letter].transaction); }
+  // A send that has come back after Deposed. If a `transaction` that had it proves real, it must still arrive or fail.
+  void OnDropped(const client::Event& event, bool transaction);
+
   // One announcement of a spool, and what has been read since.
   struct Reading {
     uint64_t lineage = 0;
@@ -101,6 +107,7 @@ class Ledger : public Witness {
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
     bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound
     bool failed_by_library = false;
+    bool dropped_unsent = false;
     Consumption consumed_in;  // as a message, or as a failure notice
     std::optional<client::MessageName> name;
     bool read_from_spool = false;
@@ -148,6 +155,7 @@ class Ledger : public Witness {
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
   std::map<client::Association, TransactionNumber> checkpoints_;   // as real transactions of workers have left them
   std::set<std::pair<client::Association, uint64_t>> last_words_;  // with the sequence
+  std::set<Instant> cut_short_;
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

@@ -36,7 +36,8 @@ class Application final : public Program, private Random {
   Place place() const { return place_; }
   bool owner() const { return owner_; }
   bool idle() const {
-    return unaccepted_.empty() && to_write_.empty() && consumed_.empty() && last_words_.empty() && !spool_;
+    return unaccepted_.empty() && to_write_.empty() && consumed_.empty() && last_words_.empty() && !spool_ &&
+           dropped_.empty();
   }
 
  private:
@@ -54,6 +55,9 @@ class Application final : public Program, private Random {
   void TakeOwnership(const client::Resumed& resumed);
   void OnAccepted(client::Ticket ticket);
   void OnLost();
+  void OnDeposed();
+  void NoteTicket(client::Ticket ticket, const client::Outgoing& send) { tickets_.emplace_back(ticket, send.context); }
+  bool SendPlainly(const client::Outgoing& send);
   void ReadSpool();
   void ReleaseSpool();
   void DropOwnersState();
@@ -87,6 +91,9 @@ class Application final : public Program, private Random {
   std::deque<std::pair<client::Ticket, uint32_t>> unaccepted_last_words_;  // letters
   std::map<client::Association, TransactionNumber> checkpoints_;           // a worker's
   std::vector<client::Association> touched_;                               // by its last commit
+
+  std::deque<std::pair<client::Ticket, uint32_t>> tickets_;  // of this ownership's letters, until they are accepted
+  std::set<uint32_t> dropped_;                               // letters that the library must return after Deposed
 
   std::set<uint32_t> had_;  // letters that the library must leave out of a spool
   std::optional<Ledger::Reading> spool_;

@@ -1,0 +1,12 @@
+# `Finish` consumed events that the application was keeping
+Review: B32. Status: mended.
+
+**How it showed.** A per-association application kept a stuck association's message, called `Finish` as the guide says, and its successor never got that message.
+
+**Cause.** `Finish` was a plain `Commit`, in every mode.
+
+**Fix.** It commits only with `auto_commit`. Otherwise it waits for the last ticket. The decision is in the core.
+
+**Test.** `tests/mailbox/finish_test.cc`, and `test_finish_leaves_the_events_that_are_being_kept`.
+
+**Cost.** An application without `auto_commit` that relied on `Finish` as its last commit now leaves that batch to its successor.

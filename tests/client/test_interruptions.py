@@ -1,0 +1,109 @@
+"""No signal, exception or exit consumes what a Python application has not had."""
+
+import signal
+import threading
+
+import hitless
+import pytest
+from rig import TIMEOUT_S
+from test_spool import received  # noqa: F401
+
+
+class Interrupt(Exception):
+    pass
+
+
+@pytest.fixture
+def interrupt(monkeypatch):
+    """Runs a call during which a signal's handler raises, just after the library has handed over some events."""
+
+    def run(call):
+        def raise_interrupt(*_):
+            raise Interrupt
+
+        with monkeypatch.context() as patch, pytest.raises(Interrupt):
+            patch.setattr(hitless.events, "from_native", raise_interrupt)
+            call()
+
+    return run
+
+
+@pytest.fixture
+def application(near, peer, attach):
+    application = attach(near.socket)
+    application.next(hitless.Up)
+    return application
+
+
+def test_a_signal_during_the_wait_loses_no_message(peer, application):
+    def raise_interrupt(*_):
+        raise Interrupt
+
+    def signal_and_send():
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        peer.send(b"one")
+
+    before = signal.signal(signal.SIGUSR1, raise_interrupt)
+    with pytest.raises(Interrupt):
+        threading.Timer(0.02, signal_and_send).start()
+        application.client.receive()
+    signal.signal(signal.SIGUSR1, before)
+    assert application.next(hitless.Message).payload == b"one"
+
+
+def test_nothing_consumes_the_batch_of_an_interrupted_receive(
+    near, peer, attach, application, interrupt
+):
+    peer.send(b"had")
+    application.next(hitless.Message)
+    peer.send(b"not had")
+    interrupt(application.client.receive)
+    with pytest.raises(hitless.InvalidRequest):
+        application.client.commit()
+    application.client.finish(TIMEOUT_S)
+    application.client.close()
+    assert attach(near.socket).next(hitless.Message).payload == b"not had"
+
+
+@pytest.mark.parametrize("broken_off", [False, True])
+def test_finish_consumes_a_batch_unless_its_loop_was_broken_off(
+    near, peer, attach, application, broken_off
+):
+    peer.send(b"first")
+    for _ in application.client.receive():
+        if broken_off:
+            break
+    application.client.finish(TIMEOUT_S)
+    application.client.close()
+    peer.send(b"second")
+    assert attach(near.socket).next(hitless.Message).payload == (
+        b"first" if broken_off else b"second"
+    )
+
+
+def test_finish_leaves_the_events_that_are_being_kept(near, peer, attach):
+    first = attach(near.socket, per_association=True)
+    peer.send(b"kept")
+    first.next(hitless.Message)
+    first.client.finish(TIMEOUT_S)
+    first.client.close()
+    peer.send(b"later")
+    assert (
+        attach(near.socket, per_association=True).next(hitless.Message).payload
+        == b"kept"
+    )
+
+
+def test_an_interrupted_read_of_a_spool_is_neither_lost_nor_released(
+    near, attach, received, interrupt
+):  # noqa: F811
+    application = attach(near.socket)
+    application.next(hitless.Spooled)
+    interrupt(application.client.read_spool)
+    with pytest.raises(hitless.InvalidRequest):
+        application.client.release_spool(TIMEOUT_S)
+    application.client.receive(0)
+    events = []
+    while batch := application.client.read_spool(TIMEOUT_S):
+        events += batch
+    assert [each.payload for each in events[1:]] == [each.payload for each in received]

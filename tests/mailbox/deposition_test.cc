@@ -1,0 +1,125 @@
+// Every ticket ends at the peer or in a notice, also when its instance is deposed.
+
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using client::Status;
+
+// One worker with an association whose id is even, which stays its own when a second worker comes.
+class NewWorker : public Site {
+ protected:
+  NewWorker() {
+    while (id.value % 2 != 0 || id == AssociationId{}) id = a().replica->Open();
+    first = &StartOwner({.worker = true, .report_acceptance = true});
+    first->Drain();
+    first->Commit({}, "");
+    Run();
+    first->Drain();
+  }
+  // The first worker makes a request just as the gateway admits another. Nothing fails.
+  void Meanwhile(auto&& request) {
+    first->silent = true;
+    Start({.worker = true});
+    Run(10ms);
+    request();
+    first->silent = false;
+    Run(20ms);
+  }
+
+  AssociationId id;
+  Application* first = nullptr;
+};
+
+TEST_F(NewWorker, CostsAnotherNoSendWithoutANotice) {
+  Meanwhile([&] {
+    ASSERT_EQ(first->Send(id, "plain"), Status::kOk);
+    ASSERT_EQ(first->Commit({{id, "committed"}}, ""), Status::kOk);
+  });
+  EXPECT_THAT(first->Drain(), ElementsAre("deposed", "never sent plain", "never sent committed", "resumed '' 2"));
+  EXPECT_THAT(a().replica->Confirm(id), IsEmpty());
+}
+
+TEST_F(NewWorker, TicketsThatWereDroppedAreToldFromThoseBeforeAndAfter) {
+  const client::Ticket before = first->core.Send({id.value, AsBytes("before")}).ticket;
+  Run();
+  client::Ticket dropped = 0;
+  Meanwhile([&] { dropped = first->core.Send({id.value, AsBytes("dropped")}).ticket; });
+  EXPECT_THAT(first->Drain(), ElementsAre("accepted 2", "deposed", "never sent dropped", "resumed '' 2"));
+  const client::Ticket after = first->core.Send({id.value, AsBytes("after")}).ticket;
+  Run();
+  EXPECT_THAT(first->Drain(), ElementsAre("accepted 4"));
+  EXPECT_EQ(first->core.Acceptance(before), Status::kOk);
+  EXPECT_EQ(first->core.Acceptance(dropped), Status::kNotOwner);
+  EXPECT_EQ(first->core.Acceptance(after), Status::kOk);
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("before", "after"));
+}
+
+TEST_F(NewWorker, SendThatIsCarriedOutInTheTurnOfTheDepositionDoesNotComeBack) {
+  Application& second = Start({.worker = true});
+  machines[0].silent = true;
+  Run(5ms);
+  machines[0].silent = false;
+  for (int step = 0; step < 3; ++step) second.Step(now, machines);  // Its bid waits for the end of the turn.
+  ASSERT_EQ(first->Send(id, "in time"), Status::kOk);
+  Run(20ms);
+  EXPECT_THAT(first->Drain(), ElementsAre("accepted 2", "deposed", "resumed '' 2"));
+  EXPECT_THAT(a().replica->Confirm(id), ElementsAre("in time"));
+}
+
+TEST_F(Site, OwnerThatLearnsOfItsDepositionAfterATakeoverCannotTellWhatWasSent) {
+  const AssociationId id = a().replica->Open();
+  Application& owner = StartOwner();
+  owner.Drain();
+  Start();
+  ASSERT_EQ(owner.Send(id, "letter"), Status::kOk);
+  Run(1ms);
+  owner.silent = true;
+  TakeOver();
+  Run(150ms);
+  owner.silent = false;
+  Run(100ms);
+  EXPECT_THAT(owner.Drain(), ElementsAre("deposed", "unknown letter"));
+  EXPECT_THAT(b().replica->Confirm(id), ElementsAre("letter"));
+}
+
+// The WAL has all that this instance has received, but as offered to an earlier one.
+class WalThatHasForgottenTheOwner : public Site {
+ protected:
+  void PutBack(const Bytes& old_wal) {
+    Reboot(0);
+    Replica wal;
+    wal.Replay(old_wal);
+    wal.Record(Offered{"app", wal.mailboxes.PositionOf("app").last});
+    a().from_wal = true;
+    a().Serve(now, kFirst, {2}, wal.log);
+    Run(1s);
+  }
+
+  AssociationId id = a().replica->Open();
+};
+
+TEST_F(WalThatHasForgottenTheOwner, IsFoundOutIfItNamesThePredecessor) {
+  for (const bool worker : {false, true}) {
+    Kill(StartOwner({.worker = worker}));
+    const Bytes old_wal = a().replica->log;
+    Application& application = StartOwner({.worker = worker});
+    PutBack(old_wal);
+    EXPECT_THAT(a().alarms, ::testing::Contains("stale_state"));
+    Kill(application);
+  }
+}
+
+TEST_F(WalThatHasForgottenTheOwner, DoesNotSwallowItsSendIfItNamesAnEarlierOne) {
+  Kill(StartOwner());
+  const Bytes old_wal = a().replica->log;
+  Kill(StartOwner());
+  Application& application = StartOwner();
+  ASSERT_EQ(application.Send(id, "letter"), Status::kOk);
+  PutBack(old_wal);
+  EXPECT_THAT(application.Drain(), ::testing::Contains("unknown letter"));
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

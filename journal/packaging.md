@@ -63,7 +63,7 @@ capability at a time.
 | `CAP_SYS_NICE` | real-time priority |
 | `CAP_IPC_LOCK` | its code locked in memory |
 
-We expected the fence to need `CAP_PERFMON` too, for the verifier. It does not, on the one kernel that we tried. `LimitRTPRIO` and
+We expected the fence to need `CAP_PERFMON` too, for the verifier. It does not, [once it is written for that](bug-fence-refused-by-debians-kernel.md). `LimitRTPRIO` and
 `LimitMEMLOCK` could replace the last two with something narrower, but a container often may not raise its limits, and ours
 could not, so that would have shipped untested. The exposure scores are 2.4 for the gateway and 1.4 for the arbiter.
 

@@ -62,6 +62,16 @@ void Node::Refresh() {
   }
 }
 
+bool Node::has_flaw_as_primary() const {
+  const auto is_primarys = [](const Json& flaw) { return Text(flaw).starts_with("primary-"); };
+  return has_only_flaws() && std::ranges::any_of(status->at("flaws"), is_primarys);
+}
+
+bool Node::has_only_flaws_of_its_equipment() const {
+  const auto is_equipment = [](const Json& flaw) { return flaw == "primary-disk" || flaw == "primary-fence"; };
+  return has_only_flaws() && std::ranges::all_of(status->at("flaws"), is_equipment);
+}
+
 Pair Pair::Around(const host::Config& config) {
   const host::Machine& self = config.self();
   Pair pair{{{self.name, config.away ? host::AdminClient::Remote(config, self) : host::AdminClient::Local(config)}}};
@@ -105,7 +115,7 @@ absl::StatusOr<Json> Pair::FailoverMethods() const {
 absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
   const absl::StatusOr<const Node*> primary = Primary();
   if (!primary.ok()) return primary.status();
-  if (*primary == &node && !node.protected_pair()) {
+  if (*primary == &node && !node.protected_pair() && !node.has_only_flaws_of_its_equipment()) {
     return absl::FailedPreconditionError("it is the primary of an unprotected pair: " +
                                          Text(node.status->at("why_unprotected")));
   }
@@ -118,6 +128,9 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
   const Json& status = *(*primary)->status;
   if (!status.at("standby").is_null() && !status.at("arbiter_reachable") && !status.at("failsafe")) {
     return absl::FailedPreconditionError("the primary cannot reach the arbiter");
+  }
+  if (*primary != &node && (*primary)->has_flaw_as_primary()) {
+    return absl::FailedPreconditionError("the primary could not carry on alone: " + Text(status.at("why_unprotected")));
   }
   const absl::StatusOr<Json> methods = FailoverMethods();
   if (!methods.ok()) return methods.status();

@@ -82,6 +82,7 @@ void Node::OnWalSynced(Instant now, uint64_t ticket) {
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {
   context_.watch.Advance(now);
   if (wal()) wal()->OnFailed(segment, why);
+  self_test_.disk().OnWalFailed();
 }
 
 void Node::OnSpoolReport(Instant now, const spool::Report& report) {

@@ -30,6 +30,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   tests_peers() ? TestPeers(store) : context_.reachability.Suspend();
   tests_peers() && CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
   TestApplications();
+  disk_.Step(store.inbound_bytes() + store.outbound_bytes());
   Report();
 }
 
@@ -132,7 +133,8 @@ pair::Fitness SelfTest::fitness() const {
   pair::Fitness fitness{.applications = audience_.heard(),
                         .misses_application = audience_.misses_application(),
                         .digests = context_.config.digests,
-                        .coverage = context_.coverage};
+                        .coverage = context_.coverage,
+                        .equipment = {.lacks_disk = disk_.fails()}};
   context_.reachability.FillIn(fitness);
   return fitness;
 }

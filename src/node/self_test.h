@@ -2,6 +2,7 @@
 
 #include "mailbox/server.h"
 #include "node/context.h"
+#include "node/disk_trial.h"
 #include "node/route_monitor.h"
 #include "pair/audience.h"
 #include "sctp/prober.h"
@@ -18,6 +19,8 @@ class SelfTest {
   void OnPacket(const sctp::Store& store, const sctp::Datagram& datagram);
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
+
+  DiskTrial& disk() { return disk_; }
 
   pair::Testimony testimony() const;
   pair::Fitness fitness() const;
@@ -46,6 +49,7 @@ class SelfTest {
   mailbox::Server& server_;
   sctp::Prober prober_;
   RouteMonitor routes_{context_, prober_};
+  DiskTrial disk_{context_};
   pair::Audience audience_{context_.watch};
 
   std::optional<pair::Role> paired_as_;

@@ -34,6 +34,9 @@ class Arbiter {
   bool HasAnswered(Question question) const { return last_answered_id_ >= question.value; }
   // Asks again as soon as the last read has failed, as a swap would.
   void Insist() { insists_ = true; }
+  // From now on the arbiter must keep showing that it takes writes, or it counts as lost. A full one still answers
+  // reads.
+  void DemandWrites() { demands_writes_ = true; }
 
   std::optional<ArbiterRequest> PollRequest();
   const std::optional<ArbiterRequest>& proposal() const { return proposal_; }  // a swap that has yet to be polled
@@ -47,7 +50,8 @@ class Arbiter {
   const Reading& reading() const { return trusted_; }
   const std::optional<Record>& record() const { return trusted_.record; }
   Duration unchanged_for() const { return watch_.AwakeSince(changed_at_); }
-  Duration knocked_for() const { return record() && record()->knocked ? watch_.AwakeSince(accepted_at_) : 0s; }
+  // For how long a knock has stood in a store that was there all the while, so that the primary could have answered.
+  Duration knocked_for() const;
   // We have record() only on the mate's word.
   bool unconfirmed() const { return unconfirmed_; }
   // When the latest request was made that found the arbiter holding record().
@@ -56,7 +60,10 @@ class Arbiter {
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& after_reset() const { return after_reset_; }
   Duration stray_unchanged_for() const { return after_reset_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
-  bool lost() const { return unreachable_since_ || after_reset_; }
+  bool refuses_writes() const { return failed_trials_ >= kTrialsToFail; }
+  bool lost() const { return unreachable_since_ || after_reset_ || refuses_writes(); }
+  const char* WhyLost() const;  // null if it is not
+  Duration lost_for() const { return lost() ? watch_.AwakeSince(usable_at_) : 0s; }
 
   // Swaps of the current record that may have landed, or may yet. Only a later record settles them.
   bool unsettled() const { return !unsettled_.empty(); }
@@ -64,6 +71,9 @@ class Arbiter {
   bool MayNameStandby(uint64_t failsafe_edition) const;
 
  private:
+  // The first may have met the beginning of an outage, which the next read would show.
+  static constexpr int kTrialsToFail = 2;
+
   struct Pending {
     uint64_t id;
     Instant asked_at;
@@ -76,6 +86,9 @@ class Arbiter {
   Instant NextReadAt() const;
   void Expire(std::optional<Pending>& pending);
   void NoteFailure();
+  std::optional<ArbiterRequest> PollTrial();
+  void EndTrial(bool passed);
+  void NoteWrite();
   void OnLateReply(const ArbiterReply& reply);
   bool IsRenewal(const Record& next) const;  // It names the same followers as the record does.
   bool IsLater(const Reading& reading) const;
@@ -96,6 +109,14 @@ class Arbiter {
   Instant confirmed_at_ = kLongAgo;
   std::optional<Instant> unreachable_since_;
   Duration backoff_ = 0s;  // the least time from one read to the next
+  AwakeTime usable_at_ = watch_.awake();
+  AwakeTime lost_at_ = kLongAgoAwake;  // the last moment of the last outage
+
+  bool demands_writes_ = false;
+  bool may_try_ = false;  // A read has just been answered.
+  std::optional<Pending> trial_;
+  Instant written_at_ = kLongAgo;
+  int failed_trials_ = 0;  // in a row
 
   uint64_t last_id_ = 0;
   std::optional<ArbiterRequest> proposal_;

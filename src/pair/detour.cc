@@ -12,8 +12,8 @@ constexpr Duration kShortestDetour = 1s;
 constexpr Duration kLongestDetour = 60s;
 
 // Of a mate that runs. A patient pair must not wait to suspect it, for by then the standby is dropped.
-Duration LongestGapInHeartbeats(const Config& config) {
-  return std::min(config.suspect_after, 4 * config.heartbeat_interval);
+Duration LongestGapInHeartbeats(const Settings& shared) {
+  return std::min(shared.suspect_after, 4 * shared.heartbeat_interval);
 }
 
 // A move needs this long, however impatient the pair is. With less, the log would only go back and forth.
@@ -39,8 +39,8 @@ void Detour::Step(const std::optional<FollowerProgress>& follower, bool gating) 
     if (!flows && since_move < TimeForMove(config)) return;
     state_ = State::kMoved;
     excused_at_ = context_.watch.awake();
-  } else if (still > std::max(bearable, LongestGapInHeartbeats(config)) && config.link_fallback && in_use &&
-             context_.mate.WorksBothWays(Other(*in_use))) {
+  } else if (still > std::max(bearable, LongestGapInHeartbeats(context_.mate.shared())) && config.link_fallback &&
+             in_use && context_.mate.WorksBothWays(Other(*in_use))) {
     Avoid(*in_use);
   } else if (since_move > length_) {
     state_ = State::kDirect;
@@ -52,7 +52,7 @@ Duration Detour::StandsStillFor(const std::optional<FollowerProgress>& follower)
   const AwakeTime awake = context_.watch.awake();
   const Role role = context_.mate.node_status().role;
   const bool follows = role == Role::kCatchingUp || role == Role::kStandby;
-  const bool runs = context_.mate.silence() <= LongestGapInHeartbeats(context_.config);
+  const bool runs = context_.mate.silence() <= LongestGapInHeartbeats(context_.mate.shared());
   const bool connected = follower && follower->network;
   const Duration still = follower ? standstill_.Note(awake, follower->delay) : 0s;
   dialling_ = !connected || (dialling_ && still > 0s);

@@ -14,6 +14,8 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "the primary does not reach some peers, or some of their addresses, that the standby does",
     "the standby's way to the peers loses many packets, or the large ones",
     "the primary's way to the peers loses many packets, or the large ones",
+    "the standby's disk could not take a WAL",
+    "the primary's disk could not take a WAL",
 };
 
 }  // namespace
@@ -32,9 +34,13 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kPrimaryApplication, primary.misses_application);
   note(Flaw::kListeners, standby.digests.listeners != primary.digests.listeners);
   note(Flaw::kKeys, standby.digests.keys != primary.digests.keys);
+  note(Flaw::kStandbyDisk, standby.equipment.lacks_disk);
+  note(Flaw::kPrimaryDisk, primary.equipment.lacks_disk);
 }
 
-bool Flaws::disqualify_standby() const { return cripple_standby() || Has(Flaw::kStandbySomePeers); }
+bool Flaws::disqualify_standby() const {
+  return cripple_standby() || Has(Flaw::kStandbySomePeers) || (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
+}
 
 bool Flaws::cripple_standby() const {
   return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys) ||

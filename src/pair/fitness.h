@@ -29,6 +29,19 @@ struct Digests {
   static void Fields(auto& self, auto&& visit) { visit(self.listeners, self.keys); }
 };
 
+// What a machine would lack if it had to serve alone, besides a way to the peers and the applications.
+struct Equipment {
+  bool lacks_disk = false;     // its disk has not lately synced a write, or has no room for a WAL
+  bool lacks_fence = false;    // something has removed its fence or its rules
+  bool lacks_address = false;  // some association has none of its addresses, or no socket for them
+  uint32_t limits = 0;         // a digest of the limits, the named peers and the permits; zero if it does not tell
+
+  friend bool operator==(const Equipment&, const Equipment&) = default;
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.lacks_disk, self.lacks_fence, self.lacks_address, self.limits);
+  }
+};
+
 // What a node has found out about itself.
 struct Fitness {
   Reach reach = Reach::kUntested;
@@ -38,7 +51,8 @@ struct Fitness {
   ApplicationSet applications = 0;  // those that it hears
   bool misses_application = true;   // one that the mate hears
   Digests digests;
-  Coverage coverage;  // not among the Fields: an older version has none, so it travels last in the Node status
+  Coverage coverage;    // not among the Fields: an older version has none, so it travels last in the Node status
+  Equipment equipment;  // likewise
 
   bool reaches_all_peers() const { return reach != Reach::kCutOff && !coverage.has_fault(); }
 
@@ -61,10 +75,12 @@ enum class Flaw : uint8_t {
   kPrimarySomePeers,
   kStandbyLoss,
   kPrimaryLoss,
+  kStandbyDisk,
+  kPrimaryDisk,
 };
 inline constexpr std::array kFlawNames = {
-    "standby-peers",       "standby-application", "listeners",          "keys",         "primary-peers",
-    "primary-application", "standby-some-peers",  "primary-some-peers", "standby-loss", "primary-loss"};
+    "standby-peers",      "standby-application", "listeners",    "keys",         "primary-peers", "primary-application",
+    "standby-some-peers", "primary-some-peers",  "standby-loss", "primary-loss", "standby-disk",  "primary-disk"};
 
 class Flaws {
  public:

@@ -7,6 +7,7 @@
 #include "pair/config.h"
 #include "pair/fitness.h"
 #include "pair/record.h"
+#include "pair/settings.h"
 
 namespace hitless::pair {
 
@@ -53,6 +54,8 @@ struct NodeStatus {
   bool in_maintenance = false;
   uint64_t failsafe_through = 0;  // nor on this edition, which a renewal that is under way may yet make
   bool stopping = false;          // so it is to be given nothing to keep
+  Settings settings;
+  bool doubts_standby = false;  // a primary that is in trouble with its standby, or has no connection to it
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -61,7 +64,8 @@ struct NodeStatus {
           self.arbiter_was_reset, self.failsafe_on, self.stuck, self.speaks, self.lends_address, self.holds_own_address,
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
           self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
-          Appended(self.failsafe_through), Appended(self.stopping));
+          Appended(self.failsafe_through), Appended(self.stopping), Appended(self.settings),
+          Appended(self.doubts_standby), Appended(self.fitness.equipment));
   }
 };
 

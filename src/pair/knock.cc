@@ -1,5 +1,7 @@
 #include "pair/knock.h"
 
+#include "pair/joining_rules.h"
+
 namespace hitless::pair {
 
 bool Knock::NamesAnybody() const {
@@ -38,6 +40,12 @@ bool Knock::FindsNobody() {
     context_.arbiter.Knock();
   }
   return context_.arbiter.knocked_for() >= answer_within();
+}
+
+bool Knock::OutwaitsPrimary(Duration following_for) {
+  const Duration quiet = std::min({context_.mate.silence(), context_.arbiter.unchanged_for(), following_for});
+  return quiet >= context_.config.cold_start_after - answer_within() && quiet >= context_.config.cold_start_after / 2 &&
+         FindsNobody() && HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, following_for);
 }
 
 // A primary that has just woken may answer before it finds that its standby is dead, so we look once more.

@@ -35,7 +35,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
   const Heartbeat& heartbeat = *decoded;
   const NodeStatus& said = heartbeat.node_status;
   if (said.member.side != Other(config_.side) || said.lease < 0s || said.lease > 1h) return false;
-  if (heartbeat.sent.at <= kLongAgo) return false;
+  if (heartbeat.sent.at <= kLongAgo || !said.settings.plausible()) return false;
   if (arbiter && !MayHoldItsSide(said, *arbiter)) return true;
 
   const bool answers_us = AnswersUs(heartbeat);
@@ -119,7 +119,7 @@ void Mate::Believe(const Heartbeat& heartbeat) {
 
 // Only a heartbeat that echoes a recent one of ours is a sign of life. Any other may be a recording.
 bool Mate::AnswersUs(const Heartbeat& heartbeat) const {
-  const Duration recent = std::max<Duration>(1s, 2 * config_.longest_silence());
+  const Duration recent = std::max<Duration>(1s, 2 * std::max(config_.longest_silence(), shared().suspect_after));
   return heartbeat.echo.process == ours_.sent.process && heartbeat.echo.at <= watch_.now() &&
          heartbeat.echo.at > watch_.now() - recent;
 }
@@ -128,6 +128,7 @@ std::optional<ByteView> Mate::PollHeartbeat(NodeStatus node_status) {
   const Duration since_repeat = watch_.AwakeSince(std::max(repeated_at_[0], repeated_at_[1]));
   adaptive_timeout_.OnSilence(watch_.now(), silence(), std::min(silence(), since_repeat));
   node_status.extra_timeout = extra_timeout();
+  node_status.settings = Settings::Of(config_);
   if (watch_.now() < ours_.sent.at + config_.heartbeat_interval && node_status == ours_.node_status)
     return std::nullopt;
   ours_ = {ours_.sequence + 1, {ours_.sent.process, watch_.now()}, to_echo_, node_status};
@@ -149,9 +150,16 @@ Instant Mate::deadline() const {
   return until_silent > 0s ? std::min(next_heartbeat, watch_.now() + until_silent) : next_heartbeat;
 }
 
+// An earlier version shows what lease it needs only by the one that it grants.
+Duration Mate::lease_to_grant() const {
+  const bool guesses = !node_status().settings.known() && node_status().role == Role::kPrimary;
+  return std::max(shared().suspect_after + distance_.lease_margin(), guesses ? node_status().lease : 0s);
+}
+
 // The lease that a mate grants is its own limit. During an upgrade or a change of settings, the longer one holds.
 Duration Mate::suspected_after() const {
-  return std::max(config_.suspect_after + (hung_up_ ? 0s : extra_timeout()), node_status().lease);
+  return std::max(
+      {config_.suspect_after + (hung_up_ ? 0s : extra_timeout()), shared().suspect_after, node_status().lease});
 }
 
 Duration Mate::UntilSilent(Network network) const {

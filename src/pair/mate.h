@@ -48,10 +48,12 @@ class Mate {
   Duration suspected_after() const;
   // To be added to every limit on how long something may take to cross the network.
   Duration extra_timeout() const { return adaptive_timeout_.At(watch_.now()); }
-  // How long a lease should be, if we grant one.
   // The round trip to it, where that is long enough to matter.
   Duration distance() const { return distance_.lease_margin(); }
-  Duration lease_to_grant() const { return config_.suspect_after + distance_.lease_margin(); }
+  // The settings that both nodes go by.
+  Settings shared() const { return Settings::Of(config_).SharedWith(node_status().settings); }
+  // How long a lease should be, if we grant one.
+  Duration lease_to_grant() const;
   bool IsAliveAs(Incarnation incarnation) const { return alive() && node_status().member.incarnation == incarnation; }
   // Its latest word answers a heartbeat that we sent at `instant` or later.
   bool HasAnsweredSince(Instant instant) const { return AnswersUs(latest_) && latest_.echo.at >= instant; }

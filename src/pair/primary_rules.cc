@@ -90,13 +90,16 @@ bool PrimaryRules::stuck() const {
   return witnesses_.fail_us() || context_.watch.AwakeSince(unhindered_at_) >= context_.config.arbiter_timeout;
 }
 
+bool PrimaryRules::doubts_standby() const {
+  return gating_mate() && (mate_in_doubt() || !linked_ || !context_.mate.LogNetwork());
+}
+
 std::optional<std::string> PrimaryRules::WhyUnprotected() const {
   if (context_.config.single) return "this is a single gateway";
   if (!context_.mate.alive()) return Describe(Trouble::kSilent);
   if (context_.mate.node_status().stopping) return "the mate is stopping";
   if (!context_.mate.LogNetwork() || (has_standby() && !linked_)) return Describe(Trouble::kNoLink);
-  if (context_.arbiter.after_reset()) return "the arbiter has lost the pair's record";
-  if (context_.arbiter.lost()) return "the arbiter cannot be reached";
+  if (const char* const why = context_.arbiter.WhyLost()) return why;
   if (!has_standby()) return "the mate is catching up";
   if (mate_in_doubt()) return Describe(gating_.trouble());
   if (context_.mate.node_status().arbiter_lost || gating_.mate_in_failsafe_mode())

@@ -44,6 +44,8 @@ class PrimaryRules {
   bool stuck() const;
   // The arbiter has been reset, and this node can never show that it is still the primary.
   bool cannot_restore() const;
+  // Of the reasons for WhyUnprotected, those that the standby cannot see for itself.
+  bool doubts_standby() const;
   // Why a failure of this machine would be noticed; nothing if it would not.
   std::optional<std::string> WhyUnprotected() const;
 

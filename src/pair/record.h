@@ -80,6 +80,11 @@ struct ArbiterRequest {
   uint64_t id = 0;
   Reading expected;
   std::optional<Record> replacement;
+
+  // A *trial* is a swap that expects a revision which no store has. It changes nothing, but a store that could not have
+  // written it must fail it.
+  static constexpr uint64_t kNoRevision = INT64_MAX;
+  bool is_trial() const { return expected.revision == kNoRevision; }
 };
 
 // What the arbiter held just after the request, whether or not a swap took effect. No reading: the request failed,

@@ -16,6 +16,8 @@ const char* Describe(Trouble trouble) {
       return "the link is down";
     case Trouble::kSlow:
       return "the mate or the link is too slow for the log";
+    case Trouble::kNoLease:
+      return "the mate's leases have all but run out when they arrive";
     case Trouble::kNone:
       break;
   }
@@ -24,6 +26,8 @@ const char* Describe(Trouble trouble) {
 
 void TroubleWatch::WatchLink() {
   if (context_.mate.LogNetwork()) link_worked_at_ = context_.watch.awake();
+  const Duration lease_left = context_.mate.lease_held().until - context_.watch.now();
+  if (lease_left >= context_.config.lease_reserve()) leased_at_ = context_.watch.awake();
 }
 
 void TroubleWatch::WatchLateness(const std::optional<FollowerProgress>& follower) {
@@ -36,13 +40,16 @@ Trouble TroubleWatch::Find(Incarnation expected, const std::optional<FollowerPro
       context_.arbiter.record()->holders.of(Other(context_.config.side)) == context_.mate.node_status().machine;
   if (!holds_side || vacancy_.drops_holder()) return Trouble::kReplaced;
   if (context_.mate.HasOutlived(expected)) return Trouble::kRestarted;
-  if (context_.mate.deaf_for() >= context_.config.suspect_after) return Trouble::kDeaf;
+  if (context_.mate.deaf_for() >= context_.mate.shared().suspect_after) return Trouble::kDeaf;
   // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The extra
   // timeout counts towards that: peers that give up our address meanwhile would find the mate's dead too.
   const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.extra_timeout(), 0s);
   if (!follower || context_.watch.AwakeSince(link_worked_at_) > grace) return Trouble::kNoLink;
   if (too_late_) return context_.mate.LogNetwork() ? Trouble::kSlow : Trouble::kNoLink;
-  return Trouble::kNone;
+  // Nothing leaves without a lease, whatever the reason for that is.
+  const Duration bearable =
+      context_.mate.suspected_after() + context_.config.max_timeout + context_.config.slow_standby;
+  return context_.watch.AwakeSince(leased_at_) > bearable ? Trouble::kNoLease : Trouble::kNone;
 }
 
 }  // namespace hitless::pair

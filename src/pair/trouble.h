@@ -8,7 +8,7 @@
 namespace hitless::pair {
 
 // Why a primary should not wait for its mate.
-enum class Trouble { kNone, kReplaced, kRestarted, kSilent, kDeaf, kNoLink, kSlow };
+enum class Trouble { kNone, kReplaced, kRestarted, kSilent, kDeaf, kNoLink, kSlow, kNoLease };
 
 const char* Describe(Trouble trouble);
 
@@ -29,6 +29,7 @@ class TroubleWatch {
   const Context context_;
   const Vacancy& vacancy_;
   AwakeTime link_worked_at_ = context_.watch.awake();
+  AwakeTime leased_at_ = context_.watch.awake();
   Lateness lateness_{context_.config, context_.watch.awake()};
   bool too_late_ = false;
 };

@@ -3,7 +3,7 @@
 namespace hitless::pair {
 namespace {
 
-// In units of Config::suspect_after, from when a node first wants to act. The better the evidence that the fault is
+// In units of Settings::suspect_after, from when a node first wants to act. The better the evidence that the fault is
 // this machine's, the longer it waits. Each step leaves room for a plea to reach the mate and be acted on.
 constexpr int kPleadAfter = 1;
 // There may be no application, or it may be about to connect.
@@ -54,7 +54,7 @@ Witnesses::Doubt Witnesses::FindDoubt() const {
 // A silence must be longer than the jitter of two nodes' heartbeats can make it. But a probe must leave under the
 // lease, so if that is about to run out, one missed heartbeat is enough.
 Duration Witnesses::UntilSilence() const {
-  const Duration interval = context_.config.heartbeat_interval;
+  const Duration interval = context_.mate.shared().heartbeat_interval;
   const Duration silence = context_.mate.since_round_trip();
   if (context_.mate.node_status().lease == 0s) return interval * 5 / 2 - silence;  // It is withheld, and not late.
   const Duration until_lease_ends = context_.mate.lease_held().until - context_.watch.now() - interval / 4;
@@ -66,7 +66,7 @@ void Witnesses::Call(const Testimony& testimony) {
   if (!first_called_at_) first_called_at_ = called_at_;
   question_ = context_.arbiter.AskNow();
   // An answer that cannot come in time is not worth a wait.
-  awaits_peers_ = testimony.peers_answer_in < kHandicapWithoutPeers * context_.config.suspect_after / 2;
+  awaits_peers_ = testimony.peers_answer_in < kHandicapWithoutPeers * context_.mate.shared().suspect_after / 2;
   awaits_application_ = testimony.reads_applications;
   had_application_ = testimony.application_proven_at >= *first_called_at_ - context_.config.application_silence();
 }
@@ -78,7 +78,7 @@ Duration Witnesses::handicap() const {
   const int for_peers = awaits_peers_ && !excused ? kHandicapWithoutPeers : 0;
   const int if_unanswered = had_application_ ? kHandicapForLostApplication : kHandicapWithoutApplication;
   const int for_application = awaits_application_ ? if_unanswered : 0;
-  return (for_peers + for_application) * context_.config.suspect_after;
+  return (for_peers + for_application) * context_.mate.shared().suspect_after;
 }
 
 bool Witnesses::allow_acting() const {
@@ -87,7 +87,7 @@ bool Witnesses::allow_acting() const {
 }
 
 bool Witnesses::fail_us() const {
-  return accusing_since_ && !allow_acting() && accusing_for() >= kPleadAfter * context_.config.suspect_after;
+  return accusing_since_ && !allow_acting() && accusing_for() >= kPleadAfter * context_.mate.shared().suspect_after;
 }
 
 Instant Witnesses::deadline() const {

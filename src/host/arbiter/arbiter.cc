@@ -20,7 +20,7 @@ class JsonArbiter : public Arbiter {
       : machines_(std::move(machines)), store_(std::move(store)) {}
 
   void Ask(const pair::ArbiterRequest& request, Done done) override {
-    std::atomic<int>& waiting = request.replacement ? swaps_waiting_ : reads_waiting_;
+    std::atomic<int>& waiting = request.replacement && !request.is_trial() ? swaps_waiting_ : reads_waiting_;
     if (++waiting > kMaxWaiting) {
       --waiting;
       return done(absl::ResourceExhaustedError("too many requests are waiting for the arbiter"));

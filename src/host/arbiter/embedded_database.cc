@@ -52,6 +52,7 @@ EmbeddedDatabase::EmbeddedDatabase(const std::filesystem::path& folder, bool new
   Execute("CREATE TABLE IF NOT EXISTS identity (number INTEGER)");
   Execute("CREATE TABLE IF NOT EXISTS records (pair TEXT PRIMARY KEY, revision INTEGER, record TEXT)");
   Execute("CREATE TABLE IF NOT EXISTS history (pair TEXT, slot INTEGER, entry TEXT, PRIMARY KEY (pair, slot))");
+  Execute("CREATE TABLE IF NOT EXISTS trial (only INTEGER PRIMARY KEY, number INTEGER)");
   if (new_identity) Execute("DELETE FROM identity");
   identity_ = Execute("SELECT number, '' FROM identity").number;
   if (identity_ == 0) {
@@ -71,6 +72,8 @@ std::string EmbeddedDatabase::ReadHistory(const std::string& pair, uint32_t slot
 }
 
 bool EmbeddedDatabase::CompareAndSwap(const std::string& pair, const Swap& swap) {
+  // The answer to a trial must wait for a real write. SQLite would skip one that changes nothing.
+  if (swap.revision == pair::ArbiterRequest::kNoRevision) Execute("REPLACE INTO trial VALUES (1, ?)", {RandomNumber()});
   if (swap.identity != identity_ || swap.revision != Read(pair).revision) return false;
   Execute("REPLACE INTO records VALUES (?, ?, ?)", {pair, swap.revision + 1, swap.record});
   if (swap.history) {

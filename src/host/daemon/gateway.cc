@@ -2,6 +2,7 @@
 
 #include "host/config/parts.h"
 #include "host/system/clock.h"
+#include "host/wal/disk_trial.h"
 
 namespace hitless::host {
 namespace {
@@ -164,6 +165,13 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
 }
 
 void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) { wal_.Append(segment, bytes, ticket); }
+
+void Gateway::RunDiskTrial(size_t room) {
+  loop_.Post([this, result = host::TryDisk(state_dir_, room)] {
+    const std::string why(result.message());
+    node_.OnDiskTried(result.ok() ? std::nullopt : std::optional(why));
+  });
+}
 
 void Gateway::OnOpened(Party party, ConnectionId id, std::string identity) {
   party == Party::kMate ? node_.OnLinkOpened(Now(), id) : node_.OnApplicationOpened(id, std::move(identity));

@@ -49,6 +49,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   bool WaitsForHungHelper(Instant now);
   Instant RunNode(Instant now);
   node::HostLoad MeasureLoad(Instant now);
+  void RunDiskTrial(size_t room);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
   uint64_t Next() override { return random_.Next(); }
@@ -66,6 +67,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void PrepareWal(uint64_t segment) override { wal_.Prepare(segment); }
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
+  void TryDisk(size_t room) override { disk_trials_.Push(room); }
   void OrderSpool(spool::Order order) override { spools_.Push(std::move(order)); }
   void Dispose(std::shared_ptr<void> garbage) override { disposal_.Push(std::move(garbage)); }
 
@@ -78,8 +80,10 @@ class Gateway final : private node::Environment, private Connections::Observer {
   EventLoop& loop_;
   EventLog& log_;
   SecureRandom random_;
+  const std::filesystem::path state_dir_ = config_.state_dir;  // for other threads: a reload writes `config_`
   Worker<std::shared_ptr<void>> disposal_;
   Wal wal_;
+  Worker<size_t> disk_trials_{"wal-trial", [this](std::span<size_t> rooms) { RunDiskTrial(rooms.back()); }};
   SpoolThread spools_;
   PeerNetwork peers_;
   Connections connections_;

@@ -25,7 +25,7 @@ void PlantDefect(Defect defect, node::Environment& environment) {
 }
 
 std::optional<pair::ArbiterReply> ForgeReply(Defect defect, const pair::ArbiterRequest& request) {
-  if (defect != Defect::kPromotionWithoutSwap || !request.replacement) return std::nullopt;
+  if (defect != Defect::kPromotionWithoutSwap || !request.replacement || request.is_trial()) return std::nullopt;
   if (request.replacement->reason != pair::Reason::kTakeover ||
       request.replacement->epoch == request.expected.record->epoch) {
     return std::nullopt;

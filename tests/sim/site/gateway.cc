@@ -379,7 +379,7 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
   if (const auto forged = ForgeReply(machine_.around.defect, request)) {
     return Post(Source::kArbiter, [this, forged] { node_->OnArbiterReply(machine_.now(), *forged); });
   }
-  Do(request.replacement ? Effect::kSwap : Effect::kAny, [this, request] {
+  Do(request.replacement && !request.is_trial() ? Effect::kSwap : Effect::kAny, [this, request] {
     machine_.around.arbiter.Ask(machine_.place, request, [this](const pair::ArbiterReply& reply) {
       Post(Source::kArbiter, [this, reply] { node_->OnArbiterReply(machine_.now(), reply); });
     });
@@ -392,6 +392,13 @@ void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) {
 
 void Gateway::PrepareWal(uint64_t segment) {
   Do(Effect::kWal, [=, this] { machine_.disk.Prepare(segment); });
+}
+
+void Gateway::TryDisk(size_t) {
+  run_.After(machine_.disk.DrawLatency(), [this] {
+    const auto failure = machine_.disk.full() ? std::optional("No space left on device") : std::nullopt;
+    Post(Source::kDisk, [this, failure] { node_->OnDiskTried(failure); });
+  });
 }
 
 void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {

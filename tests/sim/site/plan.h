@@ -33,7 +33,8 @@ struct Plan {
 
   Class kind = Class::kSingle;
   Style style = Style::kSurvivor;
-  node::Config config;  // of machine A
+  std::optional<pair::Config> pair_of_b;  // if that machine's file differs
+  node::Config config;                    // of machine A
   Signaling signaling = Signaling::kOne;
   bool fenced = true;
   std::array<LocalClock, 2> clocks;

@@ -36,7 +36,7 @@ void Arbiter::Ask(Place asker, const pair::ArbiterRequest& request, Answer answe
 }
 
 void Arbiter::Serve(const pair::ArbiterRequest& request) {
-  if (!request.replacement) return;
+  if (!request.replacement || request.is_trial()) return;
   const pair::Reading before = reading();
   if (request.expected.arbiter != before.arbiter || request.expected.revision != before.revision) {
     return run_.Count("arbiter: swap lost the race");

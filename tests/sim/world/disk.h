@@ -49,6 +49,7 @@ class Disk {
     filled_or_freed_at_ = run_.now();
   }
   bool was_full_since(Instant instant) const { return full_ || filled_or_freed_at_ >= instant; }
+  bool full() const { return full_; }
   Duration DrawLatency() { return run_.dice.Between(latency_ / 2, latency_); }
   void Replace(Files files) { files_ = std::move(files); }
 

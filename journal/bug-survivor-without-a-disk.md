@@ -1,0 +1,14 @@
+# "Protected" though the survivor could not write a WAL
+
+Review: B53. Status: mended.
+
+**How it showed.** With the standby's `state_dir` gone, or the primary's disk full, the pair said "protected" and `drain` approved. The survivor then served nobody, and peers aborted.
+
+**Cause.** A lone primary confirms nothing without its WAL, but the self-test never looked at a disk.
+
+**Fix.** `node::DiskTrial` has the host write and sync a block each second, and look for the room that `doctor` asks for. A failure, no answer for 2 s, or three syncs in a row over `wal.slow_ms` is the flaw `standby-disk` or `primary-disk`.
+`drain` refuses to leave the traffic to such a machine, and still lets the operator stop it.
+
+**Test.** `Verdict.FullDiskIsAFlawUntilThereIsRoom`, `Verdict.DiskThatHangsIsAFlaw`, and `test_drain_does_not_leave_the_traffic_to_a_machine_whose_disk_has_failed`.
+
+**Cost.** One thread, and one small sync a second on each machine. A pair with under 64 MiB free is now called unprotected. The trial does not measure a disk's throughput.

@@ -1,0 +1,38 @@
+#include "host/wal/disk_trial.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "host/system/errors.h"
+#include "host/wal/segment_file.h"
+
+namespace hitless::host {
+namespace {
+
+absl::Status SyncOneBlock(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!file.valid()) return SystemError("create " + path.string());
+  unlink(path.c_str());
+  const Bytes block(4 * kKiB);
+  errno = ENOSPC;  // A short write sets none.
+  if (write(file.get(), block.data(), block.size()) != std::ssize(block)) return SystemError("write " + path.string());
+  return fdatasync(file.get()) == 0 ? absl::OkStatus() : SystemError("sync " + path.string());
+}
+
+}  // namespace
+
+absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {
+  if (absl::Status written = SyncOneBlock(folder / "trial"); !written.ok()) return written;
+  std::error_code error;
+  uintmax_t available = std::filesystem::space(folder, error).available;
+  if (error || available >= room) return absl::OkStatus();
+  for (const uint64_t segment : ListSegments(folder).value_or(std::set<uint64_t>{})) {
+    const uintmax_t size = std::filesystem::file_size(SegmentPath(folder, segment), error);
+    if (!error) available += size;
+  }
+  if (available >= room) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("{} has room for {} MiB, and a WAL may need {}", folder.string(), available / kMiB, room / kMiB));
+}
+
+}  // namespace hitless::host

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <filesystem>
+
+namespace hitless::host {
+
+// Does in `folder` what beginning a WAL would, and leaves nothing there. The segments that it has count towards `room`.
+// It blocks for as long as the disk takes.
+absl::Status TryDisk(const std::filesystem::path& folder, size_t room);
+
+}  // namespace hitless::host

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "node/context.h"
+
+namespace hitless::node {
+
+// Whether this machine's disk would take a WAL. Whichever machine survives needs one at once, and serves nobody
+// without it, but a protected pair may not have written to either disk for months.
+class DiskTrial {
+ public:
+  explicit DiskTrial(Context& context) : context_(context) {}
+
+  // `held`: the bytes of messages that a WAL would have to describe.
+  void Step(size_t held);
+  // With the reason, if it has failed.
+  void OnTried(std::optional<std::string_view> failure);
+  void OnWalFailed() { passed_ = false; }
+
+  bool fails() const;
+
+ private:
+  Context& context_;
+  bool trying_ = false;
+  bool passed_ = false;
+  int slow_trials_ = 0;  // in a row
+  bool failure_reported_ = false;
+  AwakeTime tried_at_ = kLongAgoAwake;
+};
+
+}  // namespace hitless::node

@@ -1,0 +1,90 @@
+// A pair that says "protected" carries traffic, and would go on doing so on either machine alone.
+
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+class Verdict : public testing::Test {
+ protected:
+  bool IsSacked(Side side) {
+    const size_t before = pair.sacks;
+    for (int i = 0; i < 2; ++i) {
+      pair.FromPeer(side, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 10));
+    }
+    pair.RunFor(200ms);
+    return pair.sacks > before;
+  }
+  void Restart(Side side) {
+    pair.Kill(side);
+    pair.RunFor(2s);
+    pair.Start(side);
+    pair.RunFor(3s);
+  }
+  void ExpectProtected(bool expected) {
+    for (const Side side : kSides) {
+      const Status status = pair.node(side).status();
+      EXPECT_EQ(status.is_protected, expected) << status.why_unprotected;
+    }
+  }
+
+  fuzz::SmallPair pair;
+  uint32_t tag = 0;
+  uint32_t tsn = 0;
+};
+
+class ChangeOfTimers : public Verdict, public testing::WithParamInterface<std::pair<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(, ChangeOfTimers, testing::Values(std::pair(20, 100), std::pair(20, 400), std::pair(400, 20)));
+
+TEST_P(ChangeOfTimers, KeepsTrafficAndTheStandbyAtEachStep) {
+  const auto [before, after] = GetParam();
+  pair.suspect_after = before * 1ms;
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.suspect_after = after * 1ms;
+  for (const Side side : {Side::kB, Side::kA}) {
+    Restart(side);
+    ASSERT_EQ(pair.node(side).role(), Role::kStandby);
+    ASSERT_TRUE(IsSacked(Other(side)));
+    ASSERT_EQ(pair.Switchover(Other(side)), std::nullopt);
+    pair.RunFor(2s);
+    ASSERT_TRUE(IsSacked(side));
+    ASSERT_EQ(pair.node(Other(side)).role(), Role::kStandby);
+  }
+  EXPECT_LT(pair.node(Side::kA).status().suspects_after, after * 1ms + 10ms) << "the old timer does not linger";
+}
+
+TEST_F(Verdict, StandbyInFailsafeModeDoesNotSayProtected) {
+  pair.Form();
+  ExpectProtected(true);
+  pair.arbiter_away = true;
+  pair.RunFor(3s);
+  pair.arbiter_away = false;
+  pair.without_arbiter = Side::kA;
+  pair.RunFor(10s);
+  ExpectProtected(false);
+}
+
+TEST_F(Verdict, FullDiskIsAFlawUntilThereIsRoom) {
+  pair.Form();
+  pair.disk_full = true;
+  pair.RunFor(1100ms);
+  ExpectProtected(false);
+  EXPECT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kStandbyDisk));
+  EXPECT_TRUE(pair.node(Side::kB).status().flaws.Has(pair::Flaw::kPrimaryDisk));
+  pair.disk_full = false;
+  pair.RunFor(3s);
+  ExpectProtected(true);
+}
+
+TEST_F(Verdict, DiskThatHangsIsAFlaw) {
+  pair.Form();
+  pair.disk_hangs = true;
+  pair.RunFor(3100ms);
+  ExpectProtected(false);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -1,0 +1,150 @@
+// What the pair promises while its arbiter is away or only half works, and after a machine has been replaced.
+
+#include "pair_fixture.h"
+
+namespace hitless::pair {
+namespace {
+
+// As etcd does once it is over its quota.
+class ArbiterThatTakesNoWrites : public Pair {
+ protected:
+  ArbiterThatTakesNoWrites() {
+    a_->swaps_reach_arbiter = b_->swaps_reach_arbiter = false;
+    Run(10s);
+  }
+};
+
+TEST_F(ArbiterThatTakesNoWrites, LeavesThePairUnprotectedOnBothNodes) {
+  for (int look = 0; look < 100; ++look, Run(100ms)) {
+    ASSERT_EQ(a_->membership.WhyOutOfSync(true), "the arbiter answers reads, but takes no writes");
+    ASSERT_EQ(b_->membership.WhyOutOfSync(true), "the arbiter answers reads, but takes no writes");
+  }
+}
+
+TEST_F(ArbiterThatTakesNoWrites, LetsThePrimaryGoOnWithoutItsStandby) {
+  b_->running = false;
+  Run(50ms);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(ArbiterThatTakesNoWrites, ProtectsAgainOnceItDoes) {
+  a_->swaps_reach_arbiter = b_->swaps_reach_arbiter = true;
+  Run(4s);
+  EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_LT(TimeTakeover(), 50ms);
+}
+
+TEST_F(Pair, ArbiterThatTakesOnlyThePrimarysWritesLeavesThePairUnprotected) {
+  b_->swaps_reach_arbiter = false;
+  Run(10s);
+  EXPECT_NE(a_->membership.WhyOutOfSync(true), std::nullopt);
+}
+
+TEST_F(Pair, StandbyDoesNotSayProtectedWhileThePrimaryHasLostTheArbiter) {
+  ASSERT_EQ(b_->membership.WhyOutOfSync(true), std::nullopt);
+  a_->reaches_arbiter = false;
+  Run(2s);
+  EXPECT_NE(b_->membership.WhyOutOfSync(true), std::nullopt);
+}
+
+// The parameter is when, within a poll, the arbiter stands still.
+class LateArbiter : public Pair, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, LateArbiter, testing::Range(0, 1000, 100));
+
+TEST_P(LateArbiter, DoesNotCostThePairItsTakeover) {
+  Run(GetParam() * 1ms);
+  const Lineage lineage = world_.store.record->lineage;
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(950ms);
+  a_->running = false;
+  Run(50ms);
+  b_->reaches_arbiter = true;
+  Run(500ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  EXPECT_EQ(world_.store.record->lineage, lineage);
+}
+
+// The standby freezes and is dropped. The operator replaces it, as the runbook says. Then the old machine wakes, and
+// shares nothing with the pair but the arbiter.
+TEST_F(Pair, StandbyThatWakesAfterItWasReplacedChangesNothingAndStops) {
+  b_->running = false;
+  Run(1s);
+  const std::unique_ptr<Machine> old = std::exchange(b_, std::make_unique<Machine>(world_, Side::kB));
+  Run(1s);
+  ASSERT_EQ(a_->membership.primary()->WhyUnprotected(), std::nullopt);
+  const Record before = *world_.store.record;
+
+  Machine nowhere(world_, Side::kA);
+  nowhere.running = false;
+  old->running = true;
+  for (const Instant end = world_.now + 2 * old->config.cold_start_after; world_.now < end; Run(1ms)) {
+    if (!old->membership.side_is_taken()) Turn(*old, nowhere);
+  }
+  EXPECT_EQ(world_.store.record->lineage, before.lineage);
+  EXPECT_EQ(world_.store.record->primary, before.primary);
+  EXPECT_TRUE(old->membership.side_is_taken());
+}
+
+// The two machines are cut off from each other, as when the way between two sites fails, and both reach the arbiter
+// again after an outage. The parameter lengthens that outage, so that either node may be the first to ask.
+class LongOutage : public Pair, public testing::WithParamInterface<int> {
+ protected:
+  void Part() {
+    b_->running = false;  // So the primary wins.
+    a_->heard = b_->heard = false;
+    Run(500ms);
+    b_->running = true;
+    Run(2s);
+    ASSERT_FALSE(AWaitsForB());
+  }
+  void EndOutageAndCheck() {
+    Run(20s + GetParam() * 1ms);
+    a_->reaches_arbiter = b_->reaches_arbiter = true;
+    Run(5s);
+    EXPECT_EQ(world_.store.record->primary, primary_) << "the lineage of a primary that never stopped was ended";
+  }
+  const Member primary_ = a_->membership.self();
+};
+INSTANTIATE_TEST_SUITE_P(, LongOutage, testing::Range(0, 4000, 97));
+
+TEST_P(LongOutage, DoesNotCountAsTheSilenceOfALonePrimary) {
+  Part();
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  EndOutageAndCheck();
+}
+
+TEST_P(LongOutage, DoesNotCountAsTheSilenceOfAPrimaryThatWentOnInFailsafeMode) {
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(3s);
+  Part();
+  EndOutageAndCheck();
+}
+
+TEST_P(LongOutage, DoesNotCountAsTimeToAnswerAKnock) {
+  Part();
+  a_->reaches_arbiter = false;
+  for (const Instant end = world_.now + 20s; !world_.store.record->knocked && world_.now < end;) Run(1ms);
+  b_->reaches_arbiter = false;
+  EndOutageAndCheck();
+}
+
+// As `etcdctl put` does with what `etcdctl get` printed.
+TEST_F(Pair, RecordThatWasWrittenAgainUnchangedCanStillBeSwapped) {
+  ++world_.store.revision;
+  Run(3s);
+  EXPECT_LT(TimeTakeover(), 50ms);
+}
+
+TEST_F(Pair, RecordThatWasWrittenAgainIsRestoredWithAMateThatNeverSawTheOriginal) {
+  b_->running = false;
+  Run(500ms);
+  ++world_.store.revision;
+  Run(3s);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  Run(3s);
+  EXPECT_EQ(a_->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_LT(TimeTakeover(), 50ms);
+}
+
+}  // namespace
+}  // namespace hitless::pair

@@ -24,9 +24,7 @@ def commit(client, progress, answers):
         try:
             return client.commit_progress(progress, answers, timeout=PATIENCE_S)
         except hitless.QueueFull as full:
-            if (
-                full.association
-            ):  # It has stopped reading, and must not hold up the others for ever.
+            if full.association:  # It has stopped reading, and must not hold up the others for ever.
                 with contextlib.suppress(hitless.NoAssociation, hitless.QueueFull):
                     client.abort(full.association)
 
@@ -40,20 +38,11 @@ def serve(client: hitless.Client) -> None:
                 case hitless.Resumed():  # What was not committed is void, so all state comes from the checkpoints.
                     counts, through = collections.Counter(), {}
                     for up in event.associations:
-                        [counts[up.association]] = COUNT.unpack(
-                            up.checkpoint or COUNT.pack(0)
-                        )
-                    print(
-                        f"one of {event.workers} workers, with {len(counts)} associations",
-                        flush=True,
-                    )
+                        [counts[up.association]] = COUNT.unpack(up.checkpoint or COUNT.pack(0))
+                    print(f"one of {event.workers} workers, with {len(counts)} associations", flush=True)
                 case hitless.Message():
                     counts[event.association] += 1
-                    answers.append(
-                        hitless.Message(
-                            event.association, b"%d" % counts[event.association]
-                        )
-                    )
+                    answers.append(hitless.Message(event.association, b"%d" % counts[event.association]))
                     through[event.association] = event.sequence
                 case hitless.Up() | hitless.PathChanged():
                     through[event.association] = event.sequence
@@ -64,10 +53,7 @@ def serve(client: hitless.Client) -> None:
                     del counts[event.association]
                 case hitless.Reachability(reachable=False):
                     print(f"no gateway can be reached: {event.reason}", file=sys.stderr)
-        progress = [
-            hitless.Progress(each, sequence, COUNT.pack(counts[each]))
-            for each, sequence in through.items()
-        ]
+        progress = [hitless.Progress(each, sequence, COUNT.pack(counts[each])) for each, sequence in through.items()]
         # If the workers have changed, the batch comes again, to this worker or to others.
         with contextlib.suppress(hitless.NotOwner):
             commit(client, progress, answers)
@@ -77,9 +63,7 @@ def main() -> None:
     if len(sys.argv) < 4:
         sys.exit(__doc__)
     application, key_file, *endpoints = sys.argv[1:]
-    with hitless.Client(
-        application, endpoints, key_file=key_file, worker=True
-    ) as client:
+    with hitless.Client(application, endpoints, key_file=key_file, worker=True) as client:
         serve(client)
 
 

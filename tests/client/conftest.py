@@ -20,7 +20,9 @@ def folder(tmp_path_factory):
 
 @pytest.fixture
 def near(folder):
-    settings = 'listener = [{ port = 7, application = "app" }]\nwal.always = true\ngroup.default.path_max_retransmissions = 0'
+    settings = (
+        'listener = [{ port = 7, application = "app" }]\nwal.always = true\ngroup.default.path_max_retransmissions = 0'
+    )
     gateway = Gateway(folder, "near", "127.0.0.1", settings)
     yield gateway
     gateway.kill()
@@ -53,9 +55,7 @@ def peer(far, attach):
 @pytest.fixture
 def dialler(folder, near, attach):
     """An application that opens associations with `near`, by its `dial`, from a gateway of its own."""
-    gateway = Gateway(
-        folder, "dialler", "127.0.0.4", 'permit = [{ application = "app" }]'
-    )
+    gateway = Gateway(folder, "dialler", "127.0.0.4", 'permit = [{ application = "app" }]')
     dialler = attach(gateway.socket, receive_buffer=4096)
     dialler.next(hitless.Resumed)
 

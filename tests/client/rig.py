@@ -28,17 +28,7 @@ application_tls = {{ certificate_file = "gateway.pem", private_key_file = "gatew
 def make_credentials(folder):
     def issue(name, subject, *more):
         key = ["-newkey", "ed25519", "-nodes", "-keyout", f"{name}.key.pem"]
-        command = [
-            "openssl",
-            "req",
-            "-x509",
-            *key,
-            "-out",
-            f"{name}.pem",
-            "-subj",
-            f"/CN={subject}",
-            *more,
-        ]
+        command = ["openssl", "req", "-x509", *key, "-out", f"{name}.pem", "-subj", f"/CN={subject}", *more]
         subprocess.run(command, cwd=folder, check=True, capture_output=True)
 
     signed = "-CA", "authority.pem", "-CAkey", "authority.key.pem"
@@ -55,15 +45,11 @@ class Gateway:
         self.address = address
         self.socket = folder / name / "application.sock"
         self._configuration = folder / f"{name}.toml"
-        self._configuration.write_text(
-            _CONFIGURATION.format(name=name, address=address, settings=settings)
-        )
+        self._configuration.write_text(_CONFIGURATION.format(name=name, address=address, settings=settings))
         self.start()
 
     def start(self):
-        self._process = subprocess.Popen(
-            [BIN / "hitless", "run", "--config", self._configuration]
-        )
+        self._process = subprocess.Popen([BIN / "hitless", "run", "--config", self._configuration])
 
     def signal(self, number):
         self._process.send_signal(number)
@@ -90,7 +76,4 @@ class Listener:
         raise TimeoutError(f"no {kind.__name__}")
 
     def send(self, payload, association=None, **attributes):
-        self.client.send(
-            hitless.Message(association or self.association, payload, **attributes),
-            TIMEOUT_S,
-        )
+        self.client.send(hitless.Message(association or self.association, payload, **attributes), TIMEOUT_S)

@@ -20,11 +20,7 @@ _ALL = [*_PAGES, *_PROGRAMS]
 
 
 def _snippet(page):
-    return re.search(
-        r"```python\n(.*?)```",
-        (Path(__file__).parents[2] / _PAGES[page]).read_text(),
-        re.S,
-    )[1]
+    return re.search(r"```python\n(.*?)```", (Path(__file__).parents[2] / _PAGES[page]).read_text(), re.S)[1]
 
 
 @pytest.fixture
@@ -34,12 +30,7 @@ def start(folder, near):
     def start_program(name):
         if name in _PAGES:
             ours = f'Client("app", ["{near.address}"], key_file="{folder}/app.key") as'
-            command = [
-                sys.executable,
-                "-B",
-                "-c",
-                re.sub(r"Client\(.*\) as", ours, _snippet(name)),
-            ]
+            command = [sys.executable, "-B", "-c", re.sub(r"Client\(.*\) as", ours, _snippet(name))]
         else:
             command = [*_PROGRAMS[name], "app", folder / "app.key", near.address]
         started.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
@@ -53,31 +44,20 @@ def start(folder, near):
 
 def _beat(size):
     """An M3UA heartbeat, which every one of the programs answers."""
-    return struct.pack(
-        ">BBHIHH", 1, 0, 0x0303, 12 + size, 9, (4 + size) % 2**16
-    ) + bytes(size)
+    return struct.pack(">BBHIHH", 1, 0, 0x0303, 12 + size, 9, (4 + size) % 2**16) + bytes(size)
 
 
 def _await_answer(peer, association):
     asp_up = b"\x01\x00\x03\x01"
     while True:
         message = peer.next(hitless.Message)
-        if message.association == association and not message.payload.startswith(
-            asp_up
-        ):
+        if message.association == association and not message.payload.startswith(asp_up):
             return message
 
 
 @pytest.mark.parametrize("name", _ALL)
-def test_it_outlives_peers_that_close_early_take_fewer_streams_or_send_the_most(
-    dialler, start, name
-):
-    healthy, narrow, large, closing = (
-        dialler.dial(),
-        dialler.dial(inbound_streams=2),
-        dialler.dial(),
-        dialler.dial(),
-    )
+def test_it_outlives_peers_that_close_early_take_fewer_streams_or_send_the_most(dialler, start, name):
+    healthy, narrow, large, closing = (dialler.dial(), dialler.dial(inbound_streams=2), dialler.dial(), dialler.dial())
     dialler.send(_beat(8), narrow, stream=2)
     dialler.send(_beat((1 << 20) - 12), large)
     dialler.send(_beat(8), closing)
@@ -91,9 +71,7 @@ def test_it_outlives_peers_that_close_early_take_fewer_streams_or_send_the_most(
 
 
 @pytest.mark.parametrize("name", ["readme", *ECHOES])
-def test_an_echo_does_not_abort_a_peer_whose_send_buffer_is_full_for_a_moment(
-    dialler, start, name
-):
+def test_an_echo_does_not_abort_a_peer_whose_send_buffer_is_full_for_a_moment(dialler, start, name):
     start(name)
     association = dialler.dial()
     with ThreadPoolExecutor(1) as sender:
@@ -102,9 +80,7 @@ def test_an_echo_does_not_abort_a_peer_whose_send_buffer_is_full_for_a_moment(
         dialler.next(hitless.Message)
         time.sleep(0.5)
         for _ in range(7):
-            assert isinstance(
-                dialler.next((hitless.Message, hitless.Down)), hitless.Message
-            )
+            assert isinstance(dialler.next((hitless.Message, hitless.Down)), hitless.Message)
 
 
 def _stop_reading(dialler, patience_s):

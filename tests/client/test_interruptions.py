@@ -51,9 +51,7 @@ def test_a_signal_during_the_wait_loses_no_message(peer, application):
     assert application.next(hitless.Message).payload == b"one"
 
 
-def test_nothing_consumes_the_batch_of_an_interrupted_receive(
-    near, peer, attach, application, interrupt
-):
+def test_nothing_consumes_the_batch_of_an_interrupted_receive(near, peer, attach, application, interrupt):
     peer.send(b"had")
     application.next(hitless.Message)
     peer.send(b"not had")
@@ -66,9 +64,7 @@ def test_nothing_consumes_the_batch_of_an_interrupted_receive(
 
 
 @pytest.mark.parametrize("broken_off", [False, True])
-def test_finish_consumes_a_batch_unless_its_loop_was_broken_off(
-    near, peer, attach, application, broken_off
-):
+def test_finish_consumes_a_batch_unless_its_loop_was_broken_off(near, peer, attach, application, broken_off):
     peer.send(b"first")
     for _ in application.client.receive():
         if broken_off:
@@ -76,9 +72,7 @@ def test_finish_consumes_a_batch_unless_its_loop_was_broken_off(
     application.client.finish(TIMEOUT_S)
     application.client.close()
     peer.send(b"second")
-    assert attach(near.socket).next(hitless.Message).payload == (
-        b"first" if broken_off else b"second"
-    )
+    assert attach(near.socket).next(hitless.Message).payload == (b"first" if broken_off else b"second")
 
 
 def test_finish_leaves_the_events_that_are_being_kept(near, peer, attach):
@@ -88,15 +82,10 @@ def test_finish_leaves_the_events_that_are_being_kept(near, peer, attach):
     first.client.finish(TIMEOUT_S)
     first.client.close()
     peer.send(b"later")
-    assert (
-        attach(near.socket, per_association=True).next(hitless.Message).payload
-        == b"kept"
-    )
+    assert attach(near.socket, per_association=True).next(hitless.Message).payload == b"kept"
 
 
-def test_an_interrupted_read_of_a_spool_is_neither_lost_nor_released(
-    near, attach, received, interrupt
-):  # noqa: F811
+def test_an_interrupted_read_of_a_spool_is_neither_lost_nor_released(near, attach, received, interrupt):  # noqa: F811
     application = attach(near.socket)
     application.next(hitless.Spooled)
     interrupt(application.client.read_spool)

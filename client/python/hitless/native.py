@@ -1,42 +1,13 @@
 """hitless/hitless.h, restated for ctypes."""
 
 import ctypes
-from ctypes import (
-    POINTER,
-    c_char_p,
-    c_int,
-    c_size_t,
-    c_uint16,
-    c_uint32,
-    c_uint64,
-    c_void_p,
-)
+from ctypes import POINTER, c_char_p, c_int, c_size_t, c_uint16, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 MANUAL_COMMIT, REPORT_ACCEPTANCE, PER_ASSOCIATION, WORKER = 1, 2, 4, 8
-MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = (
-    1,
-    2,
-    4,
-    8,
-    16,
-    32,
-)
+MAYBE_SEEN, LATE, NEVER_SENT, INBOUND_MAY_BE_MISSING, SENDS_MAY_BE_MISSING, FRESH = (1, 2, 4, 8, 16, 32)
 EXACT, DAMAGED, PATH_UP, REACHABLE = 64, 128, 256, 512
-(
-    MESSAGE,
-    UP,
-    DOWN,
-    SEND_FAILED,
-    RESUMED,
-    DEPOSED,
-    LOST,
-    SPOOLED,
-    ACCEPTED,
-    WRITABLE,
-    REFUSED,
-    ANSWERED,
-) = range(12)
+(MESSAGE, UP, DOWN, SEND_FAILED, RESUMED, DEPOSED, LOST, SPOOLED, ACCEPTED, WRITABLE, REFUSED, ANSWERED) = range(12)
 PATH_CHANGED, REACHABILITY = 12, 13
 OK, QUEUE_FULL, NO_ASSOCIATION, INVALID, NOT_OWNER, TIMED_OUT, STATE_LOST = range(7)
 NO_SPOOL, END_OF_SPOOL, SPOOL_DAMAGED = range(7, 10)
@@ -84,12 +55,7 @@ class Association(ctypes.Structure):
 
 
 class Name(ctypes.Structure):
-    _fields_ = [
-        ("lineage", c_uint64),
-        ("local_tag", c_uint32),
-        ("peer_tag", c_uint32),
-        ("tsn", c_uint64),
-    ]
+    _fields_ = [("lineage", c_uint64), ("local_tag", c_uint32), ("peer_tag", c_uint32), ("tsn", c_uint64)]
 
 
 class Tuning(ctypes.Structure):
@@ -162,17 +128,7 @@ receive = _function("receive", c_size_t, c_void_p, c_size_t, c_int)
 event_at = _function("event_at", POINTER(Event), c_void_p, c_size_t)
 descriptor = _function("descriptor", c_int, c_void_p)
 send = _function("send", c_int, c_void_p, POINTER(Message), c_int, _TICKET)
-commit = _function(
-    "commit",
-    c_int,
-    c_void_p,
-    POINTER(Message),
-    c_size_t,
-    c_char_p,
-    c_size_t,
-    c_int,
-    _TICKET,
-)
+commit = _function("commit", c_int, c_void_p, POINTER(Message), c_size_t, c_char_p, c_size_t, c_int, _TICKET)
 full_association = _function("full_association", c_uint64)
 commit_progress = _function(
     "commit_progress",
@@ -189,28 +145,12 @@ commit_progress = _function(
 )
 shutdown = _function("shutdown", c_int, c_void_p, c_uint64, _TICKET)
 abort = _function("abort", c_int, c_void_p, c_uint64, _TICKET)
-listen = _function(
-    "listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning), _TICKET
-)
+listen = _function("listen", c_int, c_void_p, c_uint16, c_uint64, POINTER(Tuning), _TICKET)
 stop_listening = _function("stop_listening", c_int, c_void_p, c_uint16, _TICKET)
-connect = _function(
-    "connect",
-    c_int,
-    c_void_p,
-    c_char_p,
-    c_uint16,
-    c_uint64,
-    c_uint16,
-    POINTER(Tuning),
-    _TICKET,
-)
-hold_dial = _function(
-    "hold_dial", c_int, c_void_p, c_char_p, c_uint16, c_int, c_uint64, _TICKET
-)
+connect = _function("connect", c_int, c_void_p, c_char_p, c_uint16, c_uint64, c_uint16, POINTER(Tuning), _TICKET)
+hold_dial = _function("hold_dial", c_int, c_void_p, c_char_p, c_uint16, c_int, c_uint64, _TICKET)
 mark = _function("mark", c_int, c_void_p, c_int, _TICKET)
 await_acceptance = _function("await_acceptance", c_int, c_void_p, c_uint64, c_int)
-read_spool = _function(
-    "read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t)
-)
+read_spool = _function("read_spool", c_int, c_void_p, c_size_t, c_int, POINTER(c_size_t))
 release_spool = _function("release_spool", c_int, c_void_p, c_int)
 describe = _function("describe", c_char_p, c_int)

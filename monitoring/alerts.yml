@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: "{{ $labels.pair }}/{{ $labels.node }} cannot write its WAL."
 
+      - alert: HitlessWalGivenUp
+        expr: increase(hitless_wal_give_ups_total[1m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pair }}/{{ $labels.node }} has given up its disk, so unread messages are only in memory."
+
       - alert: HitlessSpoolFailed
         expr: max by (pair, node) (hitless_spools{state="in-memory"}) + max by (pair, node) (hitless_spools_damaged) > 0
         labels: {severity: critical}

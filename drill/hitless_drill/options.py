@@ -135,7 +135,7 @@ def _output(text):
 def _override(text):
     name, equals, value = text.partition("=")
     if not equals:
-        raise argparse.ArgumentTypeError("must be KEY=VALUE, such as io_threads=4 or wal.always=true")
+        raise argparse.ArgumentTypeError("must be KEY=VALUE, such as io_threads=4 or wal.always=false")
     try:
         return name, tomllib.loads(f"value = {value}")["value"]
     except tomllib.TOMLDecodeError:

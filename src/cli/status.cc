@@ -80,6 +80,15 @@ void PrintFailoverMethods(const Json& methods) {
   }
 }
 
+void PrintMemoryAlone(const Node& node) {
+  const Json status = node.status.value_or(Json::object());
+  if (status.value("wal_given_up", false)) {
+    PrintRow("MEMORY ALONE", node.name + " has given up its disk, which is full, failing or too slow");
+  } else if (!status.value("wal_always", true)) {
+    PrintRow("memory alone", node.name + " has wal.always off: unread messages are lost if every machine dies at once");
+  }
+}
+
 void PrintSpools(const Node& node) {
   for (const Json& spool : node.status.value_or(Json::object()).value("spools", Json::array())) {
     PrintRow("SPOOL", fmt::format("{} has {} messages and {} sends for {}, {}{}", node.name, Text(spool.at("messages")),
@@ -107,6 +116,7 @@ void Print(const Pair& pair, const Json& self, bool away) {
   }
   const absl::StatusOr<const Node*> primary = pair.Primary();
   if (primary.ok()) PrintLoad(*(*primary)->status);
+  for (const Node& node : pair.nodes) PrintMemoryAlone(node);
   for (const Node& node : pair.nodes) PrintSpools(node);
   self.at("failover_method").is_null() ? PrintRow("failover", "unknown: the primary does not answer")
                                        : PrintFailoverMethods(self.at("failover_method"));

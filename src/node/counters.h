@@ -44,6 +44,7 @@ struct Counters {
   uint64_t wal_bytes = 0;
   uint64_t wal_segments = 0;
   uint64_t wal_failures = 0;
+  uint64_t wal_give_ups = 0;
   uint64_t packets_relayed = 0;
   uint64_t packets_sent_through_mate = 0;
   uint64_t packets_replayed = 0;
@@ -71,6 +72,7 @@ struct Counters {
     visit("wal_bytes", "Bytes written to the WAL", self.wal_bytes);
     visit("wal_segments", "WAL segments begun", self.wal_segments);
     visit("wal_failures", "WAL writes that failed", self.wal_failures);
+    visit("wal_give_ups", "Times that the primary went on without its bad or slow disk", self.wal_give_ups);
     visit("packets_sent_through_mate", "Packets that the primary had the standby send", self.packets_sent_through_mate);
     visit("packets_relayed", "Peers' packets relayed to the primary", self.packets_relayed);
     visit("packets_replayed", "Peers' packets kept as standby and processed at takeover", self.packets_replayed);

@@ -255,6 +255,7 @@ void Primary::PassBarrier() {
 void Primary::MatchFollowersToRules() {
   const std::optional<uint64_t> wanted = rules().wal();
   if (wal_ && wal_->id() != wanted) {
+    context_.counters.wal_give_ups += rules().wal_given_up();
     wal_.reset();
     Wal::Erase(context_);
   }

@@ -40,6 +40,8 @@ struct Status {
   bool failsafe = false;  // the standby will not promote until the arbiter is back
   std::array<bool, 2> holds_addresses{};
   WalState wal = WalState::kOff;
+  bool wal_always = false;
+  bool wal_given_up = false;
 
   size_t associations = 0;
   size_t inbound_bytes = 0;

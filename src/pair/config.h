@@ -53,7 +53,7 @@ struct Config {
   // At most, from when an address is lent until the peers' packets follow it. The host derives it from the method.
   Duration address_move = kAddressMove;
 
-  bool wal_always = false;
+  bool wal_always = false;    // A configuration file has it on, unless it says otherwise.
   bool wal_optional = false;  // a lone primary goes on without a bad disk, instead of waiting for it
   Duration slow_wal = 400ms;  // a disk that holds up output this long is bad
 

@@ -35,6 +35,7 @@ class PrimaryRules {
   bool swap_may_let_mate_promote() const { return gating_.SwapMayLetMatePromote(); }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> wal() const { return wal_.Wanted(has_standby()); }
+  bool wal_given_up() const { return wal_.given_up(); }
   // A follower that is to get nothing more.
   bool Dismisses(Incarnation follower) const { return gating_.candidacy().Dismisses(follower); }
   bool accepts_follower() const { return !gating_mate() && gating_.candidacy().open(); }

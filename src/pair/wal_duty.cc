@@ -9,6 +9,8 @@ namespace {
 
 // Of slow_wal. A burst into a peer's small window takes dozens of round trips, and each of them waits for the disk.
 constexpr int kLaggingFraction = 10;
+// Of sound service. Otherwise a few hiccups in a year would make each later one cost the longest rest.
+constexpr Duration kForgetsDiskAfter = 60s;
 
 }  // namespace
 
@@ -27,6 +29,8 @@ void WalDuty::OnVoided() {
   id_ = named_id();
   next_id_ = context_.random.Next();
   if (disk_ != Disk::kToBeStruck) return;
+  if (context_.watch.AwakeSince(std::exchange(struck_at_, context_.watch.awake())) > rest_ + kForgetsDiskAfter)
+    rest_ = 0s;
   rest_ = Doubled(rest_);
   rests_until_ = context_.watch.awake() + rest_;
   context_.log.Write(Severity::kAlarm, "wal_given_up",
@@ -45,7 +49,7 @@ WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_sta
 
 std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
   const bool needed = always() || (!context_.config.single && !has_standby);
-  const bool resting = CanSpare(has_standby) && context_.watch.awake() < rests_until_;
+  const bool resting = CanSpare(has_standby) && given_up();
   if (!needed || resting) return std::nullopt;
   return named_id();
 }

@@ -21,6 +21,7 @@ class WalDuty {
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
+  bool given_up() const { return context_.watch.awake() < rests_until_; }  // and not yet to be tried again
   bool CanSpare(bool has_standby) const {
     return !indispensable_ && (has_standby || (context_.config.wal_optional && !context_.config.single));
   }
@@ -40,6 +41,7 @@ class WalDuty {
   Disk disk_ = Disk::kGood;
   Lag lag_{context_.watch.awake()};
   bool indispensable_ = false;
+  AwakeTime struck_at_ = context_.watch.awake();
   Duration rest_{};
   AwakeTime rests_until_ = kLongAgoAwake;
 };

@@ -1,11 +1,17 @@
 # Small drills: every fault on every target, and every key of the workload format.
 
-# hitless_drill(NAME WORKLOAD [OPTION...])
-function(hitless_drill name workload)
+function(add_drill name workload)
   add_test(NAME drills/${name}
     COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/hitless-drill ${CMAKE_CURRENT_SOURCE_DIR}/${workload}.toml ${ARGN}
             --cores 0)  # Several run at once, and would all reserve the same ones.
   set_tests_properties(drills/${name} PROPERTIES LABELS "drills;waits" PROCESSORS 3 TIMEOUT 180)
+endfunction()
+
+# hitless_drill(NAME WORKLOAD [OPTION...]) runs with memory alone, where the WAL must stand in at a fault, and as
+# NAME-on-disk with the default settings.
+function(hitless_drill name workload)
+  add_drill(${name} ${workload} ${ARGN} --set wal.always=false)
+  add_drill(${name}-on-disk ${workload} ${ARGN})
 endfunction()
 
 file(GLOB workloads CONFIGURE_DEPENDS *.toml)
@@ -31,5 +37,7 @@ hitless_drill(packet-rings gateway-dials --set packet_rings=true)
 # Shadowing needs eBPF, which a user namespace does not give.
 execute_process(COMMAND id -u OUTPUT_VARIABLE user OUTPUT_STRIP_TRAILING_WHITESPACE)
 if(NOT user EQUAL 0)
-  set_tests_properties(drills/shadowing drills/ipv6-shadowing drills/two-networks-shadowing PROPERTIES DISABLED ON)
+  foreach(name shadowing ipv6-shadowing two-networks-shadowing)
+    set_tests_properties(drills/${name} drills/${name}-on-disk PROPERTIES DISABLED ON)
+  endforeach()
 endif()

@@ -157,6 +157,28 @@ def test_lone_primary_resumes_from_its_wal(pair):
     assert pair.status("a")["reason"] == "resumed"
 
 
+def test_pair_outlives_the_death_of_both_gateways(pair):
+    until(lambda: pair.status("a")["wal"] == "complete")
+    for node in "ab":
+        pair.processes[node].send_signal(signal.SIGSTOP)
+    for node in "ab":
+        pair.processes[node].kill()
+        pair.processes[node].wait()
+    pair.start("a")
+    until(lambda: pair.status("a").get("role") == "primary")
+    assert pair.status("a")["reason"] == "resumed"
+
+
+def test_status_says_when_memory_alone_is_chosen(pair):
+    assert "memory alone" not in pair.command("a", "status").stdout
+    pair.processes["b"].kill()
+    pair.processes["b"].wait()
+    with open(pair.folder / "b.toml", "a") as configuration:
+        configuration.write("wal.always = false\n")
+    pair.start("b")
+    until(lambda: "memory alone  b has wal.always off" in pair.command("a", "status").stdout)
+
+
 def test_second_process_on_the_same_folders_disturbs_nothing(pair):
     second = pair.command("a", "run")
     assert second.returncode == 1 and "another gateway is using" in second.stderr

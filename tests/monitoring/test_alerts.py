@@ -20,6 +20,7 @@ _TROUBLES = {
     "HitlessArbiterUnreachable": {"b hitless_arbiter_reachable": later(1, 0)},
     "HitlessMateNetworkDown": {'. hitless_mate_heard.*"link"': later(1, 0)},
     "HitlessWalFailed": {"a hitless_wal_failures_total": later(0, 1, for_seconds=20)},
+    "HitlessWalGivenUp": {"a hitless_wal_give_ups_total": later(0, 1, for_seconds=20)},
     "HitlessSpoolFailed": {'a hitless_spools.*"in-memory"': later(0, 1)},
     "HitlessSpoolWaiting": {'b hitless_spools.*"on-disk"': later(0, 1)},
     "HitlessUnfenced": {"b hitless_fenced": steady(0)},

@@ -35,5 +35,33 @@ TEST_F(WalOnDisk, ConfirmsWhateverNumberItsSegmentsHaveReached) {
   EXPECT_TRUE(IsSackedWithin(1s));
 }
 
+class WalBesideItsStandby : public WalOnDisk {
+ protected:
+  WalBesideItsStandby() {
+    pair.wal_always = true;
+    pair.Form();
+    tag = pair.Open(Side::kA).value();
+    pair.RunFor(100ms);
+  }
+};
+
+TEST_F(WalBesideItsStandby, ThatHangsIsGivenUpAndThatIsReported) {
+  pair.disk_hangs = true;
+  EXPECT_TRUE(IsSackedWithin(500ms));
+  EXPECT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  EXPECT_EQ(pair.node(Side::kA).counters().wal_give_ups, 1u);
+}
+
+TEST_F(WalBesideItsStandby, IsSoonBackAfterEachOfManyHiccupsThatAreFarApart) {
+  for (int hiccup = 0; hiccup < 3; ++hiccup) {
+    pair.disk_hangs = true;
+    ASSERT_TRUE(IsSackedWithin(500ms));
+    pair.disk_hangs = false;
+    pair.RunFor(600ms);
+    ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kComplete);
+    pair.RunFor(61s);
+  }
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -281,6 +281,12 @@ TEST_F(LostRenewal, DoesNotKeepThePrimaryFromGoingOnInFailsafeMode) {
   EXPECT_FALSE(AWaitsForB());
 }
 
+TEST_F(LostRenewal, KnownBugDiskThatFailsMeanwhileDoesNotStopAPairThatHasItsStandby) {
+  a_->disk_full = true;
+  Run(3s);
+  EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt) << "all output waits for it";
+}
+
 TEST_F(LostRenewal, ThatLandsLateDoesNotLetAStaleStandbyTakeOver) {
   Flip(b_->running, 100ms);
   ASSERT_FALSE(AWaitsForB());

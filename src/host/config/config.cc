@@ -200,6 +200,7 @@ void ReadPair(Section& file, Config& config) {
     pair.adoption |= pair.shadowing;
     if (!config.kernel.hook.empty()) pair.address_move += kernel::kHookTimeLimit;
   });
+  pair.wal_always = true;
   file.Table("wal", [&](Section& section) {
     section.Read("always", pair.wal_always);
     section.Read("optional", pair.wal_optional);

@@ -134,6 +134,8 @@ std::string Report::ToJson() const {
       {"addresses", AddressesHeld(*this)},
       {"fence", fenced},
       {"wal", Name(kWalStateNames, status.wal)},
+      {"wal_always", status.wal_always},
+      {"wal_given_up", status.wal_given_up},
       {"associations", status.associations},
       {"inbound_bytes", status.inbound_bytes},
       {"outbound_bytes", status.outbound_bytes},

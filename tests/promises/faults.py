@@ -129,6 +129,15 @@ class Faults:
             self.pause(node, "0.01-0.12")
             sleep(self.draw("runs", 0.002, 0.2))
 
+    def stutter(self, node):
+        """A rationed virtual machine: it runs for 4 ms between pauses that grow, for 8 s."""
+        for pause_ms in (10, 13, 16, 20, 24, 30, 40, 55):
+            for _ in range(1000 // (pause_ms + 4)):
+                self.site.send(self.site.machine(node), signal.SIGSTOP)
+                sleep(pause_ms / 1000)
+                self.site.send(self.site.machine(node), signal.SIGCONT)
+                sleep(0.004)
+
     def cut(self, node, nets, way="both", length="0.05-2"):
         ports = self.ports(node, nets)
         sets = dict(mute=ports if way != "rx" else (), deaf=ports if way != "tx" else ())
@@ -514,6 +523,15 @@ class Faults:
         elif change == "drop-key":
             text = text.replace(spare, "")
         open(f"{folder}/hitless.toml", "w").write(text)
+
+    def retune(self, node, key, value):
+        """Restarts that gateway with another value for a key that its file has already."""
+        path = f"{self.site.dir}/config/{node}/hitless.toml"
+        text, found = re.subn(f"^{key} = .*", f"{key} = {value}", open(path).read(), flags=re.MULTILINE)
+        assert found == 1
+        self.term(node)
+        open(path, "w").write(text)
+        self.start(node)
 
     def look(self):
         """Looks again at who has which role, for the steps that follow."""

@@ -739,6 +739,45 @@ SCENARIOS = {
         seconds=0,
         gap=(1, 1),
     ),
+    "stutter": Scenario(either("stutter *", "stutter *"), seconds=0),
+    "retune": Scenario(
+        [
+            f"retune standby {change}; wait 1.5; if_protected switchover 2; retune primary {change}; until protected - 10; look; power primary"
+            for change in (
+                "suspect_after_ms 400",
+                "suspect_after_ms 20",
+                "adoption false",
+                "adoption true",
+                "fallback false",
+                "fallback true",
+            )
+        ],
+        seconds=0,
+        config="[failover]\nsuspect_after_ms = 20",
+        profiles=("tuned",),
+        churners=0,
+        whole_within=15,
+    ),
+    # An orderly stop is no failure, so the one that meets it must find a copy left.
+    "stop-and-fail": Scenario(
+        [
+            f"double; backlog 20 2000; {f}; read"
+            for first, second in (("primary", "standby"), ("standby", "primary"))
+            for f in (
+                f"term {first}; off {second}; start {first}; on {second}",
+                f"ask {first}; wait 0.001-0.02; off {second}; gone; start {first}; on {second}",
+                f"off {second}; wait 0.001-0.05; term {first}; off {first}; on {first}; on {second}",
+            )
+        ],
+        seconds=0,
+        config=COLD,
+        slow_disk=(2, 200),
+        receive_buffer=SMALL,
+        associations=80,
+        rate=3000,
+        churners=0,
+        quiet=6,
+    ),
     "impostor": Scenario(either("impostor *; wait 1", "impostor *; look; power primary"), seconds=0),
     "block": Scenario(
         [
@@ -797,7 +836,7 @@ SCENARIOS = {
 # A pair that keeps both copies in memory has other ways to lose them.
 for (
     name
-) in "adoption twins spool spool-twins resume last-copy admitted chaos both-stop site-stop long-stop just-protected slips rated".split():
+) in "adoption twins spool spool-twins resume last-copy admitted chaos both-stop site-stop long-stop stop-and-fail just-protected slips rated".split():
     SCENARIOS[f"{name}-memory"] = replace(SCENARIOS[name], wal=MEMORY)
 # A set's scenarios, each with what it changes.
 SETS = {

@@ -32,7 +32,11 @@ class Check:
 
     def covers(self, run, fault):
         named = not self.faults or any(fnmatch(f" {fault['name']} ", f"* {word}[ ;]*") for word in self.faults)
-        return run["scenario"] in self.scenarios and named and not (self.only_single and fault["double"])
+        return (
+            run["scenario"] in self.scenarios
+            and named
+            and not (self.only_single and (fault["double"] or fault.get("may_stall")))
+        )
 
     def is_broken_by(self, fault):
         return any(fnmatch(finding, pattern) for finding in fault["broken"] for pattern in self.findings)

@@ -35,6 +35,7 @@ class Association {
   void PostponeTrials(Instant time) { heartbeats_.PostponeTrials(time); }
   bool HasQuestionsForMate() const { return sends_heartbeats() && heartbeats_.HasQuestionsForMate(); }
   bool window_update_due() const { return receiver_.window_update_due(); }
+  void GiveUpLoan() { receiver_.GiveUpLoan(); }
 
   // Acts on the timers, and sends all that is due.
   Outcome Flush();

@@ -202,6 +202,24 @@ Instant AssociationTable::NextDelayedSack() const {
   return delayed_sacks_.empty() ? kNever : wheel_.RoundUp(delayed_sacks_.front().due_at);
 }
 
+Instant AssociationTable::LendMemory() {
+  constexpr Duration kBetweenReviews = 100ms;
+  ReceiveMemory& memory = context_.memory;
+  if (const auto [laggard, defaulted] = memory.FindLaggard(context_.now); defaulted) {
+    Close(*laggard, {CloseReason::kProtocolViolation, "a message stays unfinished while others wait for its memory",
+                     Objection{wire::CauseCode::kOutOfResource}});
+    return context_.now;
+  } else if (laggard) {
+    Attend(*laggard).GiveUpLoan();
+  }
+  for (size_t made = 0; made < kAssociationsPerTurn; ++made) {
+    const Tcb* const borrower = memory.Lend(context_.now);
+    if (!borrower) break;
+    Attend(*borrower);
+  }
+  return memory.has_queue() ? context_.now + kBetweenReviews : kNever;
+}
+
 Instant AssociationTable::Flush(Duration linger) {
   EnqueueDue();
   EnqueueDelayedSacks();
@@ -229,10 +247,12 @@ Instant AssociationTable::Flush(Duration linger) {
   }
   for (const AssociationId id : again_) queue_.PushFront({id, kLongAgo});
   again_.clear();
+  const Instant next_review = LendMemory();
   // The user was flushed before us, so whatever we have just told it needs another turn.
   const bool told_user = closed || counters.messages_received != messages_before;
   if (told_user) return context_.now;
-  return std::min({wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
+  return std::min(
+      {next_review, wheel_.NextVisit(), NextDelayedSack(), queue_.empty() ? kNever : queue_.front().since + linger});
 }
 
 // Most deadlines move later with every packet. Waking once too early costs less than moving the timer each time.

@@ -64,6 +64,8 @@ class AssociationTable {
   Entry& Wake(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
   void Enqueue(Entry& entry, AssociationId id);
   void EnqueueDue();
+  // Returns when to be called again.
+  Instant LendMemory();
   void EnqueueDelayedSacks();
   Instant NextDelayedSack() const;
   void ExpectQueued() const;

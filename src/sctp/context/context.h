@@ -2,6 +2,7 @@
 
 #include "base/event_log.h"
 #include "sctp/context/ending.h"
+#include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
 #include "sctp/context/work.h"
 #include "sctp/state/store.h"
@@ -52,6 +53,7 @@ struct Context {
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
   bool condemned = false;
   RecentShutdowns shutdowns{started};
+  ReceiveMemory memory{config, store};
   Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read
 

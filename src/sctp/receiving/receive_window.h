@@ -21,6 +21,14 @@ class ReceiveWindow {
   bool Admit(Tsn tsn, size_t size);
   // The same for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
   bool SpendCredit(size_t size);
+  // After the chunk that was admitted has been held or delivered.
+  void OnTaken();
+  bool has_loan() const { return loan_ && loan_->granted(); }
+  // Goes to the end of the queue.
+  void GiveUpLoan() {
+    loan_.reset();
+    if (NeedsLoan()) AskForLoan();
+  }
   // The peer has filled all that we will ever hold with chunks that make no message, so reading cannot help.
   bool IsClogged() const;
 
@@ -29,17 +37,25 @@ class ReceiveWindow {
   // usually 10 (RFC 9260, 16). While one machine is down, every second probe goes there and we never see it.
   static constexpr uint8_t kRefusalsPerProbe = 4;
 
+  using Level = ReceiveMemory::Level;
+
+  size_t holding() const { return tcb_.unread.bytes + tcb_.held.bytes(); }
+  size_t OwnRoom() const;
   size_t Room() const;
-  size_t SharedRoom() const;
   size_t Ceiling() const;
-  bool IsAtCeiling(bool fills_hole = false) const;
+  Level level() const;
+  bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
+  bool NeedsLoan() const;
+  void AskForLoan();
 
   Context& context_;
   const Tcb& tcb_;
+  std::unique_ptr<ReceiveMemory::Loan> loan_;
   uint32_t advertised_ = 0;
   bool narrow_ = false;
   // What is left of the most generous window that we have advertised. The window itself can shrink faster than the
-  // peer expects, through our own bookkeeping or when a large message completes, but we keep our word.
+  // peer expects, through our own bookkeeping or when a large message completes, but we keep our word
+  // until memory is tight.
   uint32_t credit_ = 0;
   // Starts high, because a predecessor's refusals are not known.
   uint8_t refusals_ = kRefusalsPerProbe;

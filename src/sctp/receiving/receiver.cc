@@ -62,6 +62,7 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
     bytes_since_sack_ += data.payload.size();
     context_.work += work::kChunkTaken;
     if (Outcome outcome = Reassembler(context_, tcb_).Accept(tsn, data)) return outcome;
+    window_.OnTaken();
     if (!window_.IsClogged()) return std::nullopt;
     return Ending{CloseReason::kProtocolViolation, "too many chunks make no message",
                   Objection{wire::CauseCode::kOutOfResource}};
@@ -76,7 +77,7 @@ Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
 }
 
 Outcome Receiver::TakeKeptProbe() {
-  if (!kept_probe_ || !window_.DeservesUpdate()) return std::nullopt;
+  if (!kept_probe_ || !(window_.DeservesUpdate() || window_.has_loan())) return std::nullopt;
   const std::unique_ptr<KeptProbe> probe = std::move(kept_probe_);
   const Tsn next = tcb_.inbound.received.cumulative().next();
   if (probe->data.tsn != Wrap(next)) return std::nullopt;

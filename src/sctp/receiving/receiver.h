@@ -36,6 +36,7 @@ class Receiver {
     if (reply_path_.HasSecondThoughts(paths_, context_.now)) RequestSack();
   }
   bool window_update_due() const { return window_.DeservesUpdate(); }
+  void GiveUpLoan() { window_.GiveUpLoan(); }
   // Takes the last refused probe if the window has opened, sparing the peer its backed-off timer.
   Outcome TakeKeptProbe();
   // `data_follows` in the same packet, probably.
@@ -75,7 +76,7 @@ class Receiver {
   std::vector<wire::Tsn> duplicates_;
   std::unique_ptr<KeptProbe> kept_probe_;  // not acknowledged, so it need not survive us
   std::unique_ptr<HoleBrake> brake_;       // while there is a hole
-  size_t bytes_since_sack_ = 0;
+  uint32_t bytes_since_sack_ = 0;
   uint8_t gap_sacks_this_turn_ = 0;
   bool sack_due_ = false;
   bool peer_waits_ = false;  // for that SACK, as far as we can tell

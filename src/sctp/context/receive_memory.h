@@ -1,0 +1,110 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+
+#include "sctp/state/store.h"
+
+namespace hitless::sctp {
+
+// Fragments worth this much make the largest message.
+inline constexpr size_t kReassemblyAllowance = kMaxMessageSize + kMaxMessageSize / 4;
+
+// The two budgets of what is received, the node's and each peer's, and who may go beyond them.
+//
+// We never renege, so memory is freed only when a message is whole and has been read. A budget can fill with messages
+// that are all unfinished. So half of its reserve is never given out piecemeal. It is *lent*, a whole message's worth
+// at a time, to associations that queue for it. A borrower takes only the next chunks in order, and its loan ends with
+// the message. It then holds no more than before, so the next loan can be made once that message has been read.
+class ReceiveMemory {
+ public:
+  // How far a budget is used, apart from what is lent from its reserve.
+  enum class Level : uint8_t {
+    kOrdinary,  // Earlier windows are honoured.
+    kTight,     // What is left is for window probes and for holes.
+    kSpent,
+  };
+
+  // A place in the queue, and then the loan. To destroy it is to give up either.
+  class Loan {
+   public:
+    Loan(ReceiveMemory& memory, const Tcb& tcb);
+    Loan(const Loan&) = delete;
+    ~Loan();
+
+    bool granted() const { return granted_at_ != kNever; }
+    bool Covers(size_t size) const { return granted() && payload_ + size <= kMaxMessageSize; }
+    void Draw(size_t size, Instant now);
+    // The association has taken a chunk that the budget paid for.
+    void OnPaidFor(size_t size) { held_besides_ += Charge(size); }
+    bool IsRepaid() const { return granted() && payload_ > 0 && tcb_.held.bytes() <= held_besides_; }
+
+   private:
+    friend ReceiveMemory;
+
+    ReceiveMemory& memory_;
+    const Tcb& tcb_;
+    const AccountTie account_;
+    std::list<Loan*>::iterator place_;  // among the peer's that wait, or among those that are granted
+    Instant granted_at_ = kNever;
+    Instant drawn_at_ = kNever;
+    size_t held_besides_ = 0;
+    size_t payload_ = 0;
+    size_t drawn_ = 0;  // the same, in Charge() units
+  };
+
+  ReceiveMemory(const Config& config, const Store& store) : config_(config), store_(store) {}
+
+  // What both budgets leave for windows.
+  size_t Room(const Tcb& tcb) const;
+  Level LevelFor(const Tcb& tcb) const;
+  // Whether a peer may not even have `each` bytes more for each of its associations.
+  bool IsBeyondGuarantee(const Tcb& tcb, size_t each) const;
+
+  // Makes the next loan that is possible, and returns whose it is. Peers take turns.
+  const Tcb* Lend(Instant now);
+  // A borrower that keeps others waiting, if there is one. One that has `defaulted` can give the memory back only by
+  // ending. Any other is merely silent, has drawn little, and can queue again.
+  struct Laggard {
+    const Tcb* tcb = nullptr;
+    bool defaulted = false;
+  };
+  Laggard FindLaggard(Instant now);
+  bool has_queue() const { return !turns_.empty(); }
+
+ private:
+  struct Lent {
+    size_t loans = 0;
+    size_t drawn = 0;
+  };
+  struct Borrower {
+    Lent lent;
+    std::list<Loan*> waiting;
+    std::list<Borrower*>::iterator turn;  // while any is waiting
+  };
+  struct Budget {
+    size_t half_reserve() const { return std::max(size / 8, kReassemblyAllowance); }
+    size_t Used() const;
+    Level level() const;
+    bool CanLend() const;
+
+    size_t size = 0;
+    size_t inbound = 0;
+    size_t unread = 0;
+    Lent lent;
+  };
+
+  Budget OfNode() const;
+  Budget OfPeer(const Tcb& tcb) const;
+  void StopWaiting(Borrower& borrower, const Loan& loan);
+
+  const Config& config_;
+  const Store& store_;
+  Lent lent_;
+  absl::node_hash_map<const PeerAccount*, Borrower> borrowers_;
+  std::list<Borrower*> turns_;
+  std::list<Loan*> granted_;
+};
+
+}  // namespace hitless::sctp

@@ -32,7 +32,7 @@ TEST_P(Closing, ThePeersLetsUsFinishSending) {
   MaybeHandOver();
   peer.Take();
   peer.Send(peer.Shutdown(3));
-  EXPECT_EQ(peer.Take(kData).at(0), "DATA 4");
+  EXPECT_EQ(peer.Take(kData), (GetParam() ? Lines{"DATA 5", "DATA 4"} : Lines{"DATA 4", "DATA 5"}));
   if (GetParam()) peer.Send(peer.Shutdown(4));
   peer.Take();
   peer.Send(peer.Shutdown(5));

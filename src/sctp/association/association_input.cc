@@ -123,6 +123,7 @@ Outcome Association::OnShutdown(const wire::Chunk& chunk, Reading& reading) {
   const auto shutdown = wire::Shutdown::Parse(chunk);
   if (!shutdown) return DropMalformed(reading);
   closer_.OnShutdown();
+  sender_.OnPeerShutdown();
   return sender_.OnCumulativeAck(shutdown->cumulative);
 }
 

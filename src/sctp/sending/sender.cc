@@ -40,7 +40,8 @@ Sender::Obstacle Sender::ObstacleTo(Tsn tsn, size_t size, size_t index, size_t b
   // With all of the peer's SACKs in hand, it can have little of what we take for lost. Asking would cost a round trip.
   const bool awaits_position = position_unknown_ && !context_.startup.missed_no_packets;
   if (awaits_position || size > PeerRoom()) return Obstacle::kPeer;
-  if (outstanding_.flight(index) + size > paths_.destinations()[index].congestion.size()) return Obstacle::kCongestion;
+  const bool congested = outstanding_.flight(index) + size > paths_.destinations()[index].congestion.size();
+  if (congested && !closing_.ignores_congestion()) return Obstacle::kCongestion;
   return burst + size > kMaxBurstPackets * packet_size ? Obstacle::kBurst : Obstacle::kNone;
 }
 
@@ -57,6 +58,13 @@ bool Sender::Flush(Bundler& bundler) {
     destination.congestion.OnIdle((context_.now - destination.last_data_at) / destination.rto.value());
   }
   const Obstacle obstacle = SendBurst(bundler, path);
+  if (closing_.gap_due()) SendGap(bundler, path);
+  closing_.OnBurstEnded();
+  if (closing_.question_due() && has_unsent()) {
+    closing_.OnAsked();
+    paths_.Best().suspicion = Path::Suspicion::kDoubted;
+    paths_.EndSteady();
+  }
   if (obstacle == Obstacle::kPeer) OnHeldByPeer();
   return obstacle == Obstacle::kBurst;
 }
@@ -75,7 +83,8 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
     data.Write(bundler.Add(route, wire::ChunkType::kData, SizeOf(data)));
   };
   const bool recovering = outstanding_.has_lost();
-  std::optional<wire::Data> last;  // held back until we know whether it needs the I bit
+  std::optional<wire::Data> last;       // held back until we know whether it needs the I bit
+  std::optional<wire::Data> overtaken;  // the one before it; see ClosingPeer
   Obstacle obstacle = Obstacle::kNothingToSend;
   size_t burst = 0;
   for (Tsn tsn = outstanding_.NextToSend(); tsn != tcb_.outbound.position().next; tsn = outstanding_.NextToSend()) {
@@ -84,6 +93,7 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
       obstacle = found;
       break;
     }
+    if (closing_.wants_gaps()) std::swap(last, overtaken);
     if (last) write(*last);
     last = data;
     burst += SizeOf(data);
@@ -101,7 +111,27 @@ Sender::Obstacle Sender::SendBurst(Bundler& bundler, const Path& path) {
     context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
   }
   write(*last);
+  if (overtaken) {
+    bundler.EndPacket();
+    write(*overtaken);
+  }
   return obstacle;
+}
+
+void Sender::SendGap(Bundler& bundler, const Path& path) {
+  absl::InlinedVector<wire::Data, 2> chunks;
+  while (chunks.size() < 2 && has_unsent() && outstanding_.size() < kMaxOutstandingBehindHole) {
+    const wire::Data data = tcb_.outbound.ChunkAt(outstanding_.horizon());
+    if (tcb_.probation.outbound || SizeOf(data) > PeerRoom()) break;
+    NoteSent(outstanding_.horizon(), SizeOf(data), path);
+    chunks.insert(chunks.begin(), data);
+  }
+  if (chunks.empty()) return;
+  context_.recorder.Record(HorizonMoved{tcb_.id, outstanding_.horizon()});
+  for (const wire::Data& data : chunks) {
+    bundler.EndPacket();
+    data.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kData, SizeOf(data)));
+  }
 }
 
 bool Sender::HasRoomForPacket(size_t index) const {
@@ -146,7 +176,8 @@ void Sender::OnTimeout(size_t index) {
   Destination& destination = paths_.destinations()[index];
   destination.retransmit_at = kNever;
   outstanding_.MarkLost(index);
-  timed_out_ = true;
+  const bool repeated = std::exchange(timed_out_, true) || closing_.wants_gaps();
+  closing_.OnTimeout();
   if (std::exchange(refused_, false)) {  // RFC 9260, 6.1 A: this is neither congestion nor a failure.
     destination.rto.BackOff();
     return;
@@ -157,6 +188,7 @@ void Sender::OnTimeout(size_t index) {
   destination.congestion.OnTimeout();
   paths_.OnTimeout(paths_.DataPathTo(index));
   paths_.OnPeerSilent();
+  if (repeated && PeerMayWriteToDeadAddress() && !paths_.HasChoice()) closing_.OnSilence();
 }
 
 Instant Sender::deadline() const {
@@ -192,8 +224,22 @@ void Sender::OnPeerHeartbeat() {
   if (after_timeout || position_unknown_) outstanding_.MarkLost();
 }
 
+void Sender::OnPeerShutdown() {
+  if (tcb_.probation.outbound || !PeerMayWriteToDeadAddress()) return;
+  closing_.OnShutdown();
+  position_unknown_ = false;
+}
+
+bool Sender::PeerMayWriteToDeadAddress() const {
+  return std::ranges::any_of(paths_.all(), [&](const Path& path) {
+    const bool was_used = path.side && tcb_.steering.HasReached(*path.side);
+    return was_used && path.local != paths_.Best().local && (!paths_.IsUsable(path) || path.errors > 0);
+  });
+}
+
 void Sender::OnPathAnswered() {
   if (paths_.StateOf(paths_.Best()) != PathState::kActive) return;
+  if (timed_out_ && !refused_ && PeerMayWriteToDeadAddress()) closing_.OnHeartbeatAnsweredButNotData();
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
     if (outstanding_.flight(index) == 0) continue;
     Destination& destination = paths_.destinations()[index];

@@ -3,6 +3,7 @@
 #include "sctp/context/ending.h"
 #include "sctp/multihoming/paths.h"
 #include "sctp/packets/bundler.h"
+#include "sctp/sending/closing_peer.h"
 #include "sctp/sending/early_retransmit.h"
 #include "sctp/sending/outstanding.h"
 
@@ -21,6 +22,7 @@ class Sender {
   Outcome OnSackWithoutGaps(wire::Tsn cumulative, uint32_t window);
   // An acknowledgement that says nothing of gaps or the window: a SHUTDOWN, or a SACK too old to be believed in them.
   Outcome OnCumulativeAck(wire::Tsn cumulative);
+  void OnPeerShutdown();
 
   void ExpireTimers();
   // Returns whether it stopped only to give other associations their turn.
@@ -67,6 +69,8 @@ class Sender {
   bool IsPeerWindowClosed() const { return peer_window_ < tcb_.max_fragment_size(); }
   size_t PeerRoom() const;
   Obstacle SendBurst(Bundler& bundler, const Path& path);
+  void SendGap(Bundler& bundler, const Path& path);
+  bool PeerMayWriteToDeadAddress() const;
   bool HasRoomForPacket(size_t destination) const;
   void NoteSent(Tsn tsn, size_t size, const Path& path);
   void OnTimeout(size_t destination);
@@ -91,6 +95,7 @@ class Sender {
   Paths& paths_;
   Outstanding outstanding_;
   uint32_t peer_window_;
+  ClosingPeer closing_;
   std::optional<Timed> timed_;  // one measurement a round trip (RFC 9260, 6.3.1 C4)
   std::optional<Tsn> fast_recovery_until_;
   bool fast_retransmit_due_ = false;

@@ -23,6 +23,7 @@ Outcome Sender::OnSackWithoutGaps(wire::Tsn wrapped, uint32_t window) {
   context_.recorder.Record(SendsAcknowledged{tcb_.id, cumulative, tcb_.outbound.LastConfirmedBy(cumulative)});
   peer_window_ = window;
   refused_ = position_unknown_ = false;
+  closing_.OnSackWithoutGaps();
   paths_.OnPeerHeard();
   OnProgress(outstanding_.OnCumulativeAck(cumulative));
   return std::nullopt;
@@ -58,6 +59,7 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
     outstanding_.OnGapBlocks(sack ? sack->gaps : std::span<const wire::GapBlock>(), fast_recovery_until_ && advanced,
                              progress);
   }
+  if (sack && sack->gaps.empty()) closing_.OnSackWithoutGaps();
   if (sack) OnWindow(sack->window, progress.highest.has_value());
   if (sack || progress.earliest_acknowledged != 0 || outstanding_.size() == 0) position_unknown_ = false;
   if (sack || advanced) paths_.OnPeerHeard();

@@ -210,7 +210,7 @@ void Node::Steer() {
   const bool in_limbo =
       primary() && context_.membership.fence() <= context_.watch.now() && steering.Holds(context_.config.pair.side);
   if (!in_limbo) {
-    steering.Step(GatherProgress().linked && !mate_is_leaving, self_test_.hears_peers(),
+    steering.Step(GatherProgress().linked && !mate_is_leaving && !context_.mate.stutters(), self_test_.hears_peers(),
                   context_.reachability.unanswered_for(), self_test_.has_flaw());
   }
   for (const Side side : kSides) {

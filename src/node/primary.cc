@@ -129,6 +129,8 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
   }
   if (!session() || session()->connection != id) return false;
   if (const auto* relay = std::get_if<link::Relay>(&message)) {
+    // A peer stays on a path for as long as some of its packets get through.
+    if (context_.mate.stutters() && HasOtherWay(relay->datagram)) return true;
     Encoder{relayed_}(*relay);
     if (++relayed_count_ == sctp::kLookAhead) ReceiveRelayed();
     return true;
@@ -142,6 +144,11 @@ bool Primary::OnLinkMessage(ConnectionId id, const link::Message& message) {
       acknowledgement && acknowledgement->epoch == term_.epoch && mate_->OnAcknowledged(acknowledgement->position);
   ReportLoad();
   return sound;
+}
+
+bool Primary::HasOtherWay(const sctp::Datagram& relayed) const {
+  const sctp::Tcb* const tcb = sctp::AddresseeOf(log_.replica().associations, relayed);
+  return tcb && tcb->steering.HasReached(context_.config.pair.side) && !context_.coverage.has_fault();
 }
 
 void Primary::ReceiveRelayed() {

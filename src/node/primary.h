@@ -72,6 +72,8 @@ class Primary final : private sctp::PacketSink {
   bool mate_gates() const { return mate_ && rules().gating_mate() == mate_->incarnation(); }
   // It has done all the reassembly that one turn may. The next turn goes on.
   bool HasSpentTurn() const;
+  // Whether the peer could as well have sent it to this machine.
+  bool HasOtherWay(const sctp::Datagram& relayed) const;
   void ReceiveRelayed();
   void Greet(ConnectionId id, const link::Hello& hello);
   void Dismiss(ConnectionId id, std::string reason);

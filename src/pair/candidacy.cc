@@ -72,7 +72,7 @@ void Candidacy::OnAdmitted() {
 void Candidacy::OnDemoted(Incarnation standby, Trouble why) {
   if (context_.watch.AwakeSince(admitted_at_) > kForgivenAfter) readmission_wait_ = 0s;
   demoted_ = standby;
-  demoted_as_slow_ = why == Trouble::kSlow;
+  demoted_as_slow_ = why == Trouble::kSlow || why == Trouble::kStutters;
   prompt_at_ = context_.watch.awake();
   if (why == Trouble::kRestarted) dismissed_ = standby;
   if (!demoted_as_slow_) return;

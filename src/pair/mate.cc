@@ -96,6 +96,7 @@ void Mate::ForgetProcess() {
   sequences_ = {};
   heard_at_ = repeated_at_ = {kLongAgoAwake, kLongAgoAwake};
   adaptive_timeout_.ForgetStamps();
+  stutter_ = {};
 }
 
 // It is the latest, and a sign of life.
@@ -110,6 +111,8 @@ void Mate::Believe(const Heartbeat& heartbeat) {
   deaf_since_ = deaf ? std::optional(deaf_since_.value_or(watch_.awake())) : std::nullopt;
   distance_.OnEcho(watch_.now() - heartbeat.echo.at);
   adaptive_timeout_.OnHeartbeat(watch_.now(), heartbeat.sent.at);
+  stutter_.OnHeartbeat(watch_.awake(), heartbeat.sequence, heartbeat.sent.at,
+                       std::max(shared().suspect_after, said.lease));
   adaptive_timeout_.RaiseTo(watch_.now(), said.extra_timeout);
   if (said.lease > 0s && said.reading.record) {
     lease_held_ = {said.member.incarnation, said.reading.record->epoch, heartbeat.echo.at,

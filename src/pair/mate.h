@@ -6,6 +6,7 @@
 #include "pair/config.h"
 #include "pair/distance.h"
 #include "pair/heartbeat.h"
+#include "pair/stutter.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
@@ -44,6 +45,8 @@ class Mate {
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
   // Its host has said so. Otherwise a mate that is not alive is only suspected.
   bool has_died() const { return has_died_; }
+  // It is heard, but is paused so often that it cannot serve.
+  bool stutters() const { return stutter_.found(); }
   // The silence after which it counts as gone.
   Duration suspected_after() const;
   // To be added to every limit on how long something may take to cross the network.
@@ -102,6 +105,7 @@ class Mate {
   std::optional<AwakeTime> deaf_since_;
   AdaptiveTimeout adaptive_timeout_;
   Distance distance_{config_};
+  Stutter stutter_;
   bool hung_up_ = false;
   bool has_died_ = false;
   Lease lease_held_;

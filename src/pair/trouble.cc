@@ -12,6 +12,8 @@ const char* Describe(Trouble trouble) {
       return "the mate is silent on every network";
     case Trouble::kDeaf:
       return "the mate hears this node on no network";
+    case Trouble::kStutters:
+      return "the mate is paused again and again";
     case Trouble::kNoLink:
       return "the link is down";
     case Trouble::kSlow:
@@ -41,6 +43,7 @@ Trouble TroubleWatch::Find(Incarnation expected, const std::optional<FollowerPro
   if (!holds_side || vacancy_.drops_holder()) return Trouble::kReplaced;
   if (context_.mate.HasOutlived(expected)) return Trouble::kRestarted;
   if (context_.mate.deaf_for() >= context_.mate.shared().suspect_after) return Trouble::kDeaf;
+  if (context_.mate.stutters()) return Trouble::kStutters;
   // The mate is alive, and a drop makes the next failure an outage, so a silent link is given a while. The extra
   // timeout counts towards that: peers that give up our address meanwhile would find the mate's dead too.
   const Duration grace = std::max<Duration>(context_.config.slow_standby - context_.mate.extra_timeout(), 0s);

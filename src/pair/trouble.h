@@ -8,7 +8,7 @@
 namespace hitless::pair {
 
 // Why a primary should not wait for its mate.
-enum class Trouble { kNone, kReplaced, kRestarted, kSilent, kDeaf, kNoLink, kSlow, kNoLease };
+enum class Trouble { kNone, kReplaced, kRestarted, kSilent, kDeaf, kStutters, kNoLink, kSlow, kNoLease };
 
 const char* Describe(Trouble trouble);
 

@@ -88,6 +88,60 @@ TEST_F(Pair, NearMissesOfTheWholeMachineEarnAMarginThatKeepsATakeoverUnder100Ms)
   EXPECT_LE(TimeTakeover(), 83ms);
 }
 
+class Stuttering : public Pair {
+ protected:
+  // The first pauses teach the mate to bear those that follow.
+  Stuttering() {
+    for (const Duration pause : {15ms, 24ms, 36ms}) Flip(a_->running, pause);
+  }
+
+  void Ration(std::initializer_list<Machine*> machines, Duration runs, Duration pause, Duration duration) {
+    for (const Instant end = world_.now + duration; world_.now < end; Run(runs)) {
+      for (Machine* machine : machines) machine->running = false;
+      Run(pause);
+      for (Machine* machine : machines) machine->running = true;
+    }
+  }
+};
+
+TEST_F(Stuttering, PrimaryIsTakenOverAndKeptOutUntilItRunsAgain) {
+  Ration({a_.get()}, 4ms, 55ms, 500ms);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  Ration({a_.get()}, 4ms, 55ms, 5s);
+  EXPECT_FALSE(world_.store.record->standby);
+  EXPECT_LT(a_->membership.fence(), world_.now);
+  Run(1s);
+  EXPECT_EQ(RoleOf(a_), Role::kStandby);
+}
+
+TEST_F(Stuttering, StandbyIsDropped) {
+  Ration({b_.get()}, 4ms, 55ms, 500ms);
+  EXPECT_EQ(RoleOf(a_), Role::kPrimary);
+  EXPECT_FALSE(AWaitsForB());
+}
+
+TEST_F(Stuttering, NothingIsDoneIfItRunsHalfTheTimeOrBothDoOrOnlyTheNetworkDoes) {
+  const Reading before = world_.store;
+  Ration({a_.get()}, 30ms, 30ms, 5s);
+  Ration({a_.get(), b_.get()}, 4ms, 55ms, 5s);
+  for (int stall = 0; stall < 100; ++stall) {
+    a_->held_up = true;
+    Run(55ms);
+    a_->held_up = false;
+    Run(4ms);
+  }
+  EXPECT_EQ(world_.store, before);
+}
+
+TEST_F(Stuttering, MateWithSlowerHeartbeatsDoesNot) {
+  const Reading before = world_.store;
+  a_->config.suspect_after = 150ms;
+  Run(100ms);
+  a_->config.heartbeat_interval = 50ms;
+  Run(10s);
+  EXPECT_EQ(world_.store, before);
+}
+
 TEST_F(Pair, LongPausesCutsAndLateLoopsEarnNoExtraTimeout) {
   Flip(b_->running, 100ms);
   Flip(b_->heard, 100ms);

@@ -13,14 +13,14 @@ void KeptCopies::Keep(std::unique_ptr<Replica> copy) {
   if (!copy->associations.founded()) return;  // It never had a fact.
   HITLESS_ASSERT(copies_.empty() || copies_.back()->lineage == copy->lineage);
   copies_.push_back(std::move(copy));
-  // Each catch-up that is abandoned leaves part of a copy. On a link that is too thin they never stop, and memory must.
-  // The first copy stays, as it alone may hold what the primary's WAL lacks.
-  while (IsTooMuch()) {
-    environment_.Write(Severity::kAlarm, "partial_copy_dropped",
-                       "Catch-ups keep failing, and there is no room for all that they have left. Check the link.");
-    environment_.Dispose(std::move(copies_[1]));
-    copies_.erase(copies_.begin() + 1);
-  }
+}
+
+// Each catch-up that is abandoned leaves part of a copy. On a link that is too thin they never stop, and memory must.
+std::unique_ptr<Replica> KeptCopies::TakeExcess() {
+  if (!IsTooMuch()) return nullptr;
+  std::unique_ptr<Replica> oldest_part = std::move(copies_[1]);
+  copies_.erase(copies_.begin() + 1);
+  return oldest_part;
 }
 
 bool KeptCopies::IsTooMuch() const {

@@ -21,6 +21,8 @@ class KeptCopies {
 
   void Keep(std::unique_ptr<Replica> copy);
   void ReplaceWith(const Replica& later);
+  // One that there is no room for, if any.
+  std::unique_ptr<Replica> TakeExcess();
   Copies TakeAll() { return std::exchange(copies_, {}); }
 
   EarlierCopies copies() const { return copies_; }

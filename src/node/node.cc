@@ -151,10 +151,14 @@ void Node::ShareReceiveMemory() {
   context_.config.sctp.receive_memory = receive_memory_ - std::min(spooler_.bytes_in_memory(), most_for_spools);
 }
 
+// A snapshot leaves out what has been committed, though the primary's WAL may yet lose that commit. So a new copy
+// replaces the others only once it is the one that a successor would go on from.
+bool Node::IsWholeStandby() const { return role() == Role::kStandby && replica_->whole; }
+
 Instant Node::Turn(Instant now) {
   context_.watch.Advance(now);
   if (auto* const joining = std::get_if<Joining>(&work_); joining && joining->recovery) FinishRecovery(*joining);
-  if (standby() && replica_->whole && !kept_.empty()) kept_.ReplaceWith(*replica_);
+  if (IsWholeStandby() && !kept_.empty()) kept_.ReplaceWith(*replica_);
   if (standby() && kept_.empty() && standby()->PollWalReplaced()) EraseWal();
 
   context_.requests_wait = server_.RequestsWait();
@@ -166,7 +170,7 @@ Instant Node::Turn(Instant now) {
     if (former == Role::kStandby && primary()) return now;
     deadline = Flush();
   }
-  if (standby() && replica_->whole) spooler_.OnWholeCopy(replica_->lineage);
+  if (IsWholeStandby()) spooler_.OnWholeCopy(replica_->lineage);
   spooler_.EndTurn();
   ShareReceiveMemory();
   Steer();
@@ -232,6 +236,7 @@ void Node::SpeakToMateAndArbiter() {
   // Or a mate of an earlier version that is in maintenance would hand the role straight back.
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
+  node_status.has_whole_wal = wal() && wal()->has_all_revealed();
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);
@@ -272,11 +277,12 @@ std::variant<Node::Receipt, std::string> Node::Give(Instant now, sctp::Directive
   context_.watch.Advance(now);
   if (!primary()) return "this node is not the primary";
   if (auto refusal = primary()->engine().Give(now, directive, whom)) return *std::move(refusal);
+  gate().Mark();  // To call it safe is output like any other, which a mate must have before it is admitted.
   return Receipt{primary()->epoch(), primary()->latest()};
 }
 
 bool Node::IsSafe(const Receipt& receipt) const {
-  return primary() && primary()->epoch() == receipt.epoch && primary()->Committed() >= receipt.index;
+  return primary() && primary()->epoch() == receipt.epoch && primary()->released() >= receipt.index;
 }
 
 const sctp::Store& Node::store() const { return replica_->associations; }

@@ -101,8 +101,25 @@ void Node::StopWork() {
 
 void Node::BeginCatchingUp() {
   kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
+  ShedExcessCopies();
   if (kept_.empty()) EraseWal();  // Nothing could be read from it.
   work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
+}
+
+// Reuse moves payloads from copy to copy, so any of them may have the only second copy of a message.
+void Node::ShedExcessCopies() {
+  while (std::unique_ptr<Replica> copy = kept_.TakeExcess()) {
+    context_.environment.Write(
+        Severity::kAlarm, "partial_copy_dropped",
+        "Catch-ups keep failing, and there is no room in memory for all that they have left. Check the link.");
+    if (context_.mate.node_status().has_whole_wal) {
+      context_.environment.Dispose(std::move(copy));
+    } else {
+      std::vector<Spooler::Ended> one;
+      one.push_back({.copy = std::move(copy), .provisional = true});
+      spooler_.Keep(std::move(one), context_.first_segment, Spooler::Source::kMemory);
+    }
+  }
 }
 
 void Node::EraseWal() {

@@ -56,7 +56,7 @@ class Primary final : private sctp::PacketSink {
   std::vector<Offender> offenders() const { return shares_.offenders(); }
   Epoch epoch() const { return term_.epoch; }
   replication::LogIndex latest() const { return log_.latest(); }
-  replication::LogIndex Committed() const;
+  replication::LogIndex released() const { return released_; }
   sctp::Engine& engine() { return *engine_; }
   Wal* wal() { return wal_ ? &*wal_ : nullptr; }
 
@@ -80,6 +80,7 @@ class Primary final : private sctp::PacketSink {
   void PassBarrier();
   void MatchFollowersToRules();
   void StartWal(uint64_t id, replication::Position after);
+  replication::LogIndex Committed() const;
   // Returns whether any output left.
   bool Release();
   void Transmit(sctp::Datagram datagram);

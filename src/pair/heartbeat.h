@@ -56,6 +56,7 @@ struct NodeStatus {
   bool stopping = false;          // so it is to be given nothing to keep
   Settings settings;
   bool doubts_standby = false;  // a primary that is in trouble with its standby, or has no connection to it
+  bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -65,7 +66,7 @@ struct NodeStatus {
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
           self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
           Appended(self.failsafe_through), Appended(self.stopping), Appended(self.settings),
-          Appended(self.doubts_standby), Appended(self.fitness.equipment));
+          Appended(self.doubts_standby), Appended(self.fitness.equipment), Appended(self.has_whole_wal));
   }
 };
 

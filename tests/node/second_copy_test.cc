@@ -154,6 +154,63 @@ TEST_F(SecondCopy, OutlastsACatchUpThatNeverEndsAndThenGoesToTheSpool) {
   EXPECT_TRUE(pair.wal(Side::kA).contains(wal.rbegin()->first)) << "until the spool is safe";
 }
 
+// The deposed primary's copy is the only second one, as its successor's disk takes nothing.
+class Returning : public SecondCopy {
+ protected:
+  Returning() {
+    pair.disk_stalls = Side::kB;
+    pair.paused = Side::kA;
+    pair.RunFor(1s);
+    pair.paused.reset();
+  }
+
+  // The first takes all the payloads from the old copy, and lacks only the snapshot's end. The others get one batch.
+  void AbandonCatchUps(int count) {
+    int abandoned = 0;
+    Bytes header;  // A batch is sent in two pieces.
+    pair.on_link = [&](Bytes& bytes) {
+      bytes.insert(bytes.begin(), header.begin(), header.end());
+      header.clear();
+      ByteView rest = bytes;
+      const auto record = TakeRecord(rest);
+      if (!record) return header.swap(bytes);
+      auto batch = DecodeRecordAs<link::Facts>(*record);
+      if (!batch) return;
+      Bytes end, changed;
+      AppendRecord(end, SnapshotEnded{});
+      const bool ends = batch->facts.size() >= end.size() && std::ranges::equal(batch->facts.last(end.size()), end);
+      if (!ends && abandoned == 0) return;
+      if (ends) batch->facts = batch->facts.first(batch->facts.size() - end.size());
+      AppendRecord(changed, *batch);
+      AppendRecord(changed, link::Dismissal{});
+      bytes = changed;
+      abandoned += abandoned == 0 || batch->position.value == 1;
+    };
+    for (int turn = 0; abandoned < count && turn < 10'000; ++turn) pair.RunFor(1ms);
+    ASSERT_EQ(abandoned, count);
+    pair.on_link = [](Bytes& bytes) { bytes.clear(); };
+    pair.RunFor(100ms);
+  }
+};
+
+TEST_F(Returning, CopyThatFindsNoRoomGoesToTheSpoolWhileThePrimarysWalIsNotWhole) {
+  AbandonCatchUps(40);
+  EXPECT_LE(pair.node(Side::kA).copies().size(), 33);
+  EXPECT_GE(pair.node(Side::kA).status().kept_bytes + pair.spooled_bytes, kBacklog * 500);
+}
+
+// Its new copy may have a commit that nothing else has. Only as the standby is it sure to pass that on.
+TEST_F(Returning, OldCopyStaysUntilTheNodeIsAdmitted) {
+  while (pair.node(Side::kA).role() != Role::kCatchingUp) pair.RunFor(1ms);
+  pair.arbiter_away = true;
+  pair.RunFor(1s);
+  ASSERT_TRUE(pair.node(Side::kA).copies().front()->whole);
+  EXPECT_EQ(pair.node(Side::kA).copies().size(), 2);
+  pair.arbiter_away = false;
+  pair.RunFor(3s);
+  EXPECT_EQ(pair.node(Side::kA).copies().size(), 1);
+}
+
 class WalBesideAStandby : public SecondCopy {
  protected:
   WalBesideAStandby() : SecondCopy(/*wal_always=*/true) {}

@@ -6,6 +6,7 @@ namespace hitless::sctp {
 namespace {
 
 constexpr size_t kStepBytes = 32 * kKiB;
+constexpr size_t kLongestMessage = 2 * kMaxMessageSize;  // with the charge for its fragments
 constexpr size_t kUnlimited = SIZE_MAX;
 
 std::optional<AssociationId> SubjectOf(const Fact& fact) {
@@ -141,7 +142,9 @@ bool Snapshot::RestateChunks(const Tcb& tcb, Extent& extent, size_t budget) {
   for (auto after = chunks.upper_bound(extent.last); after != chunks.begin(); after = chunks.upper_bound(extent.last)) {
     const auto& [tsn, chunk] = *std::prev(after);
     if (tsn < extent.first) break;
-    if (spent >= budget) return false;
+    // A spool can hold only whole messages, and part of one here may be all that another copy lacks of it.
+    const bool in_mid_message = tsn == extent.last && !chunk.ending;
+    if (spent >= budget && !(in_mid_message && spent - budget < kLongestMessage)) return false;
     const std::optional<Tsn> reused_from = Reuse(QueueName::Kind::kChunks, tcb, tsn);
     if (!reused_from) out_.Record(ChunkRestated{tcb.id, tsn, chunk});
     extent.last = Previous(reused_from.value_or(tsn));

@@ -15,3 +15,5 @@ has answered or timed out, so it sends nothing and claims no address. The simula
 **Cost.** One round trip to the arbiter after such a pause, or `arbiter_timeout_ms` if it is away.
 
 **What remains.** A lone primary that reaches the peers, but neither its mate nor the arbiter, goes on serving and dialling. It cannot tell that from an outage of both.
+Its dials then restart its successor's associations, which is reported. That is the one excuse that the simulator keeps, for restarts alone.
+Holding its dials back would close this, but a pair that had lost a site with its standby and its arbiter could then never dial again. We chose to dial.

@@ -42,3 +42,14 @@ function(hitless_python_tests name)
   add_test(NAME ${name} COMMAND ${ARGN} ${HITLESS_PYTHON} -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(${name} PROPERTIES ENVIRONMENT HITLESS_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endfunction()
+
+# hitless_uses_python_library(NAME) lets that test import the client library.
+function(hitless_uses_python_library name)
+  set_property(TEST ${name} APPEND PROPERTY ENVIRONMENT PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+  if(HITLESS_SANITIZE)
+    # Python can load the instrumented library only if the runtime came first. It never frees its own memory.
+    execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so OUTPUT_VARIABLE runtime
+                    OUTPUT_STRIP_TRAILING_WHITESPACE)
+    set_property(TEST ${name} APPEND PROPERTY ENVIRONMENT "LD_PRELOAD=${runtime} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
+  endif()
+endfunction()

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <linux/futex.h>
 #include <netinet/in.h>
 #include <netinet/sctp.h>
 #include <pthread.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -14,10 +17,10 @@
 //
 // Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
 // Messages travel over that pair as records. Every other call is a request, on a connection of its own. What a send or
-// a receive must know lies in shared memory, so that neither waits for the sidecar.
+// a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580001;
+inline constexpr uint32_t kChannelVersion = 0x48580002;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -75,11 +78,32 @@ struct Outbound {
   uint32_t version = kChannelVersion;  // tells a record from bytes that have not passed through the library
   uint32_t size = 0;
   sctp_sndrcvinfo info{};
+  uint32_t receipt = 0;  // the slot at which its sender waits, or zero
 };
 
-// A Unix socket polls writable unless a quarter of its buffer is in use. An SCTP socket must not do so while it listens
-// or connects, so it is plugged with a record that the sidecar leaves unread until then.
-inline bool Plug(int descriptor, auto&& send) {
+// Where a sender learns what has become of its write.
+struct ReceiptSlot {
+  enum State : uint32_t {
+    kFree,
+    kOffered,
+    kWithdrawn,  // by the sender, before the sidecar had taken it; the sidecar frees the slot
+    kTaken,
+    kAnswered,  // plus an errno, if the write has failed; the sender frees the slot
+  };
+
+  bool Move(uint32_t from, uint32_t to) { return state.compare_exchange_strong(from, to); }
+  void Await(uint32_t present, const timespec& longest) { syscall(SYS_futex, &state, FUTEX_WAIT, present, &longest); }
+  void Answer(int error) {
+    state = kAnswered + error;
+    syscall(SYS_futex, &state, FUTEX_WAKE, 1);
+  }
+
+  std::atomic<uint32_t> state;
+};
+
+// A Unix socket polls writable unless a quarter of its buffer is in use. An SCTP socket must not do so while it
+// listens, connects or has no room, so it is plugged with a record that the sidecar leaves unread until then.
+inline bool Plug(int descriptor, auto&& send, int flags = MSG_DONTWAIT) {
   static constexpr char kZeros[1024] = {};
   int buffer = 0;
   socklen_t size = sizeof buffer;
@@ -89,7 +113,7 @@ inline bool Plug(int descriptor, auto&& send) {
   pieces.fill({const_cast<char*>(kZeros), sizeof kZeros});
   pieces[0] = {&header, sizeof header};
   msghdr message{.msg_iov = pieces.data(), .msg_iovlen = std::min(buffer / 4 / sizeof kZeros + 2, pieces.size())};
-  return send(descriptor, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+  return send(descriptor, &message, flags | MSG_NOSIGNAL) >= 0;
 }
 inline constexpr int kSocketBuffer = 212'992;  // Linux's default, which the plug is large enough for
 
@@ -99,16 +123,18 @@ struct SocketSlot {
   std::atomic<bool> one_to_many;
   std::atomic<bool> accepting;     // a one-to-one socket that listens
   std::atomic<bool> idle;          // nothing can arrive, so a receive must not wait
+  std::atomic<bool> full;          // the sidecar reads no writes until the gateway has room
   std::atomic<bool> unfragmented;  // SCTP_DISABLE_FRAGMENTS
   std::atomic<sctp_assoc_t> only;  // the association of a socket that is not one-to-many
   std::atomic<bool> wants_sndrcv;
   std::atomic<bool> wants_rcvinfo;
   std::atomic<bool> wants_nxtinfo;
 
-  std::atomic<uint32_t> sleepers;   // threads that wait in a receive
-  pthread_mutex_t reading;          // robust, and shared between processes
-  std::atomic<uint64_t> last_read;  // the serial of the last record that the program has had whole
-  std::atomic<uint32_t> offset;     // how much it has had of the next
+  std::atomic<uint32_t> sleepers;          // threads that wait in a receive
+  pthread_mutex_t reading;                 // robust, and shared between processes
+  std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole
+  std::atomic<uint32_t> offset;            // how much it has had of the next
+  std::atomic<uint64_t> withheld_through;  // messages up to this serial are a successor's, and must not be begun
 };
 
 struct AssociationSlot {
@@ -116,6 +142,7 @@ struct AssociationSlot {
   std::atomic<uint32_t> socket;
   std::atomic<uint16_t> streams;
   std::atomic<bool> closing;
+  std::atomic<bool> connecting;
   Endpoint peer;  // the address that it was last looked up by
   sctp_sndrcvinfo defaults;
 };
@@ -132,6 +159,14 @@ struct Commons {
     return hints[hash % kSlots];
   }
 
+  std::atomic<bool> writes_behind;  // a send waits for no receipt
+  std::atomic<bool> paused;         // for a handover: the program must not see an end that lies behind what is withheld
+  std::atomic<bool> muted;          // the associations are another's, or about to be
+  // The threads that have read a message, and have not come back to wait for the next.
+  std::array<std::atomic<pid_t>, 4096> at_work;
+  std::atomic<uint32_t> last_receipt;
+  std::array<ReceiptSlot, 1 << 16> receipts;
+
   std::atomic<uint32_t> sockets_used;  // no slot beyond these has been
   std::array<SocketSlot, kSlots> sockets;
   std::array<AssociationSlot, kSlots> associations;
@@ -140,18 +175,18 @@ struct Commons {
 
 // Addresses in an argument are packed, as in RFC 6458, 9.1.
 enum class Call : uint32_t {
-  kAttach,    // returns the descriptor of the Commons
-  kSocket,    // family, type; returns a descriptor and its slot
-  kBind,      // addresses; SCTP_BINDX_ADD_ADDR, SCTP_BINDX_REM_ADDR, or zero for bind itself
-  kListen,    // backlog
-  kAccept,    // returns a descriptor, its slot and the peer's address
-  kConnect,   // addresses; returns the association, which is still connecting
-  kResolve,   // an sctp_initmsg and addresses; whether to connect if need be. Returns the association, and if it is new
-  kAwait,     // association; answered once it is connected, or has failed
-  kPeelOff,   // association, with the socket's own descriptor; returns a descriptor and its slot
-  kName,      // whether the peer's; returns an address
-  kShutdown,  // how
-  kClosed,    // a descriptor of the socket has just been closed
+  kAttach,     // returns the descriptor of the Commons
+  kSocket,     // family, type; returns a descriptor and its slot
+  kBind,       // addresses; SCTP_BINDX_ADD_ADDR, SCTP_BINDX_REM_ADDR, or zero for bind itself
+  kListen,     // backlog
+  kAccept,     // returns a descriptor, its slot and the peer's address
+  kConnect,    // addresses; returns the association, which is still connecting
+  kResolve,    // an sctp_initmsg and addresses; whether to connect if need be. Returns the association
+  kAwait,      // association; answered once it is connected, or has failed
+  kPeelOff,    // association, with the socket's own descriptor; returns a descriptor and its slot
+  kName,       // whether the peer's; returns an address
+  kShutdown,   // how
+  kClosed,     // a descriptor of the socket has just been closed
   kGetOption,  // level, name; the argument goes both ways
   kSetOption,
   kComplain,  // a sentence, to be logged once
@@ -172,7 +207,6 @@ struct Request {
 struct Reply {
   int32_t error = 0;
   int32_t value = 0;
-  bool is_new = false;      // kResolve
   bool needs_plug = false;  // kConnect and kResolve, after an attempt that failed
 };
 

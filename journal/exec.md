@@ -4,6 +4,8 @@
 message only when the program has read it, and never commits a write before the reads that came first. It keeps each association's opening exchange as that
 association's checkpoint, and plays the peer's half to the next program.
 
+Since this was written, [a write waits for its acceptance](bug-exec-last-writes.md), so the figures below are those of `--write-behind`.
+
 ## The problem
 
 Nobody rewrites an STP or a Diameter agent for our library. And to carry only the transport gains little, since the program is then the one thing whose failure ends

@@ -32,6 +32,8 @@ class Core {
   Result Commit(std::span<const Outgoing> sends, std::optional<ByteView> checkpoint);
   Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends,
                         std::optional<ByteView> checkpoint);
+  bool HasRoom(Association association);
+  void OpenReserve();
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
   Result Mark();

@@ -7,6 +7,7 @@ Status Ledger::Admit(const Outgoing& outgoing) {
   if (found == entries_.end() || found->second.state != State::kUp) return Status::kNoAssociation;
   Entry& entry = found->second;
   if (outgoing.stream >= entry.streams) return Status::kInvalid;
+  if (reserve_is_open_ && entry.queued < frame::kSendBufferSlack * entry.buffer) return Status::kOk;
   if (entry.queued >= entry.buffer) {
     entry.refused = true;
   } else if (!budgets_.IsSpent(*entry.budget, queued_)) {

@@ -17,6 +17,7 @@ class Ledger {
 
   // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
   Status Admit(const Outgoing& outgoing);
+  void OpenReserve() { reserve_is_open_ = true; }
   bool IsUp(AssociationId id) const;
   uint64_t TagsOf(AssociationId id) const;
   size_t queued() const { return queued_; }
@@ -67,6 +68,7 @@ class Ledger {
   absl::flat_hash_map<AssociationId, Entry> entries_;
   size_t queued_ = 0;
   PeerBudgets budgets_;
+  bool reserve_is_open_ = false;
 };
 
 }  // namespace hitless::client

@@ -99,6 +99,14 @@ class ThreadedClient : public Client {
                         std::optional<ByteView> checkpoint, Duration timeout) override {
     return Request(timeout, [&] { return core_.CommitProgress(progress, sends, checkpoint); });
   }
+  bool HasRoom(Association association) override {
+    const std::lock_guard lock(mutex_);
+    return core_.HasRoom(association);
+  }
+  void OpenReserve() override {
+    const std::lock_guard lock(mutex_);
+    core_.OpenReserve();
+  }
   Result Shutdown(Association association) override {
     return Request(0s, [&] { return core_.Close(association, /*abort=*/false); });
   }

@@ -67,7 +67,9 @@ Result PeelOff(const Handle& handle, int name, void* value, socklen_t* size) {
   if (*size < needed) return -EINVAL;
   std::memcpy(&request, value, needed);
   const ReadingLock lock(handle.slot());
-  Answer answer = Ask(handle, {.call = Call::kPeelOff, .first = request.p_arg.associd, .enclosure = handle.descriptor});
+  Answer answer = Ask(
+      handle,
+      {.call = Call::kPeelOff, .first = request.p_arg.associd, .enclosure = handle.descriptor, .brings_socket = true});
   const Result peeled = InheritTimeouts(handle, TakeSocket(std::move(answer), static_cast<int>(request.flags)));
   if (peeled < 0) return peeled;
   request.p_arg.sd = static_cast<int>(peeled);
@@ -102,11 +104,14 @@ Result Accept(const Handle& handle, sockaddr* address, socklen_t* size, int flag
   if ((flags & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) != 0) return -EINVAL;
   while (handle.slot().accepting) {
     Inbound arrival;
+    if (IsAtWork() && !MustNotWait(handle.descriptor)) EndWork();
     const Result peeked = Checked(HITLESS_NEXT(recv)(handle.descriptor, &arrival, sizeof arrival, MSG_PEEK));
     if (peeked <= 0) return peeked < 0 ? peeked : -EINVAL;
+    if (!handle.IsCurrent()) return -EBADF;
     // There is one record for all who wait, which the sidecar removes with the last of them.
     SocketAddress peer{};
-    Answer answer = Ask(handle, {.call = Call::kAccept, .room = RoomOf(peer), .enclosure = handle.descriptor});
+    Answer answer = Ask(
+        handle, {.call = Call::kAccept, .room = RoomOf(peer), .enclosure = handle.descriptor, .brings_socket = true});
     if (answer.reply.error == EAGAIN) continue;
     const Result accepted = InheritTimeouts(handle, TakeSocket(std::move(answer), flags));
     if (accepted >= 0) CopyAddress(peer, address, size);

@@ -21,6 +21,11 @@ void PlugIfAsked(const Handle& handle, const Reply& reply);
 Result Receive(const Handle& handle, msghdr& message, int flags);
 Result NextSize(const Handle& handle);  // FIONREAD
 
+// work.cc: whether this thread has read a message, and has not come back to wait for the next.
+void BeginWork();
+bool IsAtWork();
+void EndWork();
+
 // send.cc
 Result Send(const Handle& handle, const msghdr& message, int flags);
 

@@ -92,12 +92,17 @@ Result Hear(int connection, const Handle& handle, const Question& question, msgh
 bool HasSidecar() { return TheSidecar().address_size != 0; }
 Commons& TheCommons() { return *commons; }
 SocketSlot& Handle::slot() const { return TheCommons().sockets[index]; }
+bool Handle::IsCurrent() const { return OptionOf<uint64_t>(descriptor, SO_COOKIE) == cookie; }
 
 std::optional<Handle> Find(int descriptor) {
   const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
   if (listed == 0) return std::nullopt;
   const int saved = errno;
-  const Handle handle{descriptor, listed - 1, OptionOf<uint64_t>(descriptor, SO_COOKIE)};
+  Handle handle{descriptor, listed - 1, OptionOf<uint64_t>(descriptor, SO_COOKIE)};
+  if (handle.cookie != 0 && handle.slot().cookie != handle.cookie) {  // A child of vfork may have replaced the entry.
+    NoteIfOurs(descriptor);
+    handle.index = slot_of[descriptor] - 1;
+  }
   errno = saved;
   return handle.cookie != 0 && handle.slot().cookie == handle.cookie ? std::optional(handle) : std::nullopt;
 }
@@ -121,6 +126,8 @@ Answer Ask(const Handle& handle, const Question& question) {
   if (question.argument.size() > kMaxArgument) return fail(-EINVAL);
   const Owned connection(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
   if (connection.get() < 0) return fail(-errno);
+  Owned reserved(question.brings_socket ? syscall(SYS_fcntl, connection.get(), F_DUPFD_CLOEXEC, 0) : -1);
+  if (question.brings_socket && reserved.get() < 0) return fail(-errno);
 
   Request request{kChannelVersion, TheSidecar().token, question.call,  handle.index,
                   handle.cookie,   question.first,     question.second};
@@ -136,6 +143,12 @@ Answer Ask(const Handle& handle, const Question& question) {
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};
   msghdr heard{.msg_iov = in, .msg_iovlen = 2};
   enclosure.Expect(heard);
+  if (question.brings_socket) {  // It is given up at the last moment, since another thread could take it.
+    msghdr nowhere{};
+    while (RawReceive(connection.get(), &nowhere, MSG_PEEK) == -EINTR) {
+    }
+    reserved = Owned();
+  }
   const Result size = Hear(connection.get(), handle, question, heard);
   if (size < static_cast<Result>(sizeof(Reply))) return fail(size < 0 ? size : -ENETDOWN);
   answer.size = size - sizeof(Reply);

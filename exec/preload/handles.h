@@ -15,6 +15,8 @@ struct Handle {
   uint64_t cookie = 0;
 
   SocketSlot& slot() const;
+  // Another thread may close the descriptor during a wait, and its number may be reused.
+  bool IsCurrent() const;
 };
 
 bool HasSidecar();
@@ -32,6 +34,7 @@ struct Question {
   std::span<const std::byte> argument;
   std::span<std::byte> room;  // for the answer's bytes
   int enclosure = -1;
+  bool brings_socket = false;  // which must not be lost for want of a descriptor
   bool interruptible = false;  // it waits for the peer, so signals, cancellation and SO_SNDTIMEO apply
 };
 

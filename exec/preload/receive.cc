@@ -6,6 +6,8 @@
 namespace hitless::exec {
 namespace {
 
+constexpr useconds_t kPausedNapUs = 20'000;
+
 // Writes ancillary data into the caller's room for it.
 class Ancillary {
  public:
@@ -45,9 +47,13 @@ Result PeekHeader(int descriptor, Inbound& header) {
   return RawReceive(descriptor, &peek, MSG_PEEK | MSG_DONTWAIT);
 }
 
-void Remove(const Handle& handle, const Inbound& header) {
+void Discard(const Handle& handle) {
   msghdr nowhere{};
   RawReceive(handle.descriptor, &nowhere, MSG_DONTWAIT);
+}
+
+void Remove(const Handle& handle, const Inbound& header) {
+  Discard(handle);
   handle.slot().last_read = header.serial;
   handle.slot().offset = 0;
 }
@@ -109,11 +115,17 @@ Result TakeNext(const Handle& handle, msghdr& message, int flags) {
     const Result size = Peek(handle, message, offset, header);
     if (size < 0) return size;
     if (header.serial == 0) return -ESHUTDOWN;
+    const bool is_message = header.kind == Inbound::Kind::kMessage;
+    if (offset == 0 && header.serial <= slot.withheld_through && (is_message || TheCommons().paused)) {
+      Discard(handle);
+      continue;
+    }
     if (header.kind == Inbound::Kind::kWake) {
       if (slot.idle && slot.sleepers != 0) return -EAGAIN;  // It must wake those too.
       Remove(handle, header);
       continue;
     }
+    if (is_message) BeginWork();
     const bool whole = offset + size == header.size;
     if ((flags & MSG_PEEK) == 0 && whole) Remove(handle, header);
     if ((flags & MSG_PEEK) == 0 && !whole) slot.offset = offset + size;
@@ -137,6 +149,13 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
     const Result result = TakeNext(handle, message, flags);
     if (result != -EAGAIN && result != -ESHUTDOWN) return result;
     if ((slot.idle && !idle) || (slot.error != 0 && !failed)) continue;
+    if (IsAtWork() && !MustNotWait(handle.descriptor, flags)) EndWork();
+    if (TheCommons().paused && (idle || failed || result == -ESHUTDOWN)) {
+      if (MustNotWait(handle.descriptor, flags)) return -EAGAIN;
+      usleep(kPausedNapUs);
+      if (!handle.IsCurrent()) return -EBADF;
+      continue;
+    }
     if (const int error = slot.error.exchange(0)) return -error;
     if (idle) return MustNotWait(handle.descriptor, flags) ? -EAGAIN : -ENOTCONN;
     if (result == -ESHUTDOWN) {
@@ -149,6 +168,7 @@ Result Receive(const Handle& handle, msghdr& message, int flags) {
     if (slot.idle) continue;
     char first = 0;
     if (HITLESS_NEXT(recv)(handle.descriptor, &first, 1, MSG_PEEK | (flags & MSG_DONTWAIT)) < 0) return -errno;
+    if (!handle.IsCurrent()) return -EBADF;
   }
 }
 

@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <sys/mman.h>
 
 #include <csignal>
@@ -106,6 +107,7 @@ Answer Aim(const Handle& handle, const Directions& directions, int send_flags) {
   }
   const sctp_assoc_t hint = TheCommons().HintFor(handle.index, *directions.destination);
   if (Belongs(handle, hint) && TheCommons().SlotOf(hint).peer == *directions.destination) return {{.value = hint}};
+  if (TheCommons().muted) return {{.error = ENETDOWN}};
   const auto peer = std::as_bytes(std::span(&directions.peer, 1));
   Answer answer = Ask(handle, {.call = Call::kResolve,
                                .first = (send_flags & kEndings) == 0,
@@ -133,6 +135,81 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
   return sent < 0 ? sent : (header.info.sinfo_flags & kEndings) != 0 ? 0 : Result{header.size};
 }
 
+// A slot for the sidecar's answer to one write.
+class AwaitedReceipt {
+ public:
+  AwaitedReceipt() {
+    Commons& commons = TheCommons();
+    for (size_t tries = 0; tries < commons.receipts.size(); ++tries) {
+      number_ = ++commons.last_receipt % commons.receipts.size();
+      if (number_ != 0 && slot().Move(ReceiptSlot::kFree, ReceiptSlot::kOffered)) return;
+    }
+    number_ = 0;
+  }
+  AwaitedReceipt(const AwaitedReceipt&) = delete;
+  ~AwaitedReceipt() {
+    if (number_ != 0) slot().state = ReceiptSlot::kFree;
+  }
+
+  uint32_t number() const { return number_; }  // zero if there was none left
+
+  // Returns an errno, or zero. No signal ends the wait, since the caller could not be told whether it has sent.
+  int Await(const Handle& handle) {
+    constexpr timespec kLookAround{0, 10'000'000};
+    for (bool first = true;; first = false) {
+      const uint32_t state = slot().state;
+      if (state >= ReceiptSlot::kAnswered) return static_cast<int>(state - ReceiptSlot::kAnswered);
+      if (handle.slot().full && slot().Move(ReceiptSlot::kOffered, ReceiptSlot::kWithdrawn)) return Leave(EAGAIN);
+      if (!first && IsSidecarGone(handle)) return Leave(ENETDOWN);
+      slot().Await(state, kLookAround);
+    }
+  }
+
+ private:
+  static bool IsSidecarGone(const Handle& handle) {
+    pollfd watch{handle.descriptor};
+    const timespec at_once{};
+    return syscall(SYS_ppoll, &watch, 1, &at_once, nullptr, 0) > 0 && (watch.revents & POLLHUP) != 0 &&
+           handle.IsCurrent();
+  }
+  ReceiptSlot& slot() const { return TheCommons().receipts[number_]; }
+  int Leave(int error) {
+    number_ = 0;
+    return error;
+  }
+
+  uint32_t number_ = 0;
+};
+
+// Returns once the pair has accepted the write, or it has failed.
+Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
+  for (;;) {
+    // The kernel does the waiting for room, so O_NONBLOCK, SO_SNDTIMEO, signals and cancellation act as they should.
+    while (handle.slot().full) {
+      if (!Plug(handle.descriptor, HITLESS_NEXT(sendmsg), flags & MSG_DONTWAIT)) return -errno;
+      if (!handle.IsCurrent()) return -EBADF;
+    }
+    AwaitedReceipt receipt;
+    if ((header.receipt = receipt.number()) == 0) return -ENOBUFS;
+    const Result written = Write(handle, header, buffers, flags);
+    if (written < 0) return written;
+    const int error = receipt.Await(handle);
+    if (error == 0 && handle.slot().full && handle.IsCurrent()) Plug(handle.descriptor, RawSend);  // for poll
+    if (error != EAGAIN) return error == 0 ? written : -error;
+    if (!handle.IsCurrent()) return -EBADF;
+  }
+}
+
+// The sidecar mutes the program before it takes the last writes, so a write that finds it unmuted afterwards is taken.
+Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags, bool connecting) {
+  const Commons& commons = TheCommons();
+  if (commons.muted) return -ECONNRESET;
+  const bool ends = (header.info.sinfo_flags & kEndings) != 0;
+  if (!commons.writes_behind && !connecting && !ends) return WriteThrough(handle, header, buffers, flags);
+  const Result written = Write(handle, header, buffers, flags);
+  return written >= 0 && commons.muted ? -ECONNRESET : written;
+}
+
 Result Check(const Handle& handle, const sctp_sndrcvinfo& info, size_t size) {
   const int flags = info.sinfo_flags;
   const bool may_end = handle.slot().one_to_many;
@@ -151,7 +228,7 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   if (const Result wrong = Check(handle, info, size)) return wrong;
   if (directions.has_lifetime) info.sinfo_flags |= SCTP_PR_SCTP_TTL;
   if (!handle.slot().one_to_many) info.sinfo_flags &= ~SCTP_SENDALL;
-  if ((info.sinfo_flags & SCTP_SENDALL) != 0) return Write(handle, header, buffers, flags);
+  if ((info.sinfo_flags & SCTP_SENDALL) != 0) return Transmit(handle, header, buffers, flags, /*connecting=*/false);
 
   const Answer aim = Aim(handle, directions, info.sinfo_flags);
   if (aim.reply.error != 0) return aim.result();
@@ -162,11 +239,12 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   if (!ends && info.sinfo_stream >= association.streams) return -EINVAL;
   if (!ends && association.closing) return -ESHUTDOWN;
 
-  const Result written = Write(handle, header, buffers, flags);
-  if (written >= 0 && ends) association.closing = true;
-  if (written > 0 && aim.reply.is_new && !MustNotWait(handle.descriptor, flags)) {
-    Ask(handle, {.call = Call::kAwait, .first = aim.reply.value, .interruptible = true});  // A failure is notified.
+  if (!ends && association.connecting && !MustNotWait(handle.descriptor, flags)) {
+    // A failure is notified, and so is that of the write.
+    Ask(handle, {.call = Call::kAwait, .first = aim.reply.value, .interruptible = true});
   }
+  const Result written = Transmit(handle, header, buffers, flags, association.connecting);
+  if (written >= 0 && ends) association.closing = true;
   return written;
 }
 

@@ -6,6 +6,7 @@ namespace hitless::exec {
 namespace {
 
 constexpr uint32_t kAmfConfigurationUpdate = 0, kNgSetup = 21, kRanConfigurationUpdate = 35;
+constexpr size_t kNgapLengthAt = 3;  // past the choice, the procedure code and the criticality
 
 // X.691, 11.9. Returns the length, and moves past it.
 size_t TakeLength(ByteView message, size_t& at) {
@@ -16,7 +17,7 @@ size_t TakeLength(ByteView message, size_t& at) {
 }
 
 std::vector<uint32_t> ElementsOf(ByteView message) {
-  size_t at = 3;  // past the choice, the procedure code and the criticality
+  size_t at = kNgapLengthAt;
   TakeLength(message, at);
   const size_t count = NumberAt(message, at + 1, 2);
   std::vector<uint32_t> identifiers;
@@ -30,6 +31,12 @@ std::vector<uint32_t> ElementsOf(ByteView message) {
 }
 
 }  // namespace
+
+size_t StatedSizeOfNgap(ByteView message) {
+  size_t at = kNgapLengthAt;
+  const size_t length = TakeLength(message, at);
+  return at + length;
+}
 
 Move ClassifyNgap(ByteView message) {
   constexpr Move::Kind kChoices[] = {Move::Kind::kRequest, Move::Kind::kAcceptance, Move::Kind::kRejection};

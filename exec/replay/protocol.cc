@@ -5,22 +5,23 @@
 namespace hitless::exec {
 
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port) {
-  struct Assignment {
-    Protocol protocol;
-    uint32_t identifier;
-    uint16_t port;
-  };
-  constexpr Assignment kAssignments[] = {
-      {Protocol::kM3ua, 3, 2905}, {Protocol::kDiameter, 46, 3868}, {Protocol::kNgap, 60, 38412}};
-  for (const auto& [protocol, identifier, port] : kAssignments) {
-    if (payload_protocol == identifier || (payload_protocol == 0 && (port == one_port || port == other_port))) {
-      return protocol;
-    }
+  constexpr std::pair<Protocol, uint32_t> kIdentifiers[] = {
+      {Protocol::kM3ua, 3}, {Protocol::kDiameter, 46}, {Protocol::kNgap, 60}};
+  constexpr uint16_t kM3uaPort = 2905, kNgapPort = 38412;
+  for (const auto& [protocol, identifier] : kIdentifiers) {
+    if (payload_protocol == identifier) return protocol;
   }
-  // freeDiameter gives no identifier, whatever the port.
-  const bool is_diameter = payload_protocol == 0 && NumberAt(message, 1, 3) == message.size() &&
-                           ClassifyDiameter(message).kind != Move::Kind::kOther;
-  return is_diameter ? Protocol::kDiameter : Protocol::kNone;
+  if (payload_protocol != 0) return Protocol::kNone;
+  // A port may have been drawn by chance, so the message must be that protocol's opening, and of the right length.
+  const auto is_on = [&](uint16_t port) { return port == one_port || port == other_port; };
+  const auto opens = [&](Protocol protocol, size_t stated_size) {
+    if (stated_size != message.size()) return false;
+    const Move move = Classify(protocol, message);
+    return move.kind == Move::Kind::kRequest && move.effect == Move::Effect::kOpen;
+  };
+  if (opens(Protocol::kDiameter, NumberAt(message, 1, 3))) return Protocol::kDiameter;
+  if (is_on(kM3uaPort) && opens(Protocol::kM3ua, NumberAt(message, 4, 4))) return Protocol::kM3ua;
+  return is_on(kNgapPort) && opens(Protocol::kNgap, StatedSizeOfNgap(message)) ? Protocol::kNgap : Protocol::kNone;
 }
 
 Move Classify(Protocol protocol, ByteView message) {

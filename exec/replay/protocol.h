@@ -37,7 +37,8 @@ struct Move {
   bool habitual = true;        // a program that has just started makes this request by itself
 };
 
-// By the payload protocol identifier or, if that is zero, by the well-known ports or by Diameter's header.
+// By the payload protocol identifier or, if that is zero, by an opening request. But for Diameter's, that counts only
+// on the protocol's well-known port.
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port);
 Move Classify(Protocol protocol, ByteView message);
 // Makes the answer to an earlier request fit a new one.
@@ -47,6 +48,7 @@ void Readdress(Protocol protocol, ByteView request, Bytes& answer);
 Move ClassifyM3ua(ByteView message);
 Move ClassifyDiameter(ByteView message);
 Move ClassifyNgap(ByteView message);
+size_t StatedSizeOfNgap(ByteView message);
 void ReaddressDiameter(ByteView request, Bytes& answer);
 
 // A number in network order; zero if it lies beyond the end.

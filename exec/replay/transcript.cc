@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
-
 namespace hitless::exec {
 namespace {
 
@@ -30,7 +28,7 @@ Transcript Transcript::Restore(ByteView saved) {
   if (saved.empty()) return transcript;
   Decoder decoder(saved);
   decoder(transcript);
-  if (decoder.ok()) return transcript;
+  if (decoder.ok() && EncodedSize(transcript) <= kMaxSize) return transcript;
   Transcript unreadable;
   unreadable.overflowed_ = true;
   return unreadable;
@@ -38,7 +36,7 @@ Transcript Transcript::Restore(ByteView saved) {
 
 Bytes Transcript::Save() const {
   Bytes saved;
-  if (overflowed_ || !steps_.empty()) Encoder{saved}(*this);
+  if (overflowed_ || !steps_.empty() || parting_ != Parting{}) Encoder{saved}(*this);
   return saved;
 }
 

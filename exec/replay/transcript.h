@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/codec.h"
 #include "replay/protocol.h"
 
 namespace hitless::exec {
@@ -30,6 +31,17 @@ struct Step {
   }
 };
 
+enum class Ending : uint8_t { kNone, kShutdown, kAbort };
+
+// How a program has taken its leave of an association.
+struct Parting {
+  Ending ending = Ending::kNone;
+  bool closed = false;  // it would have read no more
+
+  friend bool operator==(const Parting&, const Parting&) = default;
+  static void Fields(auto& self, auto&& visit) { visit(self.ending, self.closed); }
+};
+
 // The shortest list of steps that brings a new program to the state in which the peer believes this one to be.
 // It is the association's checkpoint.
 class Transcript {
@@ -42,12 +54,17 @@ class Transcript {
   // Takes each message that the program has read or written, in that order. Returns whether it has changed.
   bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream);
 
+  void Part(Parting parting) { parting_ = parting; }
+
+  const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
   const std::vector<Step>& steps() const { return steps_; }
   // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
   bool overflowed() const { return overflowed_; }
 
-  static void Fields(auto& self, auto&& visit) { visit(self.protocol_, self.overflowed_, self.steps_); }
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_));
+  }
 
  private:
   bool OnRequest(Party asker, const Move& move, Letter letter);
@@ -59,6 +76,7 @@ class Transcript {
   Protocol protocol_ = Protocol::kNone;
   bool overflowed_ = false;
   std::vector<Step> steps_;
+  Parting parting_;
 };
 
 }  // namespace hitless::exec

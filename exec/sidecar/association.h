@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "channel.h"
 #include "hitless/types.h"
 #include "replay/replay.h"
 #include "sidecar/addresses.h"
@@ -13,23 +14,41 @@ namespace hitless::exec {
 
 struct Socket;
 
+// A sender that waits. It is answered when the last copy of its write has been accepted, or given up.
+class Receipt {
+ public:
+  explicit Receipt(ReceiptSlot& slot) : slot_(slot) {}
+  Receipt(const Receipt&) = delete;
+  ~Receipt() { slot_.Answer(error_); }
+
+  void Fail(int error) { error_ = error; }
+
+ private:
+  ReceiptSlot& slot_;
+  int error_ = 0;
+};
+
 struct Write {
   sctp_sndrcvinfo info{};
   Bytes payload;
+  std::shared_ptr<Receipt> receipt;    // null if its send has returned already
+  Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
 
+  void Fail(int error) const {
+    if (receipt) receipt->Fail(error);
+  }
   size_t charge() const { return payload.size() + sizeof *this; }
 };
 
 // What the gateway is yet to be told about an association.
 struct Dues {
-  enum class Ending { kNone, kShutdown, kAbort };
-
   std::deque<Write> writes;
   size_t charge = 0;
   std::deque<uint64_t> consumed;  // the sequence numbers of events
   bool transcript_changed = false;
   Ending ending = Ending::kNone;  // after the writes
   bool listed = false;            // with the Uplink
+  bool congested = false;         // the gateway has no room, so its sender is held back
 };
 
 // One association, as the gateway has it, and its place in the program.
@@ -45,6 +64,11 @@ struct Association : std::enable_shared_from_this<Association> {
 
   bool is_up() const { return up.association != 0 && !down; }
   bool is_replaying() const { return replay && !replay->done(); }
+  bool is_ending() const { return down || dues.ending != Ending::kNone || transcript.parting() != Parting{}; }
+  bool has_messages() const {
+    return std::ranges::any_of(waiting,
+                               [](const client::Event& event) { return event.As<client::Message>() != nullptr; });
+  }
   bool HasPeer(const Endpoint& peer) const {
     return peer.port == up.peer_port && std::ranges::find(peers, IpOf(peer)) != peers.end();
   }
@@ -56,7 +80,9 @@ struct Association : std::enable_shared_from_this<Association> {
   std::vector<IpAddress> locals;
   std::set<IpAddress> unreachable;  // of the peers
   bool inherited = false;
-  bool down = false;  // the gateway has said so, though the program may not know yet
+  bool ordered = false;  // while kConnecting: the gateway has been asked
+  size_t kept = 0;       // while kUnclaimed: the bytes that it holds, once it is overdue and has ended
+  bool down = false;     // the gateway has said so, though the program may not know yet
 
   Socket* socket = nullptr;
   std::optional<std::pair<uint32_t, uint64_t>> last_socket;  // its slot and cookie
@@ -73,7 +99,7 @@ struct Association : std::enable_shared_from_this<Association> {
   std::vector<uint64_t> overtaking;  // events that are consumed once those are
   bool forgotten = false;            // it belongs to a mailbox that is no longer ours
   Dues dues;
-  Transcript transcript;
+  Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
   bool failed_replay = false;  // so it is being aborted
 };

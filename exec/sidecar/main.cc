@@ -26,6 +26,7 @@ void Declare(CLI::App& app, Settings& settings) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
+  option("--pair", "NAME", gateway.pair, "Refuse a gateway of any other pair")->envname("HITLESS_PAIR");
   option("--key-file", "FILE", gateway.key_file, "The application's key")->envname("HITLESS_KEY_FILE");
   option("--certificate-file", "PEM", gateway.certificate_file, "Or a certificate in its name");
   option("--private-key-file", "PEM", gateway.private_key_file, "The certificate's key");
@@ -43,11 +44,16 @@ void Declare(CLI::App& app, Settings& settings) {
     app.add_option_function<double>(
            name, [&value](double seconds) { value = FromSeconds(seconds); }, help)
         ->type_name("S")
-        ->default_str(fmt::format("{}", value / 1s))
-        ->check(CLI::Range(0.1, 86400.0));
+        ->default_str(fmt::format("{:g}", std::chrono::duration<double>(value).count()))
+        ->check(CLI::Range(0.01, 86400.0));
   };
   duration("--claim-within", settings.claim_within, "Abort an association that the program has not taken up by then");
   duration("--stop-within", settings.stop_within, "Kill a program that has not ended this long after its SIGTERM");
+  duration("--finish-within", settings.finish_within, "At SIGTERM, give the program this long to act on its reads");
+  duration("--rest-for", settings.rest_for, "At SIGTERM, do not take it to have done so before this long a silence");
+  app.add_flag("--write-behind", settings.write_behind,
+               "Let send return before the pair has the message: fast, but unsafe")
+      ->envname("HITLESS_WRITE_BEHIND");
   app.add_flag("--cold-standby", settings.cold_standby, "Run the program only while this instance is the owner");
   app.add_flag("--close-on-exit", settings.close_on_exit, "When the program ends, close its associations");
   option("--counters", "FILE", settings.counters_file, "Keep the counters there, in Prometheus's text format");
@@ -142,6 +148,7 @@ class Supervisor {
 
 int Run(Settings settings) {
   settings.gateway.per_association = true;
+  settings.gateway.report_acceptance = !settings.write_behind;  // It wakes us for the receipts.
   const std::optional<std::string> library = FindLibrary();
   if (!library) return Fail("libhitless-preload.so is missing.");
   Program program;

@@ -20,6 +20,16 @@ struct Room {
   Enclosure enclosure;
 };
 
+// Returns false if the sender has withdrawn the write.
+bool TakeReceipt(Commons& commons, const Room& room, const mmsghdr& record, std::shared_ptr<Receipt>& receipt) {
+  const Outbound& header = room.header;
+  if (record.msg_len < sizeof header || header.version != kChannelVersion || header.receipt == 0) return true;
+  ReceiptSlot& slot = commons.receipts[header.receipt % commons.receipts.size()];
+  if (slot.Move(ReceiptSlot::kOffered, ReceiptSlot::kTaken)) receipt = std::make_shared<Receipt>(slot);
+  slot.Move(ReceiptSlot::kWithdrawn, ReceiptSlot::kFree);
+  return receipt != nullptr;
+}
+
 std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
   const Descriptor file(Enclosure::Of(record.msg_hdr));
   const size_t size = room.header.size, inline_size = std::min(size, kMaxInline);
@@ -115,12 +125,13 @@ std::deque<Record> Pipe::TakeAll() {
 }
 
 void Pipe::Silence(const std::function<bool(const Record&)>& which) {
-  for (size_t i = written_; i < records_.size(); ++i) {
-    if (which(records_[i])) records_[i].role = Record::Role::kSilent;
+  for (size_t i = 0; i < records_.size(); ++i) {
+    const bool can_be_kept = i >= written_ || records_[i].header.serial <= slot_->withheld_through;
+    if (can_be_kept && which(records_[i])) records_[i].role = Record::Role::kSilent;
   }
 }
 
-Pipe::Reading Pipe::Read(const std::function<void(Write)>& take) {
+Pipe::Reading Pipe::Read(Commons& commons, const std::function<void(Write)>& take) {
   static std::array<Room, kReadsAtOnce> rooms;
   std::array<mmsghdr, kReadsAtOnce> records;
   for (size_t i = 0; i < kReadsAtOnce; ++i) {
@@ -132,13 +143,21 @@ Pipe::Reading Pipe::Read(const std::function<void(Write)>& take) {
   const int count = recvmmsg(ours_.get(), records.data(), kReadsAtOnce, MSG_DONTWAIT | MSG_CMSG_CLOEXEC, nullptr);
   // A program that closes with unread records is reported first, and what it wrote follows.
   if (count < 0) return errno == ECONNRESET ? Reading::kMore : Reading::kDrained;
-  for (int i = 0; i < count; ++i) {
-    if (records[i].msg_len == 0) return Reading::kDrained;
-    std::optional<Write> write = Unwrap(rooms[i], records[i]);
-    if (!write) return Reading::kGarbled;
-    if (!write->payload.empty() || write->info.sinfo_flags != 0) take(*std::move(write));
+  bool garbled = false;
+  size_t done = 0;
+  for (; done < static_cast<size_t>(count) && records[done].msg_len != 0; ++done) {
+    std::optional<Write> write = Unwrap(rooms[done], records[done]);
+    std::shared_ptr<Receipt> receipt;
+    if (!TakeReceipt(commons, rooms[done], records[done], receipt)) continue;
+    garbled = garbled || (!write && !receipt);
+    if (!write || garbled) {
+      if (receipt) receipt->Fail(ENOBUFS);
+    } else if (!write->payload.empty() || write->info.sinfo_flags != 0) {
+      write->receipt = std::move(receipt);
+      take(*std::move(write));
+    }
   }
-  return count == kReadsAtOnce ? Reading::kMore : Reading::kDrained;
+  return garbled ? Reading::kGarbled : done == kReadsAtOnce ? Reading::kMore : Reading::kDrained;
 }
 
 bool Pipe::IsHungUp() const {

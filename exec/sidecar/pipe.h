@@ -45,11 +45,13 @@ class Pipe {
   // Takes all records back. Nobody may be reading.
   std::deque<Record> Recall(int programs_end);
   std::deque<Record> TakeAll();
-  // Keeps from the program those that it has not been given yet.
+  // Keeps from the program those that it has not been given yet, or that are withheld.
   void Silence(const std::function<bool(const Record&)>& which);
+  // The program is to begin none of the messages that are in its socket.
+  void Withhold() { slot_->withheld_through = last_serial_; }
 
   // Hands over some of what the program has written.
-  Reading Read(const std::function<void(Write)>& take);
+  Reading Read(Commons& commons, const std::function<void(Write)>& take);
   bool IsHungUp() const;
   // For a listening socket, which has no other records.
   void Announce();

@@ -5,41 +5,66 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 
 #include "channel.h"
 
 namespace hitless::exec {
 namespace {
 
-bool IsThreadBusy(const std::filesystem::path& thread) {
+struct ThreadStatus {
+  char state = 'X';
+  bool exiting = true;
+};
+
+// proc(5). Threads and processes may end at any moment, and then count as dead.
+ThreadStatus StatusOf(const std::filesystem::path& thread) {
+  constexpr unsigned kExiting = 4;  // PF_EXITING
   std::string stat;
   std::getline(std::ifstream(thread / "stat"), stat);
-  const size_t name_end = stat.rfind(") ");  // proc(5): the state follows the name.
-  return name_end != std::string::npos && (stat[name_end + 2] == 'R' || stat[name_end + 2] == 'D');
+  const size_t name_end = stat.rfind(") ");
+  char state = 0;
+  unsigned flags = 0;
+  if (name_end == std::string::npos || sscanf(&stat[name_end], ") %c %*d %*d %*d %*d %*d %u", &state, &flags) != 2)
+    return {};
+  return {state, (flags & kExiting) != 0};
 }
 
-// Threads and processes may end at any moment, and then count as idle.
-bool HasBusyDescendant(const std::filesystem::path& thread) {
+std::set<pid_t> ChildrenOf(const std::filesystem::path& thread) {
   std::ifstream children(thread / "children");
-  for (pid_t child = 0; children >> child;) {
+  return {std::istream_iterator<pid_t>(children), {}};
+}
+
+// `test` is given the threads of each process.
+bool AnyDescendant(const std::filesystem::path& thread, const auto& test) {
+  for (const pid_t child : ChildrenOf(thread)) {
+    std::vector<ThreadStatus> statuses;
     std::error_code error;
     std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", child), error);
     for (; threads != std::filesystem::directory_iterator(); threads.increment(error)) {
-      if (IsThreadBusy(threads->path()) || HasBusyDescendant(threads->path())) return true;
+      statuses.push_back(StatusOf(threads->path()));
+      if (AnyDescendant(threads->path(), test)) return true;
     }
+    if (test(statuses)) return true;
   }
   return false;
 }
+
+constexpr char kOurThread[] = "/proc/thread-self";
 
 }  // namespace
 
 Program::Program() {
   sigset_t ours;
   sigemptyset(&ours);
-  for (const int number : {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE})
+  for (const int number : {SIGCHLD, SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGVTALRM,
+                           SIGPROF, SIGIO, SIGPWR}) {
     sigaddset(&ours, number);
+  }
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&ours, number);
   signal(SIGCHLD, SIG_DFL);
   sigprocmask(SIG_BLOCK, &ours, &inherited_mask_);
   signals_ = Descriptor(signalfd(-1, &ours, SFD_CLOEXEC | SFD_NONBLOCK));
@@ -100,23 +125,37 @@ void Program::Signal(int number) const {
     kill(first_, number);
     return;
   }
-  std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
-  for (pid_t child = 0; children >> child;) kill(child, number);
+  for (const pid_t child : ChildrenOf(kOurThread)) kill(child, number);
 }
 
 // It looks twice, since a thread may wake one that has been looked at already, and then sleep.
 bool Program::IsBusy() const {
-  return HasBusyDescendant("/proc/thread-self") || HasBusyDescendant("/proc/thread-self");
+  const auto is_busy = [](const std::vector<ThreadStatus>& threads) {
+    return std::ranges::any_of(threads, [](ThreadStatus each) { return each.state == 'R' || each.state == 'D'; });
+  };
+  return AnyDescendant(kOurThread, is_busy) || AnyDescendant(kOurThread, is_busy);
+}
+
+// A zombie that the program leaves unreaped does not count, or it would for ever.
+bool Program::IsDying() const {
+  const auto is_dying = [](const std::vector<ThreadStatus>& threads) {
+    return std::ranges::all_of(threads, &ThreadStatus::exiting) &&
+           std::ranges::any_of(threads, [](ThreadStatus each) { return each.state != 'Z'; });
+  };
+  if (AnyDescendant(kOurThread, is_dying)) return true;
+  siginfo_t ended{};
+  return waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid != 0;
 }
 
 void Program::Reap() {
   int how = 0;
   pid_t child = 0;
   while ((child = waitpid(-1, &how, WNOHANG)) > 0) {
-    if (first_ != 0 && child != first_) continue;
+    if (child != first_ && heirs_.erase(child) == 0) continue;
     first_ = 0;
     if (!ended_) status_ = WIFSIGNALED(how) ? 128 + WTERMSIG(how) : WEXITSTATUS(how);
     ended_ = ended_ || status_ != 0;
+    heirs_.merge(ChildrenOf(kOurThread));
   }
   ended_ = ended_ || (started_ && child < 0);
 }

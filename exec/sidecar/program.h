@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <set>
 #include <vector>
 
 #include "sidecar/system.h"
@@ -23,6 +24,8 @@ class Program {
   void Signal(int number) const;
   // Whether any of its threads runs, or waits for a core or a disk.
   bool IsBusy() const;
+  // Whether one of its processes has begun to exit, and we have not heard of its end yet.
+  bool IsDying() const;
 
   bool has_ended() const { return ended_; }
   bool has_started() const { return started_; }
@@ -34,7 +37,8 @@ class Program {
 
   sigset_t inherited_mask_;
   Descriptor signals_;
-  pid_t first_ = 0;  // zero once it has ended
+  pid_t first_ = 0;        // zero once it has ended
+  std::set<pid_t> heirs_;  // that it has left, or that those have; other orphans of the program do not count
   bool started_ = false;
   bool ended_ = false;
   int status_ = 0;

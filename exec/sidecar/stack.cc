@@ -6,16 +6,11 @@ namespace {
 constexpr Duration kTick = 50ms;
 // The program does not say when it has read, so we look this often while it has something to read.
 constexpr Duration kLookForReads = 2ms;
-// A socket that goes without a call of close may be the first sign that the program is dying.
+// A socket may go with one of the program's processes, without a call of close. The others have this long to follow.
 constexpr Duration kDropGrace = 250ms;
 constexpr Duration kLastReadsSpan = 100ms;
 // Of one association's writes that the gateway has no room for. Then its socket is left to fill.
 constexpr size_t kMostBackedUp = 256 * kKiB;
-
-bool IsBackedUp(const Socket& socket) {
-  return std::ranges::any_of(socket.associations,
-                             [](const auto& entry) { return entry.second->dues.charge >= kMostBackedUp; });
-}
 
 }  // namespace
 
@@ -36,7 +31,11 @@ Stack::Stack(const Settings& settings, const Program& program, Poller& poller, s
              Commons& commons, int commons_file)
     : settings_(settings), program_(program), poller_(poller), commons_(commons), commons_file_(commons_file) {
   poller_.Watch(client->descriptor(), Poller::Source::kGateway);
-  uplink_.emplace(std::move(client), counters_);
+  commons_.writes_behind = settings_.write_behind;
+  uplink_.emplace(std::move(client), counters_, [this](Association& association) {
+    association.dues.congested = true;
+    if (association.socket) BackUp(*association.socket);
+  });
 }
 
 void Stack::OnGateway() {
@@ -62,7 +61,12 @@ void Stack::OnPipe(uint32_t index, uint32_t events) {
 Instant Stack::Turn() {
   now_ = Now();
   // Writes before reads: whatever the program had read when it wrote is then in the same commit.
-  absl::erase_if(backed_up_, [&](Socket* socket) { return !IsBackedUp(*socket) && (readable_.insert(socket), true); });
+  absl::erase_if(backed_up_, [&](Socket* socket) {
+    if (IsBackedUp(*socket)) return false;
+    socket->slot.full = false;
+    readable_.insert(socket);
+    return true;
+  });
   for (Socket* const socket : std::vector(readable_.begin(), readable_.end())) {
     if (socket->plugged || backed_up_.contains(socket) || !ReadWrites(*socket)) readable_.erase(socket);
   }
@@ -76,8 +80,22 @@ Instant Stack::Turn() {
   if (is_owner()) due = std::min(due, uplink_->Flush(now_, will_));
   if (!unread_.empty() || !backed_up_.empty()) due = std::min(due, now_ + kLookForReads);
   const bool has_room_again =
-      std::ranges::any_of(backed_up_, [](const Socket* socket) { return !IsBackedUp(*socket); });
+      std::ranges::any_of(backed_up_, [&](const Socket* socket) { return !IsBackedUp(*socket); });
   return readable_.empty() && !has_room_again ? due : now_;
+}
+
+void Stack::BackUp(Socket& socket) {
+  socket.slot.full = true;
+  backed_up_.insert(&socket);
+}
+
+bool Stack::IsBackedUp(const Socket& socket) {
+  return std::ranges::any_of(socket.associations, [&](const auto& entry) {
+    Dues& dues = entry.second->dues;
+    dues.congested =
+        dues.congested && phase_ < Phase::kSettling && !uplink_->client().HasRoom(entry.second->up.association);
+    return dues.congested || dues.charge >= kMostBackedUp;
+  });
 }
 
 // Moves an association's events on to its socket, if their time has come.
@@ -154,6 +172,7 @@ void Stack::FeedPipes() {
 }
 
 void Stack::SettleReads(Socket& socket) {
+  if (phase_ == Phase::kSettling) return;  // It can no longer act on what it reads, so that is the successor's.
   while (std::optional<Record> record = socket.pipe.TakeRead()) OnRead(*record);
   if (!socket.pipe.has_unread()) unread_.erase(&socket);
 }
@@ -166,7 +185,10 @@ void Stack::OnRead(Record& record) {
     ++counters_.messages_read;
     counters_.reads_maybe_repeated += record.maybe_seen && predecessor_vanished_ ? 1 : 0;
     last_reads_.Add(last_activity_ = now_);
-    Observe(association, Party::kPeer, record.payload, record.header.info);
+    const sctp_sndrcvinfo& info = record.header.info;
+    association.dues.transcript_changed |=
+        association.transcript.Observe(ProtocolOf(association, record.payload, info), Party::kPeer, record.payload,
+                                       ntohl(info.sinfo_ppid), info.sinfo_stream);
   }
   Consume(association, record.sequence);
   if (--association.records != 0) return;
@@ -188,28 +210,41 @@ void Stack::Consume(Association& association, uint64_t sequence) {
 
 // Returns whether there may be more.
 bool Stack::ReadWrites(Socket& socket) {
-  const Pipe::Reading reading = socket.pipe.Read([&](Write write) {
+  const Pipe::Reading reading = socket.pipe.Read(commons_, [&](Write write) {
     SettleReads(socket);
     last_activity_ = now_;
-    if ((write.info.sinfo_flags & SCTP_SENDALL) != 0) {
-      for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
-    } else if (const auto found = socket.associations.find(write.info.sinfo_assoc_id);
-               found != socket.associations.end()) {
-      OnWrite(socket, *AssociationRef(found->second), std::move(write));
-    } else if (!write.payload.empty()) {
-      const AssociationRef ended = aftermath_.FindByProgramsId(write.info.sinfo_assoc_id);
-      if (ended && !ended->forgotten) return FailWrite(*ended, write, /*sent=*/false);
-      ++counters_.writes_lost;
-    }
+    Route(socket, std::move(write));
   });
   if (reading == Pipe::Reading::kGarbled) {
     complaints_.Add("The program wrote to a socket by a way that we do not see, such as stdio. That is an abort.");
     for (const auto& [id, association] : socket.associations) {
-      association->dues.ending = Dues::Ending::kAbort;
+      association->dues.ending = Ending::kAbort;
       if (is_owner()) uplink_->Note(*association);
     }
   }
   return reading != Pipe::Reading::kDrained;
+}
+
+void Stack::Route(Socket& socket, Write write) {
+  if (phase_ < Phase::kSettling) {
+    if ((write.info.sinfo_flags & SCTP_SENDALL) != 0) {
+      for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
+      return;
+    }
+    const sctp_assoc_t id = write.info.sinfo_assoc_id;
+    // Another thread may have peeled it off meanwhile.
+    const uint32_t index = commons_.SlotOf(id).socket;
+    if (Socket* const holder = index < sockets_.size() ? sockets_[index].get() : nullptr;
+        holder && holder->associations.contains(id)) {
+      return OnWrite(*holder, *AssociationRef(holder->associations.at(id)), std::move(write));
+    }
+    if (write.payload.empty()) return;
+    if (const AssociationRef ended = aftermath_.FindByProgramsId(id); ended && !ended->forgotten) {
+      return FailWrite(*ended, write, /*sent=*/false);
+    }
+  }
+  counters_.writes_lost += write.payload.empty() ? 0 : 1;
+  write.Fail(ECONNRESET);
 }
 
 // A program that goes on writing cannot hold us here: this is more than its socket holds.
@@ -223,10 +258,6 @@ void Stack::Drain(Socket& socket) {
 void Stack::OnWrite(Socket& socket, Association& association, Write write) {
   const int flags = write.info.sinfo_flags;
   Dues& dues = association.dues;
-  if (phase_ >= Phase::kSettling) {
-    counters_.writes_lost += write.payload.empty() ? 0 : 1;
-    return;
-  }
   if (write.info.sinfo_timetolive != 0 || (flags & SCTP_PR_SCTP_MASK) != 0) {
     complaints_.Add("A message's lifetime is not honoured: every message is reliable.");
   }
@@ -236,15 +267,19 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
   if ((flags & (SCTP_ABORT | SCTP_EOF)) != 0) {
     if (!write.payload.empty()) complaints_.Add("The reason given with SCTP_ABORT is not sent to the peer.");
     association.shut_down_here = true;
-    dues.ending = (flags & SCTP_ABORT) != 0 ? Dues::Ending::kAbort : std::max(dues.ending, Dues::Ending::kShutdown);
-  } else if (association.down || write.info.sinfo_stream >= association.up.outbound_streams) {
+    dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
+  } else if (Replayed(association, write)) {
+    return;
+  } else if (association.down || association.failed_replay ||
+             write.info.sinfo_stream >= association.up.outbound_streams) {
     return FailWrite(association, write, /*sent=*/false);
-  } else if (!Replayed(association, write)) {
+  } else {
     ++counters_.messages_written;
     association.last_used = now_;
-    Observe(association, Party::kProgram, write.payload, write.info);
+    const Protocol protocol = ProtocolOf(association, write.payload, write.info);
+    write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();
-    if (dues.charge >= kMostBackedUp) backed_up_.insert(&socket);
+    if (dues.charge >= kMostBackedUp) BackUp(socket);
   }
   if (is_owner()) uplink_->Note(association);
 }
@@ -258,7 +293,10 @@ Socket* Stack::LastSocketOf(const Association& association) const {
 
 void Stack::FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence) {
   ++counters_.sends_failed;
-  if (!LastSocketOf(association)) return Skip(association, sequence);
+  if (!LastSocketOf(association)) {
+    write.Fail(EPIPE);
+    return Skip(association, sequence);
+  }
   Socket& socket = *LastSocketOf(association);
   Give(socket, SendFailure(socket, association, SCTP_SEND_FAILED, write, sent));
   Record record = SendFailure(socket, association, SCTP_SEND_FAILED_EVENT, write, sent);
@@ -266,16 +304,24 @@ void Stack::FailWrite(Association& association, const Write& write, bool sent, u
   Give(socket, std::move(record));
 }
 
-void Stack::Observe(Association& association, Party from, ByteView payload, const sctp_sndrcvinfo& info) {
+Protocol Stack::ProtocolOf(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const {
+  if (settings_.replay) return *settings_.replay;
   const uint32_t identifier = ntohl(info.sinfo_ppid);
-  Protocol protocol = settings_.replay.value_or(identifier == 0 ? association.transcript.protocol() : Protocol::kNone);
-  if (!settings_.replay && protocol == Protocol::kNone) {
-    protocol = Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
-  }
-  if (!association.transcript.Observe(protocol, from, payload, identifier, info.sinfo_stream)) return;
-  association.dues.transcript_changed = true;
-  if (association.transcript.overflowed()) {
-    complaints_.Add("An opening exchange is too long to keep, so a successor will abort that association.");
+  if (identifier == 0 && association.transcript.protocol() != Protocol::kNone) return association.transcript.protocol();
+  return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
+}
+
+// Linux closes the sockets of a process that dies, and may tell its parent only seconds later.
+void Stack::CloseDropped() {
+  std::optional<bool> dying;
+  for (const std::unique_ptr<Socket>& socket : sockets_) {
+    if (!socket || socket->dropped_at > now_ - kDropGrace) continue;
+    if (!dying) dying = program_.IsDying();
+    if (*dying) {
+      socket->dropped_at = now_;
+    } else {
+      Close(*socket);
+    }
   }
 }
 
@@ -283,18 +329,22 @@ void Stack::Tick() {
   next_tick_ = now_ + kTick;
   Wake([&](const Waiter& waiter) { return waiter.deadline <= now_; }, 0);
   for (const std::unique_ptr<Socket>& socket : sockets_) {
-    if (!socket) continue;
-    if (socket->awaits_room) feedable_.insert(socket.get());  // It may have been memory that was short.
-    if (socket->dropped_at <= now_ - kDropGrace && phase_ != Phase::kSettling) Close(*socket);
+    if (socket && socket->awaits_room) feedable_.insert(socket.get());  // It may have been memory that was short.
   }
+  if (phase_ != Phase::kSettling) CloseDropped();
+  CountThreadsAtWork();  // It forgets those that have ended.
   if (!is_owner()) return;
   uplink_->Retry();
+  AskForMarks();
   UpdatePorts();
   const bool ends_quiet = now_ >= quiet_ends_;
   if (ends_quiet) quiet_ends_ = kNever;
   std::vector<AssociationRef> due;
   for (const auto& [id, association] : associations_) {
     if (ends_quiet && association->replay && association->replay->done()) association->replay->EndQuiet();
+    if (association->transcript.overflowed()) {
+      complaints_.Add("An opening exchange is too long to keep, so a successor will abort that association.");
+    }
     const Socket* const socket = association->socket;
     if (association->deadline <= now_ || (socket && socket->options.autoclose != 0s)) due.push_back(association);
   }
@@ -306,15 +356,12 @@ void Stack::CheckDeadline(Association& association) {
   if (association.deadline > now_) {  // RFC 6458, 8.1.8
     if (association.shut_down_here || now_ < association.last_used + association.socket->options.autoclose) return;
     association.shut_down_here = commons_.SlotOf(association.id).closing = true;
-    association.dues.ending = Dues::Ending::kShutdown;
+    association.dues.ending = Ending::kShutdown;
     return uplink_->Note(association);
   }
   association.deadline = kNever;
   if (association.state == Association::State::kUnclaimed) {
-    ++counters_.associations_unclaimed;
-    Log("The program has no socket for the association from port {} to {} port {}. Aborting it.",
-        association.up.local_port, association.peers.front().ToString(), association.up.peer_port);
-    Abandon(association, Dues::Ending::kAbort);
+    OnOverdue(association);
   } else if (association.state == Association::State::kRestarting) {
     End(association, {.reason = client::CloseReason::kPeerAborted}, 0);
   } else if (association.is_replaying()) {

@@ -68,6 +68,12 @@ class Stack {
     std::vector<AssociationRef> associations;
   };
 
+  // Something to be done once we have had all that was in the mailbox.
+  struct Mark {
+    uint64_t context = 0;  // of the order whose answer shows that; zero until it has been placed
+    std::function<void()> then;
+  };
+
   // stack.cc: the turn, and messages in both directions.
   void Pump(Association& association, bool at_once = false);
   void Give(Socket& socket, Record record);
@@ -79,10 +85,14 @@ class Stack {
   void Consume(Association& association, uint64_t sequence);
   bool ReadWrites(Socket& socket);
   void Drain(Socket& socket);
+  void Route(Socket& socket, Write write);
   void OnWrite(Socket& socket, Association& association, Write write);
   Socket* LastSocketOf(const Association& association) const;  // null unless it can still be told something
   void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
-  void Observe(Association& association, Party from, ByteView payload, const sctp_sndrcvinfo& info);
+  Protocol ProtocolOf(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const;
+  void BackUp(Socket& socket);
+  bool IsBackedUp(const Socket& socket);
+  void CloseDropped();
   void Tick();
   void CheckDeadline(Association& association);
 
@@ -91,6 +101,10 @@ class Stack {
   void OnUp(const client::Up& up, uint64_t sequence, bool inherited);
   void OnDown(Association& association);
   void OnAnswered(const client::Answered& answered);
+  void CatchUp(std::function<void()> then);
+  void AskForMarks();
+  void OnOverdue(Association& unclaimed);
+  void GiveEndOfFile(const Association& association);
   Association& FindOrInvent(client::Association id);
   bool IsFull() const { return associations_.size() - unclaimed_.size() + connecting_.size() >= Commons::kSlots - 1; }
   bool OfferToListener(Association& association);
@@ -103,14 +117,18 @@ class Stack {
   void End(Association& association, const client::Down& down, uint64_t sequence);
   void FailConnect(Association& connecting, int error);
   void Detach(Association& association);
-  void Abandon(Association& association, Dues::Ending ending);
+  void Abandon(Association& association, Ending ending);
 
   // stack_succession.cc: from one program to the next.
   void OnResumed(const client::Resumed& resumed);
   void OnDeposed(bool by_twin = true);
-  void Disown();
+  void Disown(bool for_successor);
   void BreakDisowned();  // tells the program that they are lost
   void NoteClaimed();
+  void Pause();
+  uint32_t CountThreadsAtWork();
+  Instant StepDraining();
+  Instant StepSettling();
   void BeginReplay(Association& association);
   void StepReplay(Association& association);
   bool Replayed(Association& association, const Write& write);
@@ -118,7 +136,7 @@ class Stack {
   bool HasProgramRested(Duration silence) const;
   Instant StepPhase();
   void BeginServing();
-  void BeginSettling(bool program_lives, bool cut_short);
+  void BeginSettling(bool cut_short);
   void Leave();
   void UpdatePorts();
   void ReleasePort(uint16_t port);
@@ -162,10 +180,13 @@ class Stack {
 
   Phase phase_ = Phase::kWaiting;
   Instant phase_deadline_ = kNever;
-  Instant last_activity_ = now_;  // the program's last read or write
+  Instant patience_ends_ = kNever;  // with a backlog while kDraining, and with slow peers while kSettling
+  std::optional<std::pair<Instant, Instant>> claims_;  // the first and the last, while kReplaying
+  Instant last_activity_ = now_;                       // the program's last read or write
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;
+  bool caught_up_ = false;     // so we know which of the inherited associations have ended
   bool has_replayed_ = false;  // anything, in this succession
   Instant stale_ports_end_ = kNever;
   LastReads last_reads_;
@@ -184,6 +205,7 @@ class Stack {
   std::vector<AssociationRef> disowned_;
   Aftermath aftermath_;
   std::list<Waiter> waiters_;
+  std::deque<Mark> marks_;
   std::vector<client::Event> events_;
 };
 

@@ -8,6 +8,9 @@ using State = Association::State;
 
 // The Up of a restart follows the Down at once, unless another application gets it.
 constexpr Duration kRestartWithin = 1s;
+// Of the messages that nobody has had a socket for, on associations that have ended and were not inherited.
+constexpr size_t kMostKept = 32 * kMiB;
+constexpr Duration kLookForEnd = 200ms;
 
 int ErrorFor(client::Answer answer) {
   constexpr int kErrors[] = {0, EACCES, EADDRINUSE, ENOBUFS, ECONNREFUSED, ETIMEDOUT, ECONNABORTED};
@@ -85,7 +88,12 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   association->transcript = Transcript::Restore(up.checkpoint);
   association->last_sequence = sequence;
   Consume(*association, sequence);
-  if (inherited) awaited_.insert(association.get());
+  const Parting parting = association->transcript.parting();
+  association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
+  association->shut_down_here = parting.ending != Ending::kNone;
+  if (parting.closed) return Abandon(*association, parting.ending);
+  if (association->is_ending()) uplink_->Note(*association);
+  if (inherited && !association->is_ending()) awaited_.insert(association.get());
 
   if (const auto restarted = associations_.find(up.restart_of); restarted != associations_.end() && !inherited) {
     const AssociationRef old = restarted->second;
@@ -100,13 +108,13 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   if (!inherited) OfferToListener(*association);
 }
 
-// What the program has not read it still gets, but there is nothing left to replay for or to write to.
+// What the program has not read it still gets, after the replay that it needs for that. There is nothing to write to.
 void Stack::OnDown(Association& association) {
   association.down = true;
-  association.replay.reset();
+  if (!association.has_messages()) association.replay.reset();
   awaited_.erase(&association);
   association.dues.charge = 0;
-  association.dues.ending = Dues::Ending::kNone;
+  association.dues.ending = Ending::kNone;
   for (Write& write : std::exchange(association.dues.writes, {})) {
     const client::Message message{association.up.association, std::move(write.payload), write.info.sinfo_stream,
                                   ntohl(write.info.sinfo_ppid), (write.info.sinfo_flags & SCTP_UNORDERED) != 0};
@@ -120,8 +128,26 @@ void Stack::OnDown(Association& association) {
       0);
 }
 
+// The answer to an order comes behind all that is in the mailbox. To release a dial that is not held changes nothing.
+void Stack::CatchUp(std::function<void()> then) {
+  marks_.push_back({.then = std::move(then)});
+  AskForMarks();
+}
+
+void Stack::AskForMarks() {
+  if (marks_.empty() || marks_.back().context != 0) return;
+  const uint64_t context = random_() | 1;
+  if (uplink_->client().HoldDial("192.0.2.0", 9, /*held=*/false, context)) marks_.back().context = context;
+}
+
 void Stack::OnAnswered(const client::Answered& answered) {
   uplink_->NoteAnswer();
+  if (const auto mark = std::ranges::find(marks_, answered.context, &Mark::context); mark != marks_.end()) {
+    const std::vector<Mark> reached(marks_.begin(), mark + 1);
+    marks_.erase(marks_.begin(), mark + 1);
+    for (const Mark& each : reached) each.then();
+    return;
+  }
   const int error = ErrorFor(answered.answer);
   if (error == EACCES) complaints_.Add("The gateway's configuration has no [[permit]] for what the program asks.");
   if (const auto listener = listening_.extract(answered.context)) OnListening(*listener.mapped(), error);
@@ -131,6 +157,31 @@ void Stack::OnAnswered(const client::Answered& answered) {
   const AssociationRef connecting = ordered->second;
   if (error != EADDRINUSE || !ClaimFor(*connecting))
     FailConnect(*connecting, error == EADDRINUSE ? EADDRNOTAVAIL : error);
+}
+
+// Its peer must not go on sending to nobody. But what it has sent waits for a socket, of this program or the next.
+void Stack::OnOverdue(Association& unclaimed) {
+  awaited_.erase(&unclaimed);
+  if (!unclaimed.is_ending()) {
+    ++counters_.associations_unclaimed;
+    Log("The program has no socket for the association from port {} to {} port {}. Aborting it.",
+        unclaimed.up.local_port, unclaimed.peers.front().ToString(), unclaimed.up.peer_port);
+    unclaimed.dues.ending = Ending::kAbort;
+    uplink_->Note(unclaimed);
+  }
+  if (!unclaimed.down) {
+    unclaimed.deadline = now_ + kLookForEnd;
+    return;
+  }
+  for (const client::Event& event : unclaimed.waiting) {
+    if (const auto* const message = event.As<client::Message>())
+      unclaimed.kept += sizeof event + message->payload.size();
+  }
+  if (unclaimed.kept == 0) return Abandon(unclaimed, Ending::kNone);
+  if (unclaimed.inherited) return;
+  size_t kept = 0;
+  for (const auto& [id, each] : unclaimed_) kept += each->kept + (each->kept != 0 ? sizeof *each : 0);
+  if (kept > kMostKept) Abandon(unclaimed, Ending::kNone);
 }
 
 // One that a predecessor had connected waits for a connect, unless a one-to-many socket stands for the whole port.
@@ -160,7 +211,8 @@ bool Stack::OfferToListener(Association& association) {
   return false;
 }
 
-// The program connects to a peer to which there is an association already.
+// The program connects to a peer to which there is an association already. One that is ending is of use only for its
+// messages: the program reads those and the end, and connects again.
 bool Stack::ClaimFor(Association& connecting) {
   const Socket* const socket = connecting.socket;
   if (!socket) return false;
@@ -168,7 +220,8 @@ bool Stack::ClaimFor(Association& connecting) {
     const Association& candidate = *entry.second;
     const auto is_its = [&](const IpAddress& ip) { return candidate.HasPeer({ip.octets, connecting.up.peer_port}); };
     const bool same_port = socket->port_is_chosen ? candidate.up.local_port == socket->port : candidate.up.context != 0;
-    return !candidate.down && same_port && std::ranges::any_of(connecting.peers, is_its);
+    return same_port && std::ranges::any_of(connecting.peers, is_its) &&
+           (!candidate.is_ending() || candidate.has_messages());
   };
   const auto found = std::ranges::find_if(unclaimed_, fits);
   if (found == unclaimed_.end()) return false;
@@ -179,12 +232,14 @@ bool Stack::ClaimFor(Association& connecting) {
 }
 
 void Stack::Order(Association& connecting) {
-  if (!is_owner() || phase_ >= Phase::kDraining || ClaimFor(connecting)) return;
+  const bool is_for_successor = phase_ >= Phase::kDraining && connecting.dues.writes.empty();
+  if (!is_owner() || !caught_up_ || is_for_successor || std::exchange(connecting.ordered, true)) return;
+  if (ClaimFor(connecting)) return;
   client::Peer peer{.port = connecting.up.peer_port};
   for (const IpAddress& ip : connecting.peers) peer.addresses.push_back(ip.ToString());
   const client::Result result =
       uplink_->client().Connect(peer, connecting.up.context, connecting.up.local_port, connecting.tuning);
-  // Otherwise the event is on its way that makes us order it again.
+  // Otherwise the event is on its way that makes us give it up.
   if (result.status == client::Status::kQueueFull) FailConnect(connecting, ENOBUFS);
 }
 
@@ -201,6 +256,8 @@ void Stack::Attach(Association& association, Socket& socket) {
   AssociationSlot& slot = commons_.SlotOf(association.id);
   slot.socket = socket.index;
   slot.streams = association.up.outbound_streams;
+  slot.connecting = association.state == State::kConnecting;
+  if (association.shut_down_here) slot.closing = true;
   slot.id = association.id;
   association.socket = &socket;
   association.last_socket = {socket.index, socket.slot.cookie};
@@ -228,7 +285,7 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
     successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
-    successor.shut_down_here = old.shut_down_here;
+    successor.shut_down_here |= old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
     Attach(successor, *socket);
     Open(successor, announcement);
@@ -281,13 +338,27 @@ void Stack::End(Association& association, const client::Down& down, uint64_t seq
   if (socket.style != Socket::Style::kOneToMany) {
     socket.state = Socket::State::kEnded;
     // As on Linux, only the peer's shutdown is an end of file.
-    const Record::Role role = graceful && !association.shut_down_here ? Record::Role::kEnd : Record::Role::kFailure;
-    socket.has_no_more = role == Record::Role::kEnd;
-    Give(socket, {.role = role, .error = graceful ? 0 : ErrorFor(down.reason)});
+    if (!graceful || association.shut_down_here) {
+      Give(socket, {.role = Record::Role::kFailure, .error = graceful ? 0 : ErrorFor(down.reason)});
+    } else if (socket.options.Wants(SCTP_SEND_FAILED) || socket.options.Wants(SCTP_SEND_FAILED_EVENT)) {
+      CatchUp([this, keep] {  // Writes that were on their way come back first.
+        if (Socket* const last = LastSocketOf(*keep)) Drain(*last);
+        GiveEndOfFile(*keep);
+      });
+    } else {
+      GiveEndOfFile(association);
+    }
   }
   aftermath_.Add(now_, keep);
   Detach(association);
   Pump(association);
+}
+
+void Stack::GiveEndOfFile(const Association& association) {
+  Socket* const socket = LastSocketOf(association);
+  if (!socket) return;
+  socket->has_no_more = true;
+  Give(*socket, {Record::Role::kEnd});
 }
 
 void Stack::FailConnect(Association& connecting, int error) {
@@ -325,7 +396,7 @@ void Stack::Detach(Association& association) {
 }
 
 // Ends an association of which the program will hear no more.
-void Stack::Abandon(Association& association, Dues::Ending ending) {
+void Stack::Abandon(Association& association, Ending ending) {
   const AssociationRef keep = association.shared_from_this();
   unclaimed_.erase(association.up.association);
   Detach(association);

@@ -211,7 +211,7 @@ void Stack::StopListening(Socket& socket) {
   socket.Publish();
   absl::erase_if(listening_, [&](const auto& entry) { return entry.second == &socket; });
   for (const AssociationRef& arrival : std::exchange(socket.arrivals, {})) {
-    Abandon(*arrival, arrival->waiting.empty() ? Dues::Ending::kShutdown : Dues::Ending::kAbort);
+    Abandon(*arrival, arrival->waiting.empty() ? Ending::kShutdown : Ending::kAbort);
   }
   ReleasePort(socket.port);
 }
@@ -262,7 +262,7 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
   if (init.sinit_max_instreams != 0) tuning.inbound_streams = init.sinit_max_instreams;
   if (init.sinit_max_attempts != 0) tuning.init_max_retransmissions = init.sinit_max_attempts;
 
-  const Reply reply{.value = connecting->id, .is_new = true, .needs_plug = needs_plug};
+  const Reply reply{.value = connecting->id, .needs_plug = needs_plug};
   connecting_.emplace(connecting->up.context, connecting);
   Order(*connecting);
   return reply;
@@ -350,7 +350,7 @@ int Stack::Shutdown(Socket& socket, int how) {
   if (Association* const association = socket.only(); association && how != SHUT_RD) {
     association->shut_down_here = commons_.SlotOf(association->id).closing = true;
     if (!socket.plugged) Drain(socket);
-    OnWrite(socket, *association, {{.sinfo_flags = SCTP_EOF}});
+    Route(socket, {{.sinfo_flags = SCTP_EOF, .sinfo_assoc_id = association->id}});
   }
   if (how != SHUT_WR) {
     Give(socket, {Record::Role::kEnd});
@@ -399,7 +399,7 @@ std::vector<AssociationRef> Stack::Close(Socket& socket) {
   for (const auto& [id, association] : socket.associations) ending.push_back(association);
   for (const AssociationRef& association : ending) {
     const bool pointless = association->state == Association::State::kConnecting && association->dues.writes.empty();
-    Abandon(*association, abort || pointless ? Dues::Ending::kAbort : Dues::Ending::kShutdown);
+    Abandon(*association, abort || pointless ? Ending::kAbort : Ending::kShutdown);
     if (pointless && !is_owner()) connecting_.erase(association->up.context);
   }
   for (Record& record : unread) {

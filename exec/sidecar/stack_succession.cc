@@ -9,9 +9,7 @@ namespace {
 constexpr Duration kSilenceAfterReplays = 10ms;
 constexpr Duration kLongestAfterReplays = 1s;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;
-// Likewise for a program that is to be stopped, and must have acted on its last messages.
-constexpr Duration kSilenceWhenDone = 30ms;
-constexpr Duration kLongestDrain = 1s;
+constexpr Duration kLongestForSlowPeers = 1s;
 constexpr Duration kLongestSettling = 3s;
 // A program that has been told to stop may say goodbye to its peers. It is then told that they are gone, so that it
 // does not wait for their answers.
@@ -37,9 +35,14 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   stale_ports_end_ = now_ + settings_.claim_within;
   phase_ = Phase::kReplaying;
   has_replayed_ = false;
+  claims_.reset();
+  commons_.muted = false;
   phase_deadline_ = kNever;
   for (const client::Up& up : resumed.associations) OnUp(up, 0, /*inherited=*/true);
-  for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
+  CatchUp([this] {
+    caught_up_ = true;
+    for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
+  });
   for (const auto& [port, socket] : by_port_) {
     if (socket->state == Socket::State::kListening) OrderListening(*socket);
   }
@@ -50,12 +53,14 @@ void Stack::OnDeposed(bool by_twin) {
   if (phase_ >= Phase::kDraining) return Leave();
   if (by_twin) Log("A twin has taken over. This program loses its associations, and waits.");
   phase_ = Phase::kWaiting;
-  Disown();
+  Disown(by_twin);
   BreakDisowned();
 }
 
-// The associations are no longer ours. What the program has not been given yet is its successor's.
-void Stack::Disown() {
+// The associations are no longer ours. What the program has not read yet is its successor's, and it keeps no write for
+// its next turn.
+void Stack::Disown(bool for_successor) {
+  commons_.muted = true;
   uplink_->WriteOff();
   listening_.clear();
   unclaimed_.clear();
@@ -69,26 +74,28 @@ void Stack::Disown() {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (!socket) continue;
     socket->arrivals.clear();
+    if (for_successor) socket->pipe.Withhold();
     socket->pipe.Silence([](const Record& record) { return record.is_message() && record.association->forgotten; });
   }
   Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kEnd; }, 0);
+  for (const auto& [context, connecting] : std::map(connecting_)) FailConnect(*connecting, ENETDOWN);
+  for (const Mark& mark : std::exchange(marks_, {})) mark.then();
+  caught_up_ = false;
 }
 
 void Stack::BreakDisowned() {
+  commons_.paused = false;
   for (const AssociationRef& association : std::exchange(disowned_, {})) {
     if (association->socket) End(*association, {.reason = client::CloseReason::kGatewayFailed}, 0);
   }
 }
 
-// A relay must have all its links before it is given data for them, or it rejects that data. It may take seconds over
-// them: freeDiameterd waits for up to 4 s before it connects. But a program may also connect only once it has data, so
-// the hold ends while there is still time to claim.
 void Stack::NoteClaimed() {
-  if (phase_ == Phase::kReplaying) phase_deadline_ = std::min(phase_deadline_, now_ + settings_.claim_within / 2);
+  if (!awaited_.empty()) claims_ = {claims_ ? claims_->first : now_, now_};
 }
 
 void Stack::BeginReplay(Association& association) {
-  if (association.down || !association.inherited) return;
+  if (!association.inherited || (association.down && !association.has_messages())) return;
   if (association.transcript.overflowed()) return FailReplay(association, "cannot be given so long an exchange");
   if (!association.transcript.steps().empty()) {
     association.replay.emplace(association.transcript);
@@ -115,7 +122,6 @@ void Stack::StepReplay(Association& association) {
 
 // Returns whether the write is part of a replay, and so not for the peer.
 bool Stack::Replayed(Association& association, const Write& write) {
-  if (association.failed_replay) return true;
   if (!association.replay) return false;
   const bool was_replaying = association.is_replaying();
   const Replay::Verdict verdict = association.replay->OnWritten(write.payload);
@@ -132,24 +138,69 @@ bool Stack::Replayed(Association& association, const Write& write) {
 // The peer will open a new association, and begin again.
 void Stack::FailReplay(Association& association, std::string_view why) {
   ++counters_.replays_failed;
-  Log("The program {}. Aborting the association with {} port {}.", why, association.peers.front().ToString(),
-      association.up.peer_port);
-  association.failed_replay = true;
   association.replay.reset();
   association.deadline = kNever;
   awaited_.erase(&association);
-  association.dues.ending = Dues::Ending::kAbort;
+  if (association.down) return Pump(association);  // The program may still make something of its messages.
+  Log("The program {}. Aborting the association with {} port {}.", why, association.peers.front().ToString(),
+      association.up.peer_port);
+  association.failed_replay = true;
+  association.dues.ending = Ending::kAbort;
   uplink_->Note(association);
 }
 
 // Silence alone proves nothing on a busy machine, where the program may only be waiting for a core.
 bool Stack::HasProgramRested(Duration silence) const {
-  return unread_.empty() && now_ >= last_activity_ + silence && !program_.IsBusy();
+  return (unread_.empty() || commons_.paused) && now_ >= last_activity_ + silence && !program_.IsBusy();
+}
+
+uint32_t Stack::CountThreadsAtWork() {
+  return std::ranges::count_if(commons_.at_work, [](std::atomic<pid_t>& entry) {
+    pid_t thread = entry;
+    if (thread != 0 && kill(thread, 0) != 0 && errno == ESRCH) entry.compare_exchange_strong(thread, 0);
+    return entry != 0;
+  });
+}
+
+void Stack::Pause() {
+  commons_.paused = true;
+  for (const std::unique_ptr<Socket>& socket : sockets_) {
+    if (socket) socket->pipe.Withhold();
+  }
+}
+
+// A backlog is not withheld at once: a program that has polled it may be about to block in a receive. But a send that
+// waits for a slow peer needs the reserve, which a backlog would use up. Writes behind have that for their last commit.
+Instant Stack::StepDraining() {
+  const bool sender_waits = !settings_.write_behind && !backed_up_.empty();
+  if (!commons_.paused && (sender_waits || now_ >= patience_ends_)) {
+    Pause();
+    if (!settings_.write_behind) uplink_->client().OpenReserve();
+    last_activity_ = now_;
+  } else if (!sender_waits && HasProgramRested(settings_.rest_for) && CountThreadsAtWork() == 0) {
+    BeginSettling(/*cut_short=*/false);
+  } else if (now_ >= phase_deadline_) {
+    BeginSettling(/*cut_short=*/true);
+  }
+  return now_ + 1ms;
+}
+
+Instant Stack::StepSettling() {
+  const bool patient = now_ < patience_ends_;
+  if (!patient) uplink_->AbortFull();
+  const auto has_writes = [](const auto& entry) { return !entry.second->dues.writes.empty(); };
+  if (now_ >= phase_deadline_ || (uplink_->is_settled(will_) && std::ranges::none_of(connecting_, has_writes))) Leave();
+  return now_ + 1ms;
 }
 
 Instant Stack::StepPhase() {
   switch (phase_) {
     case Phase::kReplaying:
+      // A relay must have all its links before it is given data for them, or it rejects that data. But a program that
+      // has been offered them all may serve one before it accepts the next.
+      if (std::ranges::none_of(awaited_, [](auto* each) { return each->state == Association::State::kUnclaimed; })) {
+        phase_deadline_ = std::min(phase_deadline_, now_ + settings_.claim_within / 2);
+      }
       if (awaited_.empty()) {
         phase_deadline_ = std::min(phase_deadline_, now_ + kLongestAfterReplays);
         if (!has_replayed_ || HasProgramRested(kSilenceAfterReplays)) phase_deadline_ = now_;
@@ -158,13 +209,9 @@ Instant Stack::StepPhase() {
       BeginServing();
       return kNever;
     case Phase::kDraining:
-      if (now_ >= phase_deadline_ || HasProgramRested(kSilenceWhenDone)) {
-        BeginSettling(/*program_lives=*/true, /*cut_short=*/now_ >= phase_deadline_);
-      }
-      return now_ + 1ms;
+      return StepDraining();
     case Phase::kSettling:
-      if (now_ >= phase_deadline_ || uplink_->is_settled(will_)) Leave();
-      return now_ + 1ms;
+      return StepSettling();
     case Phase::kLeft:
       if (now_ < phase_deadline_) return phase_deadline_;
       BreakDisowned();
@@ -177,6 +224,10 @@ Instant Stack::StepPhase() {
 void Stack::BeginServing() {
   if (!awaited_.empty()) Log("{} inherited associations are not ready yet. Data flows on the others.", awaited_.size());
   awaited_.clear();
+  if (claims_) {
+    Log("Data has waited {} ms for the program, from the first association that it took up to the last.",
+        (claims_->second - claims_->first) / 1ms);
+  }
   phase_ = Phase::kServing;
   quiet_ends_ = now_ + kAnnouncementsFollowWithin;
   std::map<client::Association, AssociationRef> oldest_first(associations_.begin(), associations_.end());
@@ -188,7 +239,8 @@ void Stack::HandOver() {
   if (phase_ >= Phase::kDraining) return;
   if (!is_owner()) return Leave();
   phase_ = Phase::kDraining;
-  phase_deadline_ = now_ + kLongestDrain;
+  patience_ends_ = now_ + settings_.finish_within / 2;
+  phase_deadline_ = now_ + settings_.finish_within + settings_.rest_for;
 }
 
 void Stack::OnProgramEnded() {
@@ -198,15 +250,21 @@ void Stack::OnProgramEnded() {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (socket && settings_.close_on_exit) Close(*socket);
   }
-  BeginSettling(/*program_lives=*/false, /*cut_short=*/true);
+  BeginSettling(/*cut_short=*/true);
 }
 
-void Stack::BeginSettling(bool program_lives, bool cut_short) {
+void Stack::BeginSettling(bool cut_short) {
+  Pause();
+  commons_.muted = true;
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (socket) Drain(*socket);
   }
-  will_.settled = !program_lives || unread_.empty();
-  will_.last_reads = cut_short ? last_reads_.Count(now_) : 0;
+  for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
+  uplink_->client().OpenReserve();
+  uplink_->Retry();
+  will_.settled = true;
+  will_.last_reads = cut_short ? std::max(last_reads_.Count(now_), CountThreadsAtWork()) : 0;
+  patience_ends_ = now_ + kLongestForSlowPeers;
   phase_ = Phase::kSettling;
   phase_deadline_ = now_ + kLongestSettling;
 }
@@ -219,11 +277,11 @@ void Stack::Leave() {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (socket) counters_.unread_handed_over += std::ranges::count_if(socket->pipe.records(), &Record::is_message);
   }
-  Disown();
-  uplink_.reset();
+  const bool was_owner = is_owner();
   phase_ = Phase::kLeft;
+  Disown(was_owner);
+  uplink_.reset();
   phase_deadline_ = now_ + kForGoodbyes;
-  for (const auto& [context, connecting] : std::map(connecting_)) FailConnect(*connecting, ENETDOWN);
 }
 
 // Stops what a predecessor had listened on, if this program has had its time and does not.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "hitless/client.h"
@@ -24,8 +25,9 @@ struct Will {
 // that a peer could see.
 class Uplink {
  public:
-  Uplink(std::unique_ptr<client::Client> client, Counters& counters)
-      : client_(std::move(client)), counters_(counters) {}
+  // `on_congested` is called before the sender of that association's last write is answered.
+  Uplink(std::unique_ptr<client::Client> client, Counters& counters, std::function<void(Association&)> on_congested)
+      : client_(std::move(client)), counters_(counters), on_congested_(std::move(on_congested)) {}
 
   client::Client& client() { return *client_; }
 
@@ -36,6 +38,8 @@ class Uplink {
   void Retry();  // those whose send queue was full
 
   bool is_settled(const Will& will);  // everything has been accepted
+  // Aborts the associations whose writes still wait for room, so that their peers see no stream with a hole.
+  void AbortFull();
   // Forgets all that is not accepted, and counts it.
   void WriteOff();
 
@@ -45,7 +49,7 @@ class Uplink {
       Association* association;
       size_t writes = 0;
       size_t reads = 0;
-      bool transcript = false;
+      std::optional<Transcript> transcript;  // if it changes
     };
     std::vector<Share> shares;
     std::vector<client::Progress> progress;
@@ -55,21 +59,31 @@ class Uplink {
     size_t bytes = 0;
   };
 
+  struct Unaccepted {
+    client::Ticket ticket = 0;
+    size_t writes = 0;
+    std::vector<std::shared_ptr<Receipt>> receipts;
+
+    void Fail() const;
+  };
+
   bool Add(Batch& batch, Association& association, bool with_writes) const;
   bool Commit(std::span<const AssociationRef> associations, bool with_writes, const Will& will);
   bool Submit(const Batch& batch, const Will& will);
   void End(Association& association);
+  void Refuse(Association& association);
   void Prune();
 
   std::unique_ptr<client::Client> client_;
   Counters& counters_;
+  std::function<void(Association&)> on_congested_;
   std::vector<AssociationRef> listed_;
   std::set<AssociationRef> full_;
   bool urgent_ = false;
   bool has_answers_ = false;
   Instant waiting_since_ = kNever;
   std::optional<Will> committed_will_;
-  std::deque<std::pair<client::Ticket, size_t>> unaccepted_;  // with the number of writes
+  std::deque<Unaccepted> unaccepted_;
 };
 
 }  // namespace hitless::exec

@@ -19,6 +19,7 @@ inline constexpr uint16_t kVersion = 2;
 inline constexpr size_t kMaxHelloSize = kKiB;
 inline constexpr size_t kMaxSize = 6 * kMiB;
 inline constexpr size_t kMaxSendsInCommit = 8192;
+inline constexpr size_t kSendBufferSlack = 2;  // a request is refused once a send queue holds this many buffers
 inline constexpr size_t kMaxCredit = 16 * kMiB;
 // A commit frees what it consumes in one step, so this bounds how long that can take.
 inline constexpr uint64_t kMaxUncommitted = 65536;

@@ -14,7 +14,6 @@ using frame::Fault;
 using frame::Refusal;
 
 // The library keeps to the limits by itself, overshooting by one request at most. It must never meet ours.
-constexpr size_t kSendBufferSlack = 2;
 constexpr size_t kSendMemorySlack = 64 * kMiB;
 
 using Sending = std::optional<sctp::Store::Sending>;
@@ -149,7 +148,7 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   }
   const Sending sending = service_.associations.SendingOf(outgoing.association);
   const bool taken = Takes(sending, application_, outgoing);
-  if (taken && !sending->on_probation && sending->queued >= kSendBufferSlack * sending->buffer) {
+  if (taken && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   const size_t held = taken ? service_.associations.outbound_bytes() : service_.store.failed_send_bytes();

@@ -1,13 +1,7 @@
 # The library as applications get it, against the real daemon, in a network of its own.
 hitless_python_tests(client unshare --map-root-user --net --pid --kill-child)
 set_tests_properties(client PROPERTIES TIMEOUT 300)
-set_property(TEST client APPEND PROPERTY ENVIRONMENT PYTHONPATH=${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
-if(HITLESS_SANITIZE)
-  # Python can load the instrumented library only if the runtime came first. It never frees its own memory.
-  execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libasan.so OUTPUT_VARIABLE runtime
-                  OUTPUT_STRIP_TRAILING_WHITESPACE)
-  set_property(TEST client APPEND PROPERTY ENVIRONMENT "LD_PRELOAD=${runtime} libstdc++.so.6" ASAN_OPTIONS=detect_leaks=0)
-endif()
+hitless_uses_python_library(client)
 
 # The shared library hides its insides, so this takes its objects.
 add_executable(client_sockets_tests sockets_test.cc $<TARGET_OBJECTS:hitless_client>)

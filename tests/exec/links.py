@@ -192,6 +192,8 @@ def main(wanted):
                 say(event=order, relays={name: relay.report() for name, relay in relays.items()})
             else:
                 due = time.monotonic() if order == "start" else None
+                for relay in relays.values() if order == "start" else ():
+                    relay.worst_s = 0
                 say(event=order)
         if due and due <= time.monotonic():
             due = max(due + INTERVAL_S, time.monotonic())

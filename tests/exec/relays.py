@@ -37,9 +37,8 @@ RELAYS = (("m3ua", 2905, "remote"), ("m3ua", 2906, "twins"), ("diameter", 3868, 
 # Stock timers would only add seconds of waiting: what is tested here lies behind the gateway.
 GUEST_SETUP = "cd /proc/sys/net/sctp; echo 200 > rto_min; echo 200 > rto_initial; echo 0 > pf_enable"
 # If one of its threads starts late, freeDiameterd waits for a random time of up to 4 s before it connects. Data is held
-# meanwhile, as test_succession.py shows. Here that time is made zero, so that the whole of a stall is ours to answer for.
-NO_RANDOM_WAIT = b"long random(void) { return 0; }"
-PROMPT_DIAMETER = 'LD_PRELOAD="$LD_PRELOAD:$0" exec freeDiameterd "$@"'
+# meanwhile. That much of a stall is its own, as the sidecar has measured it, and the rest is ours to answer for.
+LONGEST_RANDOM_WAIT_S = 4
 
 
 class Guest(Program):
@@ -111,8 +110,7 @@ class Relay:
         ports = {"port": port, "left": port + 1000, "right": port + 2000, "spare": port + 3000}
         places = {"peer": peer, "gateway": setting.network.service["a"], "folder": setting.folder}
         path.write_text(template.read_text().format(**ports, **places))
-        program = ["osmo-stp"] if protocol == "m3ua" else ["sh", "-c", PROMPT_DIAMETER, setting.path("prompt.so")]
-        command = [*program, "-c", path]
+        command = ["osmo-stp" if protocol == "m3ua" else "freeDiameterd", "-c", path]
         hosts = [pair.topology.application] if placement == "remote" else pair.topology.machines.values()
         cold = protocol == "diameter"  # It gives up a connect that has waited for long.
         self.instances = [UnderExec(setting, pair, host, self.application, command, cold) for host in hosts]
@@ -125,6 +123,10 @@ class Relay:
         owner = self.owner()
         await (owner.crash() if kill else owner.stop())
         owner.host.start(owner)
+
+    def random_wait_s(self):
+        waited = re.search(r"Data has waited (\d+) ms for the program", self.owner().said())
+        return min(int(waited[1]) / 1000, LONGEST_RANDOM_WAIT_S) if waited and self.protocol == "diameter" else 0
 
     def judge(self, report, program_died):
         """Messages may be lost only with a program that died, and no more than its successor has counted."""
@@ -146,8 +148,9 @@ class Relay:
         print(f"  {self.application}: lost {len(lost['there'])} there and {len(lost['back'])} back; {counted} counted")
         if len(ours) > (counted if program_died else 0):
             yield f"{len(ours)} messages were lost, and {counted} were counted as in doubt."
-        if report["worst_s"] > PROMISED_STALL_S:
-            yield f"A message took {report['worst_s']:.1f} s."
+        own_wait_s = self.random_wait_s() if program_died is not None else 0
+        if report["worst_s"] - own_wait_s > PROMISED_STALL_S:
+            yield f"A message took {report['worst_s']:.1f} s, of which the program itself waited {own_wait_s:.1f} s."
         if report["surprises"]:
             yield f"A peer saw what it should not have: {report['surprises']}"
 
@@ -160,7 +163,6 @@ def make_diameter_files(folder):
         "genpkey -genparam -algorithm DH -pkeyopt group:ffdhe2048 -out dh.pem",
     ):
         subprocess.run(["openssl", *command.split()], cwd=folder, check=True, capture_output=True)
-    subprocess.run("cc -shared -fPIC -o prompt.so -x c -".split(), cwd=folder, check=True, input=NO_RANDOM_WAIT)
 
 
 async def bring_up(setting):
@@ -235,7 +237,7 @@ async def play(setting):
         ("kill", restart(kill=True), {"remote": True, "twins": True}),
     ):
         reports = await under_traffic(guest, relays, programs, fault)
-        print(f"{title}: the slowest message so far took {max(each['worst_s'] for each in reports.values()):.3f} s")
+        print(f"{title}: the slowest message took {max(each['worst_s'] for each in reports.values()):.3f} s")
         for relay in relays:
             complaints = relay.judge(reports[relay.name], died[relay.placement])
             failures += [f"{relay.application}, {title}: {complaint}" for complaint in complaints]

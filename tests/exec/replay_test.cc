@@ -238,14 +238,27 @@ TEST_F(Succession, MessagesThatAreCutShortOrDamagedKeepItWithinItsLimit) {
   }
 }
 
-TEST(Recognition, GoesByPayloadProtocolThenByPortThenByContent) {
+TEST(Recognition, GoesByPayloadProtocolThenByTheOpeningRequest) {
   Bytes request = Diameter(257, 1);
   EXPECT_EQ(Recognize(request, 0, 1, 2), Protocol::kNone);
   request[3] = request.size();
   EXPECT_EQ(Recognize(request, 0, 1, 2), Protocol::kDiameter);
   EXPECT_EQ(Recognize({}, 60, 2905, 1), Protocol::kNgap);
-  EXPECT_EQ(Recognize({}, 0, 1, 3868), Protocol::kDiameter);
-  EXPECT_EQ(Recognize({}, 47, 1, 3868), Protocol::kNone);
+  EXPECT_EQ(Recognize(request, 47, 1, 3868), Protocol::kNone);
+  const Bytes asp_up = {1, 0, 3, 1, 0, 0, 0, 8}, ng_setup = {0, 21, 0, 3, 0, 0, 0};
+  EXPECT_EQ(Recognize(asp_up, 0, 2905, 1), Protocol::kM3ua);
+  EXPECT_EQ(Recognize(ng_setup, 0, 1, 38412), Protocol::kNgap);
+  EXPECT_EQ(Recognize(ng_setup, 0, 1, 2), Protocol::kNone);
+}
+
+TEST(Recognition, APortAloneIsNoEvidence) {
+  Bytes exchange = Diameter(257, 1), accounting = Diameter(271, 1);
+  exchange[3] = exchange.size();
+  accounting[3] = accounting.size();
+  for (const uint16_t port : {2905, 3868, 38412}) {
+    EXPECT_EQ(Recognize(exchange, 0, 5000, port), Protocol::kDiameter);
+    EXPECT_EQ(Recognize(accounting, 0, 5000, port), Protocol::kNone);
+  }
 }
 
 }  // namespace

@@ -96,7 +96,7 @@ def test_a_socket_that_is_not_read_holds_up_no_other(linux, program):
 
 
 def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_broken(linux, program):
-    first, port = program(), next(_ports)
+    first, port = program("--write-behind"), next(_ports)
     door = listen(first, port)
     peer, ours = visit(linux, port), door.accept()
     second = program()
@@ -108,8 +108,8 @@ def test_a_twin_takes_over_from_one_that_hangs_which_then_finds_its_sockets_brok
     assert twins.receive() == ("offered to both", END)
 
     ours.send(b"from the deposed")
-    first.send_signal(signal.SIGCONT)
     assert ours.receive() == ("offered to both", END)
+    first.send_signal(signal.SIGCONT)
     with pytest.raises(ConnectionResetError):
         ours.receive()
     twins.send(b"from the twin")
@@ -219,7 +219,7 @@ def test_the_exit_status_is_the_programs_and_a_daemon_is_waited_for(run):
 
 
 def test_writes_that_meet_the_end_of_their_association_all_come_back(linux, program):
-    process, port = program(), next(_ports)
+    process, port = program("--write-behind"), next(_ports)
     ours = listen(process, port, "many", events=["association", "send_failed"])
     peer = visit(linux, port)
     assert ours.receive()[0] == "up"

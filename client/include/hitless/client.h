@@ -39,6 +39,11 @@ class Client {
   virtual Result CommitProgress(std::span<const Progress> progress, std::span<const Outgoing> sends = {},
                                 std::optional<std::span<const uint8_t>> checkpoint = std::nullopt,
                                 std::chrono::nanoseconds timeout = {}) = 0;
+  // False if a send to that association would now give kQueueFull. Writable then follows.
+  virtual bool HasRoom(Association association) = 0;
+  // For an instance that is about to leave, and cannot wait for a slow peer: for the rest of this ownership each
+  // association takes sends up to twice its send buffer, and no peer's budget applies.
+  virtual void OpenReserve() = 0;
   virtual Result Shutdown(Association association) = 0;  // once what is queued has been confirmed
   virtual Result Abort(Association association) = 0;
 

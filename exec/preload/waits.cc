@@ -1,0 +1,68 @@
+// The waits of libc that this library stands in front of, only to learn that a thread is done with its last message.
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/select.h>
+
+#include <algorithm>
+
+#include "preload/calls.h"
+
+namespace {
+
+using namespace hitless::exec;
+
+void NoteWait(const pollfd* watches, nfds_t count) {
+  const auto is_ours = [](const pollfd& watch) { return (watch.events & POLLIN) != 0 && Find(watch.fd); };
+  if (IsAtWork() && std::any_of(watches, watches + count, is_ours)) EndWork();
+}
+
+void NoteWait(int count, const fd_set* readable) {
+  for (int descriptor = 0; IsAtWork() && readable && descriptor < std::min(count, FD_SETSIZE); ++descriptor) {
+    if (FD_ISSET(descriptor, readable) && Find(descriptor)) EndWork();
+  }
+}
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+// libc declares that these two only write to `watches`.
+int OurPoll(pollfd* watches, nfds_t count, int timeout) __asm__("poll");
+int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) __asm__("ppoll");
+int OurPoll(pollfd* watches, nfds_t count, int timeout) {
+  NoteWait(watches, count);
+  return HITLESS_NEXT(poll)(watches, count, timeout);
+}
+int OurPpoll(pollfd* watches, nfds_t count, const timespec* timeout, const sigset_t* mask) {
+  NoteWait(watches, count);
+  return HITLESS_NEXT(ppoll)(watches, count, timeout, mask);
+}
+int select(int count, fd_set* readable, fd_set* writable, fd_set* failed, timeval* timeout) {
+  NoteWait(count, readable);
+  return HITLESS_NEXT(select)(count, readable, writable, failed, timeout);
+}
+int pselect(int count, fd_set* readable, fd_set* writable, fd_set* failed, const timespec* timeout,
+            const sigset_t* mask) {
+  NoteWait(count, readable);
+  return HITLESS_NEXT(pselect)(count, readable, writable, failed, timeout, mask);
+}
+// What an epoll watches cannot be seen cheaply, so any is taken for the program's own loop.
+int epoll_wait(int epoll, epoll_event* events, int count, int timeout) {
+  EndWork();
+  return HITLESS_NEXT(epoll_wait)(epoll, events, count, timeout);
+}
+int epoll_pwait(int epoll, epoll_event* events, int count, int timeout, const sigset_t* mask) {
+  EndWork();
+  return HITLESS_NEXT(epoll_pwait)(epoll, events, count, timeout, mask);
+}
+
+// What _FORTIFY_SOURCE makes of poll.
+[[noreturn]] void __chk_fail();
+int __poll_chk(pollfd* watches, nfds_t count, int timeout, size_t room) {
+  if (count > room / sizeof *watches) __chk_fail();
+  return OurPoll(watches, count, timeout);
+}
+
+}  // extern "C"
+#pragma GCC visibility pop

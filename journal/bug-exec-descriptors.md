@@ -1,0 +1,14 @@
+# The preloaded library confused descriptors
+
+Review: B48. Status: partly mended.
+
+**How it showed.** A waiting `recv` returned the message of the next socket with its number. A `dup2` after `vfork` made the parent read raw records. With one descriptor free, each `accept` threw an association away.
+
+**Cause.** A wait went on by number, the child overwrote the parent's table, and the new socket found no descriptor.
+
+**Fix.** The cookie is checked after each wait, and looked up again if it differs from the table's. `accept` and `sctp_peeloff` reserve a descriptor before they ask.
+
+**Tests.** `tests/exec_pair/test_processes.py`. **Cost.** A system call after each wait.
+
+**What remains.** The waiting call fails with `EBADF`, where Linux goes on with the old socket. A copy of the descriptor would allow that, but would leak into every `fork`.
+`accept` needs two free descriptors, and loses nothing without: `test_the_last_free_descriptor_can_be_accepted_into` is expected to fail.

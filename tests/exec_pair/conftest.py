@@ -1,0 +1,59 @@
+import contextlib
+import itertools
+import tempfile
+from pathlib import Path
+
+import pytest
+from lab import Lab, Peer, Program
+
+_names = (f"app{number}" for number in itertools.count())
+_ports = itertools.count(5000, 2)
+
+
+@pytest.fixture(scope="session")
+def lab():
+    with tempfile.TemporaryDirectory(prefix="hitless-") as folder:  # Pytest's own is too long for a Unix socket.
+        lab = Lab(Path(folder))
+        yield lab
+        for name in lab.processes:
+            lab.kill(name)
+
+
+@pytest.fixture
+def port():
+    """The next one is the test's too."""
+    return next(_ports)
+
+
+@pytest.fixture
+def new_peer(lab):
+    with contextlib.ExitStack() as clients:
+
+        def make():
+            peer = Peer(next(_names), lab.endpoint("p"))
+            clients.enter_context(peer.client)
+            return peer
+
+        yield make
+
+
+@pytest.fixture
+def peer(new_peer):
+    return new_peer()
+
+
+@pytest.fixture
+def run(lab, port):
+    """Starts programs under `hitless exec`, all as one application that no other test has."""
+    name, started = next(_names), []
+
+    def start(text, *options):
+        options = ["-a", name, "-g", f"{lab.endpoint('a')},{lab.endpoint('b')}", *options]
+        started.append(Program(text, port, options, lab.folder / f"{name}-{len(started)}"))
+        return started[-1]
+
+    yield start
+    for each in started:
+        each.kill()
+        each.wait()
+        print(each.log())

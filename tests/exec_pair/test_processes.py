@@ -1,0 +1,139 @@
+"""Descriptors, children and signals."""
+
+import signal
+import subprocess
+import time
+
+import hitless
+import pytest
+
+VFORK = r"""
+#include <arpa/inet.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  struct sockaddr_in any = {AF_INET, htons(atoi(words[1]))};
+  int door = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  bind(door, (void*)&any, sizeof any), listen(door, 9);
+  int first = accept(door, 0, 0), second = accept(door, 0, 0);
+  if (vfork() == 0) dup2(second, first), _exit(0);
+  char text[200];
+  write(first, text, read(first, text, sizeof text)), sleep(100);
+}
+"""
+SHORT_OF_DESCRIPTORS = """
+import resource
+door = listening()
+sys.stdin.readline()
+limits, kept = resource.getrlimit(resource.RLIMIT_NOFILE), []
+resource.setrlimit(resource.RLIMIT_NOFILE, (door.fileno() + 2, limits[1]))
+try:
+    kept.append(door.accept()[0])
+except OSError:
+    pass
+say("accepted", len(kept))
+resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+ours = kept[0] if kept else door.accept()[0]
+ours.send(ours.recv(100))
+time.sleep(100)
+"""
+
+
+def test_a_receive_that_waits_does_not_go_on_with_the_next_socket_of_its_number(run, peer, port):
+    program = run(
+        """
+def read_old():
+    try:
+        os.read(old, 100)
+    except OSError:
+        pass
+door = listening()
+old = door.accept()[0].detach()
+reader = threading.Thread(target=read_old)
+reader.start()
+for _ in range(20):  # until it waits in its read
+    time.sleep(0.01)
+    while open(f"/proc/self/task/{reader.native_id}/stat").read().split()[2] != "S":
+        pass
+os.close(old)
+say("closed")
+new = door.accept()[0]
+select.select([new], [], [])
+say("accepted")
+reader.join()
+new.send(new.recv(100))
+time.sleep(100)
+"""
+    )
+    first = peer.connect(port)
+    program.await_saying("closed")
+    peer.send(peer.connect(port), b"of the second")
+    program.await_saying("accepted")
+    if not peer.of(hitless.Down):
+        peer.send(first, b"of the first")
+    assert peer.await_messages(1) == [b"of the second"]
+
+
+def test_a_child_of_vfork_does_not_confuse_its_parents_descriptors(run, peer, port, tmp_path):
+    subprocess.run(["cc", "-w", "-o", tmp_path / "server", "-x", "c", "-"], input=VFORK, text=True, check=True)
+    run(tmp_path / "server")
+    for text in (b"first", b"second"):
+        peer.send(peer.connect(port), text)
+    assert peer.await_messages(1) == [b"first"]
+
+
+def accept_with_one_descriptor_free(run, peer, port):
+    program = run(SHORT_OF_DESCRIPTORS)
+    peer.send(peer.connect(port), b"hello")
+    program.tell()
+    return program.await_saying("accepted")
+
+
+def test_an_accept_that_lacks_a_descriptor_loses_no_association(run, peer, port):
+    accept_with_one_descriptor_free(run, peer, port)
+    assert peer.await_messages(1) == [b"hello"]
+
+
+@pytest.mark.xfail(reason="The call to the sidecar needs a descriptor of its own.")
+def test_the_last_free_descriptor_can_be_accepted_into(run, peer, port):
+    assert accept_with_one_descriptor_free(run, peer, port) == ["1"]
+
+
+def test_a_daemon_outlives_an_orphan_that_fails_and_its_own_failure_is_the_end(run, peer, port):
+    daemon = run(
+        """
+for _ in range(2):
+    if os.fork():
+        os._exit(0)
+ours = listening().accept()[0]
+while (message := ours.recv(100)) != b"fail":
+    os.system("(sleep 0.05; false) & sleep 100 &")
+    ours.send(message)
+os._exit(3)
+"""
+    )
+    association = peer.connect(port)
+    time.sleep(0.2)
+    for number in (1, 2):
+        peer.send(association, b"ping")
+        peer.await_messages(number)
+        time.sleep(0.3)
+        assert daemon.poll() is None
+    peer.send(association, b"fail")
+    assert daemon.wait(30) == 3
+
+
+def test_alarms_and_real_time_signals_are_passed_on(run):
+    program = run(
+        """
+for number in (signal.SIGALRM, signal.SIGRTMIN):
+    signal.signal(number, lambda *_: say("signal"))
+say("ready")
+while True:
+    time.sleep(0.05)
+"""
+    )
+    program.await_saying("ready")
+    for times, number in enumerate((signal.SIGALRM, signal.SIGRTMIN), 1):
+        program.send_signal(number)
+        program.await_saying("signal", times)

@@ -1,0 +1,232 @@
+"""What a program had not read reaches its successor, and what it had read does not."""
+
+import struct
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import hitless
+import pytest
+from lab import TIMEOUT_S, Program, eventually
+
+ASP_UP, ASP_UP_ACK = bytes([1, 0, 3, 1, 0, 0, 0, 8]), bytes([1, 0, 3, 4, 0, 0, 0, 8])
+ECHO = """
+ours = listening().accept()[0]
+while message := ours.recv(2000):
+    say("read", message.hex())
+    %s
+    ours.send(message)
+"""
+CLIENT = """
+ours = sctp()
+ours.connect(PEER)
+say("connected")
+while message := ours.recv(2000):
+    say("read", message.decode())
+say("end")
+time.sleep(100)
+"""
+
+
+def send_numbers(peer, association, count):
+    messages = [b"%d" % number for number in range(count)]
+    for each in messages:
+        peer.send(association, each)
+    return messages
+
+
+@pytest.mark.parametrize("how", ["stop", "kill"])
+def test_a_relay_forwards_nothing_twice_while_an_opening_waits_behind_writes(run, new_peer, port, how):
+    text = f"""
+doors = listening(), listening(PORT + 1)
+slow, far = (door.accept()[0] for door in doors)
+while message := slow.recv(2000):
+    if message == b"download":  # a little more than the gateway has room for
+        for _ in range(130):
+            slow.send(bytes(10000))
+            time.sleep(0.002)
+    elif message == {ASP_UP}:
+        slow.send({ASP_UP_ACK})
+    else:
+        far.send(message)
+"""
+    slow, far, options = new_peer(), new_peer(), ["--write-behind", "--replay", "m3ua"]
+    first = run(text, *options)
+    far.connect(port + 1)
+    association = slow.connect(port)
+    slow.send(association, b"download")
+    slow.send(association, ASP_UP)
+    messages = send_numbers(slow, association, 100)
+    far.await_messages(100)
+    time.sleep(0.3)
+    first.stop() if how == "stop" else first.kill()
+    run(text, *options)
+    slow.send(association, b"the end")
+    assert far.await_last(b"the end") == [*messages, b"the end"]
+    assert slow.await_last(ASP_UP_ACK).count(ASP_UP_ACK) == 1
+
+
+@pytest.mark.parametrize("late", [False, True])
+def test_a_successor_that_connects_reads_what_came_before_the_peer_closed(run, peer, port, late):
+    peer.listen(port)
+    first = run(CLIENT)
+    first.await_saying("connected")
+    first.stop()
+    messages = send_numbers(peer, peer.accept(), 20)
+    peer.client.shutdown(peer.accept())
+    eventually(lambda: peer.of(hitless.Down))
+    second = run(f"time.sleep({0.8 if late else 0.2})" + CLIENT, "--claim-within", 0.2 if late else 10)
+    assert [each.encode() for each in second.await_saying("read", 20)] == messages
+    second.await_saying("end")
+
+
+def test_an_association_that_has_ended_is_replayed_before_its_last_messages(run, peer, port):
+    text = f"""
+ours = listening().accept()[0]
+while message := ours.recv(2000):
+    say("read", message.hex())
+    if message == {ASP_UP}:
+        ours.send({ASP_UP_ACK})
+time.sleep(100)
+"""
+    first = run(text, "--replay", "m3ua")
+    association = peer.connect(port)
+    peer.send(association, ASP_UP)
+    peer.await_messages(1)
+    first.stop()
+    peer.send(association, b"data")
+    peer.client.shutdown(association)
+    eventually(lambda: peer.of(hitless.Down))
+    second = run("time.sleep(0.2)" + text, "--replay", "m3ua")
+    assert second.await_saying("read", 2) == [ASP_UP.hex(), b"data".hex()]
+
+
+def test_a_program_that_is_slow_to_die_leaves_its_associations_and_messages(run, peer, port):
+    """Its sockets go first. Freeing gigabytes would then hold up its end. Here it must wait for its PID namespace."""
+    first = run(
+        """
+import ctypes
+if ctypes.CDLL(None).unshare(0x20000000) == 0 and os.fork() == 0:  # CLONE_NEWPID
+    ours = listening().accept()[0]
+    say("accepted")
+    sys.stdin.readline()
+    os._exit(1)
+os.wait()
+os._exit(1)
+"""
+    )
+    association = peer.connect(port)
+    first.await_saying("accepted")
+    dying = Path(f"/proc/{first.child()}/task/{first.child()}/children").read_text().strip()
+    # A process in that namespace, which its parent outside does not reap until it is told to.
+    hold = "import os, sys; os.fork() or os._exit(0); print(flush=True); sys.stdin.read(); os.wait()"
+    command = ["nsenter", "--no-fork", "--pid", "--target", dying, sys.executable, "-c", hold]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        peer.send(association, b"unread")
+        first.tell()
+        time.sleep(0.8)
+    first.wait(TIMEOUT_S)
+    assert peer.of(hitless.Down) == []
+    run(ECHO % "")
+    assert peer.await_messages(1) == [b"unread"]
+
+
+def test_a_peers_port_does_not_make_its_messages_an_opening_exchange(run, peer, port):
+    def request(number):  # a Diameter Credit-Control-Request with a Session-Id
+        body = struct.pack("!II", 263, 0x40 << 24 | 24) + b"session;%08d" % number
+        return struct.pack("!5I", 1 << 24 | 20 + len(body), 0xC0 << 24 | 272, 4, number, number) + body
+
+    first = run(ECHO % "")
+    association = peer.connect(port, local_port=38412)
+    for number in range(10):
+        peer.send(association, request(number))
+    peer.await_messages(10)
+    first.stop()
+    second = run(ECHO % "")
+    peer.send(association, b"the end")
+    assert second.await_saying("read") == [b"the end".hex()]
+
+
+def test_a_planned_restart_under_a_backlog_loses_and_repeats_nothing(run, peer, port):
+    first = run(ECHO % "time.sleep(0.02)")
+    messages = send_numbers(peer, peer.connect(port), 200)
+    first.await_saying("read", 3)
+    first.stop()
+    second = run(ECHO % "")
+    assert peer.await_last(messages[-1]) == messages
+    assert first.said("read") + second.said("read") == [each.hex() for each in messages]
+
+
+def test_planned_restarts_lose_no_answer_that_waits_for_a_slow_peer(run, peer, port):
+    text = (ECHO % "").replace("send(message)", "send(message.ljust(50000))")
+    lives = [run(text, "--finish-within", 5)]
+    messages = send_numbers(peer, peer.connect(port), 100)
+    lives[0].await_saying("read", 20)
+    for _ in range(3):
+        time.sleep(0.2)
+        lives[-1].stop()
+        lives.append(run(text, "--finish-within", 5))
+        lives[-1].await_saying("read")
+    assert [each.rstrip() for each in peer.await_last(messages[-1].ljust(50000))] == messages
+
+
+def test_a_planned_restart_waits_for_a_thread_that_sleeps_over_its_message(run, peer, port):
+    first = run(ECHO % "time.sleep(0.5)", "--finish-within", 20)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.stop()
+    assert peer.await_messages(1) == [b"request"]
+
+
+def test_a_thread_that_outstays_a_planned_restart_is_counted(run, peer, port):
+    first = run(ECHO % "time.sleep(100)", "--finish-within", 0.3)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.stop()
+    second = run(ECHO % "")
+    second.await_turn()
+    eventually(lambda: "may not have acted on its last 1 reads" in second.log())
+
+
+def test_a_relay_is_given_no_data_while_it_may_still_take_up_a_link(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+say("early", bool(select.select([ours], [], [], %f)[0]))
+far = sctp()
+far.connect(PEER)
+say("linked")
+time.sleep(100)
+"""
+    peer.listen(port)
+    first = run(text % 0)
+    association = peer.connect(port)
+    first.await_saying("linked")
+    first.stop()
+    peer.send(association, b"to be relayed")
+    second = run(text % 2.3, "--claim-within", 4)
+    # On a machine that is too slow for this, the link is given up first.
+    assert second.await_saying("early") == ["False"] or "has no socket" in second.log()
+
+
+def answers_after(run, peer, port, work, end):
+    """A program has read a request, and is at that work when it is ended so."""
+    first = run(ECHO % work)
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.await_saying("read")
+    end(first)
+    run(ECHO % "")
+    peer.send(association, b"the end")
+    return peer.await_last(b"the end")[:-1]
+
+
+@pytest.mark.xfail(reason="A socket has no commit, so nothing says whether the program had acted on what it read.")
+def test_what_a_program_had_just_read_when_it_was_killed_is_not_lost(run, peer, port):
+    assert answers_after(run, peer, port, "time.sleep(100)", Program.crash) == [b"request"]
+
+
+@pytest.mark.xfail(reason="An event loop that waits for a database, or for the answer to what it relayed, looks idle.")
+def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, peer, port):
+    assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == [b"request"]

@@ -1,0 +1,205 @@
+"""A write that `send` has accepted reaches the peer, or its association ends visibly."""
+
+import signal
+import time
+
+import hitless
+import pytest
+from lab import TIMEOUT_S, eventually
+
+MODES = pytest.mark.parametrize("mode", [(), ("--write-behind",)], ids=["through", "behind"])
+# It writes until there is no room, and is answered by nobody.
+FLOOD = """
+ours, count = listening().accept()[0], 0
+while select.select([], [ours], [], 0.3)[1]:
+    ours.send(b"%d " % count + bytes(4000))
+    count += 1
+say("written", count)
+sys.stdin.readline()
+os._exit(0)
+"""
+LAST_WORD = "ours = listening().accept()[0]; ours.send(b'the end'); time.sleep(100)"
+
+
+def numbers(messages):
+    return [int(each.split()[0]) for each in messages]
+
+
+@MODES
+@pytest.mark.parametrize("how", ["exit", "stop"])
+def test_the_last_writes_reach_a_slow_peer(run, peer, port, mode, how):
+    first = run(FLOOD, *mode)
+    peer.connect(port)
+    (written,) = first.await_saying("written")
+    first.tell() if how == "exit" else first.terminate()
+    first.wait(TIMEOUT_S)
+    run(LAST_WORD)
+    assert numbers(peer.await_last(b"the end")[:-1]) == list(range(int(written)))
+
+
+def test_writes_behind_that_even_the_reserve_has_no_room_for_abort_their_association(run, peer, port):
+    written = []
+    for life in range(10):
+        program = run(FLOOD.replace("bytes(4000)", "bytes(200000)"), "--write-behind")
+        if life == 0:
+            peer.connect(port)
+        written += range(int(program.await_saying("written")[0]))
+        program.stop()
+        if "Aborting the association" in program.log():
+            break
+    eventually(lambda: peer.of(hitless.Down) or len(peer.got()) == len(written))
+    assert [each.reason for each in peer.of(hitless.Down)] == [hitless.CloseReason.PEER_ABORTED]
+    assert numbers(peer.got()) == written[: len(peer.got())]
+
+
+def test_no_write_dies_with_the_machine(run, peer, port):
+    first = run(
+        """
+ours = listening().accept()[0]
+say("accepted")
+sys.stdin.readline()
+for count in range(20):
+    ours.send(b"%d" % count)
+    say("sent")
+time.sleep(100)
+"""
+    )
+    peer.connect(port)
+    first.await_saying("accepted")
+    first.send_signal(signal.SIGSTOP)
+    first.tell()
+    time.sleep(0.3)
+    first.kill()
+    run(LAST_WORD)
+    assert len(peer.await_last(b"the end")[:-1]) >= len(first.said("sent"))
+
+
+def test_a_full_one_to_many_socket_refuses_a_write_and_takes_it_later(run, peer, port):
+    program = run(
+        """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+_, sender = ours.recvfrom(100)
+ours.setblocking(False)
+count = 0
+while count < 100:
+    try:
+        ours.sendto(b"%d " % count + bytes(40000), sender)
+        count += 1
+    except BlockingIOError:
+        say("full")
+        select.select([], [ours], [])
+ours.setblocking(True)
+ours.sendto(b"the end", sender)
+time.sleep(100)
+"""
+    )
+    peer.send(peer.connect(port), b"go")
+    program.await_saying("full")
+    assert numbers(peer.await_last(b"the end")[:-1]) == list(range(100))
+
+
+@MODES
+def test_writes_that_meet_the_peers_shutdown_come_back_before_the_end_of_file(run, peer, port, mode):
+    text = """
+door = listening()
+door.setsockopt(socket.IPPROTO_SCTP, 11, bytes([0, 0, 0, 1]))  # SCTP_EVENTS: failed sends
+say("ready")
+ours = door.accept()[0]
+say("accepted")
+sys.stdin.readline()
+written = failed = 0
+try:
+    while written < 100:
+        ours.send(bytes(100))
+        written += 1
+except OSError:
+    pass
+while ours.recv(2000):
+    failed += 1
+say("counted", written - failed)
+time.sleep(100)
+"""
+    program = run(text, *mode)
+    program.await_saying("ready")
+    association = peer.connect(port)
+    program.await_saying("accepted")
+    program.send_signal(signal.SIGSTOP)
+    peer.client.shutdown(association)
+    eventually(lambda: peer.of(hitless.Down))
+    program.tell()
+    time.sleep(0.1)
+    program.send_signal(signal.SIGCONT)
+    assert program.await_saying("counted") == ["0"]
+
+
+def test_a_deposed_twin_keeps_no_answer_for_its_next_turn(run, peer, port):
+    text = """
+ours = listening(kind=socket.SOCK_SEQPACKET)
+while True:
+    message, sender = ours.recvfrom(100)
+    say("read")
+    if message == b"slow":
+        sys.stdin.readline()
+    try:
+        ours.sendto(message, sender)
+    except OSError:
+        pass
+    say("answered")
+"""
+    first = run(text)
+    association = peer.connect(port)
+    second = run(text)
+    peer.send(association, b"slow")
+    first.await_saying("read")
+    peer.send(association, b"unread")
+    time.sleep(0.1)
+    first.send_signal(signal.SIGSTOP)
+    second.tell()
+    peer.await_last(b"unread")
+    before = peer.got()
+    first.send_signal(signal.SIGCONT)
+    eventually(lambda: "twin has taken over" in first.log())
+    first.tell()
+    first.await_saying("answered")
+    second.stop()
+    peer.send(association, b"later")
+    assert peer.await_last(b"later") == [*before, b"later"]
+    assert len(first.said("read")) == 2
+
+
+def test_a_twins_connect_is_not_given_what_its_predecessor_has_closed(run, peer, port, lab):
+    text = """
+ours = sctp()
+ours.connect(PEER)
+ours.send(b"%d")
+say("sent")
+sys.stdin.readline()
+ours.close()
+os._exit(0)
+"""
+    peer.listen(port)
+    first = run(text % 0)
+    peer.await_messages(1)
+    second = run(text % 1)
+    lab.processes["p"].send_signal(signal.SIGSTOP)  # The shutdown cannot complete.
+    try:
+        first.tell()
+        second.await_turn()
+        time.sleep(0.2)
+    finally:
+        lab.processes["p"].send_signal(signal.SIGCONT)
+    assert peer.await_messages(2) == [b"0", b"1"]
+
+
+@pytest.mark.xfail(reason="A send that must not block cannot wait for a handshake.")
+def test_a_write_before_the_handshake_does_not_die_with_the_machine(run, peer, port, lab):
+    peer.listen(port)
+    lab.processes["p"].send_signal(signal.SIGSTOP)
+    try:
+        first = run("ours = sctp(); ours.setblocking(False); ours.sendto(b'first', PEER); say('sent'); time.sleep(100)")
+        first.await_saying("sent"), first.await_turn()
+        first.kill()
+    finally:
+        lab.processes["p"].send_signal(signal.SIGCONT)
+    run("ours = sctp(); ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
+    assert peer.await_last(b"the end") == [b"first", b"the end"]

@@ -71,6 +71,7 @@ class Core {
   Outage outage_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;
+  std::unique_ptr<Session> deposed_;  // a worker's last, until the application has received the next Resumed
   std::deque<Lineage> ended_;         // the latest that this instance has left for good
   std::deque<LostOwnership> losses_;  // one for each of the latest Lost events
   SpoolReader spools_{inbox_, losses_};

@@ -41,11 +41,11 @@ void Inbox::NoteReachability(Reachability reachability) {
 void Inbox::NoteAccepted(Ticket ticket) {
   settled_ = std::max(settled_, ticket);
   to_report_ = std::max(to_report_, ticket);
-  if (tally_) tally_->Settle(ticket, had_);
+  if (tally_) tally_->Settle(ticket, /*accepted=*/true, had_);
 }
 
 void Inbox::NoteWrittenOff(Ticket ticket) {
-  if (tally_) tally_->Settle(ticket, had_);
+  if (tally_) tally_->Settle(ticket, /*accepted=*/false, had_);
   to_report_ = std::max(to_report_, ticket);
   NoteGap(ticket, Status::kStateLost);
 }
@@ -129,6 +129,7 @@ void Inbox::NoteTaken(const Entry& entry) {
   } else if (entry.event.As<Lost>()) {
     owner_ = false;
     --losses_waiting_;
+    if (tally_) lost_checkpoints_ = tally_->TakeCheckpoints();
     uncommitted_.clear();
   }
 }

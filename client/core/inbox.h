@@ -56,6 +56,8 @@ class Inbox {
   bool has_spooled_waiting() const { return spooled_.has_value(); }
   // The messages that this instance has committed, in any lineage, or has released from a spool.
   NameSet& had() { return had_; }
+  // As they stood when the application received the last Lost. A batch has at most one of those.
+  Tally::Checkpoints TakeLostCheckpoints() { return std::exchange(lost_checkpoints_, {}); }
   Tally* tally() { return tally_ ? &*tally_ : nullptr; }  // only if each association is committed by itself
   Status Acceptance(Ticket ticket) const;                 // kTimedOut while it is open
   Ticket settled() const { return settled_; }
@@ -96,6 +98,7 @@ class Inbox {
   std::optional<Spooled> spooled_;
   Fifo<Uncommitted> uncommitted_;  // taken
   std::optional<Tally> tally_;     // in place of those
+  Tally::Checkpoints lost_checkpoints_;
   NameSet had_;
   std::vector<std::vector<uint8_t>> spare_room_;
   size_t losses_waiting_ = 0;

@@ -6,6 +6,7 @@ Status Ledger::Admit(const Outgoing& outgoing) {
   const auto found = entries_.find(AssociationId{outgoing.association});
   if (found == entries_.end() || found->second.state != State::kUp) return Status::kNoAssociation;
   Entry& entry = found->second;
+  if (IsSaidEnded(entry)) return Status::kNoAssociation;
   if (outgoing.stream >= entry.streams) return Status::kInvalid;
   if (reserve_is_open_ && entry.queued < frame::kSendBufferSlack * entry.buffer) return Status::kOk;
   if (entry.queued >= entry.buffer) {
@@ -29,6 +30,7 @@ uint64_t Ledger::TagsOf(AssociationId id) const {
 }
 
 void Ledger::OnAttached(const frame::Attached& attached) {
+  ++attachment_;
   if (!budgets_.SetTerms(attached)) return;
   std::vector<AssociationId> ids;
   for (const auto& [id, entry] : entries_) ids.push_back(id);
@@ -86,6 +88,15 @@ void Ledger::OnConfirmed(AssociationId id, RequestNumber through) {
   Recount(id, entry);
 }
 
+void Ledger::OnEnded(AssociationId id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || std::exchange(found->second.ended_in, attachment_) == attachment_) return;
+  Count(found->second, 0);
+  Recount(id, found->second);
+}
+
+void Ledger::Forget(AssociationId id, RequestNumber number) { entries_[id].unconfirmed.Remove(number); }
+
 void Ledger::OnSendFailed(const mailbox::SendFailed& failed) {
   const auto found = entries_.find(failed.association);
   if (found == entries_.end()) return;
@@ -122,15 +133,17 @@ void Ledger::WakeRefused(PeerBudgets::Budget& budget) {
 }
 
 void Ledger::Recount(AssociationId id, Entry& entry) {
-  Count(entry, entry.inherited + entry.unconfirmed.charge());
+  const size_t charge = entry.inherited + entry.unconfirmed.charge();
+  Count(entry, IsSaidEnded(entry) ? std::min(charge, entry.queued) : charge);
   if (entry.budget && !entry.budget->refused.empty()) {
-    if (entry.state == State::kEnded || !budgets_.IsSpent(*entry.budget, queued_)) WakeRefused(*entry.budget);
+    if (entry.state == State::kEnded || IsSaidEnded(entry) || !budgets_.IsSpent(*entry.budget, queued_))
+      WakeRefused(*entry.budget);
   }
   const bool has_room = entry.queued < entry.buffer || entry.state == State::kEnded;
   if (has_room && std::exchange(entry.refused, false)) inbox_.NoteWritable(id.value);
 }
 
-void Ledger::ReportAllFailed() {
+void Ledger::ReportAllFailed(bool with_downs) {
   std::vector<AssociationId> ids;
   for (const auto& [id, entry] : entries_) ids.push_back(id);
   std::sort(ids.begin(), ids.end());
@@ -140,7 +153,7 @@ void Ledger::ReportAllFailed() {
     std::exchange(entry.unconfirmed, {}).ForEach([&](const Outgoing& send) {
       inbox_.PushOwn({SendFailed{ToMessage(id, send), send.context, SendOutcome::kUnknown}});
     });
-    if (IsUp(id)) {
+    if (with_downs && IsUp(id)) {
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,
                            /*sends_may_be_missing=*/entry.last_failed < entry.last_inherited}});
     }

@@ -28,11 +28,14 @@ class Ledger {
   void OnSend(RequestNumber number, const Outgoing& outgoing);
   void OnClosing(AssociationId id);
   void OnConfirmed(AssociationId id, RequestNumber through);
+  // Its notices may wait for credit, which a caller who waits for room does not give. So its queue counts no longer.
+  void OnEnded(AssociationId id);
+  void Forget(AssociationId id, RequestNumber number);
   void OnSendFailed(const mailbox::SendFailed& failed);
   void OnDown(const mailbox::Down& down);
 
   // Issues the notices for everything on record, and forgets it.
-  void ReportAllFailed();
+  void ReportAllFailed(bool with_downs);
 
  private:
   enum class State : uint8_t {
@@ -45,6 +48,7 @@ class Ledger {
     State state = State::kEnded;
     bool refused = false;
     bool refused_for_peer = false;
+    uint32_t ended_in = 0;  // the attachment that said so; an old WAL may since have forgotten it
     uint16_t streams = 0;
     uint64_t tags = 0;
     size_t buffer = 0;
@@ -58,6 +62,7 @@ class Ledger {
     IpAddress peer;
   };
 
+  bool IsSaidEnded(const Entry& entry) const { return entry.ended_in == attachment_; }
   // After some of its sends have gone.
   void Recount(AssociationId id, Entry& entry);
   void Count(Entry& entry, size_t queued);
@@ -67,6 +72,7 @@ class Ledger {
   Inbox& inbox_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
   size_t queued_ = 0;
+  uint32_t attachment_ = 1;
   PeerBudgets budgets_;
   bool reserve_is_open_ = false;
 };

@@ -56,6 +56,7 @@ class SpoolReader {
   SendName NameOfSend(const sctp::Send& send) const;
   bool IsNew(const SpoolSource& source) const;
   Event Take(SpoolSource& source);
+  Event Introduce(const SpoolSource& source) const;
   const LostOwnership* FindLoss() const;
 
   Inbox& inbox_;
@@ -63,11 +64,14 @@ class SpoolReader {
 
   State state_ = State::kIdle;
   uint32_t readings_ = 0;
+  Instant rest_until_ = kLongAgo;
+  Instant held_up_since_ = kNever;  // by a machine whose copy is not on offer yet
   Lineage lineage_;
   std::vector<SpoolSource> sources_;
   // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
   std::pair<AssociationId, uint64_t> introduced_;
   bool exact_ = false;
+  bool own_checkpoints_ = false;     // this instance's are no older than the spool's
   bool awaited_ = false;             // the last Read found the next item still on its way
   bool may_have_been_read_ = false;  // by another instance
   bool all_released_ = false;        // that the application has read
@@ -75,7 +79,7 @@ class SpoolReader {
   std::optional<uint64_t> verify_;  // that the announcement, or a release, waits for
   bool release_waits_ = false;
 
-  // What the application has read while it has been the owner. Its successor gets that again, unless it is released.
+  // What the application has read since the last Spooled. It comes again after the next, unless it is released.
   Names unreleased_;
   Names unverified_;  // released, but the ownership has not been verified since
   SendNames released_sends_;

@@ -21,12 +21,15 @@ void Tally::OnTaken(const Event& event, uint64_t last_tsn) {
     HITLESS_ASSERT(number == cursor_ + consumed_.size());
   }
   const Message* const message = event.As<Message>();
-  queues_[event.association()].taken.push_back({number, message ? message->name : MessageName{}, last_tsn});
+  queues_[event.association()].taken.push_back(
+      {number, message ? message->name : MessageName{}, last_tsn, event.As<Down>() != nullptr});
 }
 
 std::vector<Progress> Tally::Everything() const {
   std::vector<Progress> progress;
-  for (const auto& [association, queue] : queues_) progress.push_back({association, UINT64_MAX});
+  for (const auto& [association, queue] : queues_) {
+    if (association != 0) progress.push_back({association, UINT64_MAX});
+  }
   std::ranges::sort(progress, {}, &Progress::association);
   return progress;
 }
@@ -50,9 +53,15 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress) {
     const auto found = queues_.find(association);
     if (found == queues_.end()) return;
     Queue& queue = found->second;
+    uint64_t tags = 0;
     for (const Taken& taken : queue.UpTo(through)) {
+      if (taken.number <= cursor_ && selection.released.size() == kMaxUncommittedEvents) break;
       ++queue.first;
-      if (taken.name != MessageName{}) unsettled_.emplace_back(ticket, taken);
+      if (taken.is_down) unsettled_downs_.emplace_back(ticket, association);
+      if (taken.name != MessageName{}) {
+        unsettled_.emplace_back(ticket, taken);
+        tags = uint64_t{taken.name.local_tag} << 32 | taken.name.peer_tag;
+      }
       if (taken.number <= cursor_) {
         selection.released.push_back(taken.number);
       } else {
@@ -60,16 +69,19 @@ Tally::Step Tally::Consume(Ticket ticket, std::span<const Progress> progress) {
         reach = std::max<size_t>(reach, taken.number - cursor_);
       }
     }
+    if (tags != 0) kept_[association].tags = tags;
     if (2 * queue.first < queue.taken.size()) return;
     queue.taken.erase(queue.taken.begin(), queue.taken.begin() + static_cast<ptrdiff_t>(std::exchange(queue.first, 0)));
     if (queue.taken.empty()) queues_.erase(found);
   };
-  consume(0, UINT64_MAX);
   for (const Progress& each : progress) {
     consume(each.association, each.through);
     if (!each.checkpoint) continue;
     selection.checkpoints.push_back({{each.association}, {each.checkpoint->begin(), each.checkpoint->end()}});
+    if (const auto kept = kept_.find(each.association); kept != kept_.end())
+      kept->second.checkpoint = selection.checkpoints.back().bytes;
   }
+  consume(0, UINT64_MAX);  // as many as still fit: the caller has seen to it that all the others do
   std::ranges::sort(selection.released);
   return MoveCursor(reach, std::move(selection));
 }
@@ -82,7 +94,18 @@ Tally::Step Tally::MoveCursor(size_t count, mailbox::Selection selection) {
   return {cursor_, std::move(selection)};
 }
 
-void Tally::Settle(Ticket ticket, NameSet& had) {
+Tally::Checkpoints Tally::TakeCheckpoints() {
+  Checkpoints checkpoints;
+  for (auto& [association, kept] : std::exchange(kept_, {})) {
+    if (kept.checkpoint) checkpoints[kept.tags] = *std::move(kept.checkpoint);
+  }
+  return checkpoints;
+}
+
+void Tally::Settle(Ticket ticket, bool accepted, NameSet& had) {
+  for (; !unsettled_downs_.empty() && unsettled_downs_.front().first <= ticket; unsettled_downs_.pop_front()) {
+    if (accepted) kept_.erase(unsettled_downs_.front().second);
+  }
   for (; !unsettled_.empty() && unsettled_.front().first <= ticket; unsettled_.pop_front()) {
     had.Add(unsettled_.front().second.name, unsettled_.front().second.last_tsn);
   }

@@ -20,6 +20,8 @@ class Tally {
     mailbox::Selection selection;
   };
 
+  using Checkpoints = absl::flat_hash_map<uint64_t, Bytes>;  // by the association's tags
+
   // A worker leaves the cursor to the gateway. With this for one, it names all that it consumes.
   static constexpr uint64_t kAllAside = UINT64_MAX;
 
@@ -35,13 +37,20 @@ class Tally {
   Step SetAllAside() { return MoveCursor(consumed_.size(), {}); }
 
   // Notes the messages that the commits up to `ticket` consumed.
-  void Settle(Ticket ticket, NameSet& had);
+  void Settle(Ticket ticket, bool accepted, NameSet& had);
+  // The last that was committed for each association of which a message was. A spool leaves those messages out.
+  Checkpoints TakeCheckpoints();
 
  private:
   struct Taken {
     mailbox::DeliveryNumber number;
     MessageName name;  // all zero for a notice
     uint64_t last_tsn = 0;
+    bool is_down = false;
+  };
+  struct Kept {
+    uint64_t tags = 0;
+    std::optional<Bytes> checkpoint;
   };
   // A deque would take half a kilobyte for each association.
   struct Queue {
@@ -57,6 +66,8 @@ class Tally {
   mailbox::DeliveryNumber cursor_;
   std::deque<bool> consumed_;  // for each event beyond it
   std::deque<std::pair<Ticket, Taken>> unsettled_;
+  absl::flat_hash_map<Association, Kept> kept_;  // until a commit of its Down is accepted
+  std::deque<std::pair<Ticket, Association>> unsettled_downs_;
 };
 
 }  // namespace hitless::client

@@ -10,6 +10,8 @@ constexpr size_t kPrefetchAhead = 12;
 constexpr size_t kRollCallStep = 1024;
 // An owner that resumes is only told what it may free, and the backlog of a takeover should not wait for that.
 constexpr size_t kResumingRollCallStep = 64;
+constexpr size_t kRollCallAhead = 8 * kMiB;
+constexpr Duration kRollCallRest = 1ms;
 constexpr size_t kSetAsideStep = frame::kMaxUncommitted / 8;
 constexpr size_t kLooksPerTurn = 32768;  // a worker passes over the deliveries of the others
 constexpr size_t kLooksAtOnce = kLooksPerTurn / 8;
@@ -32,18 +34,18 @@ frame::PeerTerms PeerTermsOf(const sctp::Config& config, Share share) {
 
 Attachment::Attachment(const Service& service, const sctp::Config& config, const std::string& application,
                        const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor,
-                       size_t send_memory, Line line, Counters& counters)
+                       const SendMemory& send_memory, Line line, Counters& counters)
     : service_(service),
       application_(application),
       mailbox_(*service.store.Find(application)),
       line_(line),
       counters_(counters),
       share_(share),
-      requests_(service, config, mailbox_, application, share, counters),
+      requests_(service, config, send_memory, mailbox_, application, share, counters),
       term_(attach.term),
       resuming_(attach.resuming),
       predecessor_(predecessor),
-      send_memory_(send_memory),
+      send_memory_(send_memory.part() / std::max(share.seats, 1u)),
       peer_terms_(PeerTermsOf(config, share)),
       delivered_(std::min(attach.received, mailbox_.position().last)),
       deliverable_(delivered_) {
@@ -60,9 +62,14 @@ Instant Attachment::Flush(Instant now) {
 }
 
 Instant Attachment::Report(Instant now, ByteBuffer& out) {
+  if (roll_call_after_ && !resuming_ && !HasRoomForRollCall()) return now + kRollCallRest;
   if (roll_call_after_ && !StepRollCall(out)) roll_call_after_.reset();
   if (!welcomed_ && (resuming_ || !roll_call_after_)) Welcome(out);
-  if (!welcomed_) return now;
+  if (!welcomed_) {
+    roll_call_unread_ += out.size();
+    roll_call_mark_ = line_.outbox.Mark();
+    return now;
+  }
 
   if (const RequestNumber last = mailbox_.position().LastRequestOf(share_); accepted_ < last) {
     accepted_ = last;
@@ -85,15 +92,25 @@ Instant Attachment::Report(Instant now, ByteBuffer& out) {
   return confirmed_.empty() ? kNever : last_output_ + kConfirmationDelay;
 }
 
+// What a new owner inherits takes no credit, and may be gigabytes. So it waits for the gate and the connection.
+bool Attachment::HasRoomForRollCall() {
+  if (roll_call_unread_ >= kRollCallAhead && roll_call_mark_ <= line_.outbox.passed()) {
+    roll_call_unread_ = line_.outbox.Backlog(line_.id);
+  }
+  return roll_call_unread_ < kRollCallAhead;
+}
+
 // An association that closes during the walk moves from SCTP's store to the mailbox's closing ones, and keeps its id.
 bool Attachment::StepRollCall(ByteBuffer& out) {
   const size_t steps = resuming_ ? kResumingRollCallStep : kRollCallStep;
   for (size_t step = 0; step < steps && out.size() < kOutputPerTurn; ++step) {
     const std::optional<AssociationId> live = service_.associations.NextAfter(*roll_call_after_);
-    const Down* closing = resuming_ ? nullptr : mailbox_.NextClosingAfter(*roll_call_after_);
+    const Down* closing = mailbox_.NextClosingAfter(*roll_call_after_);
     if (closing && (!live || closing->info.id < *live)) {
       roll_call_after_ = closing->info.id;
       if (!share_.Has(closing->info.id)) continue;
+      OnConfirmed(closing->info.id, {});
+      if (resuming_) continue;
       AppendRecord(out, frame::Inherited{.term = term_,
                                          .info = closing->info,
                                          .up_to_come = mailbox_.IsOpening(closing->info.id),

@@ -18,11 +18,11 @@ struct Line {
 // by a fact, well ahead, and stay in the mailbox until that fact is committed.
 class Attachment {
  public:
-  // The instance must own the mailbox by now. `send_memory` is its application's share. Only a new sole
+  // The instance must own the mailbox by now. Only a new sole
   // owner has a `predecessor`.
   Attachment(const Service& service, const sctp::Config& config, const std::string& application,
-             const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor, size_t send_memory,
-             Line line, Counters& counters);
+             const frame::Attach& attach, Share share, std::optional<InstanceId> predecessor,
+             const SendMemory& send_memory, Line line, Counters& counters);
 
   Share share() const { return share_; }
   Requests& requests() { return requests_; }
@@ -41,6 +41,7 @@ class Attachment {
     DeliveryNumber through;
   };
 
+  bool HasRoomForRollCall();
   bool StepRollCall(ByteBuffer& out);
   void Mention(AssociationId id, ByteBuffer& out);
   void Welcome(ByteBuffer& out);
@@ -71,6 +72,8 @@ class Attachment {
   // A paced walk over the associations. It tells a new owner what it inherits, before anything else, and one that
   // resumes the confirmations that it may have missed.
   std::optional<AssociationId> roll_call_after_ = AssociationId{};
+  size_t roll_call_unread_ = 0;  // at most this many of its bytes are in the gate, or wait for the connection
+  GateMark roll_call_mark_;
   bool welcomed_ = false;
 
   DeliveryNumber delivered_;

@@ -272,11 +272,13 @@ struct Accepted {
   static void Fields(auto& self, auto&& visit) { visit(self.through); }
 };
 
-// The peer has acknowledged the association's sends up to this one.
+// The peer has acknowledged the association's sends up to this one. Zero says that the association has ended: unlike
+// its Down, this needs no credit.
 struct Confirmed {
   static constexpr uint8_t kType = 38;
   AssociationId association;
   RequestNumber through;
+  bool says_ended() const { return through == RequestNumber{}; }
   static void Fields(auto& self, auto&& visit) { visit(self.association, self.through); }
 };
 

@@ -26,10 +26,11 @@ Refusal NotInShare() { return {Fault::kMalformed, "a worker's request reaches be
 
 }  // namespace
 
-Requests::Requests(const Service& service, const sctp::Config& config, const Mailbox& mailbox, std::string application,
-                   Share share, Counters& counters)
+Requests::Requests(const Service& service, const sctp::Config& config, const SendMemory& send_memory,
+                   const Mailbox& mailbox, std::string application, Share share, Counters& counters)
     : service_(service),
       config_(config),
+      send_memory_(send_memory),
       mailbox_(mailbox),
       application_(std::move(application)),
       share_(share),
@@ -152,7 +153,7 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
   const size_t held = taken ? service_.associations.outbound_bytes() : service_.store.failed_send_bytes();
-  if (held >= config_.send_memory + kSendMemorySlack) return Refusal{Fault::kOverrun, "the send memory is full"};
+  if (held >= send_memory_.granted() + kSendMemorySlack) return Refusal{Fault::kOverrun, "the send memory is full"};
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "mailbox/counters.h"
 #include "mailbox/protocol.h"
+#include "mailbox/send_memory.h"
 #include "mailbox/service.h"
 #include "sctp/types/config.h"
 
@@ -13,8 +14,8 @@ class Requests {
  public:
   using Outcome = std::optional<frame::Refusal>;
 
-  Requests(const Service& service, const sctp::Config& config, const Mailbox& mailbox, std::string application,
-           Share share, Counters& counters);
+  Requests(const Service& service, const sctp::Config& config, const SendMemory& send_memory, const Mailbox& mailbox,
+           std::string application, Share share, Counters& counters);
 
   Outcome Execute(const frame::Send& send);
   Outcome Execute(const frame::Commit& commit);
@@ -43,6 +44,7 @@ class Requests {
 
   Service service_;
   const sctp::Config& config_;
+  const SendMemory& send_memory_;
   const Mailbox& mailbox_;
   std::string application_;
   Share share_;

@@ -286,10 +286,10 @@ void Server::BeforeOwnerChanges(const std::string& application) {
 void Server::Begin(Connection& connection, const frame::Attach& attach, Share share,
                    std::optional<InstanceId> predecessor) {
   ++counters_.attachments;
-  const size_t send_memory =
-      config_.send_memory / std::max<size_t>(ApplicationsOf(config_).size(), 1) / std::max(share.seats, 1u);
+  send_memory_.Divide(config_.send_memory, service_->associations.outbound_bytes(),
+                      std::max<size_t>(ApplicationsOf(config_).size(), 1));
   connection.candidacy.reset();
-  connection.attachment.emplace(*service_, config_, connection.application, attach, share, predecessor, send_memory,
+  connection.attachment.emplace(*service_, config_, connection.application, attach, share, predecessor, send_memory_,
                                 Line{outbox_, connection.id}, counters_);
 }
 
@@ -303,6 +303,7 @@ void Server::Depose(Connection& connection) {
 void Server::Serve(Instant now, Service service) {
   if (service_) service_->store.Watch(nullptr);
   service_.emplace(service);
+  send_memory_ = SendMemory(service.associations.outbound_bytes());
   last_inherited_.clear();
   for (const auto& [name, mailbox] : service.store.mailboxes()) last_inherited_[name] = mailbox.position().last;
   service.store.Watch([this](const std::string& application, AssociationId id, RequestNumber through) {

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "mailbox/counters.h"
 #include "mailbox/protocol.h"
+#include "mailbox/send_memory.h"
 #include "mailbox/service.h"
 #include "mailbox/status.h"
 #include "mailbox/succession.h"
@@ -94,6 +95,7 @@ class Server {
   std::map<std::string, DeliveryNumber> last_inherited_;  // by application, when the term began
   Instant asked_at_ = kLongAgo;
   Instant proven_at_ = kLongAgo;
+  SendMemory send_memory_;
   Succession succession_;
   WorkerTimeout worker_timeout_;
   std::set<std::string> disputers_;  // the applications that have done so in this term

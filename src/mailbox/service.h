@@ -24,6 +24,7 @@ class Outbox {
   virtual bool doubts_state() = 0;
   // Past the gate: roles and refusals, which promise nothing, and deliveries whose mark has passed.
   virtual void SendNow(ConnectionId connection, ByteView whole_frames) = 0;
+  virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that have passed the gate, and wait to be sent
   virtual void Close(ConnectionId connection) = 0;
 };
 

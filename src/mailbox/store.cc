@@ -64,6 +64,7 @@ bool Store::Change(const Returned& fact) {
   if (!Find(fact.application)) return false;
   OnSendFailed(fact.application, fact.association, fact.send,
                fact.may_have_left ? sctp::SendOutcome::kUnknown : sctp::SendOutcome::kNeverSent);
+  if (!associations_->SendingOf(fact.association)) OnConfirmed(fact.application, fact.association, {});
   return true;
 }
 
@@ -106,6 +107,7 @@ void Store::OnDown(const std::string& application, AssociationId id, sctp::Close
                    sctp::MayBeMissing missing, const sctp::AbortCause& cause) {
   const RequestNumber last_queued = associations_->SendingOf(id).value().last_queued;
   Open(application).Append(Down{associations_->InfoOf(id), reason, missing.inbound, last_queued, missing.sends, cause});
+  OnConfirmed(application, id, {});
 }
 
 void Store::OnPathChanged(const std::string& application, AssociationId id, const IpAddress& peer, bool up) {

@@ -26,7 +26,7 @@ class Store : public sctp::User {
   // Restates a range of deliveries by moving them out of an earlier copy. Returns false if it does not fit.
   [[nodiscard]] bool MoveDeliveries(Store& from, const sctp::QueueName& queue, DeliveryNumber first,
                                     DeliveryNumber last);
-  // Confirmations change no mailbox; only the primary passes them on.
+  // Confirmations change no mailbox; only the primary passes them on. Zero is for an association that has ended.
   void Watch(ConfirmationWatcher watcher) { watcher_ = std::move(watcher); }
 
   const Mailboxes& mailboxes() const { return mailboxes_; }

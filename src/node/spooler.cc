@@ -31,6 +31,7 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
 void Spooler::OnReport(const spool::Report& report) {
   spools_ = report.spools;
   listed_ = report.seen;
+  incomplete_ = report.incomplete;
   for (const spool::Consignment number : report.safe) {
     const Consignment safe = std::move(unsafe_.extract(number).mapped());
     context_.environment.RemoveWal(safe.first_segment, safe.end_segment);
@@ -59,15 +60,16 @@ void Spooler::EndTurn() {
   for (const auto& [number, consignment] : unsafe_) {
     HITLESS_RULE(WalStaysUntilTheSpoolIsSynced, consignment.end_segment <= context_.first_segment);
   }
-  const bool due = listed_ ? !spools_.empty() && context_.watch.awake() >= inspected_at_ + kInspectEvery
-                           : inspected_at_ == kLongAgoAwake;
+  const bool due = listed_
+                       ? (incomplete_ || !spools_.empty()) && context_.watch.awake() >= inspected_at_ + kInspectEvery
+                       : inspected_at_ == kLongAgoAwake;
   if (!due) return;
   inspected_at_ = context_.watch.awake();
   context_.environment.OrderSpool(spool::Inspect{});
 }
 
 mailbox::SpoolListing Spooler::List(const std::string& application, std::optional<Lineage> held) const {
-  mailbox::SpoolListing listing{.known = listed_.has_value()};
+  mailbox::SpoolListing listing{.known = listed_ && !incomplete_};
   if (held) listing.to_come.push_back(*held);
   for (const auto& [number, consignment] : unsafe_) {
     if (number > listed_) std::ranges::copy(consignment.lineages, std::back_inserter(listing.to_come));

@@ -146,6 +146,11 @@ Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor
   return error;
 }
 
+Folder::Error SetAside(Folder& folder, SpoolId id) {
+  const Folder::Error error = folder.Rename(FileName(id), ToString(id) + ".damaged");
+  return error ? error : folder.Remove(CursorName(id));
+}
+
 // The spool first: without its cursor it would be read from the start.
 Folder::Error RemoveFiles(Folder& folder, SpoolId id) {
   const Folder::Error error = folder.Remove(FileName(id));

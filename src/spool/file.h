@@ -61,5 +61,7 @@ Index ReadIndex(Folder& folder, SpoolId id);
 std::optional<mailbox::SpoolBlock> ReadBlock(Folder& folder, SpoolId id, uint64_t offset);
 Folder::Error WriteCursor(Folder& folder, SpoolId id, mailbox::SpoolPlace cursor);
 Folder::Error RemoveFiles(Folder& folder, SpoolId id);
+// Renames it to ID.damaged, which nothing reads or removes.
+Folder::Error SetAside(Folder& folder, SpoolId id);
 
 }  // namespace hitless::spool

@@ -16,7 +16,7 @@ class Folder {
 
   virtual ~Folder() = default;
   virtual std::optional<std::vector<std::string>> List() = 0;
-  // Less than `size` at the end of the file, and nothing if it cannot be read.
+  // Less than `size` at the end of the file, or if there is no file. Nothing after an error, which may pass.
   virtual std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) = 0;
   virtual Error Append(const std::string& name, ByteView bytes) = 0;  // creates the file if need be
   virtual Error Rename(const std::string& from, const std::string& to) = 0;

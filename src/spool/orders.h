@@ -22,7 +22,7 @@ struct Request {
   mailbox::frame::SpoolRequest frame;
 };
 
-// Once at the start, and then every second while there are spools.
+// Once at the start, and then every second while there are spools, or may be.
 struct Inspect {};
 
 // Of a provisional spool, which a whole copy has replaced.
@@ -41,6 +41,7 @@ struct Report {
   std::vector<Status> spools;     // all of them
   Consignment seen;               // the last whose spools are in that list
   std::vector<Consignment> safe;  // since the last report: all that they held is synced, or released
+  bool incomplete = false;        // the folder may have more, which an error hides
   std::vector<Answer> answers;    // one for each request
 };
 

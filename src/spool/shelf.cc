@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "spool/watched_folder.h"
+
 namespace hitless::spool {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr size_t kWrittenPerStep = 4 * kMiB;
 constexpr size_t kReadPerAnswer = 512 * kKiB;
 // An attempt that fills the disk for a moment can fail the WAL too, so attempts get rarer.
 constexpr int kMostDoublingsOfRest = 6;
+// A bad sector must not hide the rest of its spool for ever. So an error that lasts for this many seconds is damage.
+constexpr uint64_t kInspectionsForErrorToPass = 60;
 
 size_t SizeOf(const mailbox::SpoolBlock& block) {
   size_t size = sctp::Charge(block.checkpoint.size());
@@ -70,11 +74,12 @@ void Shelf::On(Keep& keep) {
 }
 
 void Shelf::On(const Inspect&) {
+  ++inspections_;
   const std::optional<std::vector<std::string>> names = folder_.List();
   if (!names) {
     log_.Write(Severity::kAlarm, "spool_damaged", "The folder of the spools cannot be read. Check the disk.");
-  } else if (!std::exchange(loaded_, true)) {
-    Load(*names);
+  } else if (!loaded_) {
+    loaded_ = Load(*names);
   }
   std::erase_if(spools_, [&](const auto& entry) {
     const bool removed = names && !entry.second.draft && std::ranges::count(*names, FileName(entry.first)) == 0;
@@ -94,15 +99,34 @@ void Shelf::On(const Discard& discard) {
              fmt::format("A whole, later copy has replaced spool {}.", ToString(discard.id)));
 }
 
-void Shelf::Load(const std::vector<std::string>& names) {
+bool Shelf::Load(const std::vector<std::string>& names) {
+  bool complete = true;
   const bool writing = std::ranges::any_of(spools_, [](const auto& entry) { return entry.second.draft.has_value(); });
   for (const std::string& name : names) {
     if (IsPartial(name) && !writing) folder_.Remove(name);
     const std::optional<SpoolId> id = IdOfFile(name);
     if (!id || spools_.contains(*id)) continue;
-    Spool& spool = spools_[*id] = {.index = ReadIndex(folder_, *id)};
+    WatchedFolder folder(folder_);
+    Index index = ReadIndex(folder, *id);
+    if (folder.failed() && MayPass(*id)) {
+      complete = false;
+      continue;
+    }
+    failing_since_.erase(*id);
+    Spool& spool = spools_[*id] = {.index = std::move(index)};
     if (spool.index.damaged) NoteDamage(spool);
   }
+  return complete;
+}
+
+// After a read of that spool has failed.
+bool Shelf::MayPass(SpoolId id) {
+  const auto [since, is_new] = failing_since_.try_emplace(id, inspections_);
+  if (is_new) {
+    log_.Write(Severity::kAlarm, "spool_failed",
+               fmt::format("Spool {} cannot be read. That is tried again.", ToString(id)));
+  }
+  return inspections_ < since->second + kInspectionsForErrorToPass;
 }
 
 bool Shelf::wants_step() const {
@@ -203,8 +227,14 @@ void Shelf::Serve(Spool& spool, const frame::ReadSpool& read, Bytes& answer) {
   frame::SpoolBlocks blocks{.handle = read.handle};
   auto next = index.blocks.lower_bound(read.from);
   for (size_t size = 0; next != index.blocks.end() && size < kReadPerAnswer;) {
-    std::optional<mailbox::SpoolBlock> block = spool.draft ? spool.draft->extract->Block(next->first)
-                                                           : ReadBlock(folder_, index.label.id, next->second.offset);
+    WatchedFolder folder(folder_);
+    std::optional<mailbox::SpoolBlock> block =
+        spool.draft ? spool.draft->extract->Block(next->first) : ReadBlock(folder, index.label.id, next->second.offset);
+    if (folder.failed() && MayPass(index.label.id)) {
+      spool.failed_block = next->first;
+      return AppendRecord(answer, frame::SpoolGone{read.handle});
+    }
+    if (block && next->first == spool.failed_block) failing_since_.erase(index.label.id);
     if (!block) {
       next = index.blocks.erase(next);
       NoteDamage(spool);
@@ -226,8 +256,13 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
   if (moves) spool.index.cursor = release.before;
   Folder::Error error;
   if (release.before.block > spool.index.label.blocks) {
-    error = spool.draft ? folder_.Remove(PartialName(FileName(id))) : RemoveFiles(folder_, id);
-    if (spool.draft) DropDraft(spool);
+    if (spool.draft) {
+      error = folder_.Remove(PartialName(FileName(id)));
+      DropDraft(spool);
+    } else {
+      error = spool.index.damaged ? SetAside(folder_, id) : RemoveFiles(folder_, id);
+    }
+    failing_since_.erase(id);
     spools_.erase(id);
     log_.Write(Severity::kInfo, "spool_released", fmt::format("Spool {} has been read to its end.", ToString(id)));
   } else if (moves && !spool.draft) {
@@ -243,6 +278,7 @@ void Shelf::Serve(Spool& spool, const frame::ReleaseSpool& release, Bytes& answe
 
 Report Shelf::TakeReport() {
   Report report = std::exchange(report_, {.seen = report_.seen});
+  report.incomplete = !loaded_;
   for (const auto& [id, spool] : spools_) report.spools.push_back(StatusOf(spool.index, spool.state()));
   return report;
 }

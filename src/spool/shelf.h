@@ -36,6 +36,7 @@ class Shelf {
     Index index;
     std::optional<Draft> draft;
     ConnectionId reader;
+    uint32_t failed_block = 0;  // the last that an error kept from being read
 
     State state() const { return !draft ? State::kOnDisk : draft->failures > 0 ? State::kInMemory : State::kWriting; }
   };
@@ -44,7 +45,8 @@ class Shelf {
   void On(const Request& request);
   void On(const Inspect&);
   void On(const Discard& discard);
-  void Load(const std::vector<std::string>& names);
+  bool Load(const std::vector<std::string>& names);  // false if it must be tried again
+  bool MayPass(SpoolId id);
   Folder::Error WriteSome(Spool& spool);
   void OnWriteFailed(Spool& spool, const std::string& why);
   void DropDraft(Spool& spool);
@@ -59,6 +61,8 @@ class Shelf {
   Folder& folder_;
   EventLog& log_;
   bool loaded_ = false;
+  uint64_t inspections_ = 0;
+  std::map<SpoolId, uint64_t> failing_since_;  // the inspection since which some read of a spool keeps failing
   std::map<SpoolId, Spool> spools_;
   Report report_;
 };

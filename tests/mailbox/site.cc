@@ -20,7 +20,10 @@ std::string Inheritance(const auto& state) {
 std::string Line(const client::Event& event) {
   const Overloaded describe{
       [](const client::Message& message) { return Text(message.payload); },
-      [](const client::Up& up) { return fmt::format("up {}", Short(up.association)); },
+      [](const client::Up& up) {
+        return fmt::format("up {}{}", Short(up.association),
+                           up.checkpoint.empty() ? "" : " after " + Text(up.checkpoint));
+      },
       [](const client::Down& down) {
         return fmt::format("down {}{}{}", Short(down.association), down.inbound_may_be_missing ? " inbound?" : "",
                            down.sends_may_be_missing ? " sends?" : "");
@@ -50,7 +53,7 @@ std::string Line(const client::Event& event) {
 void Application::Step(Instant now, std::span<Machine> machines) {
   if (silent) return;
   core.Flush(now);
-  for (size_t endpoint = 0; endpoint < machines.size(); ++endpoint) Carry(now, endpoint, machines[endpoint]);
+  for (size_t endpoint = 0; endpoint < machines.size(); ++endpoint) Carry(now, endpoint, machines[routes[endpoint]]);
 }
 
 static bool HasBid(ByteView frames) {
@@ -98,7 +101,7 @@ void Application::HangUp(size_t endpoint) {
 void Application::Disconnect(Instant now, std::span<Machine> machines) {
   for (size_t endpoint = 0; endpoint < machines.size(); ++endpoint) {
     HangUp(endpoint);
-    Carry(now, endpoint, machines[endpoint]);
+    Carry(now, endpoint, machines[routes[endpoint]]);
   }
 }
 
@@ -155,9 +158,8 @@ void Site::Run(Duration duration) {
 }
 
 void Site::Reboot(size_t machine) {
-  machines[machine].gateway.emplace();
+  machines[machine].gateway.emplace("site", 100 * ++machines[machine].boot + machine);
   machines[machine].silent = false;
-  ++machines[machine].boot;
 }
 
 void Site::TakeOver() {

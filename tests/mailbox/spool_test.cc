@@ -318,17 +318,20 @@ TEST_F(Spools, OwnerThatIsDeposedUnawaresReleasesNothingAndGetsItAgainIfItReturn
   EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
 }
 
-TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnWithoutARepeat) {
-  const Bytes wal = Strand({"read", "unread"});
+TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease) {
+  const Bytes wal = Strand({"released", "read", "unread"});
   Lose();
   ComeBack(wal, /*exact=*/true);
   application->Receive();
+  const sim::SpoolFolder without_cursor = a().folder;
   Read(2);
-  RestartWith(sim::SpoolFolder(a().folder));
+  Release();
+  Read(1);
+  RestartWith(without_cursor);
   EXPECT_THAT(Read(), IsEmpty());
   EXPECT_EQ(status, Status::kNoSpool);
   EXPECT_THAT(application->Receive(), SizeIs(1));
-  EXPECT_THAT(Read(), ElementsAre("up 1", "unread"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "read", "unread"));
 }
 
 TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritten) {
@@ -370,6 +373,106 @@ TEST_F(Spools, DamageAnywhereRaisesAnAlarmIsToldAndCostsOneBlockAtMost) {
     EXPECT_EQ(status, Status::kSpoolDamaged);
     EXPECT_GE(names.size(), 4u);
   }
+}
+
+TEST_F(Spools, DamagedOneIsSetAsideAndNotDeleted) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  a().folder.files.begin()->second.back() ^= 1;
+  application->Receive();
+  Read();
+  ASSERT_EQ(status, Status::kSpoolDamaged);
+  Release();
+  EXPECT_THAT(a().folder.files, ElementsAre(::testing::Key(::testing::EndsWith(".damaged"))));
+  RestartWith(sim::SpoolFolder(a().folder));
+  EXPECT_THAT(a().spools(), IsEmpty());
+}
+
+TEST_F(Spools, ErrorThatPassesIsNoDamageWhileReadingOrAtTheStart) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  a().folder.unreadable = true;
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kNoSpool);
+  RestartWith(sim::SpoolFolder(a().folder));
+  Run(3s);
+  a().folder.unreadable = false;
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
+  EXPECT_EQ(status, Status::kEndOfSpool);
+}
+
+TEST_F(Spools, ErrorThatLastsDoesNotHoldUpTheReaderForEver) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  a().folder.unreadable = true;
+  for (const Instant end = now + 70s; now < end && status != Status::kSpoolDamaged; Run(1s)) {
+    application->Receive();
+    Read();
+  }
+  EXPECT_EQ(status, Status::kSpoolDamaged);
+}
+
+TEST_F(Spools, SecondCopyStaysUntilTheExactOneHasBeenRead) {
+  const Bytes wal = Strand({"one", "two"});
+  Lose();
+  b().to_come = {kFirst};
+  Run(frame::kRoleInterval);
+  ComeBack(wal, /*exact=*/true);
+  b().to_come.clear();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/false);
+  Run(100ms);
+  ASSERT_THAT(application->Receive(), ElementsAre("spooled 'state' exact"));
+  Read(2);
+  Release();
+  Reboot(0);  // with an empty disk
+  Run(1s);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "two"));
+}
+
+TEST_F(Spools, IsOpenedOnceThoughTwoEndpointsLeadToItsMachine) {
+  const Bytes wal = Strand({"one"});
+  Lose();
+  b().Spool(now, kFirst, {1}, wal, /*exact=*/true);
+  Kill(*application);
+  application = &Start({.auto_commit = false});
+  application->routes = {1, 1};
+  Run(600ms);
+  application->Receive();
+  Run(600ms);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
+}
+
+TEST_F(TwoSpools, OneThatNeverComesDoesNotHoldUpTheOtherForEver) {
+  b().to_come = {kFirst};
+  Run(frame::kRoleInterval);
+  ComeBack(filling, /*exact=*/false);
+  Run(28s);
+  EXPECT_THAT(application->Receive(), IsEmpty());
+  Run(2s);
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state'"));
+}
+
+// journal/bug-spool-leaves-out-or-repeats.md
+TEST_F(Spools, KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers) {
+  Strand({"one"});
+  Run();
+  application->Receive();
+  application->Commit({}, "after one");
+  Run();
+  const Bytes copy = a().replica->log;
+  Lose();
+  Succeed();
+  ComeBack(copy, /*exact=*/false);
+  const bool covers_it = application->Receive() == Lines{"spooled 'after one' late"};
+  EXPECT_NE(covers_it, std::ranges::count(Read(), "one") == 1);
 }
 
 TEST_F(Spools, OneThatTheOperatorRemovesIsNoLongerOffered) {

@@ -397,8 +397,9 @@ SCENARIOS = {
     ),
     "put-back-quiet": Scenario(
         [
-            f"destroys; load 0; wait 0.5; {ALONE}; wait 1.2; save primary; kill_application 0.001; wait 0.1; off primary; {order}; wait 2; on standby"
+            f"destroys; load 0; wait 0.5; {ALONE}; wait 1.2; save primary; kill_application 0.001; wait {start}; off primary; {order}; wait 2; on standby"
             for order in ("load 1; on primary old", "on primary old; wait 1; load 1")
+            for start in (0.1, 0.3)  # While a machine is silent, an instance waits for 0.1 s before it bids.
         ]
         * 2,
         seconds=0,

@@ -50,7 +50,7 @@ class SingleGateway(Subject):
         if self.topology.routers:
             routing.install_bird(self.setting, host, linux.run(self.setting.hitless(), "bird", "--config", path))
         command = [self.setting.hitless(old=True), "run", "--config", path]
-        return (Program(f"gateway on {host.name}", command, self.setting.log(host.name)), path)
+        return Program(f"gateway on {host.name}", command, self.setting.log(host.name)), path
 
     def application_hosts(self):
         return self.topology.workers or list(self.topology.machines.values())
@@ -81,7 +81,7 @@ class SingleGateway(Subject):
             host.programs.append(self.applications[host.name])
 
     def _install_socket_program(self):
-        setting, host, workload = (self.setting, self.topology.application, self.setting.workload)
+        setting, host, workload = self.setting, self.topology.application, self.setting.workload
         if (
             len(self.topology.workers) != 1
             or workload.peers.initiator != "peer"

@@ -36,7 +36,7 @@ std::optional<std::vector<std::string>> DiskFolder::List() {
 
 std::optional<Bytes> DiskFolder::Read(const std::string& name, uint64_t offset, size_t size) {
   const FileDescriptor file(open((path_ / name).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.valid()) return std::nullopt;
+  if (!file.valid()) return errno == ENOENT ? std::optional(Bytes()) : std::nullopt;
   Bytes bytes(size);
   const ssize_t count = pread(file.get(), bytes.data(), size, static_cast<off_t>(offset));
   if (count < 0) return std::nullopt;

@@ -28,7 +28,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
     bool closed = false;
   };
 
-  explicit Gateway(std::string pair = "site");
+  explicit Gateway(std::string pair = "site", uint64_t seed = 1);
 
   // Each takes its state from `log`, and makes a cold start if that is empty.
   void Serve(Instant now, Lineage lineage, Epoch epoch, ByteView log = {});
@@ -63,6 +63,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   void Load(Instant now, Lineage lineage, ByteView log);
 
   void Send(ConnectionId id, ByteView frames) override { Append(pipes[id].gated, frames); }
+  size_t Backlog(ConnectionId id) override { return pipes[id].to_client.size(); }
   GateMark Mark() override { return passed_.next(); }
   GateMark passed() override { return passed_; }
   bool may_be_superseded() override { return cut_off; }
@@ -79,7 +80,7 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   void Send(const sctp::Datagram&) override {}
   void SendAfterBarrier(const sctp::Datagram&) override {}
 
-  SeededRandom random_{1};
+  SeededRandom random_;
   sctp::Counters sctp_counters_;
   std::optional<sctp::Engine> engine_;
   spool::Shelf shelf_{folder, *this};

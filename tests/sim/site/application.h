@@ -80,6 +80,8 @@ class Application final : public Program, private Random {
   bool reading_ = true;
 
   bool owner_ = false;
+  bool between_generations_ = false;
+  uint64_t generation_ = 0;
   Instant owner_since_;
   TransactionNumber head_ = 0;
   std::map<client::Association, uint16_t> streams_;  // of those that are up

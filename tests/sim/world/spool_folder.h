@@ -10,13 +10,15 @@ namespace hitless::sim {
 class SpoolFolder final : public spool::Folder {
  public:
   std::optional<std::vector<std::string>> List() override {
+    if (unlistable) return std::nullopt;
     std::vector<std::string> names;
     for (const auto& [name, bytes] : files) names.push_back(name);
     return names;
   }
   std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override {
+    if (unreadable) return std::nullopt;
     const auto found = files.find(name);
-    if (found == files.end()) return std::nullopt;
+    if (found == files.end()) return Bytes();
     const ByteView rest = ByteView(found->second).subspan(std::min<size_t>(offset, found->second.size()));
     return Bytes(rest.begin(), rest.begin() + std::min(size, rest.size()));
   }
@@ -35,6 +37,8 @@ class SpoolFolder final : public spool::Folder {
 
   std::map<std::string, Bytes> files;
   bool full = false;
+  bool unreadable = false;
+  bool unlistable = false;
 };
 
 }  // namespace hitless::sim

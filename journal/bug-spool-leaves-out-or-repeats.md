@@ -1,0 +1,22 @@
+# A spool left out messages or repeated them, and workers missed a loss
+Review: B35. Status: partly mended.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| An exact spool gave an association's old checkpoint, and left out messages after it. | The library put in only the application's checkpoint. | It keeps each association's last one too. |
+| An exact spool repeated what another worker had committed. | A library knows only its own last commits. | Workers are never told `exact`. The repeat stays, under the same name. |
+| A worker between two generations got no `Lost`. | Only an owner reported one. | It keeps its last ledger until the next `Resumed`. |
+| What was read and not released did not come again after `kNoSpool`. | The library remembered it until the ownership ended. | It forgets that when the reading ends. |
+
+**Test.** `tests/mailbox/last_commits_test.cc`; `ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease` in `spool_test.cc`.
+
+**Cost.** The library holds a copy of each association's checkpoint. An application that acts on a spool's messages before it releases them needs their names after `kNoSpool`.
+
+**Open: an inexact spool repeats its last commits' messages,** though its checkpoint covers them, and that checkpoint may never have taken effect. They are flagged, and have their names.
+`KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers` shows it. We built a spool with the checkpoints from before those commits. That lost an *accepted* checkpoint whenever the copy ended within 50 ms of it,
+which `tests/client/test_spool.py` caught, so it was undone. To leave out the messages instead would lose them if a successor had gone on without the commit. The copy cannot tell the two cases apart.
+What is left to try is to give the application both checkpoints, and mark the messages between them.
+
+**Open: twins can both keep one message.** An owner is paused, its twin takes over and commits a message, and the lineage ends before the first hears of that. The first commits the same message, gets `kOk`, and then `Lost`.
+`KnownBugTwinsDoNotBothKeepOneMessage` shows it. No fix is possible: that instance receives the same frames as one that had no twin, and no gateway knows any more. To refuse the commit would lose the message in the second case, unless a spool survives.
+`AwaitAcceptance` says `kStateLost` for it, and the name tells the repeat.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "spool/folder.h"
+
+namespace hitless::spool {
+
+// Notes whether a read has failed. What then looks like damage may be only a lack of descriptors, or a disk's bad
+// moment.
+class WatchedFolder final : public Folder {
+ public:
+  explicit WatchedFolder(Folder& folder) : folder_(folder) {}
+
+  bool failed() const { return failed_; }
+
+  std::optional<Bytes> Read(const std::string& name, uint64_t offset, size_t size) override {
+    std::optional<Bytes> bytes = folder_.Read(name, offset, size);
+    failed_ = failed_ || !bytes;
+    return bytes;
+  }
+  std::optional<std::vector<std::string>> List() override { return folder_.List(); }
+  Error Append(const std::string& name, ByteView bytes) override { return folder_.Append(name, bytes); }
+  Error Rename(const std::string& from, const std::string& to) override { return folder_.Rename(from, to); }
+  Error Remove(const std::string& name) override { return folder_.Remove(name); }
+
+ private:
+  Folder& folder_;
+  bool failed_ = false;
+};
+
+}  // namespace hitless::spool

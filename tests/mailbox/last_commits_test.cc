@@ -1,0 +1,101 @@
+// What becomes of the commits and sends of a lineage's last moment, if associations are committed one by one.
+
+#include "site.h"
+
+namespace hitless::mailbox::testing {
+namespace {
+
+using client::Status;
+
+class LastCommits : public Site {
+ protected:
+  void ComeBack(const Bytes& log) {
+    Reboot(0);
+    a().Spool(now, kFirst, {1}, log, /*exact=*/true);
+    Run(600ms);
+  }
+  Lines Read(Application& application) {
+    std::vector<client::Event> events;
+    for (Status status = Status::kOk; status == Status::kOk || status == Status::kTimedOut; Run(1ms)) {
+      status = application.core.ReadSpool(events, SIZE_MAX);
+    }
+    Lines lines;
+    for (const client::Event& event : events) lines.push_back(Line({event.what}));
+    return lines;
+  }
+  // Takes one event, and commits it with this as its association's checkpoint.
+  void Consume(Application& application, std::string_view checkpoint) {
+    std::vector<client::Event> events;
+    application.core.Receive(events, 1);
+    const client::Progress progress{events.at(0).association(), events[0].sequence, AsBytes(checkpoint)};
+    ASSERT_EQ(application.core.CommitProgress({&progress, 1}, {}, std::nullopt).status, Status::kOk);
+  }
+
+  AssociationId id = a().replica->Open();
+};
+
+TEST_F(LastCommits, ExactSpoolHasEverythingAfterTheCheckpointOfAnAssociation) {
+  Application& application = StartOwner({.per_association = true});
+  for (const char* text : {"one", "two", "three", "four"}) a().replica->Arrive(id, text);
+  Run();
+  Consume(application, "up");
+  Consume(application, "one");
+  Run();
+  const Bytes wal = a().replica->log;
+  ColdStart();
+  Consume(application, "two");  // It is open when the library hears of the end,
+  Run();
+  Consume(application, "three");  // and this one is made after that.
+  application.Drain();
+  ComeBack(wal);
+  ASSERT_THAT(application.Drain(), ElementsAre("spooled '' exact"));
+  EXPECT_THAT(Read(application), ElementsAre("up 1 after three", "four"));
+}
+
+TEST_F(LastCommits, SpoolOfWorkersIsNotCalledExact) {
+  Application& worker = StartOwner({.worker = true});
+  a().replica->Arrive(id, "one");
+  const Bytes wal = a().replica->log;
+  ColdStart();
+  Run(300ms);
+  worker.Drain();
+  ComeBack(wal);
+  EXPECT_THAT(worker.Drain(), ElementsAre(::testing::AllOf(::testing::StartsWith("spooled"),
+                                                           ::testing::Not(::testing::HasSubstr("exact")))));
+}
+
+TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
+  Application& worker = StartOwner({.worker = true});
+  worker.Drain();
+  ASSERT_EQ(worker.Send(id, "accepted"), Status::kOk);
+  Run();
+  worker.silent = true;
+  Start({.worker = true});
+  Run(10ms);
+  ASSERT_EQ(worker.Send(id, "dropped"), Status::kOk);
+  worker.silent = false;
+  Run(1ms);
+  ColdStart();
+  Run(1s);
+  EXPECT_THAT(worker.Drain(), ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted", "resumed ''"));
+}
+
+// No fix is possible: journal/bug-spool-leaves-out-or-repeats.md.
+TEST_F(LastCommits, KnownBugTwinsDoNotBothKeepOneMessage) {
+  Application& first = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  Run();
+  first.silent = true;
+  Application& second = StartOwner({.auto_commit = false});
+  second.Drain();
+  second.Commit({}, "has one");
+  Run();
+  ColdStart();
+  first.silent = false;
+  Run(100ms);
+  first.Receive();
+  EXPECT_NE(first.Commit({}, "has one"), Status::kOk);
+}
+
+}  // namespace
+}  // namespace hitless::mailbox::testing

@@ -1,5 +1,6 @@
 #include "host/log.h"
 
+#include <poll.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
@@ -11,6 +12,7 @@ namespace hitless::host {
 namespace {
 
 constexpr Duration kLineCost = 500ms;
+constexpr Duration kLastLinesWait = 1s;
 constexpr int kBurstLines = 20;
 constexpr size_t kMaxWaitingLines = 4096;
 
@@ -34,11 +36,25 @@ Log::Log(LogFormat format, std::string source)
       source_(std::move(source)),
       logger_(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_st>())),
       printer_("log", [this](std::span<Line> lines) {
-        for (const Line& line : lines) Print(line);
+        for (const Line& line : lines) {
+          if (AwaitRoom()) Print(line);
+        }
       }) {
   logger_->set_pattern(
       format == LogFormat::kJson ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v})" : "%Y-%m-%dT%T.%fZ %-7l %v",
       spdlog::pattern_time_type::utc);
+}
+
+Log::~Log() { give_up_at_ = Now() + kLastLinesWait; }
+
+// A write to a full pipe could not be called off, and would keep the process, with its locks, from ending.
+bool Log::AwaitRoom() const {
+  constexpr int kLookAgainMs = 100;
+  pollfd output{STDERR_FILENO, POLLOUT};
+  while (poll(&output, 1, Now() < give_up_at_.load() ? kLookAgainMs : 0) <= 0) {
+    if (Now() >= give_up_at_.load()) return false;
+  }
+  return true;
 }
 
 void Log::Write(Severity severity, std::string_view event, std::string_view message) {

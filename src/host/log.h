@@ -21,6 +21,7 @@ class Log : public EventLog {
  public:
   // `source` names the process in each line.
   Log(LogFormat format, std::string source);
+  ~Log() override;  // Lines that nobody takes within a moment are lost.
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
 
@@ -42,11 +43,13 @@ class Log : public EventLog {
   };
 
   void Print(const Line& line);
+  bool AwaitRoom() const;
 
   const LogFormat format_;
   const std::string source_;
   const std::shared_ptr<spdlog::logger> logger_;
   std::atomic<Severity> level_ = Severity::kInfo;
+  std::atomic<Instant> give_up_at_ = kNever;
   Mutex mutex_;
   absl::flat_hash_map<std::string, Allowance> allowances_;  // by event, of which there is a fixed set
   Worker<Line> printer_;

@@ -40,15 +40,15 @@ constexpr int kQueuedPacketsSortedPerTurn = 4096;  // with those that only move 
 // follower that lacks them. When a network heals, every association gets such a packet at once.
 constexpr size_t kAssembledPerTurn = 512 * kKiB;
 
-sctp::Startup StartupFor(pair::Reason reason, const pair::Config& config, const Standby::Legacy& legacy,
-                         bool from_wal) {
+sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Standby::Legacy& legacy, bool from_wal) {
   using enum pair::Reason;
+  const pair::Config& config = context.config.pair;
   const bool inherits_nothing = reason == kFirstStart || reason == kColdStart;
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kColdStart,
           .from_wal = from_wal,
-          .missed_no_packets = (config.shadowing && !from_wal) || (reason == kSwitchover && legacy.session),
+          .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.
           .doubtful_after = reason == kGaveWay || legacy.unreplicated ? 0 : legacy.doubtful_after};
 }
@@ -83,7 +83,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   context_.counters.packets_replayed += queued_.size();
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
-                  StartupFor(term_.reason, context_.config.pair, legacy, wal_after.has_value()));
+                  StartupFor(term_.reason, context_, legacy, wal_after.has_value()));
 }
 
 mailbox::Service Primary::service() {
@@ -99,7 +99,7 @@ mailbox::Service Primary::service() {
 
 // With shadowing we hear the heartbeats to the mate's address too, which the mate answers.
 void Primary::OnPacket(const sctp::Datagram& datagram) {
-  const bool answered = context_.config.pair.shadowing && sctp::IsLoneHeartbeat(datagram) &&
+  const bool answered = context_.steering.shadows() && sctp::IsLoneHeartbeat(datagram) &&
                         !IsOwn(datagram.route.local) && MateServes() && !IsMateCutOff();
   Receive(datagram, answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kDirect);
 }
@@ -160,7 +160,7 @@ void Primary::ReceiveRelayed() {
     datagrams.push_back(relay.datagram);
     // A duplicate from an address that we do not hear is the peer's own repeat, and needs its SACK.
     const bool may_have_heard =
-        context_.config.pair.shadowing && !pair::Comparison::IsSilent(relay.datagram.route.remote, context_.coverage);
+        context_.steering.shadows() && !pair::Comparison::IsSilent(relay.datagram.route.remote, context_.coverage);
     const auto relayed = may_have_heard ? sctp::Arrival::kOverheard : sctp::Arrival::kRelayed;
     arrivals.push_back(relay.answered ? sctp::Arrival::kAnsweredByStandby
                        : relay.late   ? sctp::Arrival::kReplayed

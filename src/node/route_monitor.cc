@@ -10,6 +10,10 @@ using pair::Health;
 constexpr Duration kBetweenSteps = 12ms;
 constexpr Duration kBetweenHints = 1s;
 constexpr Duration kEvidenceLasts = 1s;  // as between two routine probes
+// A peer whose only association has ended is likely to open another, through the same broken port.
+constexpr Duration kVerdictOutlastsPeer = 10s;
+// By then a broken port has a verdict against it.
+constexpr Duration kLongestWaitForProof = 1s;
 constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kPeersPerStep = 16;
 // Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
@@ -30,6 +34,29 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
   if (TrafficHintsAtLoss() || context_.reachability.inquiring()) trial_.Suspect();
   if (trial_.Step(mate)) ProbeForTrial(store, mate);
   Publish();
+  if (lacks_proof()) LookForProof(mate);
+}
+
+void RouteMonitor::Distrust() { proof_due_at_ = context_.watch.awake() + kLongestWaitForProof; }
+
+void RouteMonitor::LookForProof(const pair::Coverage& mate) {
+  for (const auto& [name, peer] : peers_) {
+    if (peer.seen_in_pass + 1 < pass_) continue;
+    if (peer.probed_at == kLongAgoAwake) return;
+    const auto is_proven = [&](const Address& address) {
+      return address.health.At(context_.watch) == Health::kSound && address.health.proven_at() != kLongAgo;
+    };
+    const bool excused = peer.addresses.empty() || peer.comparison.fails_on_both(HealthOf(peer), mate);
+    if (!excused && std::ranges::none_of(peer.addresses, is_proven)) return;
+  }
+  proof_due_at_ = kLongAgoAwake;
+}
+
+bool RouteMonitor::IsOfInterest(const Peer& peer) const {
+  if (peer.seen_in_pass + 1 >= pass_) return true;
+  const auto is_suspect = [](const Address& address) { return address.comparison.is_losing(); };
+  return context_.watch.AwakeSince(peer.seen_at) < kVerdictOutlastsPeer &&
+         (peer.comparison.is_losing() || std::ranges::any_of(peer.addresses, is_suspect));
 }
 
 // It goes on from where it stopped, so that peers that are probed briskly cannot starve the others.
@@ -90,13 +117,14 @@ void RouteMonitor::Discover(const sctp::TcbTable& table) {
     if (found == peers_.end())
       found = peers_.emplace(name, Peer{{pair::Comparison::Subject::kPeer, name}, tcb.id}).first;
     Peer& peer = found->second;
+    peer.seen_at = context_.watch.awake();
     if (peer.probed_at == kLongAgoAwake) peer.moment = pair::MomentInSecond(context_.environment.Next());
     if (std::exchange(peer.seen_in_pass, pass_) != pass_ || (coins & 1) != 0) peer.association = tcb.id;
     if (peers_.size() > kMostPeers) peers_.erase(std::prev(peers_.end()));
   }
   if (next_place_ < table.size()) return;
   next_place_ = 0;
-  absl::erase_if(peers_, [&](const auto& entry) { return entry.second.seen_in_pass + 1 < pass_; });
+  absl::erase_if(peers_, [&](const auto& entry) { return !IsOfInterest(entry.second); });
   ++pass_;
 }
 

@@ -22,6 +22,9 @@ class RouteMonitor {
   // peer outlasts a short parting, or a port that is still broken would pass for sound until it was convicted again.
   void OnParted();
   void OnPaired();
+  // A node that has just been admitted counts as sound only once each peer has answered it, or failed both nodes.
+  void Distrust();
+  bool lacks_proof() const { return context_.watch.awake() < proof_due_at_; }
   void OnAnswer(const sctp::Prober::Answer& answer);
 
  private:
@@ -37,6 +40,7 @@ class RouteMonitor {
     uint64_t seen_in_pass = 0;
     AwakeTime probed_at = kLongAgoAwake;
     pair::MomentInSecond moment;
+    AwakeTime seen_at = kLongAgoAwake;
     bool silent = false;
     std::vector<Address> addresses;
   };
@@ -50,6 +54,8 @@ class RouteMonitor {
   void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
   bool TrafficHintsAtLoss();
   void Publish();
+  void LookForProof(const pair::Coverage& mate);
+  bool IsOfInterest(const Peer& peer) const;
   pair::Health HealthOf(const Peer& peer) const;
 
   Context& context_;
@@ -58,6 +64,7 @@ class RouteMonitor {
   absl::btree_map<IpAddress, Peer> peers_;  // by the first address
   AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime parted_at_ = kLongAgoAwake;
+  AwakeTime proof_due_at_ = kLongAgoAwake;
   size_t next_place_ = 0;  // in the table of associations
   uint64_t pass_ = 0;
   IpAddress last_probed_;

@@ -30,6 +30,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   tests_peers() ? TestPeers(store) : context_.reachability.Suspend();
   tests_peers() && CanProbe() ? routes_.Step(store, mate_fitness().coverage) : routes_.Suspend();
   TestApplications();
+  needs_.Step(store.table());
   disk_.Step(store.inbound_bytes() + store.outbound_bytes());
   Report();
 }
@@ -60,6 +61,7 @@ void SelfTest::FollowRecord() {
   if (former || role != pair::Role::kStandby) return;
   context_.reachability.Forget();
   audience_.Distrust();
+  routes_.Distrust();
 }
 
 bool SelfTest::CanProbe() const {
@@ -71,14 +73,16 @@ void SelfTest::TestPeers(const sctp::Store& store) {
   const pair::NodeStatus& mate = context_.mate.node_status();
   const bool can_probe = CanProbe();
   // A primary whose lease has lapsed is waiting for its standby, which says nothing about the peers.
-  if (!can_probe && paired_as_ == pair::Role::kPrimary) return reachability.Suspend();
+  // Nor does the time for which a former primary keeps quiet.
+  const bool keeps_quiet = context_.membership.keeps_quiet() && has_established_;
+  if (!can_probe && (paired_as_ == pair::Role::kPrimary || keeps_quiet)) return reachability.Suspend();
 
   const uint64_t packets_sent = context_.counters.sctp.packets_sent;
   reachability.OnTraffic(packets_sent - std::exchange(packets_sent_, packets_sent));
   if (!std::exchange(could_probe_, can_probe) && can_probe) reachability.ProbeNow();
   // With adoption, the primary must find out which of the two has lost the segment.
   if (std::exchange(mate_heard_segment_, mate.hears_segment) && !mate.hears_segment) reachability.ProbeNow();
-  if (context_.config.pair.shadowing) reachability.CompareShadows(mate.fitness);
+  if (context_.steering.shadows()) reachability.CompareShadows(mate.fitness);
 
   const size_t peers = reachability.Poll(mate_fitness(), context_.mate.extra_timeout());
   if (peers == 0) return;
@@ -134,7 +138,10 @@ pair::Fitness SelfTest::fitness() const {
                         .misses_application = audience_.misses_application(),
                         .digests = context_.config.digests,
                         .coverage = context_.coverage,
-                        .equipment = {.lacks_disk = disk_.fails()}};
+                        .equipment = {.lacks_disk = disk_.fails(),
+                                      .lacks_fence = host_.fence,
+                                      .lacks_address = needs_.unknown_address() || (needs_.bare_ip() && host_.socket),
+                                      .lacks_proof = routes_.lacks_proof()}};
   context_.reachability.FillIn(fitness);
   return fitness;
 }
@@ -155,9 +162,8 @@ pair::Flaws SelfTest::flaws() const {
 
 bool SelfTest::gives_way() const {
   if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
-  const pair::Config& config = context_.config.pair;
   const bool may_for_some =
-      config.adoption && !config.shadowing && context_.watch.AwakeSince(gave_way_at_) >= kBetweenGivingWayForSome;
+      context_.steering.both_adopt() && context_.watch.AwakeSince(gave_way_at_) >= kBetweenGivingWayForSome;
   const pair::Flaws found = flaws();
   return found.call_for_giving_way() || (may_for_some && found.call_for_giving_way_with_adoption());
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mailbox/server.h"
+#include "node/association_needs.h"
 #include "node/context.h"
 #include "node/disk_trial.h"
 #include "node/route_monitor.h"
@@ -8,6 +9,12 @@
 #include "sctp/prober.h"
 
 namespace hitless::node {
+
+// What only the host can know to be wrong with it.
+struct HostFaults {
+  bool fence = false;   // or its rules: something has removed them, and they cannot be put back
+  bool socket = false;  // for associations directly over IP
+};
 
 // Keeps testing whether this machine could serve, for as long as the record names both nodes, and compares what it
 // finds with what the mate does. Probes take the way that traffic would: the same sockets, address and fence.
@@ -20,6 +27,8 @@ class SelfTest {
   // At the end of a turn, once the fence has been set. The host may not be taking every kind of input.
   void Step(const sctp::Store& store, bool reads_packets, bool reads_requests);
 
+  void OnHostFaults(HostFaults faults) { host_ = faults; }
+  const AssociationNeeds& needs() const { return needs_; }
   DiskTrial& disk() { return disk_; }
 
   pair::Testimony testimony() const;
@@ -50,6 +59,8 @@ class SelfTest {
   sctp::Prober prober_;
   RouteMonitor routes_{context_, prober_};
   DiskTrial disk_{context_};
+  AssociationNeeds needs_{context_};
+  HostFaults host_;
   pair::Audience audience_{context_.watch};
 
   std::optional<pair::Role> paired_as_;

@@ -73,12 +73,12 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
 }
 
 bool Standby::IsToUs(const sctp::Datagram& datagram) const {
-  return !context_.config.pair.shadowing ||
+  return !context_.steering.shadows() ||
          sctp::SideOf(context_.config.sctp, datagram.route.local) == context_.config.pair.side;
 }
 
 bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
-  return !context_.config.pair.shadowing ||
+  return !context_.steering.shadows() ||
          overhearing_.Relays(datagram, IsToUs(datagram), context_.mate.node_status().fitness.coverage);
 }
 
@@ -86,7 +86,7 @@ bool Standby::NeedsRelay(const sctp::Datagram& datagram) const {
 // not. So a machine that half works plays dead, to those who have the primary's address to turn to. With adoption it
 // has its address only for a trial, in which the verdict may be stale.
 bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
-  if (context_.config.pair.adoption && !context_.config.pair.shadowing) return false;
+  if (context_.steering.both_adopt()) return false;
   if (!context_.coverage.half_works || !context_.mate.node_status().fitness.reaches_all_peers()) return false;
   const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
   return tcb && tcb->steering.HasReached(Other(context_.config.pair.side));
@@ -94,7 +94,7 @@ bool Standby::ShouldDriveAway(const sctp::Datagram& datagram) const {
 
 Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
   if (!kept) Keep(datagram);
-  const bool shadowing = context_.config.pair.shadowing;
+  const bool shadowing = context_.steering.shadows();
   if (!linked()) {
     if (!shadowing && sctp::HasNewData(replica_.associations, datagram)) {
       KeepAsMissed(datagram);
@@ -125,14 +125,14 @@ void Standby::Forward(const link::Emit& emit) {
   sctp::Datagram datagram = emit.datagram;
   datagram.hop_limit = HopLimitOfForwarded(emit.epoch);
   context_.environment.SendPacket(datagram);
-  if (context_.config.pair.shadowing) overhearing_.OnForwarded(context_.watch.now(), datagram);
+  if (context_.steering.shadows()) overhearing_.OnForwarded(context_.watch.now(), datagram);
 }
 
 void Standby::TrimTail() {
   const AwakeTime awake = context_.watch.awake();
   tail_.Sift(awake - UsualLag());
   if (!linked() || !context_.mate.node_status().keeps_up) return tail_.Expire(awake - kLongestTail, [](const auto&) {});
-  const bool shadowing = context_.config.pair.shadowing;
+  const bool shadowing = context_.steering.shadows();
   tail_.Expire(awake - context_.mate.silence() - kTailMargin, [&](const sctp::Datagram& datagram) {
     if (!sctp::HasNewData(replica_.associations, datagram)) return;
     if (shadowing) Relay(datagram, /*answered=*/false);

@@ -33,6 +33,7 @@ struct Status {
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
   Duration suspects_after{};         // as configured, and the extra timeout for a network that stalls
+  pair::Settings mates_settings;
   std::optional<pair::Network> log_network;
   std::optional<transport::Quality> link;  // of the log's connection, as its sender sees it
   std::optional<std::string> link_warning;

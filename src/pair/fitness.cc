@@ -16,6 +16,11 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "the primary's way to the peers loses many packets, or the large ones",
     "the standby's disk could not take a WAL",
     "the primary's disk could not take a WAL",
+    "the standby's fence or rules have been removed",
+    "the primary's fence or rules have been removed",
+    "the standby has no address or no socket for some associations",
+    "the primary has no address or no socket for some associations",
+    "the standby has other limits, peers or permits than the primary",
 };
 
 }  // namespace
@@ -36,15 +41,25 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kKeys, standby.digests.keys != primary.digests.keys);
   note(Flaw::kStandbyDisk, standby.equipment.lacks_disk);
   note(Flaw::kPrimaryDisk, primary.equipment.lacks_disk);
+  note(Flaw::kStandbyFence, standby.equipment.lacks_fence);
+  note(Flaw::kPrimaryFence, primary.equipment.lacks_fence);
+  note(Flaw::kStandbyAddress, standby.equipment.lacks_address);
+  note(Flaw::kPrimaryAddress, primary.equipment.lacks_address);
+  const bool both_tell = primary.digests.limits != 0 && standby.digests.limits != 0;
+  note(Flaw::kLimits, both_tell && primary.digests.limits != standby.digests.limits);
+  if (standby.equipment.lacks_proof && !Has(Flaw::kStandbyPeers) && !Has(Flaw::kStandbyLoss)) {
+    note(Flaw::kStandbySomePeers, true);
+  }
 }
 
 bool Flaws::disqualify_standby() const {
-  return cripple_standby() || Has(Flaw::kStandbySomePeers) || (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
+  return cripple_standby() || Has(Flaw::kStandbySomePeers) || Has(Flaw::kLimits) ||
+         (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
 }
 
 bool Flaws::cripple_standby() const {
   return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys) ||
-         Has(Flaw::kStandbyLoss);
+         Has(Flaw::kStandbyLoss) || Has(Flaw::kStandbyAddress);
 }
 
 // Without the peers every association ends, so any standby that reaches them is better. Without an application, or

@@ -24,6 +24,7 @@ using ApplicationSet = uint64_t;
 struct Digests {
   uint32_t listeners = 0;  // and dials
   uint32_t keys = 0;       // of applications
+  uint32_t limits = 0;     // and named peers and permits; not among the Fields, and zero from an older version
 
   friend bool operator==(const Digests&, const Digests&) = default;
   static void Fields(auto& self, auto&& visit) { visit(self.listeners, self.keys); }
@@ -32,13 +33,13 @@ struct Digests {
 // What a machine would lack if it had to serve alone, besides a way to the peers and the applications.
 struct Equipment {
   bool lacks_disk = false;     // its disk has not lately synced a write, or has no room for a WAL
-  bool lacks_fence = false;    // something has removed its fence or its rules
-  bool lacks_address = false;  // some association has none of its addresses, or no socket for them
-  uint32_t limits = 0;         // a digest of the limits, the named peers and the permits; zero if it does not tell
+  bool lacks_fence = false;    // something has removed its fence or its rules, and it cannot put them back
+  bool lacks_address = false;  // it has no address or no socket for some association
+  bool lacks_proof = false;    // it has just been admitted, and some peer has yet to answer it
 
   friend bool operator==(const Equipment&, const Equipment&) = default;
   static void Fields(auto& self, auto&& visit) {
-    visit(self.lacks_disk, self.lacks_fence, self.lacks_address, self.limits);
+    visit(self.lacks_disk, self.lacks_fence, self.lacks_address, self.lacks_proof);
   }
 };
 
@@ -77,10 +78,18 @@ enum class Flaw : uint8_t {
   kPrimaryLoss,
   kStandbyDisk,
   kPrimaryDisk,
+  kStandbyFence,
+  kPrimaryFence,
+  kStandbyAddress,
+  kPrimaryAddress,
+  kLimits,
 };
 inline constexpr std::array kFlawNames = {
-    "standby-peers",      "standby-application", "listeners",    "keys",         "primary-peers", "primary-application",
-    "standby-some-peers", "primary-some-peers",  "standby-loss", "primary-loss", "standby-disk",  "primary-disk"};
+    "standby-peers", "standby-application", "listeners",          "keys",
+    "primary-peers", "primary-application", "standby-some-peers", "primary-some-peers",
+    "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
+    "standby-fence", "primary-fence",       "standby-address",    "primary-address",
+    "limits"};
 
 class Flaws {
  public:

@@ -29,7 +29,9 @@ void Gating::WatchMate(const std::optional<FollowerProgress>& follower) {
   if (state_ == State::kAdmitting && record().standby) {
     state_ = State::kAdmitted;
     candidacy_.OnAdmitted();
-    context_.log.Write(Severity::kInfo, "protected", "The standby is in sync: the pair is protected.");
+    context_.log.Write(
+        Severity::kInfo, "protected",
+        "The standby is in sync: the pair is protected once both machines have passed their self-tests.");
   }
 
   if (trouble != Trouble::kNone) last_trouble_ = trouble;

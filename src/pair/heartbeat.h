@@ -66,7 +66,8 @@ struct NodeStatus {
           self.holds_mate_address, self.hears_segment, self.lacks_peers, self.gives_way, self.fitness, self.keeps_up,
           self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
           Appended(self.failsafe_through), Appended(self.stopping), Appended(self.settings),
-          Appended(self.doubts_standby), Appended(self.fitness.equipment), Appended(self.has_whole_wal));
+          Appended(self.doubts_standby), Appended(self.fitness.equipment), Appended(self.has_whole_wal),
+          Appended(self.fitness.digests.limits));
   }
 };
 

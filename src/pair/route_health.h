@@ -22,6 +22,7 @@ class RouteHealth {
 
   Health At(const Watch& watch) const;
   Duration timeout() const;
+  Instant proven_at() const { return proven_at_; }
 
  private:
   std::optional<AwakeTime> overdue_at_;  // of the first probe since a full-size one was answered

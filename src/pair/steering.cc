@@ -10,6 +10,11 @@ constexpr Duration kTrial = 2s;
 
 }  // namespace
 
+bool Steering::adopting() const {
+  const bool borrows = following() && mate_.node_status().settings.steering != SteeringMethod::kPlain;
+  return (config_.adoption || borrows) && !shadows();
+}
+
 void Steering::OnRoleChanged(Role role, Reason reason) {
   const bool was_following = following();
   const bool swapped_roles = (role_ == Role::kPrimary || role == Role::kPrimary) && reason == Reason::kSwitchover;
@@ -29,7 +34,7 @@ void Steering::Step(bool linked, bool hears_peers, Duration unanswered, bool has
     Hold(Other(config_.side), false);
   } else if (!adopting()) {
     Hold(config_.side, true);
-    Hold(Other(config_.side), config_.shadowing);
+    Hold(Other(config_.side), shadows());
   } else if (role_ == Role::kPrimary) {
     hold_down_.Step(mate_.node_status(), unanswered >= kPeersTimeout || has_flaw);
     StepPrimary(linked, hears_peers, unanswered);
@@ -89,7 +94,7 @@ bool Steering::PollSegmentProbe() {
 }
 
 void Steering::FillIn(NodeStatus& node_status) const {
-  node_status.lends_address = lends_;
+  node_status.lends_address = lends_ || !adopting();
   node_status.holds_own_address = Holds(config_.side);
   node_status.holds_mate_address = Holds(Other(config_.side));
   node_status.hears_segment = following() && watch_.AwakeSince(segment_heard_at_) < kSegmentTimeout;

@@ -11,6 +11,8 @@ namespace hitless::pair {
 //   adoption:   the primary also holds the mate's, except while it lends that to a follower that can relay.
 //   shadowing:  both hold both.
 //
+// While the files differ, shadowing counts as adoption, and a plain follower borrows its address like any other.
+//
 // An address is given back make-before-break: the follower claims it, and only then does the primary let go.
 class Steering {
  public:
@@ -21,6 +23,11 @@ class Steering {
   // `unanswered`: for how long it has been probing them in vain. `has_flaw`: it misses some of them, or an application.
   void Step(bool linked, bool hears_peers, Duration unanswered, bool has_flaw);
   void OnSegmentAnswered() { segment_heard_at_ = watch_.awake(); }
+
+  bool shadows() const { return mate_.shared().steering == SteeringMethod::kShadowing; }
+  bool both_adopt() const { return mate_.shared().steering == SteeringMethod::kAdoption; }
+  // Whether the primary decides who has the follower's address.
+  bool adopting() const;
 
   bool Holds(Side side) const { return holds_[Index(side)]; }
   // Whether the host must be told Holds(side), because it has changed or is worth announcing again.
@@ -33,7 +40,6 @@ class Steering {
   void StepFollower();
   void Hold(Side side, bool hold);
   bool following() const { return role_ == Role::kCatchingUp || role_ == Role::kStandby; }
-  bool adopting() const { return config_.adoption && !config_.shadowing; }
 
   const Config& config_;
   const Watch& watch_;

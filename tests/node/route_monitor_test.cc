@@ -45,9 +45,9 @@ class StandbyWithBrokenPort : public testing::Test {
 
   fuzz::SmallPair pair_;
   bool broken_ = false;
+  uint32_t tag_ = 0;
 
  private:
-  uint32_t tag_ = 0;
   std::vector<std::pair<Side, Bytes>> questions_;
 };
 
@@ -55,6 +55,23 @@ TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundByRejoining) {
   HaveItDropped();
   EXPECT_FALSE(IsEverProtected(3s));
   EXPECT_EQ(pair_.node(Side::kB).role(), Role::kStandby);
+}
+
+TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundByRestarting) {
+  pair_.Kill(Side::kB);
+  IsEverProtected(2s);
+  pair_.Start(Side::kB);
+  EXPECT_FALSE(IsEverProtected(3s));
+  EXPECT_EQ(pair_.node(Side::kB).role(), Role::kStandby);
+}
+
+TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundWhenThePeerReopensItsAssociation) {
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  EXPECT_FALSE(IsEverProtected(1s));
+  tag_ = pair_.Open(Side::kA).value();
+  EXPECT_FALSE(IsEverProtected(2s));
+  broken_ = false;
+  EXPECT_TRUE(IsEverProtected(500ms));
 }
 
 TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {

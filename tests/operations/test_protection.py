@@ -79,7 +79,7 @@ def test_a_wrong_name_is_refused_or_leaves_nothing_behind(make_site):
     b.kill()
     b.config.write_text(right)
     site.start()
-    assert b.host.shell("nft list tables") == "table inet hitless-site-b\n"
+    assert b.host.shell("nft list tables") == "table inet hitless-site-b\ntable arp hitless-site-b\n"
     site.start_peer([2905])
     site.await_associations(1)
     await_protection(site.a, b)

@@ -29,12 +29,17 @@ def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site)
     assert complaints(site.a, expect=0) == complaints(site.b, expect=0) == {}
 
     site.a.host.shell("nft flush ruleset; tc qdisc delete dev eth0 clsact || true")
-    assert complaints(site.a, expect=1).keys() == ({"rules", "fence"} if PRIVILEGED else {"rules"})
+    eventually(lambda: site.a.ask("doctor", expect=None)["verdict"] != "failed")  # The gateway has put them back.
+    if PRIVILEGED:
+        site.a.host.shell("until tc qdisc delete dev eth0 clsact; tc qdisc add dev eth0 ingress; do :; done")
+        eventually(lambda: site.b.status()["flaws"] == ["primary-fence"])
+        assert "fence" in complaints(site.a, expect=1)["pair"]
+        site.a.host.shell("tc qdisc delete dev eth0 ingress")
 
     site.b.append("[limits]\nmax_associations = 5")
     assert "limits" in complaints(site.b, expect=1)["gateway"]
     site.b.ask("reload")
-    assert complaints(site.b, expect=1).keys() == {"mate"}
+    assert complaints(site.b, expect=1).keys() == {"mate", "pair"}
 
     site.arbiter.kill()
     site.b.host.shell("ip address delete 198.51.100.2/24 dev eth0")

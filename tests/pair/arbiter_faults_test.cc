@@ -128,6 +128,21 @@ TEST_P(LongOutage, DoesNotCountAsTimeToAnswerAKnock) {
   EndOutageAndCheck();
 }
 
+// B takes A's dead process for alive for so long that it does not hear the next, which begins another cluster.
+TEST_F(Pair, PrimaryIsNotTakenForRestartedOnTheWordOfItsPredecessor) {
+  b_->config.suspect_after = 10s;
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  for (const uint64_t store : {2, 3}) {
+    Run(1s);
+    world_.store = {.arbiter = store};
+    Run(3s);
+    ASSERT_EQ(RoleOf(a_), Role::kPrimary);
+  }
+  EXPECT_NE(RoleOf(b_), Role::kPrimary);
+  Run(10s);
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
 // As `etcdctl put` does with what `etcdctl get` printed.
 TEST_F(Pair, RecordThatWasWrittenAgainUnchangedCanStillBeSwapped) {
   ++world_.store.revision;

@@ -102,6 +102,18 @@ TEST_F(Covering, PeerThatOnlyTheMateReachesIsMissedWithinTwoSecondsAndSteadily) 
   EXPECT_FALSE(ours_.coverage.misses_peers);
 }
 
+// journal/bug-forgotten-verdicts.md
+TEST_F(Covering, KnownBugPortThatLosesAFifthIsReported) {
+  ours_.is_answered = LosesOneIn(5);
+  bool reported = false;
+  for (int second = 0; second < 60; ++second) {
+    ours_.trial.Suspect();
+    Run(1s);
+    reported |= ours_.coverage.has_fault();
+  }
+  EXPECT_TRUE(reported);
+}
+
 TEST_F(Covering, OneLostProbeDoesNotBringBackAVerdictThatAnAnswerHasEnded) {
   ours_.is_answered = [](bool) { return false; };
   Run(3s);

@@ -65,7 +65,8 @@ std::optional<std::string> Associations::PageAsJson(const Report& report, Associ
   const auto page = Page(after);
   if (!page) return std::nullopt;
   Json json = Json::array();
-  for (const sctp::AssociationStatus& each : *page) json.push_back(Describe(report, each, OutlookOf(each, pair_)));
+  for (const sctp::AssociationStatus& each : *page)
+    json.push_back(Describe(report, each, OutlookOf(each, pair_, report.status.mates_settings)));
   return json.dump();
 }
 
@@ -79,7 +80,8 @@ std::optional<Census> Associations::TakeCensus(const Report& report) {
     const auto page = Page(after);
     if (!page) return std::nullopt;
     if (page->empty()) break;
-    for (const sctp::AssociationStatus& association : *page) census.Add(association, pair_);
+    for (const sctp::AssociationStatus& association : *page)
+      census.Add(association, pair_, report.status.mates_settings);
     after = page->back().id;
   }
   // A node that stopped being primary half way has described only some.

@@ -63,6 +63,7 @@ class Daemon {
   Instant asked_for_time_at_ = kLongAgo;
   std::optional<std::string> maintenance_;  // its reason
   std::string_view reported_role_ = "stopped";
+  std::atomic<bool> exiting_ = false;
   bool ownership_noted_ = false;
   AdminServer admin_;
   // What must not hold up the loop, in order: the operator's hook, and reloads.

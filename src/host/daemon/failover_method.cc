@@ -38,19 +38,27 @@ void AddTo(Census::Peer& peer, const sctp::AssociationStatus& association) {
   peer.oldest_opened_at = std::min(peer.oldest_opened_at, association.opened_at);
 }
 
-}  // namespace
+// The survivor's steering is what counts, but it can shadow only a machine that announces the shared MAC too.
+pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Settings& mates) {
+  const pair::Settings ours = pair::Settings::Of(pair);
+  pair::Settings settings = ours.SharedWith(mates);
+  const pair::SteeringMethod survivors = lost == pair.side && mates.known() ? mates.steering : ours.steering;
+  settings.steering = std::max(settings.steering, std::min(survivors, pair::SteeringMethod::kAdoption));
+  return settings;
+}
 
-Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair) {
+Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStatus& association,
+                     const pair::Config& pair) {
   Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
-  const Duration takeover = pair.suspect_after + kSwapAndPromotion;
+  const Duration takeover = settings.suspect_after + kSwapAndPromotion;
   const auto consider = [&](bool applies, FailoverMethod failover_method, Duration stall) {
     if (!applies || pair.single || takeover + stall >= outlook.stall) return;
     outlook.failover_method = failover_method;
     outlook.stall = takeover + stall;
   };
-  consider(pair.shadowing, FailoverMethod::kShadowing, 0s);
+  consider(settings.steering == pair::SteeringMethod::kShadowing, FailoverMethod::kShadowing, 0s);
   // A peer that obeys Set-Primary recovers from what it lost in the same way, with adoption or without.
-  consider(pair.adoption, FailoverMethod::kAdoption,
+  consider(settings.steering != pair::SteeringMethod::kPlain, FailoverMethod::kAdoption,
            association.offers_set_primary ? kSetPrimaryStall : kAdoptionStall);
   // These two send the peer to the other address, which it uses only once it has confirmed it (RFC 9260, 5.4).
   consider(outlook.probed && association.offers_set_primary, FailoverMethod::kSetPrimary, kSetPrimaryStall);
@@ -68,17 +76,23 @@ Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config
   return outlook;
 }
 
+}  // namespace
+
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates) {
+  return OutlookUnder(pair::Settings::Of(pair).SharedWith(mates), association, pair);
+}
+
 Duration Census::Peer::time_up() const {
   return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - oldest_opened_at, 0s);
 }
 
-void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair) {
+void Census::Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates) {
   if (association.state < sctp::State::kEstablished) {
     ++opening;
     return;
   }
   AddTo(peers[association.peer.ToString()], association);
-  const Outlook outlook = OutlookOf(association, pair);
+  const Outlook outlook = OutlookOf(association, pair, mates);
   ++by_method[static_cast<size_t>(outlook.failover_method)];
   unprobed += !outlook.probed && !pair.single;
   if (outlook.exposed()) ++remedies[outlook.remedy];
@@ -93,8 +107,9 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   for (const Side side : kSides) {
     // A peer that does not send there would still miss our own packets, if that machine has the only path.
     if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
-    exposed_to[Index(side)] += outlook.exposed();
-    worst_stall[Index(side)] = std::max(worst_stall[Index(side)], outlook.stall);
+    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates), association, pair);
+    exposed_to[Index(side)] += if_lost.exposed();
+    worst_stall[Index(side)] = std::max(worst_stall[Index(side)], if_lost.stall);
   }
 }
 

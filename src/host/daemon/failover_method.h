@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/promise.h"
-#include "pair/config.h"
+#include "pair/settings.h"
 #include "sctp/context/status.h"
 
 // What would move each association's traffic if a machine failed now. The times are those of docs/steering.md.
@@ -21,7 +21,8 @@ struct Outlook {
   bool exposed() const { return stall > kPromisedStall; }
 };
 
-Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair);
+Outlook OutlookOf(const sctp::AssociationStatus& association, const pair::Config& pair,
+                  const pair::Settings& mates = {});
 
 // The outlooks of all associations, added up.
 struct Census {
@@ -49,7 +50,7 @@ struct Census {
   std::map<IpAddress, Reach> reach;
   std::map<std::string, Peer> peers;  // by name, or else address
 
-  void Add(const sctp::AssociationStatus& association, const pair::Config& pair);
+  void Add(const sctp::AssociationStatus& association, const pair::Config& pair, const pair::Settings& mates = {});
   Peer OfPeer(const std::string& name) const { return peers.contains(name) ? peers.at(name) : Peer{}; }
   size_t exposed() const { return by_method[static_cast<size_t>(FailoverMethod::kNone)]; }
 };

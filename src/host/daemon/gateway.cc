@@ -11,6 +11,7 @@ constexpr Duration kHeartbeatSlack = 1ms;
 constexpr int kMaxHeartbeatRounds = 3;
 
 constexpr Duration kHelperPoll = 1ms;
+constexpr Duration kSocketRetry = 5s;
 
 }  // namespace
 
@@ -98,6 +99,7 @@ Instant Gateway::Turn() {
 
 Instant Gateway::RunNode(Instant now) {
   if (node_.exit()) return now;
+  FollowHost(now);
   node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);
@@ -105,6 +107,19 @@ Instant Gateway::RunNode(Instant now) {
   peers_.SetPace(node_.pace());
   connections_.set_applications_yield(node_.pace().requests != node::Pace::Requests::kAll);
   return deadline;
+}
+
+void Gateway::FollowHost(Instant now) {
+  if (node_.holds_associations_over_ip() && !has_bare_ip_ && now >= bare_ip_tried_at_ + kSocketRetry) {
+    bare_ip_tried_at_ = now;
+    const absl::Status opened = peers_.Open(config_, /*also_bare_ip=*/true);
+    has_bare_ip_ = opened.ok();
+    if (!has_bare_ip_) log_.Write(Severity::kAlarm, "no_socket", std::string(opened.message()));
+  }
+  if (const uint64_t renewed = kernel_->interfaces_renewed(); std::exchange(interfaces_renewed_, renewed) != renewed) {
+    peers_.FollowInterfaces();
+  }
+  node_.OnHostFaults({.fence = kernel_->damaged(), .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo});
 }
 
 node::HostLoad Gateway::MeasureLoad(Instant now) {

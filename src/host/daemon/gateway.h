@@ -49,6 +49,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   bool WaitsForHungHelper(Instant now);
   Instant RunNode(Instant now);
   node::HostLoad MeasureLoad(Instant now);
+  void FollowHost(Instant now);
   void RunDiskTrial(size_t room);
 
   void Write(Severity severity, std::string_view event, std::string_view message) override;
@@ -90,6 +91,9 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::vector<std::unique_ptr<HeartbeatSocket>> heartbeats_;  // by Network; none for a single gateway
   Instant heard_until_ = kLongAgo;
   bool helper_hangs_ = false;
+  bool has_bare_ip_ = false;
+  Instant bare_ip_tried_at_ = kLongAgo;
+  uint64_t interfaces_renewed_ = 0;
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;

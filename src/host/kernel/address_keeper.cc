@@ -8,9 +8,11 @@ namespace hitless::host::kernel {
 namespace {
 
 // Close together at first, as each lost announcement adds its gap to the stall. The last gap repeats for good, and
-// mends a cache that missed them all, or an address that something else removed.
+// mends a cache that missed them all.
 constexpr std::array<Duration, 7> kAnnouncementGaps = {5ms, 15ms, 60ms, 200ms, 700ms, 2s, 10s};
 constexpr Duration kRetry = 1s;
+// Something else may remove an address, as systemd-networkd does whenever it restarts.
+constexpr Duration kAddAgainAfter = 100ms;
 // An address that is given up still receives for a while, since the peers have yet to hear of its next holder.
 // Without the fence the host also answers ARP for it that long.
 constexpr Duration kLinger = 500ms;
@@ -30,7 +32,7 @@ AddressKeeper::AddressKeeper(const Config& config, Side side, const std::vector<
       log_(log) {}
 
 void AddressKeeper::AnnounceAgain() {
-  announce_at_ = kLongAgo;
+  add_at_ = announce_at_ = kLongAgo;
   announcements_ = 0;
 }
 
@@ -40,7 +42,7 @@ Instant AddressKeeper::Step(Instant now) {
 
 Instant AddressKeeper::Keep(Instant now) {
   remove_at_.reset();
-  if (now < announce_at_) return announce_at_;
+  if (const Instant due = std::min(add_at_, announce_at_); now < due) return due;
 
   present_ = true;
   for (IpNetwork network : addresses_) {
@@ -48,12 +50,17 @@ Instant AddressKeeper::Keep(Instant now) {
     if (side_ != config_.side) network.prefix_length = network.address.bytes().size() * 8;
     if (const absl::Status status = interface_.AddAddress(network); !status.ok()) {
       log_.Write(Severity::kAlarm, "address_failed", std::string(status.message()));
-      return announce_at_ = now + kRetry;
+      announcements_ = 0;
+      return add_at_ = announce_at_ = now + kRetry;
     }
   }
-  if (!fence_.IsOpen(now)) return announce_at_ = kNever;  // its opening starts us again
-  Announce();
-  return announce_at_ = now + kAnnouncementGaps[std::min(announcements_++, kAnnouncementGaps.size() - 1)];
+  add_at_ = now + kAddAgainAfter;
+  if (now >= announce_at_ && !fence_.IsOpen(now)) announce_at_ = kNever;  // its opening starts us again
+  if (now >= announce_at_) {
+    Announce();
+    announce_at_ = now + kAnnouncementGaps[std::min(announcements_++, kAnnouncementGaps.size() - 1)];
+  }
+  return std::min(add_at_, announce_at_);
 }
 
 Instant AddressKeeper::LetGo(Instant now) {

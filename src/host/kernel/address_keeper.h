@@ -31,6 +31,7 @@ class AddressKeeper {
   EventLog& log_;
   bool present_ = false;
   std::optional<Instant> remove_at_;
+  Instant add_at_ = kLongAgo;
   Instant announce_at_ = kLongAgo;
   size_t announcements_ = 0;
 };

@@ -34,6 +34,16 @@ absl::Status Attachment::Prepare() {
   return status.ok() ? RemoveAddresses() : status;
 }
 
+bool Attachment::FollowInterface(EventLog& log) {
+  if (!interface_.FollowName()) return false;
+  log.Write(Severity::kWarning, "interface_renewed", interface_.name() + " has been made anew. Setting it up again.");
+  absl::Status status = segment_.MoveTo(interface_.index());
+  status.Update(Prepare());
+  if (!status.ok()) log.Write(Severity::kAlarm, "address_failed", std::string(status.message()));
+  for (AddressKeeper& keeper : keepers_) keeper.AnnounceAgain();
+  return true;
+}
+
 absl::Status Attachment::RemoveAddresses() {
   absl::Status status;
   for (AddressKeeper& keeper : keepers_) status.Update(keeper.Remove());

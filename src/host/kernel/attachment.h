@@ -18,6 +18,9 @@ class Attachment {
   absl::Status Prepare();
   absl::Status RemoveAddresses();
 
+  // Returns whether the interface has been made anew. It is then set up as the old one was, but for the fence.
+  bool FollowInterface(EventLog& log);
+
   // Makes the addresses follow the fence's claims. Returns when to be called again.
   Instant KeepAddresses(Instant now, bool announce_again);
 
@@ -25,6 +28,7 @@ class Attachment {
   void ProbeSegment();
   bool PollSegmentAnswered();
 
+  const Interface& interface() const { return interface_; }
   int interface_index() const { return interface_.index(); }
   int descriptor() const { return segment_.descriptor(); }
 

@@ -6,6 +6,7 @@
 #include "host/kernel/config.h"
 #include "host/kernel/fence_state.h"
 #include "host/kernel/identity.h"
+#include "host/system/file_descriptor.h"
 
 namespace hitless::host::kernel {
 
@@ -20,6 +21,8 @@ class Fence {
 
   // Replaces, in one step, each filter that an earlier process of this node left. The new ones are closed.
   absl::Status Attach(const Config& config, std::span<const int> interface_indices);
+  // Once it is attached: to one more interface, or to one that has lost it.
+  absl::Status AttachTo(const Config& config, int interface_index) const;
   static bool IsAttached(const Config& config, int interface_index);  // by any process
   static void DetachStale(const Config& config, int interface_index) { Detach(FilterHandle(config), interface_index); }
   static void Detach(uint32_t handle, int interface_index);
@@ -33,6 +36,7 @@ class Fence {
   uint32_t mark() const;
 
  private:
+  FileDescriptor program_;
   FenceState unshared_{};
   FenceState* state_ = &unshared_;
 };

@@ -19,9 +19,10 @@ Hook::~Hook() {
 Instant Hook::CatchUp() {
   Instant next = kNever;
   for (const Side side : kSides) {
+    const bool again = again_[Index(side)].exchange(false);
     const bool take = fence_.IsClaimed(side);
     std::optional<bool>& told = told_[Index(side)];
-    if (told == take || config_.service[Index(side)].empty()) continue;
+    if ((told == take && !(take && again)) || config_.service[Index(side)].empty()) continue;
     const absl::Status status = Run(side, take);
     told = status.ok() ? std::optional(take) : std::nullopt;
     if (status.ok()) continue;

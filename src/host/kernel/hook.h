@@ -15,7 +15,11 @@ class Hook {
   Hook(const Config& config, const Fence& fence, EventLog& log) : config_(config), fence_(fence), log_(log) {}
   ~Hook();  // after one last try to catch up
 
-  void OnClaimChanged() { poller_.Wake(); }
+  // A side that was ours already is taken again: the mate may have taken it meanwhile.
+  void OnClaimed(Side side) {
+    again_[Index(side)] = true;
+    poller_.Wake();
+  }
 
  private:
   Instant CatchUp();
@@ -25,6 +29,7 @@ class Hook {
   const Fence& fence_;
   EventLog& log_;
   std::array<std::optional<bool>, 2> told_;  // by Side
+  std::array<std::atomic<bool>, 2> again_{};
   Poller poller_{"hook", {}, [this](Instant) { return CatchUp(); }};
 };
 

@@ -162,6 +162,15 @@ absl::Status Interface::HastenResolution(Family family) {
   return error == 0 ? absl::OkStatus() : SystemError("shorten the neighbour timers of " + name_, error);
 }
 
+bool Interface::FollowName() {
+  const int index = Inquire(name_, mnl_socket_get_fd(socket_.get()), SIOCGIFINDEX).ifr_ifindex;
+  return index != 0 && std::exchange(index_, index) != index;
+}
+
+bool Interface::Exists() const {
+  return Inquire(name_, mnl_socket_get_fd(socket_.get()), SIOCGIFINDEX).ifr_ifindex == index_;
+}
+
 bool Interface::HasCarrier() const {
   return Inquire(name_, mnl_socket_get_fd(socket_.get()), SIOCGIFFLAGS).ifr_flags & IFF_RUNNING;
 }

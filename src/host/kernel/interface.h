@@ -31,6 +31,11 @@ class Interface {
   // A survivor may have to ask for its peers' MACs while thousands of packets wait.
   absl::Status HastenResolution(Family family);
 
+  // Returns whether the name now belongs to another interface, which this then stands for.
+  bool FollowName();
+  bool Exists() const;
+
+  const std::string& name() const { return name_; }
   int index() const { return index_; }
   bool HasCarrier() const;
   std::optional<Mac> EthernetAddress() const;  // none if it is not an Ethernet

@@ -11,6 +11,9 @@
 namespace hitless::host::kernel {
 namespace {
 
+constexpr Duration kBetweenLooksAtInterfaces = 100ms;
+constexpr Duration kBetweenLooksAtRules = 1s;
+
 // With no interface named, there is nothing to lose but the network as a whole.
 class Untouched : public Kernel {
  public:
@@ -43,6 +46,7 @@ class Managed : public Kernel {
 
   ~Managed() override {
     if (!poller_) return;
+    rules_watch_.reset();
     poller_->Stop();
     announcer_.reset();
     for (const Side side : kSides) fence_.Claim(side, false);
@@ -63,6 +67,7 @@ class Managed : public Kernel {
     if (!config_.hook.empty()) hook_.emplace(config_, fence_, log_);
     if (config_.bgp_port != 0) announcer_.emplace(config_, fence_, log_);
     poller_.emplace("kernel", descriptors, [this](Instant now) { return Step(now); });
+    rules_watch_.emplace("rules", std::vector<int>{}, [this](Instant now) { return LookAtRules(now); });
     return status;
   }
 
@@ -73,12 +78,14 @@ class Managed : public Kernel {
   void HoldAddresses(Side side, bool hold) override {
     fence_.Claim(side, hold);
     Request(announce_);
-    if (hook_) hook_->OnClaimChanged();
+    if (hook_) hook_->OnClaimed(side);
   }
 
   void ProbeSegment() override { Request(probe_); }
   uint32_t mark() const override { return fence_.mark(); }
-  bool fenced() const override { return fence_.attached(); }
+  bool fenced() const override { return fence_.attached() && !lacks_fence_; }
+  bool damaged() const override { return lacks_fence_ || lacks_rules_; }
+  uint64_t interfaces_renewed() const override { return interfaces_renewed_; }
 
  private:
   absl::Status OpenAttachments() {
@@ -112,11 +119,44 @@ class Managed : public Kernel {
     poller_->Wake();
   }
 
+  // The fence goes up before any address does.
+  void LookAtInterfaces(Instant now) {
+    look_at_ = now + kBetweenLooksAtInterfaces;
+    absl::Status status;
+    for (const auto& attachment : attachments_) {
+      const bool renewed = attachment->FollowInterface(log_);
+      const int index = attachment->interface_index();
+      if (fence_.attached() && attachment->interface().Exists() && !Fence::IsAttached(config_, index)) {
+        status.Update(fence_.AttachTo(config_, index));
+        if (!renewed) ReportRepair("the fence from " + attachment->interface().name(), status, lacks_fence_);
+      }
+      interfaces_renewed_ += renewed;
+    }
+    lacks_fence_ = !status.ok();
+  }
+
+  // It has a thread of its own, because changing nftables takes long enough to delay a takeover's addresses.
+  Instant LookAtRules(Instant now) {
+    const bool installed = AreRulesInstalled(config_).value_or(true);
+    const absl::Status status = installed ? absl::OkStatus() : InstallRules(config_);
+    if (!installed) ReportRepair("the nftables rules", status, lacks_rules_);
+    lacks_rules_ = !status.ok();
+    return now + kBetweenLooksAtRules;
+  }
+
+  void ReportRepair(const std::string& what, const absl::Status& status, bool failed_before) {
+    if (status.ok()) return log_.Write(Severity::kWarning, "fence_restored", "Something removed " + what + ". Mended.");
+    if (failed_before) return;
+    log_.Write(Severity::kAlarm, "fence_removed",
+               "Something removed " + what + ", and " + std::string(status.message()) + ".");
+  }
+
   // One segment that answers is enough: a standby that has lost one network of two is still worth its addresses.
   Instant Step(Instant now) {
     const bool again = announce_.exchange(false);
     const bool probe = probe_.exchange(false);
-    Instant next = kNever;
+    if (now >= look_at_) LookAtInterfaces(now);
+    Instant next = look_at_;
     for (const auto& attachment : attachments_) next = std::min(next, attachment->KeepAddresses(now, again));
     for (const auto& attachment : attachments_) {
       if (attachment->PollSegmentAnswered()) on_answered_();
@@ -135,9 +175,14 @@ class Managed : public Kernel {
   std::vector<std::unique_ptr<Attachment>> attachments_;
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
+  std::atomic<bool> lacks_fence_ = false;
+  std::atomic<bool> lacks_rules_ = false;
+  std::atomic<uint64_t> interfaces_renewed_ = 0;
+  Instant look_at_ = kLongAgo;
   std::optional<Hook> hook_;
   std::optional<Announcer> announcer_;
   std::optional<Poller> poller_;
+  std::optional<Poller> rules_watch_;
 };
 
 }  // namespace

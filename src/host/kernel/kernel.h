@@ -33,6 +33,10 @@ class Kernel {
   // a service address.
   virtual uint32_t mark() const = 0;
   virtual bool fenced() const = 0;  // false if the fence is switched off, or BPF is not permitted
+  // Something has removed the fence or the rules, and they cannot be put back.
+  virtual bool damaged() const { return false; }
+  // How often an interface has been made anew, and set up again.
+  virtual uint64_t interfaces_renewed() const { return 0; }
 };
 
 }  // namespace hitless::host::kernel

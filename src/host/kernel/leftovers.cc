@@ -65,6 +65,7 @@ absl::Status RemoveStaleFences(const Config& config, EventLog& log) {
   DetachEverywhere(FilterHandle(config), config.interfaces);
   for (const std::string& table : FindStaleTables(config)) {
     DetachEverywhere(FilterHandle(table), {});  // first, since the table is the only trace of it
+    AskNftables("delete table arp " + table);
     if (!AskNftables("delete table inet " + table)) {
       return absl::FailedPreconditionError("cannot remove the nftables table " + table + ", left by an earlier run");
     }
@@ -75,6 +76,7 @@ absl::Status RemoveStaleFences(const Config& config, EventLog& log) {
 }
 
 void RestoreInterfaces(const Config& config) {
+  if (absl::StrContains(AskNftables("list tables inet").value_or(""), "table inet hitless-")) return;  // another pair's
   for (const std::string& interface : config.interfaces) {
     for (const char* family : {"ipv4", "ipv6"}) {
       const std::string folder = fmt::format("/proc/sys/net/{}/neigh/{}/", family, interface);

@@ -33,6 +33,28 @@ constexpr char kTable[] = R"(
     }}
   }})";
 
+// Linux answers ARP for any of its addresses on any interface, and the fence is only on those that are named.
+constexpr char kArpTable[] = R"(
+  add table arp {0}
+  delete table arp {0}
+  table arp {0} {{
+    chain output {{
+      type filter hook output priority 0;
+      arp operation reply arp saddr ip {{ {1} }} oifname != {{ "{2}" }} counter drop
+    }}
+  }})";
+
+std::string ArpRuleset(const Config& config) {
+  std::vector<std::string> addresses;
+  for (const auto& networks : config.service) {
+    for (const IpNetwork& network : networks) {
+      if (network.address.family() == Family::kIpv4) addresses.push_back(network.address.ToString());
+    }
+  }
+  if (addresses.empty()) return "";
+  return fmt::format(kArpTable, TableName(config), fmt::join(addresses, ", "), fmt::join(config.interfaces, "\", \""));
+}
+
 std::string Ruleset(const Config& config) {
   std::string rules;
   for (const auto& networks : config.service) {
@@ -59,9 +81,14 @@ absl::Status ChangeRules(const std::string& commands) {
 
 }  // namespace
 
-absl::Status InstallRules(const Config& config) { return ChangeRules(Ruleset(config)); }
+absl::Status InstallRules(const Config& config) {
+  // A kernel may be built without tables for ARP. Its operator must then set `arp_ignore`.
+  const std::string rules = Ruleset(config);
+  return ChangeRules(rules + ArpRuleset(config)).ok() ? absl::OkStatus() : ChangeRules(rules);
+}
 
 absl::Status RemoveRules(const Config& config) {
+  ChangeRules("delete table arp " + TableName(config)).IgnoreError();  // There may be none.
   return ChangeRules(fmt::format("add table inet {0}\ndelete table inet {0}", TableName(config)));
 }
 

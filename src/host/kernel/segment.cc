@@ -33,17 +33,21 @@ bool AttachFilter(int socket, const IpAddress& address) {
 absl::StatusOr<Segment> Segment::Open(int interface_index, std::optional<IpAddress> watched) {
   Segment segment;
   segment.socket_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  segment.interface_index_ = interface_index;
   segment.watched_ = watched;
   if (!segment.socket_.valid()) return SystemError("open a packet socket, which needs CAP_NET_RAW");
-  if (!watched) return segment;
+  if (absl::Status status = segment.MoveTo(interface_index); !status.ok()) return status;
+  return segment;
+}
 
-  const sockaddr_ll local = {AF_PACKET, htons(EthertypeOfDiscovery(watched->family())), interface_index};
-  if (!AttachFilter(segment.descriptor(), *watched) ||
-      bind(segment.descriptor(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) {
+absl::Status Segment::MoveTo(int interface_index) {
+  interface_index_ = interface_index;
+  if (!watched_) return absl::OkStatus();
+  const sockaddr_ll local = {AF_PACKET, htons(EthertypeOfDiscovery(watched_->family())), interface_index};
+  if (!AttachFilter(descriptor(), *watched_) ||
+      bind(descriptor(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) {
     return SystemError("listen for the mate on the peers' segment");
   }
-  return segment;
+  return absl::OkStatus();
 }
 
 absl::Status Segment::Join(const Mac& multicast) {

@@ -15,7 +15,8 @@ class Segment {
   // It listens for claims of `watched`, if there is one, and for nothing else.
   static absl::StatusOr<Segment> Open(int interface_index, std::optional<IpAddress> watched);
 
-  absl::Status Join(const Mac& multicast);  // for as long as the socket is open
+  absl::Status MoveTo(int interface_index);  // with the same descriptor
+  absl::Status Join(const Mac& multicast);   // for as long as the socket is open
   void Send(const Frame& frame);
   std::optional<Mac> NextClaimant();  // the sender of the next claim that has arrived
 

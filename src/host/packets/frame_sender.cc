@@ -85,12 +85,14 @@ absl::StatusOr<std::unique_ptr<FrameSender>> FrameSender::Open(const std::string
   }
   SetOption(sender->socket_.get(), SOL_SOCKET, SO_SNDBUFFORCE, 64 * kMiB);
   sender->interface_ = interface;
-  sender->index_ = static_cast<int>(if_nametoindex(interface.c_str()));
+  sender->FollowInterface();
   sender->mtu_ = request.ifr_mtu;
   sender->udp_port_ = udp_port;
   sender->last_id_ = static_cast<uint16_t>(RandomNumber());
   return sender;
 }
+
+void FrameSender::FollowInterface() { index_ = static_cast<int>(if_nametoindex(interface_.c_str())); }
 
 // The kernel's table is the authority. The packet that brings on a look at it goes through a socket, so that the kernel
 // sees that the entry is in use, and verifies it.

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
+#include <atomic>
+
 #include "base/time.h"
 #include "host/packets/gso_batches.h"
 #include "host/system/file_descriptor.h"
@@ -14,6 +16,9 @@ namespace hitless::host {
 class FrameSender {
  public:
   static absl::StatusOr<std::unique_ptr<FrameSender>> Open(const std::string& interface, uint16_t udp_port);
+
+  // Looks up the interface again. Any thread may call this.
+  void FollowInterface();
 
   // Returns how many of the first packets it has sent. If none, the first needs an ordinary socket: it is too large,
   // or its peer is behind a router or has not been looked up lately.
@@ -29,7 +34,7 @@ class FrameSender {
   const Mac* Resolve(const IpAddress& address, Instant now, bool may_ask);
 
   std::string interface_;
-  int index_ = 0;
+  std::atomic<int> index_ = 0;
   size_t mtu_ = 0;
   uint16_t udp_port_ = 0;
   uint16_t last_id_ = 0;

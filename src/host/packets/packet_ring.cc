@@ -71,21 +71,30 @@ absl::StatusOr<std::unique_ptr<ReceiveRing>> ReceiveRing::Open(const std::string
   const int socket = ring->descriptor();
   const bool udp = transport == sctp::Transport::kUdp;
   const tpacket_req size = {kRingBlockSize, kRingSlots * kRingSlotSize / kRingBlockSize, kRingSlotSize, kRingSlots};
-  const sockaddr_ll on = {AF_PACKET, htons(ETH_P_ALL), static_cast<int>(if_nametoindex(interface.c_str()))};
   if (!SetOption(socket, SOL_PACKET, PACKET_VERSION, TPACKET_V2) ||
       !SetOption(socket, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1) || !AttachRingFilter(socket, local, udp, udp_port) ||
-      setsockopt(socket, SOL_PACKET, PACKET_RX_RING, &size, sizeof size) != 0 ||
-      bind(socket, reinterpret_cast<const sockaddr*>(&on), sizeof on) != 0) {
+      setsockopt(socket, SOL_PACKET, PACKET_RX_RING, &size, sizeof size) != 0) {
     return SystemError("open a packet ring on " + interface);
   }
   void* const slots = mmap(nullptr, kRingSlots * kRingSlotSize, PROT_READ | PROT_WRITE, MAP_SHARED, socket, 0);
   if (slots == MAP_FAILED) return SystemError("map a packet ring");
   ring->slots_ = static_cast<uint8_t*>(slots);
-  ring->rules_ = nft_ctx_new(NFT_CTX_DEFAULT);
-  if (nft_run_cmd_from_buffer(ring->rules_, RingRule(interface, local, udp, udp_port).c_str()) != 0) {
-    return absl::FailedPreconditionError("cannot install a packet ring's rule on " + interface);
-  }
+  ring->interface_ = interface;
+  ring->udp_port_ = udp_port;
+  if (absl::Status status = ring->Attach(); !status.ok()) return status;
   return ring;
+}
+
+absl::Status ReceiveRing::Attach() {
+  const sockaddr_ll on = {AF_PACKET, htons(ETH_P_ALL), static_cast<int>(if_nametoindex(interface_.c_str()))};
+  if (on.sll_ifindex == 0 || bind(descriptor(), reinterpret_cast<const sockaddr*>(&on), sizeof on) != 0) {
+    return SystemError("bind a packet ring to " + interface_);
+  }
+  if (rules_) nft_ctx_free(rules_);
+  rules_ = nft_ctx_new(NFT_CTX_DEFAULT);
+  const std::string rule = RingRule(interface_, local_, transport_ == sctp::Transport::kUdp, udp_port_);
+  if (nft_run_cmd_from_buffer(rules_, rule.c_str()) == 0) return absl::OkStatus();
+  return absl::FailedPreconditionError("cannot install a packet ring's rule on " + interface_);
 }
 
 ReceiveRing::~ReceiveRing() {

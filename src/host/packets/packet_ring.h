@@ -17,6 +17,9 @@ class ReceiveRing {
                                                            sctp::Transport transport, uint16_t udp_port);
   ~ReceiveRing();
 
+  // To the interface that has the name now. The ring may be read meanwhile.
+  absl::Status Attach();
+
   // Hands over up to ReceiveSpace::kSlots packets where they lie, and returns how many.
   size_t Receive(const PacketHandler& handler);
   int descriptor() const { return socket_.get(); }
@@ -26,6 +29,8 @@ class ReceiveRing {
 
   const IpAddress local_;
   const sctp::Transport transport_;
+  std::string interface_;
+  uint16_t udp_port_ = 0;
   FileDescriptor socket_;
   uint8_t* slots_ = nullptr;
   size_t next_ = 0;

@@ -32,14 +32,14 @@ PeerNetwork::PeerNetwork(unsigned io_threads, EventLoop& loop, EventLog& log, Pa
       on_protocol_unreachable_(std::move(on_protocol_unreachable)),
       sender_(PacketThreadsFor(io_threads), log, std::bind_front(&PeerNetwork::ReadForLoop, this)) {}
 
-absl::Status PeerNetwork::Open(const Config& config) {
+absl::Status PeerNetwork::Open(const Config& config, bool also_bare_ip) {
   const sctp::Config& sctp = config.node.sctp;
   absl::Status status;
   for (const Side side : kSides) {
     if (side != sctp.side && !config.node.pair.adoption) continue;
     for (const IpAddress& local : sctp.addresses[Index(side)]) {
       status.Update(Open(local, sctp::Transport::kUdp, config.ports.sctp_udp));
-      if (UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
+      if (also_bare_ip || UsesBareIp(sctp)) status.Update(Open(local, sctp::Transport::kIp, 0));
     }
   }
   return status.ok() && config.packet_rings ? OpenRings(config) : status;
@@ -74,6 +74,15 @@ absl::Status PeerNetwork::OpenRings(const PeerSocket& socket, const std::string&
   ReceiveRing* const ring = rings_.emplace(&socket, std::move(rings)).first->second.receive.get();
   AddIntake(ring->descriptor(), [ring](ReceiveSpace&, const PacketHandler& handler) { return ring->Receive(handler); });
   return absl::OkStatus();
+}
+
+void PeerNetwork::FollowInterfaces() {
+  for (const auto& [socket, rings] : rings_) {
+    for (const auto& sender : rings.send) sender->FollowInterface();
+    if (const absl::Status status = rings.receive->Attach(); !status.ok()) {
+      log_.Write(Severity::kAlarm, "address_failed", std::string(status.message()));
+    }
+  }
 }
 
 void PeerNetwork::AddIntake(int descriptor, Intake::Read read) {

@@ -21,7 +21,9 @@ class PeerNetwork {
       std::function<void(const sctp::Datagram&)> on_protocol_unreachable = [](const sctp::Datagram&) {});
 
   // Opens the sockets that `config` needs and that are not open yet.
-  absl::Status Open(const Config& config);
+  absl::Status Open(const Config& config, bool also_bare_ip = false);
+  // For when an interface has been made anew.
+  void FollowInterfaces();
 
   void Send(const sctp::Datagram& datagram, uint32_t mark);
   // Carries out its part of the pace, until the next call.

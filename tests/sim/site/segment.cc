@@ -34,7 +34,8 @@ void Segment::FromPeer(const PeerProfile& peer, const IpAddress& to, const Packe
   const Bytes bytes = packet.Build();
   const Machine* owner = Resolve(addresses, network);
   for (Machine* machine : machines_) {
-    const bool shadowing = machine->config.pair.shadowing;
+    // Only a machine that shadows announces the MAC that both listen to.
+    const bool shadowing = machine->config.pair.shadowing && (!owner || owner->config.pair.shadowing);
     if ((machine != owner && !shadowing) || !Passes(*machine, network, &peer, /*inbound=*/true, bytes.size())) continue;
     fabric_.Carry({Wire::kPeers, Place::kElsewhere, machine->place}, [=] {
       if (!machine->gateway() || !(shadowing || machine->holds_addresses[Index(addresses)])) return;

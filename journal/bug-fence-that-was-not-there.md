@@ -1,0 +1,13 @@
+# A fence that faced the wrong way, was passed by, or was gone
+
+Review: B59. Status: mended.
+
+**How it showed.** Beside an `ingress` qdisc the fence judged what came in, and was reported as on. A dead gateway's host answered ARP from another interface. A removed fence was no flaw. Peers waited for up to 10 s.
+
+**Cause.** An `ingress` qdisc has one list of filters, and accepts one for either direction. Linux answers ARP for any of its addresses anywhere. Nothing looked after the start.
+
+**Fix.** A filter that shows in both directions is removed again, and reported. A table `arp` drops replies for a service address on other interfaces. The fence and the rules are looked at every 0.1 and 1 s and put back, and a failure to is a flaw.
+
+**Test.** `HostChanges.*` in `tests/kernel`.
+
+**Cost.** One thread, and some thirty netlink requests a second. With an `ingress` qdisc and shadowing the gateway does not start, and says why. Only the table's presence is checked, and not the rules in it.

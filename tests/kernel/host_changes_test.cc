@@ -1,0 +1,98 @@
+// What an operator, or the host's own tools, may do to a machine while its gateway runs.
+
+#include <fmt/core.h>
+
+#include "host/kernel/inspection.h"
+#include "site.h"
+
+namespace hitless::host::kernel {
+namespace {
+
+using HostChanges = Site;
+IN_BOTH_FAMILIES(HostChanges);
+
+TEST_P(HostChanges, AddressThatSomethingHasRemovedIsSoonBack) {
+  const auto a = StartServing(ConfigOf(Side::kA));
+  a->SetFence(kLongAgo);  // So no announcement brings it back.
+  std::this_thread::sleep_for(100ms);
+  a_.Run("ip address flush dev eth0 scope global");
+  EXPECT_TRUE(Eventually([&] { return Has(a_, kA); }));
+}
+
+TEST_P(HostChanges, InterfaceThatIsMadeAnewGetsItsAddressAndItsFence) {
+  NEEDS_FENCE();
+  const auto a = StartServing(ConfigOf(Side::kA));
+  switch_.Run(fmt::format("ip link delete to-a; ip link add to-a up master switch type veth peer name eth0 netns {}",
+                          a_.path()));
+  a_.Run("ip link set eth0 up");
+  ASSERT_TRUE(Eventually([&] { return Has(a_, kA); }));
+  EXPECT_TRUE(Eventually([&] {
+    Send(at_a_, kA, kPeer, a->mark());
+    return Count(at_peer_, 1, 100ms) == 1;
+  }));
+  EXPECT_TRUE(Inspection::Of(ConfigOf(Side::kA)).interfaces.at(0).fence);
+}
+
+TEST_P(HostChanges, FenceAndRulesThatSomethingHasRemovedArePutBack) {
+  NEEDS_FENCE();
+  const auto a = StartServing(ConfigOf(Side::kA));
+  a_.Run("nft flush ruleset; tc qdisc delete dev eth0 clsact");
+  EXPECT_TRUE(Eventually([&] { return !a_.Run("nft list tables inet").empty(); }));
+  a->SetFence(kLongAgo);
+  Send(at_a_, kA, kPeer, a->mark());
+  EXPECT_TRUE(StaysSilent(at_peer_));
+}
+
+TEST_P(HostChanges, FenceThatCannotBePutBackIsReported) {
+  NEEDS_FENCE();
+  const auto a = StartServing(ConfigOf(Side::kA));
+  // The gateway may get in between the two.
+  a_.Run("until tc qdisc delete dev eth0 clsact; tc qdisc add dev eth0 ingress; do :; done 2> /dev/null");
+  EXPECT_TRUE(Eventually([&] { return a->damaged() && !a->fenced(); }));
+  a_.Run("tc qdisc delete dev eth0 ingress");
+  EXPECT_TRUE(Eventually([&] { return !a->damaged() && a->fenced(); }));
+}
+
+TEST_P(HostChanges, InspectionNamesAFenceAndRulesThatAreGone) {
+  NEEDS_FENCE();
+  StartServingAndDie(ConfigOf(Side::kA), 0ms);
+  a_.Run("nft flush ruleset; tc qdisc delete dev eth0 clsact");
+  const Inspection found = Inspection::Of(ConfigOf(Side::kA));
+  EXPECT_FALSE(found.interfaces.at(0).fence);
+  EXPECT_EQ(found.rules, false);
+}
+
+TEST_P(HostChanges, FenceIsNotClaimedBesideAnIngressQdisc) {
+  NEEDS_FENCE();
+  a_.Run("tc qdisc delete dev eth0 clsact 2> /dev/null || true; tc qdisc add dev eth0 ingress");
+  EXPECT_FALSE(StartServing(ConfigOf(Side::kA))->fenced());
+  EXPECT_EQ(a_.Run("tc filter show dev eth0 ingress"), "");
+}
+
+TEST_P(HostChanges, DeadProcessesHostDoesNotAnswerByAnotherInterface) {
+  NEEDS_FENCE();
+  switch_.Run(fmt::format("ip link add to-a1 up master switch type veth peer name eth1 netns {}", a_.path()));
+  a_.Run("ip link set eth1 up");
+  ASSERT_TRUE(Eventually([&] { return switch_.Run("bridge link | grep -c forwarding || true") == "4\n"; }));
+  StartServingAndDie(ConfigOf(Side::kA), 0ms);
+  Send(at_peer_, kPeer, kA);
+  EXPECT_TRUE(StaysSilent(at_a_));
+  EXPECT_EQ(PeersIdeaOf(kA), "");
+}
+
+TEST_P(HostChanges, HookTakesAnAddressAgainThatTheMateMayHaveTaken) {
+  const std::string calls = testing::TempDir() + "calls-" + std::to_string(getpid());
+  Config config = ConfigOf(Side::kA);
+  config.hook = {"sh", "-c", "echo $1 >> $0", calls};
+  const auto takes = [&] { return a_.Run("grep -c take " + calls + " 2> /dev/null || true"); };
+  auto a = Start(config);
+  for (const char* expected : {"1\n", "2\n"}) {
+    a->HoldAddresses(Side::kB, true);
+    EXPECT_TRUE(Eventually([&] { return takes() == expected; }));
+  }
+  a.reset();
+  unlink(calls.c_str());
+}
+
+}  // namespace
+}  // namespace hitless::host::kernel

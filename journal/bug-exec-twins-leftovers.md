@@ -9,6 +9,6 @@ Review: B46. Status: mended.
 **Fix.** At a deposition unread messages are withheld, connects fail, and so do sends until the next turn. A close is in the association's checkpoint before the `Shutdown` is asked for, and the successor asks again.
 A successor claims nothing for a `connect` until it has had the whole mailbox, which the answer to an empty order shows.
 
-**Tests.** `test_a_deposed_twin_keeps_no_answer_for_its_next_turn`, `test_a_twins_connect_is_not_given_what_its_predecessor_has_closed`.
+**Tests.** `test_a_deposed_twin_keeps_no_answer_for_its_next_turn`, `test_a_successors_connect_is_not_given_what_its_predecessor_has_closed`.
 
 **Cost.** A round trip before a successor's first `connect`. The checkpoint has two more bytes, which an earlier version ignores. A program that itself keeps an answer until its next turn still sends it.

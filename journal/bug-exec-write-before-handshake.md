@@ -1,10 +1,15 @@
-# A write before the handshake can die with the machine
+# A write before the handshake could die with the machine
 
-Review: B41. Status: open.
+Review: B41. Status: partly mended.
 
-A send that must not block, on an association that is still connecting, returns before the pair has the message: the gateway takes no send before `Up`. If `hitless exec` is killed then, or the handshake outlasts
-the program by 3 s, the successor is given the association without those first writes. A send that may block waits for the handshake, and is safe.
+**How it showed.** A program wrote to an association that was still connecting, and `hitless exec` was killed. The successor was given the association, whose stream then began without that write.
 
-`EAGAIN` would differ from Linux, and a one-to-many program has nothing to poll for. The fix left to try is to note the `Connect`'s context in the checkpoint first, so that a successor aborts that association.
+**Cause.** The gateway takes no send before `Up`, and a send that must not block cannot wait for it. `EAGAIN` would differ from Linux, and a one-to-many program has nothing to poll for.
 
-**Test,** expected to fail: `test_a_write_before_the_handshake_does_not_die_with_the_machine`.
+**Fix.** A send that may block waits for the handshake. The other first writes are in the commit that consumes the `Up`, and a successor that meets the `Up` of a predecessor's `connect` aborts that association.
+
+**Test.** `test_no_stream_begins_without_a_write_that_was_made_before_the_handshake`.
+
+**Cost.** A peer sees an ABORT if a program ends in the middle of its handshake.
+
+**What remains.** If such a `connect` claims an inherited association, there is no `Up`. Its first writes are lost if the machine dies within the round trip of their commit. That has no test: it was found by reading.

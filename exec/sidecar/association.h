@@ -81,8 +81,9 @@ struct Association : std::enable_shared_from_this<Association> {
   std::set<IpAddress> unreachable;  // of the peers
   bool inherited = false;
   bool ordered = false;  // while kConnecting: the gateway has been asked
-  size_t kept = 0;       // while kUnclaimed: the bytes that it holds, once it is overdue and has ended
-  bool down = false;     // the gateway has said so, though the program may not know yet
+  bool reordered = false;
+  size_t kept = 0;    // while kUnclaimed: the bytes that it holds, once it is overdue and has ended
+  bool down = false;  // the gateway has said so, though the program may not know yet
 
   Socket* socket = nullptr;
   std::optional<std::pair<uint32_t, uint64_t>> last_socket;  // its slot and cookie

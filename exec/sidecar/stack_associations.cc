@@ -90,7 +90,6 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   Consume(*association, sequence);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
-  association->shut_down_here = parting.ending != Ending::kNone;
   if (parting.closed) return Abandon(*association, parting.ending);
   if (association->is_ending()) uplink_->Note(*association);
   if (inherited && !association->is_ending()) awaited_.insert(association.get());
@@ -102,6 +101,11 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   }
   if (const auto ordered = connecting_.extract(up.context)) {
     return Replace(*ordered.mapped(), *association, SCTP_COMM_UP);
+  }
+  if (!inherited && up.context != 0 && up.restart_of == 0) {
+    // A predecessor has gone while it connected, perhaps with the first writes. The stream must not begin without them.
+    association->dues.ending = Ending::kAbort;
+    uplink_->Note(*association);
   }
   association->deadline = now_ + settings_.claim_within;
   unclaimed_.emplace(up.association, association);
@@ -153,10 +157,14 @@ void Stack::OnAnswered(const client::Answered& answered) {
   if (const auto listener = listening_.extract(answered.context)) OnListening(*listener.mapped(), error);
   const auto ordered = connecting_.find(answered.context);
   if (ordered == connecting_.end()) return;
-  // Our predecessor's own attempt may have succeeded meanwhile.
   const AssociationRef connecting = ordered->second;
-  if (error != EADDRINUSE || !ClaimFor(*connecting))
-    FailConnect(*connecting, error == EADDRINUSE ? EADDRNOTAVAIL : error);
+  if (error != EADDRINUSE) return FailConnect(*connecting, error);
+  // What our predecessor's own attempt has opened may have been in the way, and is being aborted.
+  if (std::exchange(connecting->reordered, true)) return FailConnect(*connecting, EADDRNOTAVAIL);
+  connecting->ordered = false;
+  CatchUp([this, connecting] {
+    if (connecting_.contains(connecting->up.context)) Order(*connecting);
+  });
 }
 
 // Its peer must not go on sending to nobody. But what it has sent waits for a socket, of this program or the next.
@@ -257,7 +265,6 @@ void Stack::Attach(Association& association, Socket& socket) {
   slot.socket = socket.index;
   slot.streams = association.up.outbound_streams;
   slot.connecting = association.state == State::kConnecting;
-  if (association.shut_down_here) slot.closing = true;
   slot.id = association.id;
   association.socket = &socket;
   association.last_socket = {socket.index, socket.slot.cookie};
@@ -272,20 +279,16 @@ void Stack::Attach(Association& association, Socket& socket) {
 void Stack::Replace(Association& old, Association& successor, sctp_sac_state announcement) {
   const AssociationRef keep = old.shared_from_this();
   Socket* const socket = std::exchange(old.socket, nullptr);
-  const Dues earlier = old.state == State::kConnecting ? std::exchange(old.dues, {}) : Dues{};
+  const bool was_connecting = old.state == State::kConnecting;
+  const Dues earlier = was_connecting ? std::exchange(old.dues, {}) : Dues{};
   old.state = State::kDetached;
   old.deadline = kNever;
-  Wake(
-      [&](const Waiter& waiter) {
-        return waiter.what == Waiter::For::kConnection && waiter.associations.front() == keep;
-      },
-      0);
   if (socket) {
     if (announcement == SCTP_RESTART) aftermath_.Add(now_, keep);
     successor.id = old.id;
     successor.context = old.context;
     successor.tuning = old.tuning;
-    successor.shut_down_here |= old.shut_down_here;
+    successor.shut_down_here = old.shut_down_here;
     if (socket->style == Socket::Style::kOneToOne) socket->port_in_use = successor.up.local_port;
     Attach(successor, *socket);
     Open(successor, announcement);
@@ -297,10 +300,17 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
       successor.dues.charge += successor.dues.writes.emplace_back(write).charge();
     }
   }
+  // The program's first writes must be in the commit that consumes the Up.
+  if (was_connecting && successor.socket && socket->style == Socket::Style::kOneToOne) Drain(*socket);
   successor.dues.ending = std::max(successor.dues.ending, earlier.ending);
   if (!socket) Abandon(successor, earlier.ending);
   uplink_->Note(successor);
   Pump(old);
+  Wake(
+      [&](const Waiter& waiter) {
+        return waiter.what == Waiter::For::kConnection && waiter.associations.front() == keep;
+      },
+      0);
 }
 
 void Stack::Open(Association& association, sctp_sac_state announcement) {

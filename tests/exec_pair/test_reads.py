@@ -1,5 +1,6 @@
 """What a program had not read reaches its successor, and what it had read does not."""
 
+import contextlib
 import struct
 import subprocess
 import sys
@@ -150,7 +151,7 @@ def test_a_peers_port_does_not_make_its_messages_an_opening_exchange(run, peer, 
 
 
 def test_a_planned_restart_under_a_backlog_loses_and_repeats_nothing(run, peer, port):
-    first = run(ECHO % "time.sleep(0.02)")
+    first = run(ECHO % "time.sleep(0.02)", "--finish-within", 3)
     messages = send_numbers(peer, peer.connect(port), 200)
     first.await_saying("read", 3)
     first.stop()
@@ -230,3 +231,24 @@ def test_what_a_program_had_just_read_when_it_was_killed_is_not_lost(run, peer, 
 @pytest.mark.xfail(reason="An event loop that waits for a database, or for the answer to what it relayed, looks idle.")
 def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, peer, port):
     assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == [b"request"]
+
+
+@pytest.mark.xfail(reason="A wrapper that outlives its program looks like a server that outlives one of its children.")
+def test_what_a_program_had_not_read_survives_a_wrapper_that_lingers(run, peer, port):
+    first = run(
+        """
+if os.fork() == 0:
+    ours = listening().accept()[0]
+    select.select([ours], [], [])
+    os._exit(1)
+os.wait()
+sys.stdin.readline()
+os._exit(1)
+"""
+    )
+    peer.send(peer.connect(port), b"unread")
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: peer.of(hitless.Down))
+    first.tell()
+    first.wait(TIMEOUT_S)
+    assert "unread_discarded" not in first.log()

@@ -1,5 +1,6 @@
 """A write that `send` has accepted reaches the peer, or its association ends visibly."""
 
+import json
 import signal
 import time
 
@@ -148,12 +149,12 @@ while True:
 """
     first = run(text)
     association = peer.connect(port)
-    second = run(text)
     peer.send(association, b"slow")
     first.await_saying("read")
     peer.send(association, b"unread")
     time.sleep(0.1)
     first.send_signal(signal.SIGSTOP)
+    second = run(text)
     second.tell()
     peer.await_last(b"unread")
     before = peer.got()
@@ -167,7 +168,7 @@ while True:
     assert len(first.said("read")) == 2
 
 
-def test_a_twins_connect_is_not_given_what_its_predecessor_has_closed(run, peer, port, lab):
+def test_a_successors_connect_is_not_given_what_its_predecessor_has_closed(run, peer, port, lab):
     text = """
 ours = sctp()
 ours.connect(PEER)
@@ -180,26 +181,33 @@ os._exit(0)
     peer.listen(port)
     first = run(text % 0)
     peer.await_messages(1)
-    second = run(text % 1)
     lab.processes["p"].send_signal(signal.SIGSTOP)  # The shutdown cannot complete.
     try:
         first.tell()
-        second.await_turn()
-        time.sleep(0.2)
+        first.wait(TIMEOUT_S)
+        run(text % 1).await_turn()
+        time.sleep(0.3)
     finally:
         lab.processes["p"].send_signal(signal.SIGCONT)
     assert peer.await_messages(2) == [b"0", b"1"]
 
 
-@pytest.mark.xfail(reason="A send that must not block cannot wait for a handshake.")
-def test_a_write_before_the_handshake_does_not_die_with_the_machine(run, peer, port, lab):
+def is_dialled(lab, port):
+    return any(each["peer_port"] == port for each in json.loads(lab.command(lab.primary(), "associations", "--json")))
+
+
+def test_no_stream_begins_without_a_write_that_was_made_before_the_handshake(run, peer, port, lab):
+    bound = "ours = sctp(); ours.bind(('', PORT + 1)); "
     peer.listen(port)
     lab.processes["p"].send_signal(signal.SIGSTOP)
     try:
-        first = run("ours = sctp(); ours.setblocking(False); ours.sendto(b'first', PEER); say('sent'); time.sleep(100)")
-        first.await_saying("sent"), first.await_turn()
+        first = run(bound + "ours.setblocking(False); ours.sendto(b'first', PEER); say('sent'); time.sleep(100)")
+        first.await_saying("sent")
+        eventually(lambda: is_dialled(lab, port))
         first.kill()
     finally:
         lab.processes["p"].send_signal(signal.SIGCONT)
-    run("ours = sctp(); ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
-    assert peer.await_last(b"the end") == [b"first", b"the end"]
+    peer.accept()
+    run(bound + "ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
+    peer.await_last(b"the end")
+    assert peer.got(peer.accept()) == []

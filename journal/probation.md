@@ -6,6 +6,8 @@ is told. (It now takes [two peers](bug-one-peer-condemns-the-wal.md), where ther
 
 What is left then goes to [the spool](spool.md), which replaced the salvage that this entry mentions.
 
+Late packets, bare SHUTDOWNs and the notice to the application [were changed later](bug-old-wal.md).
+
 **The problem.** The arbiter's record marks how far a lone primary's WAL reaches, but only once a second, because the
 arbiter is not on the data path. A WAL put back to a younger copy, or cut short, looks like one whose machine lost power a
 moment earlier. We resumed it. If the application had restarted too, nobody objected: SACKed messages were lost without a notice.

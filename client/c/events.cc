@@ -10,7 +10,8 @@ static_assert(kIs<HITLESS_MESSAGE, Message> && kIs<HITLESS_UP, Up> && kIs<HITLES
               kIs<HITLESS_SEND_FAILED, SendFailed> && kIs<HITLESS_RESUMED, Resumed> && kIs<HITLESS_DEPOSED, Deposed> &&
               kIs<HITLESS_LOST, Lost> && kIs<HITLESS_SPOOLED, Spooled> && kIs<HITLESS_ACCEPTED, Accepted> &&
               kIs<HITLESS_WRITABLE, Writable> && kIs<HITLESS_REFUSED, Refused> && kIs<HITLESS_ANSWERED, Answered> &&
-              kIs<HITLESS_PATH_CHANGED, PathChanged> && kIs<HITLESS_REACHABILITY, Reachability>);
+              kIs<HITLESS_PATH_CHANGED, PathChanged> && kIs<HITLESS_REACHABILITY, Reachability> &&
+              kIs<HITLESS_WAL_RESUMED, WalResumed>);
 static_assert(static_cast<int>(CloseReason::kOperatorAborted) == HITLESS_OPERATOR_ABORTED);
 
 void Flag(hitless_event& flat, bool condition, uint32_t flag) { flat.flags |= condition ? flag : 0; }
@@ -71,6 +72,8 @@ void Fill(hitless_event& flat, const Reachability& reachability) {
   flat.refusal = reachability.reason.c_str();
   Flag(flat, reachability.reachable, HITLESS_REACHABLE);
 }
+
+void Fill(hitless_event& flat, const WalResumed& resumed) { flat.generation = resumed.number; }
 
 void Fill(hitless_event& flat, const Answered& answered) {
   flat.answer = static_cast<hitless_answer>(answered.answer);

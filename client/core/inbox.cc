@@ -83,6 +83,7 @@ void Inbox::Take(std::vector<Event>& events, size_t limit) {
   const auto return_sends = [&] {
     for (; IsReturnDue() && has_room(); returned_.pop_front()) events.push_back({std::move(returned_.front())});
     report_acceptance();
+    if (IsWalResumptionDue() && has_room()) events.push_back({WalResumed{wal_resumption_told_ = wal_resumption_}});
   };
   return_sends();
   for (size_t bytes = 0; !entries_.empty() && has_room(); return_sends()) {
@@ -158,7 +159,7 @@ void Inbox::ReturnAfterDeposition(SendFailed send) {
 
 bool Inbox::readable() const {
   return !entries_.empty() || !returned_.empty() || !writable_.empty() || !refused_.empty() || !reachability_.empty() ||
-         spooled_ || (report_acceptance_ && to_report_ > reported_);
+         spooled_ || IsWalResumptionDue() || (report_acceptance_ && to_report_ > reported_);
 }
 
 }  // namespace hitless::client

@@ -60,6 +60,9 @@ void Stack::OnEvent(client::Event event) {
                    news.reachable ? Log("The gateway can be reached again.")
                                   : Log("No gateway can be reached: {}.", news.reason);
                  },
+                 [&](const client::WalResumed&) {
+                   Log("The gateway has restarted from its disk, which may have lacked the last moments.");
+                 },
                  [&](const client::Spooled&) { Log("A spool of an ended lineage waits: see `hitless spool`."); },
                  [](const auto&) {}},
       event.what);

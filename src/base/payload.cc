@@ -1,5 +1,8 @@
 #include "base/payload.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 namespace hitless {
 
 void Payload::Free(Block* block) {
@@ -7,10 +10,16 @@ void Payload::Free(Block* block) {
   Allocator().deallocate(reinterpret_cast<uint8_t*>(block), sizeof(Block) + block->size);
 }
 
+// Not a CRC: all messages of one length that end in their own CRC would have the same.
 void Payload::TakeChecksum() const {
-  uint32_t checksum = 0;
-  for (const Payload& piece : pieces()) checksum = Crc32c(piece.view(), checksum);
-  block_->checksum = checksum;
+  if (joined()) {
+    XXH3_state_t state{};
+    XXH3_64bits_reset(&state);
+    for (const Payload& piece : pieces()) XXH3_64bits_update(&state, piece.view().data(), piece.size());
+    block_->checksum = static_cast<uint32_t>(XXH3_64bits_digest(&state));
+  } else {
+    block_->checksum = static_cast<uint32_t>(XXH3_64bits(block_->bytes(), size()));
+  }
   block_->has_checksum = true;
 }
 

@@ -157,7 +157,8 @@ void Attachment::Welcome(ByteBuffer& out) {
                            .share = share_,
                            .generation = position.generation,
                            .peers = peer_terms_,
-                           .predecessor = predecessor_});
+                           .predecessor = predecessor_,
+                           .wal_resumption = service_.associations.first_since_wal().value});
 }
 
 // This worker wants more, and all that may be offered has been. A slow worker must not hold the cursor back.

@@ -252,10 +252,11 @@ struct Attached {
   uint64_t generation = 0;
   PeerTerms peers;
   std::optional<InstanceId> predecessor;  // of a new sole owner; zero if there were workers, or nobody
+  uint64_t wal_resumption = 0;            // another number whenever the lineage is resumed from a WAL
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.last_request, self.committed, self.maybe_seen, self.send_memory, self.checkpoint,
           self.first_owner, self.first_aside, Appended(self.share.seat), Appended(self.share.seats),
-          Appended(self.generation), Appended(self.peers), Appended(self.predecessor));
+          Appended(self.generation), Appended(self.peers), Appended(self.predecessor), Appended(self.wal_resumption));
   }
 };
 

@@ -64,7 +64,6 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   if (wal_after) {
     replica.associations.PutOnProbation();
     replica.associations.SkipForgottenIds(context_.environment);
-    from_wal_ = true;
   }
   if (legacy.session && term_.standby) {
     mate_.emplace(context_, log_, term_.standby->incarnation, *legacy.session, /*in_sync=*/true);
@@ -93,7 +92,7 @@ mailbox::Service Primary::service() {
           .associations = log_.replica().associations,
           .recorder = log_,
           .engine = *engine_,
-          .from_wal = from_wal_,
+          .from_wal = log_.replica().associations.was_resumed(),  // Perhaps by a predecessor.
           .former = term_.former ? std::optional(term_.former->lineage) : std::nullopt};
 }
 

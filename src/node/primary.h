@@ -98,7 +98,6 @@ class Primary final : private sctp::PacketSink {
   std::optional<Follower> unsent_;
   std::optional<Wal> wal_;
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
-  bool from_wal_ = false;                           // the replica was recovered from one
   replication::OutputGate gate_;
   replication::Barrier barrier_;
   replication::LogIndex released_;

@@ -76,8 +76,7 @@ void Audit::CheckSpool(const LineageEnd& end) const {
   if (!end.exact || !before_.remains) return;
   const Remains& remains = *before_.remains;
   HITLESS_RULE(OnlyTheLastPrimaryIsExact, remains.sound && remains.epoch.next() == record().lineage.first_epoch);
-  if (remains.mark.id == kNoWal) return;
-  HITLESS_RULE(OnlyTheLastWalIsExact, record().former && remains.mark.Reaches(record().former->wal));
+  HITLESS_RULE(NoWalIsExact, remains.mark.id == kNoWal);
 }
 
 void Audit::CheckSwap(const Record& next) const {

@@ -42,8 +42,7 @@ bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& 
 bool IsLastWholeState(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
                                     record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
-  return ended_with_its_epoch && remains.sound &&
-         (remains.mark.id == kNoWal || remains.mark.Reaches(record.former->wal));
+  return ended_with_its_epoch && remains.sound && remains.mark.id == kNoWal;
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

@@ -50,6 +50,8 @@ SegmentReader::Ending SegmentReader::ending() const {
   if (last_written == aftermath_.rend()) return Ending::kClean;
   const auto zeros = static_cast<size_t>(last_written - aftermath_.rbegin());
 
+  if (BeginsWithFlippedEntry(segment_, aftermath_)) return Ending::kCorrupt;
+
   const Position last_good = position_.value_or(Position{});
   for (ByteView rest = aftermath_; rest.size() > zeros; rest = rest.subspan(1)) {
     ByteView candidate = rest;

@@ -13,8 +13,8 @@ class SegmentReader {
  public:
   enum class Ending {
     kClean,
-    kTorn,     // by a crash in mid-write: what is missing was never reported durable, so nobody heard of it
-    kCorrupt,  // a later entry says that what is missing had been synced
+    kTorn,     // as by a crash in mid-write, of what nobody had heard of; wide damage to the last sync looks the same
+    kCorrupt,  // a later entry says that what is missing had been synced, or one bit of it has flipped
   };
 
   explicit SegmentReader(uint64_t segment) : segment_(segment) {}

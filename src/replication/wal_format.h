@@ -45,5 +45,8 @@ using WalEntry = std::variant<SegmentHeader, WalBatch>;
 void AppendEntry(Bytes& out, uint64_t segment, const WalEntry& entry);
 // Returns nothing if the record is damaged.
 std::optional<WalEntry> DecodeEntry(uint64_t segment, const RawRecord& raw);
+// Whether `bytes` begin with an entry that is whole but for one bit. A write that was cut short hardly ever leaves
+// that.
+bool BeginsWithFlippedEntry(uint64_t segment, ByteView bytes);
 
 }  // namespace hitless::replication

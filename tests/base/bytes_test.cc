@@ -28,10 +28,12 @@ TEST(ByteBuffer, KeepsItsContentAsItGrowsAndCopiesToTheExactSize) {
 TEST(Payload, HasOneChecksumHoweverItIsCutAndWheneverItIsTaken) {
   const Payload whole(AsBytes("123456789"));
   const Payload cut_before = whole.Cut(4);
-  EXPECT_EQ(whole.checksum(), 0xe3069283);
-  EXPECT_EQ(cut_before.checksum(), 0xe3069283);
-  EXPECT_EQ(whole.Cut(2).checksum(), 0xe3069283);
-  EXPECT_EQ(Payload::Join({Payload(AsBytes("1234")), Payload(AsBytes("56789"))}).checksum(), 0xe3069283);
+  constexpr uint32_t kChecksum =
+      0x67a17dff;  // The low half of its XXH3. Two versions reuse payloads only if they agree.
+  EXPECT_EQ(whole.checksum(), kChecksum);
+  EXPECT_EQ(cut_before.checksum(), kChecksum);
+  EXPECT_EQ(whole.Cut(2).checksum(), kChecksum);
+  EXPECT_EQ(Payload::Join({Payload(AsBytes("1234")), Payload(AsBytes("56789"))}).checksum(), kChecksum);
 }
 
 }  // namespace

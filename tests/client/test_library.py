@@ -70,14 +70,14 @@ def test_the_next_instance_goes_on_from_the_checkpoint(near, peer, attach):
     assert second.next(hitless.Message) == hitless.Message(up.association, b"seen", maybe_seen=True)
 
 
-def test_a_gateway_that_restarts_from_its_wal_goes_unnoticed(folder, near, peer, attach):
+def test_a_gateway_that_restarts_from_its_wal_costs_only_a_notice(folder, near, peer, attach):
     application = attach(near.address, key_file=folder / "app.key")
     association = application.next(hitless.Up).association
     near.kill()
     application.client.send(hitless.Message(association, b"while it was down"))
     near.start()
     assert peer.next(hitless.Message).payload == b"while it was down"
-    assert application.client.receive(0) == []
+    assert [type(event) for event in application.client.receive(0)] == [hitless.WalResumed]
 
 
 def test_a_gateway_that_restarts_with_nothing_is_reported(folder, near, peer, attach):

@@ -192,7 +192,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSent) {
   a().End(id);
   application.Send(id, "repeated");
   Run(100ms);
-  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("wal resumed", "down 1", "unknown repeated"));
 }
 
 TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
@@ -212,7 +212,7 @@ TEST_F(Sends, OneThatAWalMayHaveForgottenIsNotCalledNeverSentByASuccessor) {
   b().Serve(now, kFirst, {2}, standby.log);
   application.Send(id, "repeated");
   Run(100ms);
-  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("down 1", "unknown repeated"));
+  EXPECT_THAT(application.Receive(), ::testing::UnorderedElementsAre("wal resumed", "down 1", "unknown repeated"));
 }
 
 TEST_F(Sends, InvalidOnesAreRefusedByTheLibrary) {

@@ -45,6 +45,7 @@ std::string Line(const client::Event& event) {
       [](const client::Answered& answered) {
         return fmt::format("answered {} {}", answered.context, static_cast<int>(answered.answer));
       },
+      [](const client::WalResumed&) -> std::string { return "wal resumed"; },
       [](const client::Reachability& news) { return news.reachable ? "reachable" : "unreachable: " + news.reason; },
       [](const client::Refused& refused) { return "refused: " + refused.reason; }};
   return std::visit(describe, event.what) + (event.maybe_seen ? " (seen?)" : "");

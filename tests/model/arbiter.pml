@@ -9,7 +9,6 @@ typedef Record {
   unsigned primary_incarnation : 4;
   unsigned standby_incarnation : 4; /* of the other side, or NOBODY */
   unsigned replaced_epoch : 4;      /* what a cold start put an end to */
-  unsigned replaced_wal : 4;
   bit foreign;                      /* found in a wiped or restored store, not written to it */
   bit knocked;                      /* the revision before, written again by a joining node */
 }
@@ -33,7 +32,6 @@ inline Copy(to, from) {
   to.primary_incarnation = from.primary_incarnation;
   to.standby_incarnation = from.standby_incarnation;
   to.replaced_epoch = from.replaced_epoch;
-  to.replaced_wal = from.replaced_wal;
   to.foreign = from.foreign;
   to.knocked = from.knocked
 }

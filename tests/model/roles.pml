@@ -30,8 +30,8 @@ inline Restart() {
   self.foreign = 0
 }
 
-/* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory, and the
-   WAL that the record named last, make an exact spool. Any other is at least once, which claims nothing. */
+/* A copy whose lineage has ended goes to the spool, and is never served again. Only the last primary's memory makes an
+   exact spool. Any other is at least once, which claims nothing. */
 #ifdef WITHOUT_OnlyTheLastPrimaryIsExact
 #define HasLastWord (self.role == PRIMARY && known.lineage != self.lineage)
 #else
@@ -55,10 +55,10 @@ inline Promote() {
   self.gated_on = known.standby_incarnation
 }
 
-#ifdef WITHOUT_OnlyTheLastWalIsExact
+#ifdef WITHOUT_NoWalIsExact
 #define WalHasLastWord true
 #else
-#define WalHasLastWord (disk[me].wal == known.replaced_wal)
+#define WalHasLastWord false
 #endif
 
 /* A node decides that on the arbiter's own word, which it has asked for since it began to join. An older revision may

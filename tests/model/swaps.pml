@@ -117,6 +117,5 @@ inline Resume() {
 inline ColdStart() {
   DraftNewEpoch();
   draft.lineage = next;
-  draft.replaced_epoch = (self.foreign -> 0 : known.epoch);
-  draft.replaced_wal = (self.foreign -> 0 : known.wal)
+  draft.replaced_epoch = (self.foreign -> 0 : known.epoch)
 }

@@ -35,6 +35,93 @@ TEST_F(WalOnDisk, ConfirmsWhateverNumberItsSegmentsHaveReached) {
   EXPECT_TRUE(IsSackedWithin(1s));
 }
 
+TEST_F(WalOnDisk, MendsWhenRoomIsMadeALittleAtATime) {
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.Kill(Side::kB);
+  while (tsn < 200) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+  pair.RunFor(1s);
+  pair.disk_size = 0;
+  for (const auto& [segment, bytes] : pair.wal(Side::kA)) pair.disk_size += bytes.size();
+  ASSERT_FALSE(IsSackedWithin(2s));
+  for (int step = 0; step < 10; ++step, pair.RunFor(2s)) pair.disk_size += 100 * kKiB;
+  EXPECT_TRUE(IsSackedWithin(1s));
+}
+
+// Only the mailbox's owner can read a spool, and so free its room.
+TEST_F(WalOnDisk, KnownBugSpoolThatFillsTheDiskCanBeRead) {
+  pair.Form();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  pair.disk_full = true;
+  pair.Bid(Side::kA, {1}, kMiB);
+  pair.RunFor(5s);
+  EXPECT_EQ(pair.attachments, 1u);
+}
+
+// Nothing tells a WAL that has lost its last moments from one that has not.
+class OldWal : public WalOnDisk {
+ protected:
+  OldWal() {
+    pair.Form();
+    pair.Kill(Side::kB);
+    pair.RunFor(1s);
+    tag = pair.Open(Side::kA).value();
+    pair.Bid(Side::kA, {1}, /*credit=*/0);
+    EXPECT_TRUE(IsSackedWithin(2s));
+    const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+    pair.FromApplication(Side::kA, mailbox::frame::Credit{kMiB});
+    pair.RunFor(30ms);
+    seen = position(Side::kA).offered;
+    pair.Kill(Side::kA);
+    pair.wal(Side::kA) = earlier;
+  }
+  void Resume() {
+    pair.Start(Side::kA);
+    pair.RunFor(1s);
+    ASSERT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+    ASSERT_LT(position(Side::kA).offered, seen);
+  }
+  void EndLineage() {
+    pair.Start(Side::kB);
+    pair.RunFor(5s);
+    ASSERT_EQ(pair.node(Side::kB).status().reading.record->reason, pair::Reason::kColdStart);
+  }
+  mailbox::Position position(Side side) { return pair.node(side).copies().front()->mailboxes.PositionOf("echo"); }
+
+  mailbox::DeliveryNumber seen;
+};
+
+TEST_F(OldWal, MakesNoExactSpool) {
+  EndLineage();
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  EXPECT_GT(pair.spooled_bytes, 0u);
+  EXPECT_EQ(pair.exact_spools, 0u);
+}
+
+TEST_F(OldWal, ThatWasResumedLeavesNoExactSpoolEither) {
+  Resume();
+  pair.paused = Side::kA;
+  EndLineage();
+  pair.paused.reset();
+  pair.RunFor(1s);
+  EXPECT_GT(pair.spooled_bytes, 0u);
+  EXPECT_EQ(pair.exact_spools, 0u);
+}
+
+TEST_F(OldWal, HasWhatItForgotOfferingFlaggedThoughTheRolesChangeFirst) {
+  Resume();
+  pair.Start(Side::kB);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);
+  pair.RunFor(3s);
+  pair.Bid(Side::kB, {2}, /*credit=*/0);
+  pair.RunFor(1s);
+  ASSERT_EQ(position(Side::kB).owner.value, 2u);
+  EXPECT_GE(position(Side::kB).maybe_seen, seen);
+}
+
 class WalBesideItsStandby : public WalOnDisk {
  protected:
   WalBesideItsStandby() {

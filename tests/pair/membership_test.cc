@@ -359,13 +359,13 @@ TEST_F(Pair, RecordThatIsOnlyUnconfirmedIsNotConfirmedByAnEarlierEmptyReading) {
   EXPECT_EQ(b_->arbiter.confirmed_at(), kLongAgo);
 }
 
-TEST(IsLastWholeState, OnlyOfTheLastEpochAndOfAWalThatReachesTheRecordsLastMark) {
+TEST(IsLastWholeState, OnlyOfTheLastEpochAndNeverOfAWal) {
   const Lineage ended{.first_epoch = {1}};
   const Record cold_start{.epoch = {5}, .lineage = {.first_epoch = {3}}, .former = FormerLineage{ended, {7, 10}}};
-  EXPECT_TRUE(IsLastWholeState({ended, {2}, {7, 10}, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 10}, true}, cold_start));
   EXPECT_TRUE(IsLastWholeState({ended, {2}, {kNoWal}, true}, cold_start));
-  EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 10}, false}, cold_start));
-  EXPECT_FALSE(IsLastWholeState({ended, {1}, {7, 10}, true}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {2}, {kNoWal}, false}, cold_start));
+  EXPECT_FALSE(IsLastWholeState({ended, {1}, {kNoWal}, true}, cold_start));
   EXPECT_FALSE(IsLastWholeState({ended, {2}, {7, 9}, true}, cold_start));
   EXPECT_FALSE(IsLastWholeState({ended, {2}, {8, 10}, true}, cold_start));
 }

@@ -61,6 +61,19 @@ TEST_F(Segment, AnyFlippedBitInASyncedBatchIsCorruption) {
   }
 }
 
+TEST_F(Segment, AnyFlippedBitInTheLastBatchesIsCorruptionThoughNothingVouchesForThem) {
+  for (size_t at = starts_[3]; at < bytes_.size(); ++at) {
+    for (int bit = 0; bit < 8; ++bit) {
+      Bytes damaged = bytes_;
+      damaged[at] ^= 1 << bit;
+      const std::pair expected(at < starts_[4] ? 3 : 4, Ending::kCorrupt);
+      EXPECT_EQ(Read(damaged), expected) << at << ' ' << bit;
+      damaged.resize(4096);
+      EXPECT_EQ(Read(damaged), expected) << at << ' ' << bit << ", in a prepared segment";
+    }
+  }
+}
+
 TEST_F(Segment, NothingIsReadPastABatchThatIsMissingWhole) {
   bytes_.erase(bytes_.begin() + starts_[1], bytes_.begin() + starts_[2]);
   EXPECT_EQ(Read(bytes_), std::pair(1, Ending::kCorrupt));

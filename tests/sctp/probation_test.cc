@@ -11,7 +11,7 @@ class OnProbation : public ::testing::Test, protected GatewayAndPeer {
   void Resume(const Startup& startup = {}) {
     gateway.ResumeFromWal(startup);
     gateway.Flush();
-    peer.Take();
+    if (!peer.Take(kData).empty()) question = LastData().tsn;
   }
   // The peer has the gateway's SACK and answers its heartbeat, then times out and sends `number` again.
   void Resend(uint32_t number) {
@@ -22,13 +22,20 @@ class OnProbation : public ::testing::Test, protected GatewayAndPeer {
   }
   void ResumeWithSendsProven() {
     Resume();
-    peer.Send(peer.Sack(0));
+    Answer(0);
+  }
+  // With a SACK that lists the gateway's question as a duplicate.
+  void Answer(uint32_t cumulative) {
+    const wire::Sack sack{peer.gateway_initial_tsn + (int64_t{cumulative} - 1), peer.window, {}, {question}};
+    peer.Send([=](wire::Writer& writer) { sack.Write(writer); });
   }
   Inbox::Down Abort() {
     peer.Send(ScriptedPeer::Plain(kAbort));
     return inbox().downs.at(0);
   }
   bool condemned() { return gateway.engine().condemned(); }
+
+  wire::Tsn question;
 };
 
 TEST_F(OnProbation, NewSendsWaitUntilThePeerHasShownItsPosition) {
@@ -36,9 +43,28 @@ TEST_F(OnProbation, NewSendsWaitUntilThePeerHasShownItsPosition) {
   EXPECT_LT(LastData().tsn, peer.gateway_initial_tsn);
   Send(2);
   EXPECT_EQ(peer.Take(), Lines{});
-  peer.Send(peer.Sack(0));
+  Answer(0);
   EXPECT_EQ(peer.Take(), (Lines{"DATA 1", "DATA 2"}));
   EXPECT_FALSE(condemned());
+}
+
+TEST_F(OnProbation, SackFromBeforeTheFailureLetsNoNewSendOut) {
+  Resume();
+  Send(1);
+  peer.Send(peer.Sack(0));
+  ASSERT_EQ(peer.Take(kData).size(), 1u);
+  EXPECT_LT(LastData().tsn, peer.gateway_initial_tsn);
+  peer.Send(peer.Sack(1));
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PeerThatListsNoDuplicatesIsBelievedAfterManySacks) {
+  Resume();
+  Send(1);
+  for (int answers = 0; answers < 15; ++answers) peer.Send(peer.Sack(0));
+  EXPECT_EQ(peer.Take(kData).size(), 15u) << "each is a question";
+  peer.Send(peer.Sack(0));
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
 }
 
 TEST_F(OnProbation, ShutdownWhoseSackMayHaveBeenLostLetsNoNewSendOut) {
@@ -50,13 +76,15 @@ TEST_F(OnProbation, ShutdownWhoseSackMayHaveBeenLostLetsNoNewSendOut) {
   EXPECT_TRUE(condemned());
 }
 
-TEST_F(OnProbation, PeerThatAnswersOnlyWithShutdownIsBelievedInTheEnd) {
+TEST_F(OnProbation, NoNumberOfBareShutdownsLetsATsnBeUsedThatMayBeForgotten) {
   Resume();
   Send(1);
   for (int answers = 0; answers < 15; ++answers) peer.Send(peer.Shutdown(0));
   EXPECT_EQ(peer.Take(kData).size(), 15u) << "each is a question";
   peer.Send(peer.Shutdown(0));
-  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+  EXPECT_EQ(peer.Take(kData), Lines{});
+  EXPECT_EQ(inbox().downs.at(0), (Inbox::Down{id, CloseReason::kGatewayFailed, true, true}));
+  EXPECT_EQ(inbox().failed_sends.size(), 1u);
 }
 
 TEST_F(OnProbation, OldSendsAreResentFirstAndNewOnesWaitForAllOfThem) {
@@ -66,6 +94,9 @@ TEST_F(OnProbation, OldSendsAreResentFirstAndNewOnesWaitForAllOfThem) {
   peer.Send(peer.Sack(1));
   EXPECT_EQ(peer.Take(), (Lines{"DATA 2", "DATA 3"}));
   peer.Send(peer.Sack(3));
+  ASSERT_EQ(peer.Take(kData).size(), 1u);
+  EXPECT_LT(question = LastData().tsn, peer.gateway_initial_tsn);
+  Answer(3);
   EXPECT_EQ(peer.Take(), Lines{"DATA 4"});
 }
 
@@ -115,6 +146,19 @@ TEST_F(OnProbation, PeerThatDiscardsOurSacksCondemnsTheWal) {
   Resend(5);
   EXPECT_FALSE(condemned());
   Resend(5);
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PacketsFromBeforeTheFailureAcquitNothing) {
+  ResumeWithSendsProven();
+  for (const uint32_t late : {1, 1, 2}) peer.Send(peer.Data(late, "x"));
+  peer.Send(peer.Data(5, "x"));
+  for (int timeouts = 0; timeouts < 4 && !condemned(); ++timeouts) {
+    peer.Take();
+    peer.AnswerHeartbeat();
+    gateway.Advance(8s);
+    peer.Send(peer.Data(5, "x"));
+  }
   EXPECT_TRUE(condemned());
 }
 

@@ -43,6 +43,7 @@ typedef enum {
   HITLESS_ANSWERED = 11,
   HITLESS_PATH_CHANGED = 12,
   HITLESS_REACHABILITY = 13,
+  HITLESS_WAL_RESUMED = 14,
 } hitless_event_type;
 
 typedef enum {
@@ -177,7 +178,7 @@ typedef struct {
   uint16_t abort_cause; /* DOWN */
   uint64_t sequence;
   const hitless_progress* progress; /* RESUMED: the checkpoint of each of `associations` */
-  uint64_t generation;              /* RESUMED */
+  uint64_t generation;              /* RESUMED; WAL_RESUMED: its number */
   uint32_t workers;                 /* RESUMED */
 } hitless_event;
 

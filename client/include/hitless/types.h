@@ -245,6 +245,13 @@ struct Reachability {
   std::string reason;  // if not: what is wrong with each endpoint, such as that it refuses our key
 };
 
+// The gateway has restarted from its disk, at some time since the associations' lineage began. Nobody can prove that
+// the disk had the last moments before that. If it had not, a commit may be undone, and messages may be missing or come
+// again unflagged. Each process that owns the mailbox is told once of the latest such restart.
+struct WalResumed {
+  uint64_t number = 0;  // of that restart; keep it in your checkpoint, to tell whether a predecessor has dealt with it
+};
+
 enum class Answer {
   kDone,
   kNotPermitted,  // by the gateway's configuration
@@ -263,7 +270,7 @@ struct Answered {
 
 struct Event {
   std::variant<Message, Up, Down, SendFailed, Resumed, Deposed, Lost, Spooled, Accepted, Writable, Refused, Answered,
-               PathChanged, Reachability>
+               PathChanged, Reachability, WalResumed>
       what;
   bool maybe_seen = false;  // an earlier instance may have received it, but is not known to have committed it
   uint64_t sequence = 0;    // grows from one event of an association to the next; zero in the notices that follow Lost

@@ -31,6 +31,7 @@ from .events import (
     SendFailed,
     Spooled,
     Up,
+    WalResumed,
     Writable,
 )
 
@@ -63,5 +64,6 @@ __all__ = [
     "StateLost",
     "TimedOut",
     "Up",
+    "WalResumed",
     "Writable",
 ]

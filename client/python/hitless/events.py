@@ -149,6 +149,13 @@ class Refused(Event):
 
 
 @dataclass
+class WalResumed(Event):
+    """The gateway has restarted from its disk, which may have lacked the last moments."""
+
+    number: int
+
+
+@dataclass
 class Reachability(Event):
     reachable: bool
     reason: str
@@ -229,6 +236,7 @@ _CONVERTERS = {
     native.WRITABLE: lambda flat: Writable(flat.association),
     native.ANSWERED: lambda flat: Answered(flat.contexts[0], Answer(flat.answer)),
     native.REACHABILITY: lambda flat: Reachability(_has(flat, native.REACHABLE), flat.refusal.decode(errors="replace")),
+    native.WAL_RESUMED: lambda flat: WalResumed(flat.generation),
     native.REFUSED: lambda flat: Refused(flat.endpoint.decode(), flat.refusal.decode(errors="replace")),
 }
 

@@ -18,7 +18,7 @@ Association::Association(Context& context, const Tcb& tcb)
       heartbeats_(context, tcb, paths_),
       steerer_(context, tcb, paths_),
       closer_(context, tcb, paths_),
-      probation_(tcb.probation.inbound ? std::make_unique<InboundProbation>() : nullptr) {}
+      probation_(tcb.doubts_inbound() ? std::make_unique<InboundProbation>() : nullptr) {}
 
 void Association::Resume(Wakening wakening) {
   const bool in_backlog = wakening == Wakening::kByTraffic && context_.startup.missed_no_packets;
@@ -56,9 +56,10 @@ bool Association::MayLackCookieAck(Side from) const {
 void Association::FlushReceiver(Bundler& bundler) {
   const bool asks = probation_ && probation_->PollQuestion(context_.now);
   if (asks) receiver_.RequestSack();
+  receiver_.SetOnProbation(tcb_.probation.inbound || (probation_ && probation_->has_suspect(tcb_)));
   receiver_.Flush(bundler, sender_.has_unsent());
   if (asks) heartbeats_.Accompany(bundler, receiver_.reply_path());
-  if (probation_ && receiver_.hides_gaps()) *probation_ = {};  // The peer may now rightly resend anything.
+  if (probation_ && receiver_.hides_gaps()) probation_->OnGapsHidden();
 }
 
 void Association::ExpireTimers() {

@@ -104,7 +104,7 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
 Outcome Association::HearTestimony(wire::Tsn tsn) {
   using Verdict = InboundProbation::Verdict;
   const ReceivedTsns& received = tcb_.inbound.received;
-  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), received, context_.now);
+  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), tcb_, context_.now);
   if (verdict != Verdict::kOpen) probation_.reset();
   if (verdict != Verdict::kForgotten) return std::nullopt;
   return context_.Accuse(tcb_, "discards our SACKs, because it has had later ones");

@@ -22,6 +22,8 @@ class HoleWatch {
   // once. That once is needed: the outage before a resumption is just when both paths time out.
   static constexpr Duration kProbationTimeout = 90s;
 
+  void SetOnProbation(bool on_probation) { on_probation_ = on_probation; }
+  bool on_probation() const { return on_probation_; }
   bool hides_gaps() const { return hides_gaps_; }
   Instant deadline() const { return deadline_; }
 
@@ -36,7 +38,7 @@ class HoleWatch {
   bool Check(const Tcb& tcb, Instant now) {
     if (tcb.inbound.received.ranges().empty()) return false;
     if (deadline_ != kNever && now < deadline_) return false;
-    const bool probations_turn = hides_gaps_ && tcb.probation.inbound;  // A peer that discards our SACKs never reacts.
+    const bool probations_turn = hides_gaps_ && on_probation_;  // A peer that discards our SACKs never reacts.
     hides_gaps_ = deadline_ != kNever && !probations_turn;
     if (!hides_gaps_) highest_at_start_ = Wrap(tcb.inbound.received.highest());
     has_hidden_gaps_ |= hides_gaps_;
@@ -46,7 +48,7 @@ class HoleWatch {
 
  private:
   Duration Timeout(const Tcb& tcb) const {
-    if (tcb.probation.inbound && has_hidden_gaps_ && !hides_gaps_) return kProbationTimeout;
+    if (on_probation_ && has_hidden_gaps_ && !hides_gaps_) return kProbationTimeout;
     return tcb.steering.offered ? kTimeoutIfSteered : kTimeout;
   }
 
@@ -54,6 +56,7 @@ class HoleWatch {
   wire::Tsn highest_at_start_{};
   bool hides_gaps_ = false;
   bool has_hidden_gaps_ = false;
+  bool on_probation_ = false;
 };
 
 }  // namespace hitless::sctp

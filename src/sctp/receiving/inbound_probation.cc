@@ -10,13 +10,21 @@ constexpr uint8_t kDefiancesForProof = 2;
 
 }  // namespace
 
-InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, const ReceivedTsns& received, Instant now) {
-  if (tsn <= received.cumulative().next()) return Verdict::kSound;
+InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, const Tcb& tcb, Instant now) {
+  const ReceivedTsns& received = tcb.inbound.received;
+  if (!tcb.doubts_inbound()) return Verdict::kSound;
+  if (before_hole_ != received.cumulative()) {
+    *this = {};
+    before_hole_ = received.cumulative();
+  }
+  if (tsn <= before_hole_.next()) return Verdict::kOpen;
   // A chunk that we refused is rightly sent again, unless the peer has skipped further than we can acknowledge.
   const bool beyond_reach = tsn > received.highest().next() && !received.CanAdd(tsn);
-  if ((!received.Contains(tsn) && !beyond_reach) || (witness_ && tsn > *witness_)) return Verdict::kOpen;
+  if ((!received.Contains(tsn) && !beyond_reach) || (witness_ && tsn > *witness_ && !reneged_)) return Verdict::kOpen;
 
-  if (std::exchange(witness_, tsn) != tsn) {
+  repeated_ = repeated_ || witness_ == tsn;
+  if (std::exchange(witness_, tsn) != tsn || reneged_) {
+    reneged_ = false;
     defiances_ = 0;
   } else if (now >= heeded_from_) {
     if (++defiances_ == kDefiancesForProof) return Verdict::kForgotten;
@@ -26,6 +34,11 @@ InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, const ReceivedTsns& 
   asked_at_ = heeded_from_ = kNever;
   question_due_ = true;
   return Verdict::kOpen;
+}
+
+void InboundProbation::OnGapsHidden() {
+  reneged_ = true;
+  question_due_ = false;
 }
 
 bool InboundProbation::PollQuestion(Instant now) {

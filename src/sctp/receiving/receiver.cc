@@ -115,7 +115,7 @@ bool Receiver::DelaysSack() {
 
 // The probation needs to see at once what the peer makes of each SACK.
 bool Receiver::BrakesSack() {
-  braking_ = brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received) && !tcb_.probation.inbound;
+  braking_ = brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received) && !hole_watch_.on_probation();
   return braking_;
 }
 

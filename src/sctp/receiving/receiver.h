@@ -42,6 +42,7 @@ class Receiver {
   // `data_follows` in the same packet, probably.
   void Flush(Bundler& bundler, bool data_follows);
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
+  void SetOnProbation(bool on_probation) { hole_watch_.SetOnProbation(on_probation); }
   bool hides_gaps() const { return hole_watch_.hides_gaps(); }
   // Whether Flush would do nothing before the deadlines, if no DATA followed.
   bool CanSkipFlush();

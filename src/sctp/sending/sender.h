@@ -87,8 +87,8 @@ class Sender {
   // sender_probation.cc
   void AskPosition(Bundler& bundler);
   // Returns whether the acknowledgement fits what we remember.
-  bool HearTestimony(Tsn cumulative, const wire::Sack* sack);
-  bool IsShutdownWholeAnswer();
+  Outcome HearTestimony(Tsn cumulative, const wire::Sack* sack);
+  wire::Tsn Question() const;
 
   Context& context_;
   const Tcb& tcb_;
@@ -101,7 +101,7 @@ class Sender {
   bool fast_retransmit_due_ = false;
   bool position_unknown_;
   bool question_due_ = false;
-  uint8_t bare_shutdowns_ = 0;
+  uint8_t vague_answers_ = 0;
   bool timed_out_ = false;  // since the peer last acknowledged anything new
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it
   // Once for each timeout. Resending restarts the timer, and heartbeats must not keep it from ever expiring.

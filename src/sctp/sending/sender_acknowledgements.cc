@@ -36,8 +36,8 @@ Outcome Sender::Acknowledge(wire::Tsn wrapped, const wire::Sack* sack) {
   const OutboundPosition& position = tcb_.outbound.position();
   const Tsn cumulative = Unwrap(wrapped, position.acknowledged);
   if (cumulative < position.acknowledged) return std::nullopt;
-  if (tcb_.probation.outbound && !HearTestimony(cumulative, sack)) {
-    return context_.Accuse(tcb_, "has acknowledged sends that we do not remember");
+  if (tcb_.probation.outbound) {
+    if (Outcome outcome = HearTestimony(cumulative, sack); outcome || context_.condemned) return outcome;
   }
   if (cumulative >= position.horizon) {
     // The peer is broken, or we have been deposed and it has heard from our successor. We cannot tell which.

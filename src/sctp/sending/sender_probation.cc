@@ -8,9 +8,14 @@ namespace {
 
 // So far back that no packet under this TSN can still be about, and so it never has two contents.
 constexpr uint32_t kQuestionBehind = 1 << 24;
-constexpr uint8_t kBareShutdownsToBelieve = 16;
+constexpr uint8_t kMostQuestions = 16;
 
 }  // namespace
+
+// Each epoch has its own, so that no answer to an earlier one passes.
+wire::Tsn Sender::Question() const {
+  return {Wrap(outstanding_.horizon()).value - kQuestionBehind - context_.epoch.value % kQuestionBehind};
+}
 
 // Only DATA draws a SACK, and a duplicate draws one at once and is thrown away (RFC 9260, 6.2). It is timed like any
 // DATA.
@@ -20,7 +25,7 @@ void Sender::AskPosition(Bundler& bundler) {
   if (tcb_.has_said_goodbye() || !paths_.IsConfirmed(path)) return;
   if (!std::exchange(question_due_, false) && deadline() != kNever) return;
 
-  const wire::Data duplicate{.tsn = {Wrap(outstanding_.horizon()).value - kQuestionBehind},
+  const wire::Data duplicate{.tsn = Question(),
                              .unordered = true,
                              .immediate = true,
                              .payload = AsBytes("?")};
@@ -30,26 +35,27 @@ void Sender::AskPosition(Bundler& bundler) {
   if (destination.retransmit_at == kNever) destination.retransmit_at = context_.now + destination.rto.value();
 }
 
-// Returns false if the peer has more than the WAL knows to have been sent.
-bool Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
+Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   const Tsn horizon = outstanding_.horizon();
   const auto is_forgotten = [&](const wire::GapBlock& gap) { return cumulative + gap.end >= horizon; };
   if (cumulative >= horizon || (sack && std::any_of(sack->gaps.begin(), sack->gaps.end(), is_forgotten))) {
-    return false;
+    return context_.Accuse(tcb_, "has acknowledged sends that we do not remember");
   }
-  if (cumulative.next() == horizon && (sack || IsShutdownWholeAnswer())) {
-    context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
-  }
-  return true;
-}
+  if (cumulative.next() != horizon || (!sack && tcb_.state < State::kShutdownReceived)) return std::nullopt;
 
-// A peer that is shutting down may answer DATA with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2).
-// But the SACK that reports them can be lost by itself. So before any new TSN is used, we ask many times.
-bool Sender::IsShutdownWholeAnswer() {
-  if (tcb_.state < State::kShutdownReceived) return false;
-  if (!has_unsent() || ++bare_shutdowns_ >= kBareShutdownsToBelieve) return true;
+  // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be late.
+  const bool answers = sack && std::ranges::count(sack->duplicates, Question()) > 0;
+  const bool enough = ++vague_answers_ >= kMostQuestions;
+  // A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2). The
+  // SACK that reports them can be lost by itself, any number of times. So no new TSN is used on that word.
+  if (sack ? answers || enough : !has_unsent()) {
+    context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
+    return std::nullopt;
+  }
   question_due_ = true;
-  return false;
+  if (!enough) return std::nullopt;
+  constexpr std::string_view kWhy = "the peer does not show which TSNs it has";
+  return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)}};
 }
 
 }  // namespace hitless::sctp

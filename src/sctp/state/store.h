@@ -64,6 +64,7 @@ class Store {
   AssociationId next_id() const { return next_id_; }
   // A WAL may have forgotten sends to the associations before this one. It is zero if the lineage was never resumed.
   AssociationId first_since_wal() const { return first_since_wal_; }
+  bool was_resumed() const { return first_since_wal_ != AssociationId{}; }  // from a WAL, at any time in this lineage
 
   friend bool operator==(const Store& a, const Store& b);
 

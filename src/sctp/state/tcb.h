@@ -56,6 +56,7 @@ struct Tcb : Control {
         inbound(image.inbound),
         outbound(image.outbound, max_fragment_size()) {}
 
+  bool doubts_inbound() const { return probation.inbound || inbound.received.cumulative() < probation.gaps_until; }
   Image ToImage() const { return {*this, inbound, outbound.position(), probation}; }
   // The same, into memory that `image` has already.
   void CopyTo(Image& image) const {

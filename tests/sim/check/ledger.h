@@ -79,6 +79,7 @@ class Ledger : public Witness {
 
   bool IsOwed(uint32_t letter) const;  // to the application
   // A machine no longer has it. That may cost nothing in the end, but only by luck.
+  void OnToldOfWal() { told_of_wal_at_ = run_.now(); }
   void OnGivenUp(uint32_t letter);
   // The gateway has vouched for this letter, by a SACK or by accepting it, and it has yet to arrive.
   std::function<void(uint32_t)> on_vouched_for;
@@ -144,6 +145,7 @@ class Ledger : public Witness {
   void ConsumeFailure(const client::SendFailed& failure, const Occasion& occasion);
   void CheckStall(const Entry& entry, Conversation conversation);
   bool IsDestroyed(const Entry& entry) const;
+  bool IsToldOfWal() const;
   bool IsInboundSettled(const Entry& entry) const;
   bool IsOutboundSettled(const Entry& entry) const;
 
@@ -160,6 +162,7 @@ class Ledger : public Witness {
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.
   std::map<std::pair<Conversation, uint16_t>, std::map<Instant, uint32_t>> latest_from_spools_;
+  Instant told_of_wal_at_ = kLongAgo;
   Duration worst_stall_{};
 };
 

@@ -1,0 +1,21 @@
+# After an old WAL, things vanished without a word
+
+Review: B11. Status: mended.
+
+A WAL that has lost its last second looks like one whose machine lost power a second earlier. What it forgot cannot be brought back. But we claimed more than we knew, in five ways.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A commit, a message or an association vanished, and nobody was told | There was no notice unless a peer or the application knew better | The event `WalResumed`, to each process that owns the mailbox, through any change of roles | `tests/client/test_old_wal.py` |
+| Its spool was called exact | It had all that the record had heard of | No WAL is exact, nor any copy of a lineage that was resumed | `OldWal.MakesNoExactSpool`, `OldWal.ThatWasResumed*` |
+| `maybe_seen` was missing after a switchover | Only the primary that had resumed knew of it | The store knows | `OldWal.HasWhatItForgotOffering*` |
+| A TSN was used again | 16 bare SHUTDOWNs were believed, or one SACK that may have been late | The first end the association. A SACK must list our question as a duplicate | `OnProbation.NoNumberOfBareShutdowns*`, `OnProbation.SackFromBefore*` |
+| An association hung for good | One late DATA ended the inbound probation | Every hole is watched for 8,192 TSNs | `OnProbation.PacketsFromBefore*` |
+
+The simulator no longer excuses a false `exact`, and no longer waits for old packets to be gone. It excuses a forgotten message, send or flag only once the application has been told.
+
+**Cost.** The commonest spool is no longer exact, so its messages are flagged, and a stale standby's copy is read with it. A lineage that was once resumed flags a few more deliveries after later takeovers.
+The first new send may wait one more round trip, or 16 for a peer that lists no duplicates. A closing peer that never SACKs is aborted if sends are waiting. A resumed association takes the slower path for its first 8,192 TSNs.
+`Attached` has one more field; an older library ignores it, and so tells nobody.
+
+**What nobody can know.** The notice cannot say *what* is missing, and it comes after honest restarts too. A forgotten message that its peer sends again is still not flagged by itself.

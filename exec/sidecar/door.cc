@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <sys/un.h>
 
+#include <csignal>
 #include <random>
 
 namespace hitless::exec {
 namespace {
 
 constexpr size_t kMostSilent = 4096;
+constexpr size_t kMostSilentStrangers = 64;
 
 std::string RandomText() {
   std::random_device device;
@@ -16,6 +18,35 @@ std::string RandomText() {
 }
 
 Descriptor Spare() { return Descriptor(open("/dev/null", O_RDONLY | O_CLOEXEC)); }
+
+uid_t UserOf(const Descriptor& connection) {
+  ucred caller{.uid = static_cast<uid_t>(-1)};
+  socklen_t size = sizeof caller;
+  getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size);
+  return caller.uid;
+}
+
+// To close a stranger's connection releases whatever it has enclosed, and a lingering socket makes that wait for as
+// long as its maker likes. A signal ends the wait.
+void CloseWithoutWaiting(Descriptor connection) {
+  struct sigaction interrupt = {}, before = {};
+  interrupt.sa_handler = [](int) {};
+  sigaction(SIGURG, &interrupt, &before);
+  sigset_t urgent, mask;
+  sigemptyset(&urgent);
+  sigaddset(&urgent, SIGURG);
+  pthread_sigmask(SIG_UNBLOCK, &urgent, &mask);
+  sigevent to_us{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID};
+  to_us._sigev_un._tid = gettid();
+  timer_t timer{};
+  const itimerspec often{.it_interval = {.tv_nsec = 200'000}, .it_value = {.tv_nsec = 200'000}};
+  const bool timed = timer_create(CLOCK_MONOTONIC, &to_us, &timer) == 0;
+  if (timed) timer_settime(timer, 0, &often, nullptr);
+  connection = Descriptor();
+  if (timed) timer_delete(timer);
+  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+  sigaction(SIGURG, &before, nullptr);
+}
 
 }  // namespace
 
@@ -37,37 +68,69 @@ Door::Door(Poller& poller, Handler handler)
   poller_.Watch(listener_.get(), Poller::Source::kDoor);
 }
 
+Door::~Door() {
+  CloseWithoutWaiting(std::move(listener_));
+  for (auto& [number, silent] : silent_) CloseWithoutWaiting(std::move(silent.connection));
+}
+
 void Door::OnKnock() {
   Descriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
   if (!connection && errno == EMFILE) {
     spare_ = Descriptor();
-    Caller(Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC))).Finish(ENFILE);
+    Descriptor unlucky(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    users_.contains(UserOf(unlucky)) ? Caller(std::move(unlucky)).Finish(ENFILE)
+                                     : CloseWithoutWaiting(std::move(unlucky));
     spare_ = Spare();
   }
-  if (!connection || Hear(connection) || silent_.size() >= kMostSilent) return;
-  poller_.Watch(connection.get(), Poller::Source::kCaller, connection.get());
-  silent_.emplace(connection.get(), std::move(connection));
+  if (!connection || Hear(connection)) return;
+  const int number = connection.get();
+  const uid_t user = UserOf(connection);
+  poller_.Watch(number, Poller::Source::kCaller, number);
+  silent_.emplace(number, Silent{std::move(connection), user, ++arrivals_});
+  if (!users_.contains(user) || silent_.size() > kMostSilent) MakeRoom();
+}
+
+// The oldest goes of the user who has the most. A program that has just changed its user is a stranger for one call.
+void Door::MakeRoom() {
+  const bool is_full = silent_.size() > kMostSilent;
+  std::map<uid_t, size_t> counts;
+  size_t rivals = 0;
+  for (const auto& [number, silent] : silent_) {
+    if (is_full || !users_.contains(silent.user)) ++counts[silent.user], ++rivals;
+  }
+  if (rivals <= kMostSilentStrangers) return;
+  const auto rank = [&](const auto& entry) { return std::pair(counts[entry.second.user], ~entry.second.number); };
+  auto evicted = silent_.extract(std::ranges::max_element(silent_, {}, rank));
+  poller_.Forget(evicted.key());
+  CloseWithoutWaiting(std::move(evicted.mapped().connection));
 }
 
 void Door::OnRequest(int connection) {
   auto waiting = silent_.extract(connection);
   if (!waiting) return;
   poller_.Forget(connection);
-  Hear(waiting.mapped());
+  if (!Hear(waiting.mapped().connection)) CloseWithoutWaiting(std::move(waiting.mapped().connection));
 }
 
 // Returns false if the request has not come yet.
 bool Door::Hear(Descriptor& connection) {
   static std::array<uint8_t, kMaxArgument> argument;
   Request request;
+  // Nothing that a stranger encloses may become ours.
+  const ssize_t seen = recv(connection.get(), &request, sizeof request, MSG_DONTWAIT | MSG_PEEK);
+  if (seen < 0 && errno == EAGAIN) return false;
+  if (seen < static_cast<ssize_t>(sizeof request) || !std::ranges::equal(request.token, token_)) {
+    CloseWithoutWaiting(std::move(connection));
+    return true;
+  }
+  users_.insert(UserOf(connection));
   iovec pieces[] = {{&request, sizeof request}, {argument.data(), argument.size()}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
   Enclosure enclosure;
   enclosure.Expect(message);
   const ssize_t size = recvmsg(connection.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (size < 0) return errno != EAGAIN;
+  if (size < 0) return true;
   Descriptor enclosed(Enclosure::Of(message));
-  if (static_cast<size_t>(size) < sizeof request || !std::ranges::equal(request.token, token_)) return true;
   if (request.version != kChannelVersion) {
     Log("The preloaded library is of another version. Restart the program, to finish the upgrade.");
     return true;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "sidecar/caller.h"
 #include "sidecar/poller.h"
@@ -14,6 +15,7 @@ class Door {
   using Handler = std::function<void(Visit)>;
 
   Door(Poller& poller, Handler handler);
+  ~Door();
 
   bool is_open() const { return static_cast<bool>(listener_); }
   const std::string& address() const { return address_; }
@@ -23,7 +25,14 @@ class Door {
   void OnRequest(int connection);
 
  private:
+  struct Silent {
+    Descriptor connection;
+    uid_t user = 0;
+    uint64_t number = 0;  // in the order of arrival
+  };
+
   bool Hear(Descriptor& connection);
+  void MakeRoom();
 
   Poller& poller_;
   Handler handler_;
@@ -31,7 +40,9 @@ class Door {
   std::string token_;
   Descriptor listener_;
   Descriptor spare_;  // so that a caller can be told when we are out of descriptors
-  std::map<int, Descriptor> silent_;
+  std::map<int, Silent> silent_;
+  uint64_t arrivals_ = 0;
+  std::set<uid_t> users_{geteuid()};  // ours, and those who have shown the token
 };
 
 }  // namespace hitless::exec

@@ -12,6 +12,7 @@
 #include "host/config/parts.h"
 #include "host/kernel/bgp_messages.h"
 #include "host/kernel/layout.h"
+#include "host/kernel/rules.h"
 #include "host/spare/repertoire.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
@@ -166,6 +167,11 @@ absl::StatusOr<BirdView> AskBird(const host::Config& config, const std::vector<I
     }
   }
   return view;
+}
+
+Outcome GuardBird(const host::Config& config) {
+  const absl::Status status = config.bgp ? host::kernel::GuardRoutingDaemon(config.bgp->port) : absl::OkStatus();
+  return status.ok() ? Outcome(Exit::kDone) : status;
 }
 
 Outcome Bird(const host::Config& config) {

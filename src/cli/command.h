@@ -24,6 +24,7 @@ Outcome Run(const host::Config& config);
 Outcome Check(const host::Config& config);
 Outcome Clean(const host::Config& config, Format format);
 Outcome Bird(const host::Config& config);
+Outcome GuardBird(const host::Config& config);
 Outcome Status(const host::Config& config, bool watch, Format format);
 Outcome Switchover(const host::Config& config, const std::string& to, bool force, Format format);
 Outcome Drain(const host::Config& config, bool force, Format format);

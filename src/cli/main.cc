@@ -184,7 +184,10 @@ class CommandLine {
     init->callback([this] { outcome_ = Init(init_, format()); });
 
     Add("check", "Check a configuration file, naming the line and the mend for each mistake.", Check, About::kFile);
-    Add("bird", "Print this machine's bird.conf, for a routed site.", Bird, About::kFile);
+    Add(
+        "bird", "Print this machine's bird.conf, for a routed site.",
+        [this](Config config) { return guard_ ? GuardBird(config) : Bird(config); }, About::kFile)
+        ->add_flag("--guard", guard_, "Only keep other local users from bird's port, as is needed before bird starts");
     Add("run", "Run this machine's gateway, until SIGTERM. A primary switches over first. SIGHUP reloads.", Run,
         About::kFile);
     WithJson(Add(
@@ -353,6 +356,7 @@ class CommandLine {
   std::string reason_ = "no reason was given";
   std::string level_;
   bool json_ = false;
+  bool guard_ = false;
   bool watch_ = false;
   bool force_ = false;
   bool only_spares_ = false;

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "host/daemon/daemon.h"
 #include "host/daemon/ownership.h"
+#include "host/kernel/rules.h"
 #include "host/log.h"
 #include "host/spare/lookout.h"
 #include "host/spare/service_note.h"
@@ -46,6 +47,10 @@ absl::Status ServeInTurn(const host::Repertoire& repertoire, int signals) {
   std::error_code shown_by_the_next_step;
   std::filesystem::create_directories(host::SpareFolder(first.run_dir), shown_by_the_next_step);
   host::Log log(first.log_format, repertoire.name());
+  for (const host::Config& each : repertoire.pairs()) {
+    const absl::Status status = each.bgp ? host::kernel::GuardRoutingDaemon(each.bgp->port) : absl::OkStatus();
+    if (!status.ok()) return status;
+  }
   host::Lookout lookout(repertoire, log);
   if (absl::Status status = lookout.Start(); !status.ok()) return status;
 

@@ -1,7 +1,9 @@
 """A routed site, from `hitless init` to the router's table."""
 
 import signal
+import sys
 
+import pytest
 from rig import OFFICE, await_protection, eventually
 from test_setting_up import complaints
 
@@ -42,3 +44,27 @@ def test_routes_last_only_while_a_gateway_serves_and_doctor_knows_each_step(make
     eventually(lambda: next_hops() == {})
     stranger = site.b.host.run("curl", "--noproxy", "*", "-m", 0.3, "--interface", "127.0.0.2", "127.0.0.1:7414", "-v")
     assert "Trying" in stranger.stderr and "Connected" not in stranger.stderr
+
+
+# It opens a session with what stands for bird, runs its arguments, and says whether it can then still write.
+SQUATTER = """
+import select, socket, subprocess, sys, time
+bird = socket.create_server(("127.0.0.1", 7414))
+squatter = socket.create_connection(("127.0.0.1", 7414), source_address=("127.0.0.2", 0))
+session = bird.accept()[0]
+command = subprocess.Popen(sys.argv[1:], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+for _ in range(500):
+    squatter.send(b"x")
+    if not select.select([session], [], [], 0.5)[0]:
+        print("silenced")
+        break
+    session.recv(100), time.sleep(0.02)
+command.kill()
+"""
+
+
+@pytest.mark.parametrize("command", [("bird", "--guard"), ("spare",)], ids=["before-bird-starts", "on-an-idle-spare"])
+def test_no_local_user_reaches_bird_where_no_gateway_runs(make_site, command):
+    site = make_site(steering="adoption", peers=f"{ROUTED} --spares eth0,eth0")
+    result = site.a.host.run(sys.executable, "-c", SQUATTER, "hitless", *command, site.a.config)
+    assert result.stdout == "silenced\n", result.stderr

@@ -21,7 +21,8 @@ constexpr char kUnreachable6[] =
 // For an address that it no longer has, the host answers "no route" from another. Those bits quote the destination.
 constexpr char kNoRoute6[] = "icmpv6 type destination-unreachable @th,256,128 0x{:02x} counter drop\n";
 // Or any user of the machine could draw the addresses here while the gateway is down. Setting a mark takes a privilege.
-constexpr char kUnmarkedBgp[] = "ip daddr {} tcp dport {} tcp flags syn meta mark 0 counter drop\n";
+// It starves a session that was opened before the rule, too. Only the kernel's own resets have no socket to mark them.
+constexpr char kUnmarkedBgp[] = "ip daddr {} tcp dport {} tcp flags & rst == 0 meta mark 0 counter drop\n";
 // Adding the table first lets the deletion succeed whether or not it was there.
 constexpr char kTable[] = R"(
   add table inet {0}
@@ -85,6 +86,11 @@ absl::Status InstallRules(const Config& config) {
   // A kernel may be built without tables for ARP. Its operator must then set `arp_ignore`.
   const std::string rules = Ruleset(config);
   return ChangeRules(rules + ArpRuleset(config)).ok() ? absl::OkStatus() : ChangeRules(rules);
+}
+
+absl::Status GuardRoutingDaemon(uint16_t port) {
+  return ChangeRules(
+      fmt::format(kTable, fmt::format("hitless_bgp_{}", port), fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, port)));
 }
 
 absl::Status RemoveRules(const Config& config) {

@@ -10,6 +10,9 @@ namespace hitless::host::kernel {
 // a gateway that is dead or frozen.
 absl::Status InstallRules(const Config& config);
 
+// The one rule that a machine needs even while it holds no side. It stays until the machine restarts.
+absl::Status GuardRoutingDaemon(uint16_t port);
+
 absl::Status RemoveRules(const Config& config);
 
 // Nothing, if we may not look.

@@ -1,0 +1,16 @@
+# A local user could harm the sidecar, announce the addresses, or be any application
+
+Review: B25, X7. Status: mended.
+
+**How it showed.** `nobody` hung `hitless exec` with a lingering socket, used up its descriptors, and made its program's calls fail. On an idle spare it had bird announce both service addresses.
+
+**Cause.** The sidecar took what a request enclosed before it looked at the token, and dropped the newcomer when too many callers were silent. Only a running gateway guarded bird's port. The Unix socket never asked who was calling.
+
+**Fix.** The sidecar peeks at the token first, closes a stranger's connection under a timer whose signal ends any lingering, and drops the oldest silent caller of the user who has the most.
+A spare installs bird's rule, and so does `hitless bird --guard`, which the package runs before bird starts. The rule now also starves a session that was open before it. An `[[application]]` may name its `user`.
+
+**Test.** `tests/exec/test_strangers.py`, `test_no_local_user_reaches_bird_where_no_gateway_runs`, `ConnectionsTest.LocalUserIsOnlyTheApplicationThatNamesIt`. bird's drop-in has not been run under systemd.
+
+**Cost.** Two more system calls for each request to the sidecar. One new key and one new option. Without `user`, the socket's group is trusted as before. A machine that is only a spare has no file for the drop-in to read, and is guarded from when `hitless spare` starts.
+
+**Not taken.** A socket in a private folder is out of reach of a program that has changed its root, and an inherited one is closed by most daemons.

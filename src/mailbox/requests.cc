@@ -152,9 +152,16 @@ Requests::Outcome Requests::Check(const frame::Outgoing& outgoing) const {
   if (taken && !sending->on_probation && sending->queued >= frame::kSendBufferSlack * sending->buffer) {
     return Refusal{Fault::kOverrun, "an association's send queue is full"};
   }
-  const size_t held = taken ? service_.associations.outbound_bytes() : service_.store.failed_send_bytes();
-  if (held >= send_memory_.granted() + kSendMemorySlack) return Refusal{Fault::kOverrun, "the send memory is full"};
+  if (IsSendMemoryFull(taken)) return Refusal{Fault::kOverrun, "the send memory is full"};
   return {};
+}
+
+// An application is refused only for what it holds itself.
+bool Requests::IsSendMemoryFull(bool for_association) const {
+  const size_t own_limit = send_memory_.largest_part() + kSendMemorySlack;
+  if (!for_association) return mailbox_.failed_send_bytes() >= own_limit;
+  return service_.associations.outbound_bytes() >= send_memory_.granted() + kSendMemorySlack &&
+         service_.associations.OutboundBytesOf(application_) >= own_limit;
 }
 
 void Requests::Expect(std::span<const frame::Outgoing> sends) const {

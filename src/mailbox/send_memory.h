@@ -19,15 +19,18 @@ class SendMemory {
     const size_t excess = held > limit && most_allowed_ > limit ? std::min(held, most_allowed_)
                                                                 : 0;  // Any one of them may be the holder.
     part_ = limit / applications + excess;
+    largest_part_ = std::max(largest_part_, part_);
     granted_ = std::max(granted_, limit + excess * applications);
   }
 
   size_t part() const { return part_; }
+  size_t largest_part() const { return largest_part_; }
   size_t granted() const { return granted_; }
 
  private:
   size_t most_allowed_;
   size_t part_ = 0;
+  size_t largest_part_ = 0;
   size_t granted_ = 0;
 };
 

@@ -149,10 +149,4 @@ bool Store::lacks_deliveries() const {
                      [](const auto& entry) { return entry.second.lacks_deliveries(); });
 }
 
-size_t Store::failed_send_bytes() const {
-  size_t total = 0;
-  for (const auto& [application, mailbox] : mailboxes_) total += mailbox.failed_send_bytes();
-  return total;
-}
-
 }  // namespace hitless::mailbox

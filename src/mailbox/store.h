@@ -37,7 +37,6 @@ class Store : public sctp::User {
   const Mailbox* Find(std::string_view application) const;
   const Position& PositionOf(std::string_view application) const;  // all zero if it has no mailbox yet
   bool lacks_deliveries() const;
-  size_t failed_send_bytes() const;
 
   void OnUp(const std::string& application, const sctp::AssociationInfo& info) override;
   void OnMessage(const std::string& application, AssociationId id, sctp::Message message, sctp::Extent tsns) override;

@@ -13,10 +13,10 @@ class Refusals : public Site {
     a().Turn(now);
   }
 
-  void Attach() {
+  void Attach(uint64_t attachments = 1) {
     Write(frame::Hello{.application = "app"},
           frame::Attach{.term = 2, .instance = {7}, .credit = 999, .incumbent = true});
-    ASSERT_EQ(a().counters.attachments, 1);
+    ASSERT_EQ(a().counters.attachments, attachments);
   }
 
   void ExpectRefusedAndHarmless(std::string_view reason, const auto&... frames) {
@@ -53,6 +53,31 @@ TEST_F(Refusals, WordOfAllApplicationsEndsALineage) {
   connection = a().Accept();
   Write(frame::Hello{.application = "app"}, frame::LineageEnded{2});
   EXPECT_TRUE(a().server.saw_later_state());
+}
+
+class Hoarding : public Refusals {
+ protected:
+  // Another application sends to that association until it is refused. Then ours does as little as can be.
+  void ExpectOthersSendsToCostUsNothing(AssociationId theirs, AssociationId ours) {
+    a().config.send_memory = kMiB;
+    const ConnectionId our_connection = std::exchange(connection, a().Accept());
+    Write(frame::Hello{.application = "other"}, frame::Attach{.term = 2, .instance = {8}, .incumbent = true});
+    const Bytes large(kMiB);
+    for (RequestNumber number{1}; !a().pipes[connection].closed; number = number.next()) {
+      ASSERT_LT(number.value, 100u);
+      Write(frame::Send{number, {theirs, 0, large}});
+    }
+    connection = our_connection;
+    Attach(/*attachments=*/2);
+    Write(frame::Send{{1}, {ours, 0, AsBytes("letter")}});
+    EXPECT_FALSE(a().pipes[connection].closed);
+  }
+};
+
+TEST_F(Hoarding, FailedSendsOfOneApplicationDoNotLockOutAnother) { ExpectOthersSendsToCostUsNothing({999}, {998}); }
+
+TEST_F(Hoarding, QueuedSendsOfOneApplicationDoNotLockOutAnother) {
+  ExpectOthersSendsToCostUsNothing(a().replica->Open("other", 1024 * kMiB), id);
 }
 
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }

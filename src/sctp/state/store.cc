@@ -105,6 +105,7 @@ bool Store::On(const Closed& fact) {
   accounts_.Bequeath(fact.id, tcb->account, tcb->unread);
   accounts_.Leave(tcb->account);
   outbound_bytes_ -= tcb->outbound.bytes();
+  outbound_bytes_of_[tcb->application] -= tcb->outbound.bytes();
   queues_lacking_ -= tcb->outbound.lacks_sends();
   table_.Erase(fact.id);
   return true;
@@ -187,6 +188,11 @@ std::optional<Store::Sending> Store::SendingOf(AssociationId id) const {
                  .on_probation = tcb->probation.outbound,
                  .last_queued = position.last_queued,
                  .last_confirmed = position.last_confirmed};
+}
+
+size_t Store::OutboundBytesOf(std::string_view application) const {
+  const auto found = outbound_bytes_of_.find(absl::string_view(application.data(), application.size()));
+  return found == outbound_bytes_of_.end() ? 0 : found->second;
 }
 
 AssociationInfo Store::InfoOf(AssociationId id) const {

@@ -53,6 +53,7 @@ class Store {
   size_t inbound_bytes() const { return unread_bytes_ + held_bytes_; }
   size_t held_bytes() const { return held_bytes_; }
   size_t outbound_bytes() const { return outbound_bytes_; }
+  size_t OutboundBytesOf(std::string_view application) const;
 
   const TcbTable& table() const { return table_; }
   const Tombstones& tombstones() const { return tombstones_; }
@@ -113,6 +114,7 @@ class Store {
   size_t unread_bytes_ = 0;
   size_t held_bytes_ = 0;
   size_t outbound_bytes_ = 0;
+  absl::flat_hash_map<std::string, size_t> outbound_bytes_of_;  // by application
   size_t queues_lacking_ = 0;
 };
 

@@ -80,11 +80,12 @@ bool Store::On(const ChunkDiscarded& fact) {
 
 bool Store::ChangeSendQueue(Tcb* tcb, auto&& change) {
   if (!tcb || !tcb->is_up()) return false;
-  outbound_bytes_ -= tcb->outbound.bytes();
+  const size_t before = tcb->outbound.bytes();
   const bool lacked = queues_lacking_ > 0 && tcb->outbound.lacks_sends();
   const bool fits = change(tcb->outbound);
   if (lacked && !tcb->outbound.lacks_sends()) --queues_lacking_;
-  outbound_bytes_ += tcb->outbound.bytes();
+  outbound_bytes_ += tcb->outbound.bytes() - before;
+  outbound_bytes_of_[tcb->application] += tcb->outbound.bytes() - before;
   return fits;
 }
 

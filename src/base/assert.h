@@ -1,8 +1,30 @@
 #pragma once
 
+#include <stdexcept>
+#include <utility>
+
 namespace hitless {
 
 [[noreturn]] void AssertionFailed(const char* condition, const char* file, int line);
+
+struct BrokenInvariant : std::logic_error {
+  using std::logic_error::logic_error;
+};
+
+// While the innermost one on a thread says so, a failed assertion throws BrokenInvariant and does not end the process.
+// It is for code that changes only what can be thrown away.
+class AssertionsThrow {
+ public:
+  explicit AssertionsThrow(bool throws) : before_(std::exchange(now_, throws)) {}
+  AssertionsThrow(const AssertionsThrow&) = delete;
+  ~AssertionsThrow() { now_ = before_; }
+
+  static bool now() { return now_; }
+
+ private:
+  static inline thread_local bool now_ = false;
+  bool before_;
+};
 
 }  // namespace hitless
 

@@ -18,6 +18,7 @@ constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kPeersPerStep = 16;
 // Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
 constexpr size_t kMostPeers = 1024;
+constexpr double kRounding = 1e-6;  // of the fractions of a vote
 
 const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id) {
   const sctp::Tcb* const tcb = store.table().Find(id);
@@ -111,21 +112,28 @@ void RouteMonitor::Discover(const sctp::TcbTable& table) {
   uint64_t coins = context_.environment.Next();
   for (const size_t end = std::min(table.size(), next_place_ + kAssociationsPerStep); next_place_ < end; coins >>= 1) {
     const sctp::Tcb& tcb = table.At(next_place_++);
-    if (!sctp::TakesHeartbeats(tcb)) continue;
+    if (!sctp::TakesHeartbeats(tcb) || !sctp::IsTested(context_.config.sctp, tcb)) continue;
     const IpAddress& name = sctp::NameOfPeer(tcb);
     auto found = peers_.find(name);
     if (found == peers_.end())
       found = peers_.emplace(name, Peer{{pair::Comparison::Subject::kPeer, name}, tcb.id}).first;
     Peer& peer = found->second;
     peer.seen_at = context_.watch.awake();
+    peer.name = tcb.peer.name;
     if (peer.probed_at == kLongAgoAwake) peer.moment = pair::MomentInSecond(context_.environment.Next());
     if (std::exchange(peer.seen_in_pass, pass_) != pass_ || (coins & 1) != 0) peer.association = tcb.id;
-    if (peers_.size() > kMostPeers) peers_.erase(std::prev(peers_.end()));
+    if (peers_.size() > kMostPeers) ForgetOne();
   }
   if (next_place_ < table.size()) return;
   next_place_ = 0;
   absl::erase_if(peers_, [&](const auto& entry) { return !IsOfInterest(entry.second); });
   ++pass_;
+}
+
+// So that one switch with many addresses does not crowd out the others.
+void RouteMonitor::ForgetOne() {
+  const auto namesakes = [](const auto& entry) { return entry.second.namesakes; };
+  peers_.erase(std::prev(std::ranges::max_element(peers_.rbegin(), peers_.rend(), {}, namesakes).base()));
 }
 
 void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
@@ -181,9 +189,11 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, Peer& peer, const pair::
 // Each peer in turn, but for those that are known not to answer. Behind a lossy port they may all seem so for a moment.
 void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate) {
   auto next = peers_.upper_bound(last_in_trial_);
-  for (size_t tries = 0; tries < peers_.size(); ++tries, ++next) {
+  for (size_t tries = 0; tries < 2 * peers_.size(); ++tries, ++next) {
     if (next == peers_.end()) next = peers_.begin();
     Peer& peer = next->second;
+    const bool may_yield = peer.namesakes > 1 && tries < peers_.size();
+    if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
     const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
     if (!tcb || peer.addresses.empty()) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
@@ -222,7 +232,9 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
 void RouteMonitor::Publish() {
   pair::Coverage coverage{.testing = true};
   trial_.FillIn(coverage);
-  size_t answering = 0, only_small = 0;
+  std::map<std::string_view, size_t> namesakes;
+  for (const auto& [origin, peer] : peers_) namesakes[peer.name] += !peer.name.empty();
+  double answering = 0, only_small = 0;
   bool worse_by_size = false;
   for (auto& [name, peer] : peers_) {
     bool has_only_small = false;
@@ -237,12 +249,14 @@ void RouteMonitor::Publish() {
     for (const Address& address : peer.addresses) {
       if (address.mate_has_route) note(address.comparison, address.health.At(context_.watch));
     }
-    answering += health != Health::kSilent;
-    only_small += has_only_small;
+    peer.namesakes = std::max<size_t>(namesakes[peer.name], 1);
+    const double vote = 1.0 / static_cast<double>(peer.namesakes);
+    if (health != Health::kSilent) answering += vote;
+    if (has_only_small) only_small += vote;
     // It may be the first sign that this machine has lost them all.
     if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.reachability.ProbeNow();
   }
-  coverage.half_works = trial_.lossy() || (worse_by_size && 2 * only_small > answering);
+  coverage.half_works = trial_.lossy() || (worse_by_size && 2 * only_small > answering + kRounding);
   context_.coverage = coverage;
 }
 

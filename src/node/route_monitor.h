@@ -37,6 +37,8 @@ class RouteMonitor {
   struct Peer {
     pair::Comparison comparison;
     AssociationId association;  // any of its own will do
+    std::string name;           // in the configuration, if it has one
+    size_t namesakes = 1;       // with itself. They are one switch, and have one vote between them.
     uint64_t seen_in_pass = 0;
     AwakeTime probed_at = kLongAgoAwake;
     pair::MomentInSecond moment;
@@ -46,6 +48,7 @@ class RouteMonitor {
   };
 
   void Discover(const sctp::TcbTable& table);
+  void ForgetOne();
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
   bool IsDue(const Peer& peer, const pair::Coverage& mate) const;
   void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
@@ -61,7 +64,7 @@ class RouteMonitor {
   Context& context_;
   sctp::Prober& prober_;
   pair::LossTrial trial_{context_.watch};
-  absl::btree_map<IpAddress, Peer> peers_;  // by the first address
+  absl::btree_map<IpAddress, Peer> peers_;  // by NameOfPeer
   AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime parted_at_ = kLongAgoAwake;
   AwakeTime proof_due_at_ = kLongAgoAwake;

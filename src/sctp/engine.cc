@@ -12,6 +12,24 @@
 
 namespace hitless::sctp {
 
+namespace {
+
+// The store and the log are everybody's, so no fault in them can be contained.
+class UncontainedRecorder : public Recorder {
+ public:
+  explicit UncontainedRecorder(Recorder& recorder) : recorder_(recorder) {}
+
+  void Record(const Fact& fact) override {
+    const AssertionsThrow never(false);
+    recorder_.Record(fact);
+  }
+
+ private:
+  Recorder& recorder_;
+};
+
+}  // namespace
+
 struct Engine::Parts {
   const Tcb* FindIfUp(AssociationId id) const {
     const Tcb* const tcb = context.store.table().Find(id);
@@ -31,7 +49,8 @@ struct Engine::Parts {
 
 Engine::Engine(const Config& config, Epoch epoch, Store& store, Recorder& recorder, PacketSink& sink, Random& random,
                EventLog& log, Counters& counters, Instant now, const Startup& startup)
-    : parts_(new Parts{{config, store, recorder, sink, random, log, counters, epoch, startup, now, now}}) {}
+    : recorder_(std::make_unique<UncontainedRecorder>(recorder)),
+      parts_(new Parts{{config, store, *recorder_, sink, random, log, counters, epoch, startup, now, now}}) {}
 
 Engine::~Engine() = default;
 

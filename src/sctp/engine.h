@@ -70,6 +70,7 @@ class Engine {
 
  private:
   struct Parts;
+  std::unique_ptr<Recorder> recorder_;
   std::unique_ptr<Parts> parts_;
 };
 

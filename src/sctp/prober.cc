@@ -78,10 +78,9 @@ std::vector<const Tcb*> Prober::Draw(const TcbTable& table, size_t peers) {
   const uint64_t start = table.size() > 0 ? random_.Next() : 0;
   for (size_t draw = 0; draw < std::min(table.size(), kMostDraws) && acquainted.size() < peers; ++draw) {
     const Tcb& tcb = table.At((table.size() > kMostDraws ? random_.Next() : start / 2 + draw) % table.size());
-    const IpAddress& peer = NameOfPeer(tcb);
     if (!TakesHeartbeats(tcb) || RoutesToProbe(config_, config_.side, tcb).empty()) continue;
     std::vector<const Tcb*>& drawn = tcb.steering.HasReached(config_.side) ? acquainted : others;
-    const auto has_that_peer = [&](const Tcb* other) { return NameOfPeer(*other) == peer; };
+    const auto has_that_peer = [&](const Tcb* other) { return other->account.account == tcb.account.account; };
     if (absl::c_none_of(drawn, has_that_peer)) drawn.push_back(&tcb);
   }
   acquainted.insert(acquainted.end(), others.begin(), others.end());

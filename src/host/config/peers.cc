@@ -57,6 +57,7 @@ void ReadNamedPeer(Section& section, std::string_view name, sctp::Config& config
   }
   ReadPeerLimits(section, "max_associations", "receive_memory", peer.limits);
   if (size_t most; section.Read("send_memory", most, 64 * kKiB, kMostMemory)) peer.send_memory = most;
+  section.Read("self_test", peer.self_test);
   for (const sctp::NamedPeer& other : config.peers) {
     for (const IpNetwork& ours : peer.addresses) {
       const auto overlaps = [&](const IpNetwork& theirs) {
@@ -191,6 +192,7 @@ void ReadPermits(Section& file, const Groups& groups, Config& config) {
 }  // namespace
 
 void ReadPeers(Section& file, Config& config) {
+  config.node.sctp.contains_faults = true;
   Groups groups = {{"default", {}}};
   file.EachNamed("group", [&](std::string_view name, Section& section) {
     sctp::PeerGroup& group = groups[std::string(name)];

@@ -32,6 +32,22 @@ std::string Explain(const Ending& ending) {
 
 }  // namespace
 
+// The survivor runs the same code and gets the same packets, so a crash that a peer can cause would take both machines.
+// An Association changes the store only by whole facts, and all else that it changes goes with it.
+Outcome AssociationTable::Contain(const Tcb& tcb, auto&& work) {
+  try {
+    const AssertionsThrow scope(context_.config.contains_faults);
+    return work();
+  } catch (const BrokenInvariant& fault) {
+    context_.log.Write(Severity::kAlarm, "engine_fault",
+                       fmt::format("A bug of the gateway's ends {}. Please report it: {}", NameOf(tcb), fault.what()));
+    entries_.Erase(tcb.id);
+    constexpr std::string_view kWhy = "the gateway has a bug";
+    return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kUserInitiatedAbort},
+                  /*state_in_doubt=*/true};
+  }
+}
+
 AssociationTable::Entry& AssociationTable::Add(const Tcb& tcb) {
   return entries_.Add(tcb.id, std::make_unique<Entry>(context_, tcb));
 }
@@ -72,13 +88,14 @@ Association& AssociationTable::Attend(const Tcb& tcb, Association::Wakening wake
 }
 
 Outcome AssociationTable::OnPacket(const Tcb& tcb, const Incoming& incoming) {
-  return Wake(tcb).association.OnPacket(incoming);
+  Association& association = Wake(tcb).association;
+  return Contain(tcb, [&] { return association.OnPacket(incoming); });
 }
 
 bool AssociationTable::TakePredicted(const Tcb& tcb, const Incoming& incoming) {
   Entry* const entry = entries_.Find(tcb.id);
   if (!entry || !entry->association.IsPredicted(incoming)) return false;
-  if (const Outcome outcome = entry->association.OnPredictedPacket(incoming)) {
+  if (const Outcome outcome = Contain(tcb, [&] { return entry->association.OnPredictedPacket(incoming); })) {
     Close(tcb, *outcome);
   } else if (!entry->queued && entry->association.CanSkipFlush()) {
     Schedule(*entry, /*lingering=*/false);
@@ -237,10 +254,11 @@ Instant AssociationTable::Flush(Duration linger) {
     if (!found) continue;
     Entry& entry = *found;
     entry.queued = false;
-    if (const Outcome outcome = entry.association.Flush()) {
+    const Tcb& tcb = entry.association.tcb();
+    if (const Outcome outcome = Contain(tcb, [&] { return entry.association.Flush(); })) {
       closed = true;
-      sends_returned += entry.association.tcb().outbound.sends().size();
-      Close(entry.association.tcb(), *outcome);
+      sends_returned += tcb.outbound.sends().size();
+      Close(tcb, *outcome);
     } else {
       Schedule(entry, linger > 0ms);
     }

@@ -60,6 +60,7 @@ class AssociationTable {
   };
   static constexpr size_t kKeptInQueues = 4096;
 
+  Outcome Contain(const Tcb& tcb, auto&& work);
   Entry& Add(const Tcb& tcb);
   Entry& Wake(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
   void Enqueue(Entry& entry, AssociationId id);

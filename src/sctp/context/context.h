@@ -64,6 +64,7 @@ struct Context {
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0) {
     ++counters.packets_sent;
     work += work::kPacketSent;
+    const AssertionsThrow never(false);
     sink.Send({route, sealed_packet, may_wait, dscp});
   }
 

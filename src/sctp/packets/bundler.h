@@ -30,7 +30,9 @@ class Bundler {
   Bundler(Context& context, const Control& control) : context_(context), control_(control) {}
   Bundler(const Bundler&) = delete;
   Bundler& operator=(const Bundler&) = delete;
-  ~Bundler() { EndPacket(); }
+  ~Bundler() noexcept(false) {
+    if (packet_ && std::uncaught_exceptions() == 0) EndPacket();  // A fault may have left it half written.
+  }
 
   // Makes room for a chunk of `size` bytes, which the caller then writes.
   wire::Writer& Add(const Route& route, wire::ChunkType type, size_t size, bool may_wait = false);

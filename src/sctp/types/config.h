@@ -83,6 +83,7 @@ struct NamedPeer {
   std::vector<IpNetwork> addresses;
   PeerLimits limits;
   std::optional<size_t> send_memory;  // The client library keeps to this one, so no association records it.
+  bool self_test = true;
 };
 
 // What an application may listen on, and connect to, at run time. The first that fits gives the terms.
@@ -116,6 +117,8 @@ struct Config {
   std::vector<NamedPeer> peers;
   PeerLimits peer_limits;  // of those without a name
   std::optional<size_t> peer_send_memory;
+  // A broken invariant in one association's volatile state ends that association. Tests would rather crash.
+  bool contains_faults = false;
   Duration clock_origin{};  // the Unix time at which the node's clock read zero; only to tell the operator
 };
 

@@ -98,13 +98,17 @@ class Gateway : Recorder, PacketSink, Random, EventLog {
   std::vector<SentPacket> sent;
   std::vector<std::string> events;
   std::function<void(const Fact&)> before_fact;
+  std::function<void()> before_event = [] {};
 
  private:
   void Record(const Fact& fact) override;
   void Send(const Datagram& datagram) override;
   void SendAfterBarrier(const Datagram& datagram) override;
   uint64_t Next() override { return generator_(); }
-  void Write(Severity, std::string_view event, std::string_view) override { events.emplace_back(event); }
+  void Write(Severity, std::string_view event, std::string_view) override {
+    before_event();
+    events.emplace_back(event);
+  }
   void Promote(const Startup& startup);
   void StartEngine(const Startup& startup);
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <pcap/pcap.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <set>
 
@@ -124,6 +125,11 @@ Outcome Capture(const host::Config& config, const Selection& selection, const Ca
   }
   const absl::StatusOr<Handle> handle = Open(config);
   if (!handle.ok()) return handle.status();
+  // It holds subscribers' messages. A file that is there already may have been open to all.
+  umask(077);
+  if (std::error_code none; options.file != "-" && std::filesystem::is_regular_file(options.file, none)) {
+    chmod(options.file.c_str(), 0600);
+  }
   const std::unique_ptr<pcap_dumper_t, void (*)(pcap_dumper_t*)> file(
       pcap_dump_open(handle->get(), options.file.c_str()), pcap_dump_close);
   if (!file) return absl::UnavailableError(pcap_geterr(handle->get()));

@@ -49,6 +49,15 @@ class AdminTest : public LoopbackPair {
 
 TEST_F(AdminTest, QueriesNeedNoKey) { EXPECT_EQ(Remote(Key{{1}}).Query("/echo?word=hi").value(), "hi"); }
 
+TEST_F(AdminTest, KnownBugPeerOnASharedInterfaceCannotReadTheStatus) {
+  Config config = ConfigOf(Side::kB);
+  config.node.sctp.peers = {{.name = "switch", .addresses = {*IpNetwork::Parse("127.0.0.1")}}};
+  AdminServer server(config.key, log_);
+  server.AddQuery("/status", [](const AdminRequest&) { return AdminReply{}; });
+  ASSERT_EQ(server.Start(config), absl::OkStatus());
+  EXPECT_FALSE(AdminClient::Remote(config, config.self()).Query("/status").ok());
+}
+
 TEST_F(AdminTest, CommandsRunOnlyWithThePairsKey) {
   EXPECT_TRUE(absl::IsFailedPrecondition(Remote(Key{{1}}).Command("/count").status()));
   EXPECT_EQ(Remote(config_.key).Command("/count").value(), "1");

@@ -16,6 +16,7 @@ struct End : Connections::Observer {
   }
   void OnOpened(Party, ConnectionId id, std::string who) override {
     opened = id;
+    ++times_opened;
     identity = who;
   }
   void OnBytes(Party, ConnectionId, ByteView bytes) override { Append(received, bytes); }
@@ -24,6 +25,7 @@ struct End : Connections::Observer {
 
   Connections connections;
   std::optional<ConnectionId> opened, closed;
+  size_t times_opened = 0;
   std::string identity;
   Bytes received;
   bool wants_requests = true;
@@ -31,8 +33,12 @@ struct End : Connections::Observer {
 
 class ConnectionsTest : public LoopbackPair {
  protected:
-  static FileDescriptor Connect(const SocketAddress& to) {
+  static FileDescriptor Connect(const SocketAddress& to, std::optional<IpAddress> from = std::nullopt) {
     FileDescriptor connected(socket(AF_INET, SOCK_STREAM, 0));
+    if (from) {
+      const SocketAddress source(*from, 0);
+      EXPECT_EQ(bind(connected.get(), source.raw(), source.size()), 0);
+    }
     EXPECT_EQ(connect(connected.get(), to.raw(), to.size()), 0);
     return connected;
   }
@@ -51,6 +57,19 @@ class ConnectionsTest : public LoopbackPair {
     const auto context = TlsContext::ForClient(name, key);
     const bool admitted = context->NewSession(connected.get())->Handshake() == TlsSession::Progress::kDone;
     return admitted ? std::move(connected) : FileDescriptor();
+  }
+
+  // It has not yet begun its handshake when many others connect, each from what `source` gives.
+  bool OutlastsFlood(const SocketAddress& to, const IpAddress& from, const std::function<IpAddress(int)>& source) {
+    const FileDescriptor slow = Connect(to, from);
+    std::vector<FileDescriptor> flood;
+    for (int number = 0; number < 100; ++number) flood.push_back(Connect(to, source(number)));
+    EXPECT_TRUE(RunUntil([&] { return IsClosed(flood[10]); }));
+    return !IsClosed(slow);
+  }
+  static bool IsClosed(const FileDescriptor& socket) {
+    char byte = 0;
+    return recv(socket.get(), &byte, 1, MSG_DONTWAIT) == 0;
   }
 
   void ExpectLinkRefused(const Config& dialler, std::string_view reason) {
@@ -227,6 +246,53 @@ TEST_F(ConnectionsTest, SilentStrangersDoNotKeepTheMateOut) {
   a.connections.OpenLink(pair::Network::kLink);
   EXPECT_TRUE(RunUntil([&] { return a.opened && b.opened; }));
   EXPECT_TRUE(log_.Has("too many others were waiting"));
+}
+
+TEST_F(ConnectionsTest, FloodDoesNotPushOutTheHandshakeOfADistantMateOrApplication) {
+  const Config config = ConfigOf(Side::kB);
+  End b(config, loop_, log_);
+  EXPECT_TRUE(OutlastsFlood({*config.self().link, config.ports.link}, *config.mate().link,
+                            [](int number) { return Address(100 + number); }));
+  EXPECT_TRUE(OutlastsFlood({config.self().management, config.ports.application}, Address(50),
+                            [](int) { return Address(51); }));
+}
+
+TEST_F(ConnectionsTest, OneApplicationLeavesConnectionsForAnother) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{"echo", Key{{1}}}, {"hoarder", Key{{2}}}};
+  End gateway(config, loop_, log_);
+  std::vector<FileDescriptor> hoard;
+  while (!log_.Has("connections are open already")) {
+    hoard.push_back(Attach(config, "hoarder", Key{{2}}));
+    ASSERT_TRUE(RunUntil([&] { return gateway.times_opened == hoard.size() || log_.Has("open already"); }));
+  }
+  const FileDescriptor application = Attach(config, "echo", Key{{1}});
+  EXPECT_TRUE(RunUntil([&] { return gateway.identity == "echo"; }));
+}
+
+TEST_F(ConnectionsTest, ReplacedKeyLosesItsConnectionAndNoOtherDoes) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{"echo", Key{{1}}}, {"other", Key{{2}}}};
+  End gateway(config, loop_, log_);
+  const FileDescriptor replaced = Attach(config, "echo", Key{{1}});
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  const ConnectionId first = *gateway.opened;
+  const FileDescriptor other = Attach(config, "other", Key{{2}}), local = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.times_opened == 3; }));
+  config.applications[0].key = Key{{3}};
+  ASSERT_TRUE(gateway.connections.acceptor().SetApplications(config).ok());
+  ASSERT_TRUE(RunUntil([&] { return gateway.closed.has_value(); }));
+  EXPECT_EQ(gateway.closed, first);
+}
+
+TEST_F(ConnectionsTest, LocalUserIsOnlyTheApplicationThatNamesIt) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{.name = "echo", .user = std::to_string(geteuid())}, {.name = "other"}};
+  End gateway(config, loop_, log_);
+  const FileDescriptor application = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  EXPECT_EQ(gateway.identity, "echo");
+  EXPECT_EQ(Credentials::Of(config).value()->IdentityOf(geteuid() + 1), std::nullopt);
 }
 
 TEST_F(ConnectionsTest, ApplicationIsKnownByItsOwnKeyAndNoOther) {

@@ -63,6 +63,23 @@ TEST_P(NarrowPath, GsoBatchThatDoesNotFitTheInterfaceGoesPacketByPacket) {
   }));
 }
 
+TEST_P(NarrowPath, PacketToAMulticastGroupIsNotTakenForOurs) {
+  const PeerSocket sender = Open(peer_, Address(kPeer), sctp::Transport::kIp);
+  const PeerSocket receiver = Open(a_, Address(kA), sctp::Transport::kIp);
+  const auto send = [&](const std::string& to, size_t size) {
+    const SocketAddress destination(*IpAddress::Parse(to), 0);
+    EXPECT_GT(sendto(sender.sender(0), Bytes(size).data(), size, 0, destination.raw(), destination.size()), 0);
+  };
+  ReceiveSpace space;
+  EXPECT_TRUE(Eventually([&] {
+    send(ipv4() ? "224.0.0.1" : "ff02::1", 100);
+    send(Address(kA), 200);
+    return receiver.Receive(PeerSocket::Queue::kEstablished, space, [](std::span<const sctp::Datagram> datagrams) {
+      for (const sctp::Datagram& each : datagrams) EXPECT_EQ(each.packet.size(), 200u);
+    }) > 0;
+  }));
+}
+
 TEST_P(NarrowPath, CarriesFullSizePacketsDirectlyOverIp) { EXPECT_TRUE(FullSizePacketArrives(sctp::Transport::kIp)); }
 
 }  // namespace

@@ -93,7 +93,10 @@ def test_capture_has_both_directions_of_the_chosen_association_and_no_other(site
     capture = site.folder / "one.pcap"
     assert site.a.ask("capture", "--id", chosen["id"], "--write", capture, "--packets", 4)["packets"] == 4
     assert set(sctp_ports_in(capture)) == {(10001, 2905), (2905, 10001)}
+    assert capture.stat().st_mode & 0o077 == 0
 
+    capture.chmod(0o644)
     site.b.ask("capture", "--write", capture, "--seconds", 1)
     assert {10000, 10001, 10002} <= {source for source, _ in sctp_ports_in(capture)}
+    assert capture.stat().st_mode & 0o077 == 0
     site.a.ask("capture", "--port", 1, "--write", capture, expect=1)

@@ -291,6 +291,10 @@ void ReadApplications(Section& file, Config& config) {
       section.Reject("name", "belongs to an earlier [[application]]; choose another");
     }
     if (Key key; section.Read("key_file", key)) application.key = key;
+    if (section.Read("user", application.user) &&
+        std::ranges::count(config.applications, application.user, &ApplicationConfig::user) > 0) {
+      section.Reject("user", "belongs to an earlier [[application]]; give each its own");
+    }
     config.applications.push_back(std::move(application));
   });
   file.Table("application_tls", [&](Section& section) {

@@ -86,6 +86,7 @@ struct Seat {
 struct ApplicationConfig {
   std::string name;
   std::optional<Key> key;  // without one it attaches with a certificate, or over the Unix socket
+  std::string user;        // who is this application on the Unix socket: a name or a number
 };
 
 enum class LogFormat { kText, kJson };

@@ -122,8 +122,11 @@ absl::StatusOr<PeerSocket> PeerSocket::Open(const IpAddress& local, sctp::Transp
 }
 
 absl::StatusOr<FileDescriptor> PeerSocket::NewSocket(uint16_t udp_port, bool shares_port) const {
-  return transport_ == sctp::Transport::kUdp ? BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, shares_port)
-                                             : BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  if (transport_ == sctp::Transport::kUdp) return BindSocket({local_, udp_port}, SOCK_DGRAM, IPPROTO_UDP, shares_port);
+  absl::StatusOr<FileDescriptor> socket = BindSocket({local_, 0}, SOCK_RAW, IPPROTO_SCTP);
+  // Or it would get what is sent to any group of the host's, whatever it is bound to (RFC 9260, 8.4).
+  if (socket.ok() && local_.family() == Family::kIpv6) SetOption(socket->get(), IPPROTO_IPV6, IPV6_MULTICAST_ALL, 0);
+  return socket;
 }
 
 absl::Status PeerSocket::Bind(Queue queue, uint16_t udp_port) {

@@ -76,6 +76,7 @@ Acceptor::~Acceptor() {
 }
 
 absl::Status Acceptor::Start(const Config& config) {
+  peers_side_.emplace(config.self());
   absl::Status status = SetApplications(config);
   status.Update(Listen(Party::kApplication, BindUnixSocket(config.application_socket())));
   status.Update(
@@ -102,15 +103,16 @@ void Acceptor::SetLinkKeys(const Config& config) {
 }
 
 absl::Status Acceptor::SetApplications(const Config& config) {
-  TlsContext::Identities identities;
-  for (const ApplicationConfig& application : config.applications) identities[application.name] = application.key;
-  const auto context = TlsContext::ForServer(std::move(identities), config.application_tls);
-  if (context.ok()) loop_.Post([this, context] { from_applications_ = *context; });
-  return context.status();
+  const auto credentials = Credentials::Of(config);
+  if (!credentials.ok()) return credentials.status();
+  const auto adopt = [this, credentials = *credentials] { on_credentials_(credentials_ = credentials); };
+  thread_.joinable() ? loop_.Post(adopt) : adopt();
+  return absl::OkStatus();
 }
 
 absl::Status Acceptor::Listen(Party party, absl::StatusOr<FileDescriptor> socket) {
   if (!socket.ok()) return socket.status();
+  PeersSide::Prepare(socket->get());
   if (listen(socket->get(), SOMAXCONN) != 0) return SystemError("listen");
   Listener& listener = listeners_.emplace_back();
   listener.party = party;
@@ -145,15 +147,46 @@ void Acceptor::Accept(const Listener& listener) {
     log_.Write(Severity::kAlarm, "accept_failed", std::string(SystemError("accept a connection").message()));
     return std::this_thread::sleep_for(10ms);  // It is still waiting, and would keep this thread spinning.
   }
-  if (remote.family() == AF_UNIX) {
-    return handler_({.party = listener.party, .stream = std::make_shared<Stream>(std::move(socket), nullptr)});
+  if (remote.family() == AF_UNIX) return AcceptLocal(std::move(socket));
+  const bool is_strangers = IsStrangers(listener.party, remote, socket.get());
+  MakeRoom(listener.party, is_strangers);
+  const bool is_link = listener.party == Party::kMate;
+  Handshake& handshake = Begin(listener.party, remote, std::move(socket), is_link ? from_mate_ : credentials_->tls());
+  handshake.is_strangers = is_strangers;
+  if (!is_link) handshake.credentials = credentials_;
+}
+
+void Acceptor::AcceptLocal(FileDescriptor socket) {
+  ucred caller{};
+  socklen_t size = sizeof caller;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size) != 0) return;
+  if (const std::optional<std::string> identity = credentials_->IdentityOf(caller.uid)) {
+    return handler_(
+        {Party::kApplication, {}, std::make_shared<Stream>(std::move(socket), nullptr), *identity, caller.uid});
   }
-  // The oldest makes room: an honest handshake is over long before it could become that.
-  const auto rival = [&](const Handshake& other) { return other.party == listener.party && !other.dialled; };
-  if (std::count_if(handshakes_.begin(), handshakes_.end(), rival) >= kMaxHandshakesPerParty) {
-    Fail(std::find_if(handshakes_.begin(), handshakes_.end(), rival), "too many others were waiting");
+  log_.Write(Severity::kWarning, "application_refused",
+             fmt::format("Refused the local user {}, who is no application's `user`.", caller.uid));
+}
+
+bool Acceptor::IsStrangers(Party party, const SocketAddress& remote, int socket) {
+  if (party == Party::kApplication) return peers_side_->Contains(socket);
+  return std::ranges::count(mate_addresses_, remote.address(), &SocketAddress::address) == 0;
+}
+
+// A flood can outrun any handshake, so it must push out only its own: strangers displace only strangers, and the oldest
+// handshake goes of the address that has the most.
+void Acceptor::MakeRoom(Party party, bool among_strangers) {
+  std::map<IpAddress, std::vector<Handshakes::iterator>> by_source;
+  const std::vector<Handshakes::iterator>* most = nullptr;
+  ptrdiff_t rivals = 0;
+  for (auto each = handshakes_.begin(); each != handshakes_.end(); ++each) {
+    if (each->party != party || each->dialled || each->is_strangers != among_strangers) continue;
+    ++rivals;
+    std::vector<Handshakes::iterator>& of_source = by_source[each->remote.address()];
+    of_source.push_back(each);
+    if (!most || of_source.size() > most->size()) most = &of_source;
   }
-  Begin(listener.party, remote, std::move(socket), listener.party == Party::kMate ? from_mate_ : from_applications_);
+  if (rivals >= kMaxHandshakesPerParty) Fail(most->front(), "too many others were waiting");
 }
 
 void Acceptor::Connect(ConnectionId id, pair::Network network) {
@@ -202,8 +235,9 @@ void Acceptor::Advance(Handshakes::iterator handshake) {
   handshake->watch.reset();  // Before the socket, which its next owner may close at once.
   absl::StatusOr<std::unique_ptr<Carrier>> carrier = CarrierFor(*handshake);
   if (!carrier.ok()) return Fail(handshake, std::string(carrier.status().message()));
-  Arrival arrival = {handshake->party, handshake->dialled,
-                     std::make_shared<Stream>(*std::move(carrier), std::move(handshake->session)), identity};
+  Arrival arrival = {.party = handshake->party, .dialled = handshake->dialled, .identity = identity};
+  if (handshake->credentials) arrival.proof = handshake->credentials->ProofOf(*handshake->session);
+  arrival.stream = std::make_shared<Stream>(*std::move(carrier), std::move(handshake->session));
   handshakes_.erase(handshake);
   handler_(std::move(arrival));
 }

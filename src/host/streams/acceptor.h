@@ -6,9 +6,10 @@
 
 #include "base/event_log.h"
 #include "base/names.h"
+#include "host/admin/peers_side.h"
 #include "host/loop/event_loop.h"
+#include "host/streams/credentials.h"
 #include "host/streams/stream.h"
-#include "host/streams/tls_context.h"
 #include "host/system/socket.h"
 
 namespace hitless::host {
@@ -23,12 +24,15 @@ class Acceptor {
     Party party;
     std::optional<ConnectionId> dialled;
     std::shared_ptr<Stream> stream;  // null if the dial failed
-    std::string identity;            // empty on the Unix socket
+    std::string identity;            // empty for a local user who may be any application
+    Credentials::Proof proof;        // of an application
   };
-  // Called on the acceptor's thread.
+  // Both are called on the acceptor's thread.
   using Handler = std::function<void(Arrival)>;
+  using CredentialsHandler = std::function<void(std::shared_ptr<const Credentials>)>;
 
-  Acceptor(EventLog& log, Handler handler) : log_(log), handler_(std::move(handler)) {}
+  Acceptor(EventLog& log, Handler handler, CredentialsHandler on_credentials)
+      : log_(log), handler_(std::move(handler)), on_credentials_(std::move(on_credentials)) {}
   ~Acceptor();
 
   // Listens, and starts the thread. The run_dir must be ours.
@@ -36,7 +40,6 @@ class Acceptor {
 
   // These three are for any thread.
   void Dial(ConnectionId id, pair::Network network);
-  // Later handshakes go by these applications and their credentials.
   absl::Status SetApplications(const Config& config);
   void SetLinkKeys(const Config& config);
 
@@ -50,9 +53,11 @@ class Acceptor {
     Party party;
     std::optional<ConnectionId> dialled;
     SocketAddress remote;
+    bool is_strangers = false;  // It comes from where no mate or application should be.
     Instant deadline;
     FileDescriptor socket;
     std::shared_ptr<const TlsContext> context;
+    std::shared_ptr<const Credentials> credentials;  // for an application
     std::unique_ptr<TlsSession> session;
     std::optional<Watch> watch;
   };
@@ -61,6 +66,9 @@ class Acceptor {
   absl::Status Listen(Party party, absl::StatusOr<FileDescriptor> socket);
   void Run();
   void Accept(const Listener& listener);
+  void AcceptLocal(FileDescriptor socket);
+  bool IsStrangers(Party party, const SocketAddress& remote, int socket);
+  void MakeRoom(Party party, bool among_strangers);
   void Connect(ConnectionId id, pair::Network network);
   Handshake& Begin(Party party, const SocketAddress& remote, FileDescriptor socket,
                    std::shared_ptr<const TlsContext> context);
@@ -71,12 +79,14 @@ class Acceptor {
 
   EventLog& log_;
   Handler handler_;
+  CredentialsHandler on_credentials_;
+  std::optional<PeersSide> peers_side_;
   std::array<SocketAddress, 2> own_addresses_;  // these two by Network
   std::array<SocketAddress, 2> mate_addresses_;
   uint8_t link_dscp_ = 0;
   std::shared_ptr<const TlsContext> to_mate_;
   std::shared_ptr<const TlsContext> from_mate_;
-  std::shared_ptr<const TlsContext> from_applications_;
+  std::shared_ptr<const Credentials> credentials_;
   EventLoop loop_;
   std::list<Listener> listeners_;
   Handshakes handshakes_;  // oldest first

@@ -7,7 +7,7 @@
 namespace hitless::host {
 namespace {
 
-constexpr size_t kMaxConnections = 512;
+constexpr size_t kMaxConnections = 768;  // One application may have half, which is well above its most workers.
 // The protocols above have windows of their own. These stop only a reader that ignores them.
 constexpr size_t kMaxLinkBacklog = 1024 * kMiB;
 constexpr size_t kMaxApplicationBacklog = 64 * kMiB;
@@ -27,7 +27,9 @@ Connections::Connections(unsigned io_threads, EventLoop& loop, EventLog& log, Ob
     : loop_(loop),
       log_(log),
       observer_(observer),
-      acceptor_(log, [this](Acceptor::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); }) {
+      acceptor_(
+          log, [this](Acceptor::Arrival arrival) { loop_.Post([this, arrival] { Adopt(arrival); }); },
+          [this](auto credentials) { loop_.Post([this, credentials] { OnCredentials(credentials); }); }) {
   if (io_threads > 1) thread_.emplace(std::move(spare_work));
 }
 
@@ -149,17 +151,41 @@ void Connections::Adopt(Acceptor::Arrival arrival) {
     const auto found = connections_.find(*arrival.dialled);
     if (found == connections_.end() || found->second.closed) return;
     if (!arrival.stream) return Drop(*arrival.dialled);
-  } else if (arrival.party == Party::kApplication && connections_.size() >= kMaxConnections) {
-    return log_.Write(Severity::kWarning, "application_refused",
-                      fmt::format("Refused an application: {} connections are open already.", kMaxConnections));
+  } else if (const auto why = arrival.party == Party::kApplication ? WhyRefuse(arrival) : std::nullopt) {
+    return log_.Write(Severity::kWarning, "application_refused", fmt::format("Refused an application: {}.", *why));
   }
   const ConnectionId id = arrival.dialled ? *arrival.dialled : (last_id_ = last_id_.next());
   Connection& connection = connections_[id];
   connection.party = arrival.party;
+  connection.identity = arrival.identity;
+  connection.proof = std::move(arrival.proof);
   connection.stream = std::move(arrival.stream);
   WatchCarrier(id, connection);
   ListForFlush(id, connection);
   observer_.OnOpened(arrival.party, id, std::move(arrival.identity));
+}
+
+// Each may have as many connections as it leaves free. Local users who may be any application count one by one.
+std::optional<std::string> Connections::WhyRefuse(const Acceptor::Arrival& application) const {
+  if (!credentials_->Admits(application.identity, application.proof)) return "its credential has just been replaced";
+  const size_t own = std::ranges::count_if(connections_, [&](const auto& entry) {
+    const Connection& other = entry.second;
+    return other.identity == application.identity && (!other.identity.empty() || other.proof == application.proof);
+  });
+  if (own + connections_.size() < kMaxConnections) return std::nullopt;
+  return fmt::format("{} connections are open already, {} of them its own", connections_.size(), own);
+}
+
+void Connections::OnCredentials(std::shared_ptr<const Credentials> credentials) {
+  credentials_ = std::move(credentials);
+  std::vector<ConnectionId> revoked;
+  for (const auto& [id, connection] : connections_) {
+    if (connection.party == Party::kMate || credentials_->Admits(connection.identity, connection.proof)) continue;
+    revoked.push_back(id);
+    log_.Write(Severity::kWarning, "application_refused",
+               fmt::format("Closed a connection of '{}', whose credential has been replaced.", connection.identity));
+  }
+  for (const ConnectionId id : revoked) Drop(id);
 }
 
 void Connections::OnReady(ConnectionId id) {

@@ -56,6 +56,8 @@ class Connections {
     }
 
     Party party;
+    std::string identity;
+    Credentials::Proof proof;
     std::shared_ptr<Stream> stream;  // null while it is being dialled
     std::optional<Watch> watch;      // These two are of its carrier, while the stream is not lent.
     std::optional<Watch> lifeline_watch;
@@ -74,6 +76,8 @@ class Connections {
   void Lend(ConnectionId id, Connection& connection);
   void WatchCarrier(ConnectionId id, Connection& connection);
   void Adopt(Acceptor::Arrival arrival);
+  std::optional<std::string> WhyRefuse(const Acceptor::Arrival& application) const;
+  void OnCredentials(std::shared_ptr<const Credentials> credentials);
   void OnReady(ConnectionId id);
   void Recall(ConnectionId id, Connection& connection);
   bool MayReadOn(Party party) const;
@@ -84,6 +88,7 @@ class Connections {
   EventLoop& loop_;
   EventLog& log_;
   Observer& observer_;
+  std::shared_ptr<const Credentials> credentials_;
   ConnectionId last_id_;
   bool applications_yield_ = false;
   std::map<ConnectionId, Connection> connections_;

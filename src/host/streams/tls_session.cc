@@ -33,6 +33,9 @@ TlsSession::TlsSession(SSL_CTX* context, int socket) : ssl_(SSL_new(context)) {
 
 TlsSession::~TlsSession() { SSL_free(ssl_); }
 
+// To OpenSSL, a pre-shared key resumes a session. Without one, it has verified a certificate.
+bool TlsSession::by_certificate() const { return !SSL_session_reused(ssl_); }
+
 TlsSession::Progress TlsSession::Handshake() {
   ERR_clear_error();
   const int error = SSL_get_error(ssl_, SSL_do_handshake(ssl_));
@@ -44,8 +47,7 @@ TlsSession::Progress TlsSession::Handshake() {
     if (failure_.empty()) failure_ = "TLS says: " + reason;
     return Progress::kFailed;
   }
-  // To OpenSSL, a pre-shared key resumes a session. Without one, it has verified a certificate.
-  if (!SSL_session_reused(ssl_)) {
+  if (by_certificate()) {
     const X509* certificate = SSL_get0_peer_certificate(ssl_);
     identity_ = certificate ? CommonName(certificate) : "";
   }

@@ -22,6 +22,7 @@ class TlsSession {
   Progress Handshake();
   // Who the other end has proved to be, once the handshake is done.
   const std::string& identity() const { return identity_; }
+  bool by_certificate() const;
   const std::string& failure() const { return failure_; }
 
   // A number that the two ends of this session share, and nobody else (RFC 8446, 7.5).

@@ -1,0 +1,59 @@
+#include "host/streams/credentials.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <pwd.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace hitless::host {
+namespace {
+
+std::optional<uid_t> FindUser(const std::string& name) {
+  if (uid_t number = 0; absl::SimpleAtoi(name, &number)) return number;
+  passwd entry, *found = nullptr;
+  std::vector<char> room(16 * kKiB);
+  getpwnam_r(name.c_str(), &entry, room.data(), room.size(), &found);
+  return found ? std::optional(found->pw_uid) : std::nullopt;
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const Credentials>> Credentials::Of(const Config& config) {
+  auto credentials = std::make_shared<Credentials>();
+  for (const ApplicationConfig& application : config.applications) {
+    credentials->keys_[application.name] = application.key;
+    if (application.user.empty()) continue;
+    const std::optional<uid_t> user = FindUser(application.user);
+    if (!user || !credentials->users_.emplace(*user, application.name).second) {
+      return absl::InvalidArgumentError(fmt::format("the `user` of application {}, {}, is unknown here or another's",
+                                                    application.name, application.user));
+    }
+  }
+  std::getline(std::ifstream(config.application_tls.ca_file), credentials->authorities_, '\0');
+  auto tls = TlsContext::ForServer(credentials->keys_, config.application_tls);
+  if (!tls.ok()) return tls.status();
+  credentials->tls_ = *std::move(tls);
+  return credentials;
+}
+
+Credentials::Proof Credentials::ProofOf(const TlsSession& session) const {
+  return session.by_certificate() ? Proof(authorities_) : Proof(keys_.at(session.identity()).value());
+}
+
+// Root and our own user can read every key anyway.
+std::optional<std::string> Credentials::IdentityOf(uid_t user) const {
+  if (const auto found = users_.find(user); found != users_.end()) return found->second;
+  return users_.empty() || user == 0 || user == geteuid() ? std::optional("") : std::optional<std::string>();
+}
+
+bool Credentials::Admits(const std::string& identity, const Proof& proof) const {
+  if (const uid_t* user = std::get_if<uid_t>(&proof)) return IdentityOf(*user) == identity;
+  const auto found = keys_.find(identity);
+  if (found == keys_.end()) return false;
+  if (const Key* key = std::get_if<Key>(&proof)) return found->second == *key;
+  return authorities_.find(std::get<std::string>(proof)) != std::string::npos;  // An authority may have been added.
+}
+
+}  // namespace hitless::host

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "small_pair.h"
+
 namespace hitless::node {
 namespace {
 
@@ -30,6 +32,37 @@ TEST(Doubt, DoesNotPassToTheNextLineage) {
   doubt.Watch({}, {7}, {.lineage = {.cluster_id = 1, .first_epoch = {1}}});
   doubt.Watch({}, {}, {.lineage = {.cluster_id = 1, .first_epoch = {3}}});
   EXPECT_FALSE(doubt.At({}));
+}
+
+class OneOfTwoApplications : public testing::Test {
+ protected:
+  OneOfTwoApplications() {
+    pair_.permits = {{.application = "other"}};
+    pair_.Form();
+    pair_.Open(Side::kA);
+  }
+
+  bool EndsTheLineageAt(Side side) {
+    EXPECT_EQ(pair_.node(side).Describe({}, 1).size(), 1u);
+    pair_.Dispute(side);
+    pair_.RunFor(200ms);
+    return pair_.node(side).Describe({}, 1).empty();
+  }
+
+  fuzz::SmallPair pair_;
+};
+
+TEST_F(OneOfTwoApplications, IsNotBelievedByAHealthyPair) { EXPECT_FALSE(EndsTheLineageAt(Side::kA)); }
+
+TEST_F(OneOfTwoApplications, IsBelievedByTheSuccessorOfAPrimaryThatResumed) {
+  for (const Side side : {Side::kB, Side::kA}) {
+    pair_.Kill(side);
+    pair_.RunFor(1s);
+  }
+  pair_.Form();
+  ASSERT_EQ(pair_.Switchover(Side::kA), std::nullopt);
+  pair_.RunFor(200ms);
+  EXPECT_TRUE(EndsTheLineageAt(Side::kB));
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ primary left at once, even with the last copy or a spool that was only in memory
 
 **Cause.** The daemon decided when to exit, by role and by the clock. It never asked who had the state, and the simulator never ran it.
 
-**Fix.** `node::Departure` decides, in the core. A node leaves when a mate that is not stopping has answered a fresh heartbeat as the primary of its lineage,
+**Fix.** `node::Departure` decides, in the core. A node leaves when a mate that is not stopping, and whose disk is not known to fail, has answered a fresh heartbeat as the primary of its lineage,
 or when its disk has all that it holds. A primary that cannot hand over takes no more input and writes the WAL that the record names, whoever else follows it.
 Any other node takes over if it can, and otherwise writes a provisional spool. The only limit is 30 s without progress of the disk: then it raises `stopped_unsaved` and fails.
 The daemon asks systemd for time while the node runs, so a gateway that hangs is still killed. That was tested against a socket, and not against systemd itself.

@@ -58,20 +58,24 @@ Departure::Step Departure::AsFollower(const Belongings& belongings) {
   return MayYetTakeOver() && waited < patience ? Step::kWait : Step::kSpool;
 }
 
-// One that is stopping too may have a disk that fails it.
 bool Departure::MateServesOurState() const {
   const std::optional<pair::Record>& record = context_.arbiter.record();
   const pair::NodeStatus& mate = context_.mate.node_status();
   return record && record->lineage == context_.membership.lineage_held() && context_.mate.alive() &&
-         mate.member == record->primary && mate.role == pair::Role::kPrimary && !mate.stopping;
+         mate.member == record->primary && mate.role == pair::Role::kPrimary && !MateMayNotKeepIt();
+}
+
+// Its disk has failed it, or it is stopping too and may yet find that it has.
+bool Departure::MateMayNotKeepIt() const {
+  const pair::NodeStatus& mate = context_.mate.node_status();
+  return mate.stopping || (mate.fitness.equipment.lacks_disk && !mate.has_whole_wal);
 }
 
 // As primary it can write a WAL, which keeps the associations too.
 bool Departure::MayYetTakeOver() const {
-  const pair::NodeStatus& mate = context_.mate.node_status();
-  const bool mate_saves = context_.mate.alive() && mate.role == pair::Role::kPrimary && mate.stopping;
+  const bool mate_is_primary = context_.mate.alive() && context_.mate.node_status().role == pair::Role::kPrimary;
   return context_.membership.role() == pair::Role::kStandby && !context_.membership.in_failsafe_mode() &&
-         !context_.arbiter.lost() && !mate_saves;
+         !context_.arbiter.lost() && !(mate_is_primary && MateMayNotKeepIt());
 }
 
 }  // namespace hitless::node

@@ -37,6 +37,7 @@ class Departure {
   Step AsPrimary(const Belongings& belongings);
   Step AsFollower(const Belongings& belongings);
   bool MateServesOurState() const;
+  bool MateMayNotKeepIt() const;
   bool MayYetTakeOver() const;
 
   Context& context_;

@@ -178,6 +178,8 @@ Instant Node::Turn(Instant now) {
   if (standby()) deadline = std::min(deadline, standby()->EndTurn());
   if (primary()) deadline = std::min(deadline, primary()->EndTurn());
   if (server_.Deliver()) deadline = std::min(deadline, now);
+  side_is_taken_ |= context_.membership.side_is_taken();
+  if (side_is_taken_) Stop(now);
   if (stopping() && Depart()) deadline = now;
   SpeakToMateAndArbiter();
   CountUnprotectedTime();

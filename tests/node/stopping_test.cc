@@ -51,6 +51,15 @@ TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswers) {
   EXPECT_EQ(pair.spooled_bytes, 0);
 }
 
+TEST_F(Stopping, StandbyDoesNotRelyOnAPrimaryWhoseDiskFails) {
+  pair.disk_full = true;
+  pair.RunFor(1min);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  pair.Stop(Side::kB);
+  EXPECT_EQ(AwaitExit(Side::kB), kSafe);
+  EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
+}
+
 TEST_F(Stopping, PrimaryHandsOverAndWritesNothing) {
   pair.Stop(Side::kA);
   EXPECT_EQ(AwaitExit(Side::kA, 400ms), kSafe);

@@ -164,7 +164,7 @@ class Returning : public SecondCopy {
     pair.paused.reset();
   }
 
-  // The first takes all the payloads from the old copy, and lacks only the snapshot's end. The others get one batch.
+  // The first takes all the payloads from the old copy, and lacks only the snapshot's end. The others get one fact.
   void AbandonCatchUps(int count) {
     int abandoned = 0;
     Bytes header;  // A batch is sent in two pieces.
@@ -180,7 +180,9 @@ class Returning : public SecondCopy {
       AppendRecord(end, SnapshotEnded{});
       const bool ends = batch->facts.size() >= end.size() && std::ranges::equal(batch->facts.last(end.size()), end);
       if (!ends && abandoned == 0) return;
-      if (ends) batch->facts = batch->facts.first(batch->facts.size() - end.size());
+      ByteView later_facts = batch->facts;
+      TakeRecord(later_facts);
+      batch->facts = batch->facts.first(batch->facts.size() - (abandoned == 0 ? end.size() : later_facts.size()));
       AppendRecord(changed, *batch);
       AppendRecord(changed, link::Dismissal{});
       bytes = changed;

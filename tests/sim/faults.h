@@ -31,6 +31,7 @@ class Faults {
   void Crash(Machine& machine);
   void PowerOff(Machine& machine);
   void Stop(Machine& machine);
+  void StopAsMateDies(Machine& machine);
   void StopBoth(Machine& machine);
   void Pause(Machine& machine);
   void HoldUpLoop(Machine& machine);

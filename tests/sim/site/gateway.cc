@@ -95,6 +95,9 @@ void Gateway::KeepTenure() {
 void Gateway::Exit() {
   if (!alive()) return;
   run_.Count(fmt::format("stop: left as {}", ToString(role())));
+  asked_to_stop_at_ = std::min(asked_to_stop_at_, run_.now());
+  // Nobody has asked for that, so the service manager starts it again.
+  if (node_->side_is_taken()) run_.After(250ms, [this] { machine_.StartGateway(); });
   if (node_->exit() == node::Node::Exit::kSafe) return machine_.around.copies.OnExit(machine_, asked_to_stop_at_);
   run_.Require(machine_.disk.was_full_since(asked_to_stop_at_), "a node gives up on a sound disk");
   machine_.around.copies.Strike(machine_, [this] { machine_.KillGateway(); });

@@ -20,4 +20,6 @@ The four mutants `stopping-*` bring back one way each.
 When both nodes stop, both write, and the standby's spool lies there until it has caught up again. Heartbeats have one more flag, `stopping`, which an earlier version
 ignores. A mate of that version still leaves as it used to.
 
+**A failed attempt.** At first a stopping standby still relieved a primary that gave way, and then handed the role back, for ever (1 seed of 8,000).
+
 **Not done.** A standby does not wait for its primary's WAL. So a primary that dies just after its standby has left is a double failure, as before.

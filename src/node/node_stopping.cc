@@ -7,7 +7,9 @@ namespace hitless::node {
 
 void Node::Stop(Instant now) {
   context_.watch.Advance(now);
-  if (!departure_) departure_.emplace(context_);
+  if (stopping()) return;
+  departure_.emplace(context_);
+  context_.membership.BeginStopping();
 }
 
 // Returns whether it has begun something that the next turn must carry on.

@@ -68,6 +68,20 @@ TEST_F(Stopping, PrimaryHandsOverAndWritesNothing) {
   EXPECT_TRUE(pair.wal(Side::kA).empty());
 }
 
+TEST_F(Stopping, RoleIsNotTakenBackFromASuccessorThatGivesWay) {
+  pair.on_heartbeat = [](Bytes& bytes) {
+    ByteView rest = bytes;
+    pair::Heartbeat heartbeat = DecodeRecordAs<pair::Heartbeat>(TakeRecord(rest).value()).value();
+    pair::NodeStatus& said = heartbeat.node_status;
+    said.gives_way = said.member.side == Side::kB && said.role == Role::kPrimary;
+    bytes.clear();
+    AppendRecord(bytes, heartbeat);
+  };
+  pair.Stop(Side::kA);
+  EXPECT_EQ(AwaitExit(Side::kA), kSafe);
+  EXPECT_EQ(pair.node(Side::kB).status().reading.record->epoch, Epoch{2});
+}
+
 TEST_F(Stopping, PrimaryWithoutTheArbiterWritesItsWalThoughItHasAStandby) {
   pair.arbiter_away = true;
   pair.RunFor(3s);

@@ -5,6 +5,7 @@ Review: B35. Status: partly mended.
 | --- | --- | --- |
 | An exact spool gave an association's old checkpoint, and left out messages after it. | The library put in only the application's checkpoint. | It keeps each association's last one too. |
 | An exact spool repeated what another worker had committed. | A library knows only its own last commits. | Workers are never told `exact`. The repeat stays, under the same name. |
+| So did a twin's, when the last owner had been cut off with its primary and lived on (`spool-twins` of `tests/promises`). | The same. | Each node lists the instances that it hears, and a spool whose last owner is another of those is not called exact. An owner that lives and that neither machine hears is not found. |
 | A worker between two generations got no `Lost`. | Only an owner reported one. | It keeps its last ledger until the next `Resumed`. |
 | What was read and not released did not come again after `kNoSpool`. | The library remembered it until the ownership ended. | It forgets that when the reading ends. |
 

@@ -48,7 +48,8 @@ class SpoolReader {
   };
 
   void Open(Instant now, std::span<Link> links, const Lineage& current);
-  void Announce(const Session& owner);
+  void Announce(std::span<const Link> links, const Session& owner);
+  bool MayAnotherKeepSome(std::span<const Link> links, const Session& owner, mailbox::InstanceId last_owner) const;
   void Close();
   void VerifyRelease(Session& owner);
   Status Readiness() const;

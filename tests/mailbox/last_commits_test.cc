@@ -64,6 +64,23 @@ TEST_F(LastCommits, SpoolOfWorkersIsNotCalledExact) {
                                                            ::testing::Not(::testing::HasSubstr("exact")))));
 }
 
+// The last owner is cut off with its primary, so its twin has the next lineage and reads the spool.
+TEST_F(LastCommits, SpoolIsNotCalledExactWhileItsLastOwnerLivesBesideTheReader) {
+  Application& first = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  Run();
+  const Bytes wal = a().replica->log;
+  first.silent = true;
+  ColdStart();
+  Application& second = StartOwner({.auto_commit = false});
+  first.silent = false;
+  Run(100ms);
+  ASSERT_THAT(first.Receive(), ::testing::Contains("one"));
+  ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
+  ComeBack(wal);
+  EXPECT_THAT(second.Drain(), ElementsAre("spooled ''"));
+}
+
 TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
   Application& worker = StartOwner({.worker = true});
   worker.Drain();

@@ -167,6 +167,7 @@ void Handle(const hitless_event& e) {
       dirty = true;
       break;
     case HITLESS_REACHABILITY:
+    case HITLESS_WAL_RESUMED:
     case HITLESS_WRITABLE:
       break;
   }

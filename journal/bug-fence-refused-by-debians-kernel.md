@@ -10,6 +10,6 @@ Review: B50. Status: mended.
 
 **Test.** `tests/packaging/test_debians_kernel.py` loads the fence in Debian's user-mode Linux 6.1, with the capabilities that it reads from the unit. It guards against another compiler too.
 
-**Cost.** None that we know of. The packaged unit has still not been run under systemd on that kernel.
+**Cost.** None that we know of.
 
-**What failed.** We first ran the whole gateway in that guest, but its kernel has no `inet` tables. The whole gateway was run once in QEMU instead, with adoption and with shadowing.
+**What failed.** We first ran the whole gateway in that guest, but its kernel has no `inet` tables. The packaged unit was run once instead, under systemd and 6.1.0-61 in QEMU, as a lone primary with each kind of steering.

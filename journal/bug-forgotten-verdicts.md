@@ -2,13 +2,13 @@
 
 Review: B61. Status: partly mended.
 
-**How it showed.** When a peer reopened its only association, or the standby restarted, a port that was known to be broken passed for sound until it was convicted again.
+**How it showed.** When a peer reopened its only association, or the standby restarted, a port that was known to be broken passed for sound until it was convicted again. So did a primary that had given way for having no interface at all, if its successor was too busy to probe.
 
 **Cause.** A peer's verdict went with its last association, and a new standby counted as sound as soon as any one small probe was answered.
 
-**Fix.** A verdict, or the beginning of one, outlasts the association by 10 s. A new standby has the flaw `standby-some-peers` until every peer has answered a full-size probe or has failed both nodes, for at most 1 s. The log's line at an admission no longer promises more.
+**Fix.** A verdict, or the beginning of one, outlasts the association by 10 s. A new standby has the flaw `standby-some-peers` until every peer has answered a full-size probe or has failed both nodes, for at most 1 s. A primary that was cut off stays so as standby, until it is answered. The log's line at an admission no longer promises more.
 
-**Test.** `StandbyWithBrokenPort.DoesNotPassForSoundByRestarting` and `DoesNotPassForSoundWhenThePeerReopensItsAssociation`.
+**Test.** `StandbyWithBrokenPort.DoesNotPassForSoundByRestarting`, `PrimaryThatWasCutOffDoesNotPassForSoundByGivingWay` and `DoesNotPassForSoundWhenThePeerReopensItsAssociation`.
 
 **Cost.** "Protected" comes a round of probes later, and stays away for up to 10 s after a missed peer has left for good.
 

@@ -10,4 +10,4 @@ Review: B60. Status: mended.
 
 **Test.** `HostChanges.InterfaceThatIsMadeAnewGetsItsAddressAndItsFence` and `HostChanges.AddressThatSomethingHasRemovedIsSoonBack`.
 
-**Cost.** Ten more wake-ups a second. A new interface with another MTU is not noticed by the rings' senders.
+**Cost.** The rings' part was checked by hand, and has no test. Ten more wake-ups a second. A new interface with another MTU is not noticed by the rings' senders.

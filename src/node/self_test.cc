@@ -55,7 +55,7 @@ void SelfTest::FollowRecord() {
   if (role == former) return;
   if (gave_way_ && role == pair::Role::kStandby && context_.coverage.misses_peers)
     gave_way_at_ = context_.watch.awake();
-  context_.reachability.Retest();
+  context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
   if (!role) routes_.OnParted();
   if (!former) routes_.OnPaired();
   if (former || role != pair::Role::kStandby) return;

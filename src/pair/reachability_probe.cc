@@ -94,8 +94,8 @@ void ReachabilityProbe::Suspend() {
   unanswered_since_.reset();
 }
 
-void ReachabilityProbe::Retest() {
-  if (reach_ != Reach::kAnswered) Forget();
+void ReachabilityProbe::Retest(bool stepped_down) {
+  if (reach_ != Reach::kAnswered && !(stepped_down && reach_ == Reach::kCutOff)) Forget();
   Suspend();
   ProbeNow();
 }

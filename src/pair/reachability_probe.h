@@ -20,8 +20,8 @@ class ReachabilityProbe {
   // In place of Poll, while answers may lie unread or probes unsent.
   void Suspend();
   void ProbeNow() { hurried_ = true; }
-  // What it has found holds no longer, unless that was good.
-  void Retest();
+  // What it has found holds no longer, unless that was good. One that has `stepped_down` stays cut off until answered.
+  void Retest(bool stepped_down);
   void Forget() { reach_ = Reach::kUntested; }
 
   void OnAnswer(Instant asked_at);

@@ -1,6 +1,7 @@
 // What an operator, or the host's own tools, may do to a machine while its gateway runs.
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 
 #include "host/kernel/inspection.h"
 #include "site.h"
@@ -51,6 +52,18 @@ TEST_P(HostChanges, FenceThatCannotBePutBackIsReported) {
   EXPECT_TRUE(Eventually([&] { return a->damaged() && !a->fenced(); }));
   a_.Run("tc qdisc delete dev eth0 ingress");
   EXPECT_TRUE(Eventually([&] { return !a->damaged() && a->fenced(); }));
+}
+
+TEST_P(HostChanges, ProcessThatHasRunOutOfDescriptorsGoesOn) {
+  const auto a = StartServing(ConfigOf(Side::kA));
+  rlimit usual;
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{3, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  std::this_thread::sleep_for(1200ms);  // It looks at its rules once a second.
+  const bool damaged = a->damaged();
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_FALSE(damaged);
 }
 
 TEST_P(HostChanges, InspectionNamesAFenceAndRulesThatAreGone) {

@@ -11,7 +11,7 @@ class StandbyWithBrokenPort : public testing::Test {
   void SetUp() override {
     pair_.on_packet = [this](Side from, const sim::Packet& packet) {
       for (const sim::Chunk& chunk : packet.chunks) {
-        const bool dropped = broken_ && from == Side::kB && chunk.value.size() > 600;
+        const bool dropped = mute_[Index(from)] || (broken_ && from == Side::kB && chunk.value.size() > 600);
         if (chunk.type == sim::ChunkType::kHeartbeat && !dropped) questions_.emplace_back(from, chunk.value);
       }
     };
@@ -45,6 +45,7 @@ class StandbyWithBrokenPort : public testing::Test {
 
   fuzz::SmallPair pair_;
   bool broken_ = false;
+  std::array<bool, 2> mute_{};  // by Side
   uint32_t tag_ = 0;
 
  private:
@@ -72,6 +73,19 @@ TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundWhenThePeerReopensItsAssociatio
   EXPECT_FALSE(IsEverProtected(2s));
   broken_ = false;
   EXPECT_TRUE(IsEverProtected(500ms));
+}
+
+// A successor that is behind with its input does not probe, so it has no answers to show either.
+TEST_F(StandbyWithBrokenPort, PrimaryThatWasCutOffDoesNotPassForSoundByGivingWay) {
+  broken_ = false;
+  ASSERT_TRUE(IsEverProtected(2s));
+  mute_ = {true, false};
+  for (int turns = 0; turns < 500 && pair_.node(Side::kB).role() != Role::kPrimary; ++turns) IsEverProtected(8ms);
+  ASSERT_EQ(pair_.node(Side::kB).role(), Role::kPrimary);
+  mute_ = {true, true};
+  EXPECT_FALSE(IsEverProtected(2s));
+  mute_ = {};
+  EXPECT_TRUE(IsEverProtected(2s));
 }
 
 TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {

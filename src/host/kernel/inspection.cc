@@ -35,7 +35,7 @@ Inspection Inspection::Of(const Config& config) {
                                 .mate_on_segment = layout.mate_on_segment.has_value(),
                                 .fence = interface.ok() && Fence::IsAttached(config, interface->index())});
   }
-  if (!found.interfaces.empty()) found.rules = AreRulesInstalled(config);
+  if (!found.interfaces.empty()) found.rules = Rules::AreInstalled(config);
   return found;
 }
 

@@ -55,7 +55,7 @@ class Managed : public Kernel {
 
   absl::Status Start() {
     absl::Status status = OpenAttachments();
-    if (status.ok()) status = InstallRules(config_);  // first, since a later run finds our fence by them
+    if (status.ok()) status = rules_.Install();  // first, since a later run finds our fence by them
     if (status.ok()) status = RaiseFence();
     if (status.ok()) status = RemoveStaleFences(config_, log_);
     std::vector<int> descriptors;
@@ -127,7 +127,9 @@ class Managed : public Kernel {
       const bool renewed = attachment->FollowInterface(log_);
       const int index = attachment->interface_index();
       if (fence_.attached() && attachment->interface().Exists() && !Fence::IsAttached(config_, index)) {
-        status.Update(fence_.AttachTo(config_, index));
+        const absl::Status attached = fence_.AttachTo(config_, index);
+        if (absl::IsResourceExhausted(attached) && !renewed) continue;  // Without a descriptor we could not even look.
+        status.Update(attached);
         if (!renewed) ReportRepair("the fence from " + attachment->interface().name(), status, lacks_fence_);
       }
       interfaces_renewed_ += renewed;
@@ -137,8 +139,8 @@ class Managed : public Kernel {
 
   // It has a thread of its own, because changing nftables takes long enough to delay a takeover's addresses.
   Instant LookAtRules(Instant now) {
-    const bool installed = AreRulesInstalled(config_).value_or(true);
-    const absl::Status status = installed ? absl::OkStatus() : InstallRules(config_);
+    const bool installed = Rules::AreInstalled(config_).value_or(true);
+    const absl::Status status = installed ? absl::OkStatus() : rules_.Install();
     if (!installed) ReportRepair("the nftables rules", status, lacks_rules_);
     lacks_rules_ = !status.ok();
     return now + kBetweenLooksAtRules;
@@ -172,6 +174,7 @@ class Managed : public Kernel {
   EventLog& log_;
   const std::function<void()> on_answered_;
   Fence fence_{config_};
+  Rules rules_{config_};
   std::vector<std::unique_ptr<Attachment>> attachments_;
   std::atomic<bool> announce_ = false;
   std::atomic<bool> probe_ = false;
@@ -195,7 +198,7 @@ absl::Status Kernel::Clear(const Config& config, EventLog& log) {
     if (!status.ok()) return status;
     Fence::DetachStale(config, (*attachment)->interface_index());
   }
-  return RemoveRules(config);
+  return Rules(config).Remove();
 }
 
 absl::StatusOr<std::unique_ptr<Kernel>> Kernel::Start(const Config& config, EventLog& log,

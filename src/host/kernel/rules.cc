@@ -1,6 +1,9 @@
 #include "host/kernel/rules.h"
 
 #include <fmt/format.h>
+#include <libmnl/libmnl.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
 #include <memory>
@@ -8,9 +11,12 @@
 #include "host/kernel/bgp_messages.h"
 #include "host/kernel/fence_state.h"
 #include "host/kernel/identity.h"
+#include "host/system/file_descriptor.h"
 
 namespace hitless::host::kernel {
 namespace {
+
+constexpr uint8_t kInetFamily = 1;  // NFPROTO_INET, whose header clashes with those of the C library
 
 // A host with the sctp module loaded answers every packet with an ABORT, even while our raw socket is open.
 constexpr char kUnmarkedSctp[] = "{0} saddr {1} meta l4proto sctp meta mark & {2:#x} != {3:#x} counter drop\n";
@@ -71,40 +77,53 @@ std::string Ruleset(const Config& config) {
   return fmt::format(kTable, TableName(config), rules);
 }
 
-absl::Status ChangeRules(const std::string& commands) {
-  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> nft(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
-  nft_ctx_buffer_error(nft.get());
-  if (nft_run_cmd_from_buffer(nft.get(), commands.c_str()) == 0) return absl::OkStatus();
-  const std::string error = nft_ctx_get_error_buffer(nft.get());
+std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> OpenNftables() {
+  nft_ctx* const nft = nft_ctx_new(NFT_CTX_DEFAULT);
+  nft_ctx_buffer_error(nft);
+  return {nft, nft_ctx_free};
+}
+
+absl::Status Change(nft_ctx* nft, const std::string& commands) {
+  if (nft_run_cmd_from_buffer(nft, commands.c_str()) == 0) return absl::OkStatus();
+  const std::string error = nft_ctx_get_error_buffer(nft);
   return absl::FailedPreconditionError("cannot install the nftables rules, which needs CAP_NET_ADMIN: " +
                                        error.substr(0, error.find('\n')));
 }
 
 }  // namespace
 
-absl::Status InstallRules(const Config& config) {
+Rules::Rules(const Config& config) : config_(config), nft_(OpenNftables()) {}
+
+absl::Status Rules::Install() {
   // A kernel may be built without tables for ARP. Its operator must then set `arp_ignore`.
-  const std::string rules = Ruleset(config);
-  return ChangeRules(rules + ArpRuleset(config)).ok() ? absl::OkStatus() : ChangeRules(rules);
+  const std::string rules = Ruleset(config_);
+  return Change(nft_.get(), rules + ArpRuleset(config_)).ok() ? absl::OkStatus() : Change(nft_.get(), rules);
 }
 
 absl::Status GuardRoutingDaemon(uint16_t port) {
-  return ChangeRules(
-      fmt::format(kTable, fmt::format("hitless_bgp_{}", port), fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, port)));
+  const std::string rule = fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, port);
+  return Change(OpenNftables().get(), fmt::format(kTable, fmt::format("hitless_bgp_{}", port), rule));
 }
 
-absl::Status RemoveRules(const Config& config) {
-  ChangeRules("delete table arp " + TableName(config)).IgnoreError();  // There may be none.
-  return ChangeRules(fmt::format("add table inet {0}\ndelete table inet {0}", TableName(config)));
+absl::Status Rules::Remove() {
+  Change(nft_.get(), "delete table arp " + TableName(config_)).IgnoreError();  // There may be none.
+  return Change(nft_.get(), fmt::format("add table inet {0}\ndelete table inet {0}", TableName(config_)));
 }
 
-std::optional<bool> AreRulesInstalled(const Config& config) {
-  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> nft(nft_ctx_new(NFT_CTX_DEFAULT), nft_ctx_free);
-  nft_ctx_buffer_error(nft.get());
-  nft_ctx_buffer_output(nft.get());
-  if (nft_run_cmd_from_buffer(nft.get(), "list tables inet") != 0) return std::nullopt;
-  return std::string_view(nft_ctx_get_output_buffer(nft.get())).find(" " + TableName(config) + "\n") !=
-         std::string_view::npos;
+// Not by libnftables, whose cache grows with every listing.
+std::optional<bool> Rules::AreInstalled(const Config& config) {
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER));
+  alignas(nlmsghdr) std::array<char, 8 * kKiB> buffer{};
+  nlmsghdr* const request = mnl_nlmsg_put_header(buffer.data());
+  request->nlmsg_type = NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETTABLE;
+  request->nlmsg_flags = NLM_F_REQUEST;
+  static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = kInetFamily;
+  mnl_attr_put_strz(request, NFTA_TABLE_NAME, TableName(config).c_str());
+  if (send(netlink.get(), request, request->nlmsg_len, 0) < 0) return std::nullopt;
+  const ssize_t size = recv(netlink.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);  // The kernel has answered.
+  if (size < 0) return std::nullopt;
+  if (mnl_cb_run(buffer.data(), size, 0, 0, nullptr, nullptr) != MNL_CB_ERROR) return true;
+  return errno == ENOENT ? std::optional(false) : std::nullopt;
 }
 
 }  // namespace hitless::host::kernel

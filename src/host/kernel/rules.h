@@ -2,20 +2,30 @@
 
 #include <absl/status/status.h>
 
+#include <memory>
+
 #include "host/kernel/config.h"
+
+struct nft_ctx;
 
 namespace hitless::host::kernel {
 
-// Replaces this node's nftables rules, in one step. They outlive the process, and keep the host from answering for
-// a gateway that is dead or frozen.
-absl::Status InstallRules(const Config& config);
+// This node's nftables rules. They outlive the process, and keep the host from answering for a gateway that is dead or
+// frozen. libnftables ends the process if it cannot open its socket, so a running gateway keeps one of these.
+class Rules {
+ public:
+  explicit Rules(const Config& config);
+
+  absl::Status Install();  // It replaces them, in one step.
+  absl::Status Remove();
+  static std::optional<bool> AreInstalled(const Config& config);  // Nothing, if we may not look.
+
+ private:
+  const Config& config_;
+  const std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> nft_;
+};
 
 // The one rule that a machine needs even while it holds no side. It stays until the machine restarts.
 absl::Status GuardRoutingDaemon(uint16_t port);
-
-absl::Status RemoveRules(const Config& config);
-
-// Nothing, if we may not look.
-std::optional<bool> AreRulesInstalled(const Config& config);
 
 }  // namespace hitless::host::kernel

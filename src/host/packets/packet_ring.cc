@@ -90,8 +90,7 @@ absl::Status ReceiveRing::Attach() {
   if (on.sll_ifindex == 0 || bind(descriptor(), reinterpret_cast<const sockaddr*>(&on), sizeof on) != 0) {
     return SystemError("bind a packet ring to " + interface_);
   }
-  if (rules_) nft_ctx_free(rules_);
-  rules_ = nft_ctx_new(NFT_CTX_DEFAULT);
+  if (!rules_) rules_ = nft_ctx_new(NFT_CTX_DEFAULT);  // Only once: it ends the process if there is no descriptor.
   const std::string rule = RingRule(interface_, local_, transport_ == sctp::Transport::kUdp, udp_port_);
   if (nft_run_cmd_from_buffer(rules_, rule.c_str()) == 0) return absl::OkStatus();
   return absl::FailedPreconditionError("cannot install a packet ring's rule on " + interface_);

@@ -88,7 +88,7 @@ struct InitOptions {
   uint32_t local_as = 0;
   uint32_t router_as = 0;
   std::array<std::string, 2> spares;  // the interfaces of the link and of the management network
-  std::string steering = "plain";
+  std::string steering;               // if empty, adoption wherever there is an interface to adopt on
   std::string embedded;
   std::vector<std::string> etcd;
   std::string etcd_ca_file;

@@ -37,6 +37,19 @@ std::string ArbiterTable(const InitOptions& options) {
                      options.etcd_ca_file.empty() ? "" : "ca_file = \"etcd-ca.pem\"\n");
 }
 
+std::string SteeringOf(const InitOptions& options) {
+  if (!options.steering.empty()) return options.steering;
+  return options.interfaces.empty() ? "plain" : "adoption";
+}
+
+Json Warnings(const InitOptions& options) {
+  if (SteeringOf(options) != "plain") return Json::array();
+  return Json::array({fmt::format(
+      "No address will move to the surviving machine{}. When a machine dies, a peer with factory timers and neither "
+      "ASCONF nor quick failover then waits 63 s, and not 3. `hitless status` will count such associations.",
+      options.steering.empty() ? ", because adoption needs --interface" : "")});
+}
+
 std::string Configuration(const InitOptions& options, std::string_view node) {
   std::string text = fmt::format(
       "# The same on both machines, but for `node`. After a change: hitless check, then hitless reload.\n"
@@ -53,7 +66,7 @@ std::string Configuration(const InitOptions& options, std::string_view node) {
   }
   text += "\n[arbiter]\n" + ArbiterTable(options);
   text += "\n[link]\nfallback = true  # The log may use the management network while the link fails it.\n";
-  if (options.steering != "plain") text += fmt::format("\n[steering]\n{} = true\n", options.steering);
+  if (SteeringOf(options) != "plain") text += fmt::format("\n[steering]\n{} = true\n", SteeringOf(options));
   if (options.local_as != 0) {
     text += fmt::format("\n[bgp]\nlocal_as = {}\nrouter_as = {}\n", options.local_as, options.router_as);
   }
@@ -140,6 +153,11 @@ void PrintNextSteps(const InitOptions& options, const std::string& folder) {
   if (options.local_as != 0) {
     fmt::print("Before step 3, install bird2 on both, move bird.conf to /etc/bird, and run `birdc configure`.\n");
   }
+  if (options.steering.empty() && SteeringOf(options) == "adoption") {
+    fmt::print(
+        "\nA survivor will adopt its mate's addresses. If they cannot move, begin again with --steering plain.\n");
+  }
+  for (const Json& warning : Warnings(options)) fmt::print("\nWARNING: {}\n", Text(warning));
 }
 
 }  // namespace
@@ -161,7 +179,8 @@ Outcome Init(const InitOptions& options, Format format) {
   }
   Json names = Json::array();
   for (const auto& [name, content] : files) names.push_back(name.string());
-  format == Format::kJson ? PrintJson({{"folder", folder}, {"files", names}}) : PrintNextSteps(options, folder);
+  format == Format::kJson ? PrintJson({{"folder", folder}, {"files", names}, {"warnings", Warnings(options)}})
+                          : PrintNextSteps(options, folder);
   return Exit::kDone;
 }
 

@@ -162,9 +162,9 @@ class CommandLine {
     Option(init, "--interface", "NAME", init_.interfaces,
            "Towards the peers, or one for each --service; without it there is no fence or steering")
         ->allow_extra_args(false);
-    Option(init, "--steering", "HOW", init_.steering, "What the peers' network allows")
-        ->check(CLI::IsMember({"plain", "adoption", "shadowing"}))
-        ->capture_default_str();
+    Option(init, "--steering", "HOW", init_.steering,
+           "What the peers' network allows: by default adoption; plain if addresses cannot move")
+        ->check(CLI::IsMember({"plain", "adoption", "shadowing"}));
     CLI::Option* router = Option(init, "--router", "A,B", init_.router,
                                  "On a routed site, each machine's BGP neighbour; again for each further network")
                               ->delimiter(',')

@@ -97,12 +97,18 @@ void PrintSpools(const Node& node) {
   }
 }
 
+std::string ExposureIn(const Json& methods) {
+  if (methods.is_null() || methods.at("exposed") == 0) return "";
+  return fmt::format("; {} associations are EXPOSED, and may stall for over 3 s if a machine dies",
+                     Text(methods.at("exposed")));
+}
+
 void Print(const Pair& pair, const Json& self, bool away) {
   const std::string standing = self.at("single")      ? "a single gateway"
                                : self.at("protected") ? "protected"
                                                       : "UNPROTECTED: " + Text(self.at("why_unprotected"));
   fmt::print("{}, epoch {} ({}): {}\n\n", Text(self.at("pair")), Text(self.at("epoch")), Text(self.at("reason")),
-             standing);
+             standing + ExposureIn(self.at("failover_method")));
   Table table = {{"NODE", "ROLE", "ADDRESSES", "HEARS MATE", "ARBITER", "FENCE", "WAL", "VERSION"}};
   for (const Node& node : pair.nodes) table.push_back(NodeRow(node));
   if (!away) table[1][0] += " (here)";

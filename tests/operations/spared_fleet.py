@@ -60,7 +60,19 @@ class SparedFleet:
             f"10.{net}.{number}.1{size},10.{net}.{number}.2{size}" for net, size in ((1, "/16"), (2, ""), (3, ""))
         )
         addresses = ("--service", service, "--link", link, "--management", management)
-        self.office.ask("init", pair, *addresses, "--etcd", ETCD, "--interface", "eth0", "--spares", "eth0,eth0")
+        self.office.ask(
+            "init",
+            pair,
+            *addresses,
+            "--etcd",
+            ETCD,
+            "--interface",
+            "eth0",
+            "--steering",
+            "plain",
+            "--spares",
+            "eth0,eth0",
+        )
         self.office.shell(f"ETCDCTL_USER=root:secret sh {pair}/arbiter/add-user.sh")
         for node, address in zip("ab", management.split(",")):
             config = self.folder / pair / node / "hitless.toml"

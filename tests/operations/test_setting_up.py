@@ -24,6 +24,18 @@ def test_init_keeps_secrets_private_and_never_overwrites_or_leaves_half_a_pair(m
     assert not (site.folder / "new").exists()
 
 
+def test_init_chooses_adoption_or_else_warns_of_the_stall(site):
+    def init(pair, *options):
+        rest = "--link 10.0.1.1,10.0.1.2 --management 10.0.2.1,10.0.2.2 --arbiter 10.0.2.9:7413".split()
+        said = site.office.ask("init", pair, "--service", "10.0.0.1/24,10.0.0.2/24", *rest, *options)
+        adopts = "adoption = true" in (site.folder / pair / "a/hitless.toml").read_text()
+        return adopts, any("63 s" in warning for warning in said.get("warnings", []))
+
+    assert init("moves", "--interface", "eth0") == (True, False)
+    assert init("stays", "--interface", "eth0", "--steering", "plain") == (False, True)
+    assert init("bare") == (False, True)
+
+
 def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site):
     eventually(lambda: site.a.status()["applications"])
     assert complaints(site.a, expect=0) == complaints(site.b, expect=0) == {}

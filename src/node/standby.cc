@@ -55,11 +55,11 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
     return;
   }
   // It may have waited here for seconds. The peer would take that for the round trip, return to this path, and be as
-  // slow to resend whatever it then loses on it. Without an answer it only asks again.
+  // slow to resend whatever it then loses on it. Without an answer it only asks again, or resends and takes no sample.
   // What has waited is behind us once we have read the answer to a probe that left after the pause.
   const pair::Watch& watch = context_.watch;
   if (watch.has_just_woken() && context_.reachability.proven_at() < watch.pause_ended_at() &&
-      sctp::IsLoneHeartbeat(datagram))
+      (sctp::IsLoneHeartbeat(datagram) || sctp::HasNewData(replica_.associations, datagram)))
     return;
   if (evidence == sctp::Evidence::kPeer && ShouldDriveAway(datagram)) return;
   if (evidence == sctp::Evidence::kPeer) {

@@ -8,6 +8,8 @@ constexpr Duration kLongestWait = 60s;
 // A trial, from when the address has arrived.
 constexpr Duration kToReachEveryPeer = 400ms;
 constexpr Duration kToMeasureLoss = 1500ms;
+// So many probes lost in a trial show that the port is as bad as it was.
+constexpr uint32_t kLossesToEndTrial = 3;
 // A standby that has lost the whole segment is another matter, and says so within these.
 constexpr Duration kCutOffFor = 300ms;
 constexpr Duration kOffSegmentFor = 100ms;
@@ -30,6 +32,10 @@ void HoldDown::Step(const NodeStatus& mate, bool needs_mate) {
     return Enter(State::kOnTrial);
   }
 
+  if (state_ != State::kOnTrial) lost_before_trial_.reset();
+  if (state_ == State::kOnTrial && !lost_before_trial_ && fitness.reach == Reach::kAnswered) {
+    lost_before_trial_ = fitness.coverage.lost;
+  }
   const bool misses_peers =
       fitness.coverage.misses_peers || fitness.coverage.half_works || watch_.AwakeSince(reached_at_) >= kCutOffFor;
   if (fitness.reach == Reach::kAnswered && !misses_peers) {
@@ -52,6 +58,9 @@ bool HoldDown::HasSettled() const {
 
 // Each trial costs the missed peers a timeout, so it is long only while the address may still be on its way.
 bool HoldDown::IsTrialOver(const Fitness& fitness) const {
+  // To clear a port takes longer than a peer's timeout, but to convict it again does not.
+  const uint32_t lost = lost_before_trial_ ? fitness.coverage.lost - *lost_before_trial_ : 0;
+  if (fitness.coverage.half_works && lost >= kLossesToEndTrial) return true;
   if (fitness.reach != Reach::kAnswered) {
     return watch_.AwakeSince(entered_at_) >= config_.address_move + kToReachEveryPeer;
   }

@@ -36,6 +36,7 @@ class HoldDown {
   AwakeTime unanswered_at_ = kLongAgoAwake;
   AwakeTime on_segment_at_ = kLongAgoAwake;
   Duration wait_{};
+  std::optional<uint32_t> lost_before_trial_;  // of its probes, once the address had arrived
 };
 
 }  // namespace hitless::pair

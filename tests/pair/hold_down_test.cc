@@ -53,6 +53,26 @@ TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer
   EXPECT_FALSE(hold_down_.withholds());
 }
 
+// A peer with RFC 9260's timers would time out a second time, after which it waits 4 s.
+TEST_F(StandbysAddress, IsLentToAPortThatStillLosesPacketsForLessThanThePeersTimeout) {
+  standby_.fitness.coverage.half_works = true;
+  MissSomePeers();
+  if (!hold_down_.withholds()) Stays();
+  Stays();
+  const Instant lent_at = now_;
+  for (int step = 1; !hold_down_.withholds(); ++step) {
+    if (step % 60 == 0) ++standby_.fitness.coverage.lost;  // two probes in five
+    Step();
+  }
+  EXPECT_LT(now_ - lent_at, 500ms);
+}
+
+// The verdict comes just after the peer's first timeout, and the trial just as its second is due.
+TEST_F(StandbysAddress, KnownBugIsNotLentAgainWhileAMissedPeerMayStillBeBackingOff) {
+  MissSomePeers();
+  EXPECT_GT(Stays(), 3s);
+}
+
 TEST_F(StandbysAddress, StaysForAWholeTrialThoughAnOldVerdictFollowsAGoodOne) {
   MissSomePeers();
   Stays();

@@ -1,0 +1,17 @@
+# The standby's trials caused the stalls behind a bad port
+
+Review: B68. Status: partly mended.
+
+**How it showed.** With adoption and a port that lost 70% of its packets, peers with factory timers waited 3.0 to 4.1 s in seven runs of nine. The fault itself cost at most 1.8 s.
+
+**Cause.** A trial lent the address to the bad port for 1.5 s, which is what it takes to clear one. The peers timed out twice.
+
+**Fix.** A trial ends as soon as the standby has lost three more probes, which is well within one timeout.
+
+**Test.** `StandbysAddress.IsLentToAPortThatStillLosesPacketsForLessThanThePeersTimeout`. In the drill the worst waits are now 1.57 to 1.65 s.
+
+**Cost.** A port that has recovered but loses three probes by chance waits for its next trial. Each trial still costs the peers one timeout.
+
+**Still open,** and not tried.
+- A standby that misses one peer gets its first trial after 2 s, which can meet that peer's second timeout: 6.4 s was seen. `StandbysAddress.KnownBugIsNotLentAgainWhileAMissedPeerMayStillBeBackingOff` shows it. The cure is to test the port without lending it the address.
+- Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. That has no test.

@@ -1,6 +1,6 @@
 # A peer that forgets to fill a hole
 
-**Decision.** When a peer has not filled a hole for 2 s, we leave the gap blocks out of a SACK, which makes it send again. We keep the
+**Decision.** When a peer has not filled a hole for 5 s ([at first 2 s](bug-hidden-gap-blocks.md)), we leave the gap blocks out of a SACK, which makes it send again. We keep the
 chunks all the same, so nothing that was acknowledged is lost. If the association fails first, whole messages behind the hole are delivered
 before the notice.
 
@@ -58,7 +58,7 @@ that nothing follows. The peer's next message reveals it; in the drill there was
 | --- | --- |
 | A shorter timeout with a hole | Not built. The peer's timer was not what was missing, and it would pass over the same chunk again |
 | Judge each heartbeat by the kernel's time of arrival | Not built. It costs every packet something, and is wrong when the whole virtual machine was paused |
-| **A follower that wakes from a pause of over 0.5 s ignores heartbeats for 0.5 s** | To the peers the pause is only that much longer. Reading the backlog took 0.15 s. DATA is relayed as ever |
+| **A follower that wakes from a pause of over 0.5 s ignores heartbeats for 0.5 s** | To the peers the pause is only that much longer. Reading the backlog took 0.15 s. DATA was still relayed, [at first](bug-pause-spoils-round-trips.md) |
 
 In the capture of seed 42401 afterwards, the first answer left 0.5 s after the pause, and there was no burst.
 

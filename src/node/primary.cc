@@ -47,6 +47,7 @@ sctp::Startup StartupFor(pair::Reason reason, const Context& context, const Stan
   return {.dial_after = inherits_nothing && !config.single ? kBeforeFirstDial : 0s,
           .steer_after = reason == kTakeover && config.adoption ? kBeforeSteeringIfAdopted : 0s,
           .expects_leftovers = reason == kColdStart,
+          .has_predecessor = !inherits_nothing,
           .from_wal = from_wal,
           .missed_no_packets = (context.steering.shadows() && !from_wal) || (reason == kSwitchover && legacy.session),
           // One that gives way may have been sending into the void for long. So were we, if we handed over to nobody.

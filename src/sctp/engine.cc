@@ -152,8 +152,8 @@ void Engine::SetMateServes(Instant now, bool serves) {
   context.now = now;
   ++context.changes;
   context.mate_serves_since = serves ? now : kNever;
-  if (serves) return parts_->invitation_sweep.Begin();
-  context.mate_left_at = now;
+  if (!serves) context.mate_left_at = now;
+  parts_->invitation_sweep.Begin();
 }
 
 std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limit) const {

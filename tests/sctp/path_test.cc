@@ -114,6 +114,22 @@ TEST_F(Stranded, PeerThatIsSilentAfterItsCookieEchoGetsTheCookieAckByEveryPath) 
   EXPECT_TRUE(SourcesOfCookieAcks().empty());
 }
 
+TEST_F(Stranded, SackThatWentThroughTheMateIsRepeatedWhenTheMateLeaves) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  gateway.Advance(1s);
+  peer.AnswerEveryHeartbeat();
+  gateway.Advance(5s);
+  peer.route.local = kSideB;
+  peer.Send(peer.Data(1, "last words"), Arrival::kRelayed);
+  ASSERT_EQ(peer.Take(kSack), Lines{"SACK 1"});
+  ASSERT_EQ(peer.LastPacketWith(kSack).route.local, kSideB);
+  gateway.engine().SetMateServes(gateway.now(), false);
+  gateway.Advance(10ms);
+  ASSERT_EQ(peer.Take(kSack), Lines{"SACK 1"});
+  EXPECT_EQ(peer.LastPacketWith(kSack).route.local, kSideA);
+}
+
 TEST_F(Stranded, AddressThatWasNeverConfirmedIsProbedAgainWhenAPacketComesFromIt) {
   peer.other_addresses = {kPeerSecond};
   Connect();

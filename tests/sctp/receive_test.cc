@@ -128,7 +128,7 @@ TEST_P(Receive, PeerThatNeglectsAHoleIsMadeToTimeOutAndNothingIsDropped) {
   peer.Send(peer.Data(3, "c"));
   MaybeHandOver();
   peer.Take();
-  gateway.Advance(2s);
+  gateway.Advance(5s);
   peer.Send(peer.Data(4, "d"));
   EXPECT_EQ(peer.Take(), Lines(2, "SACK 0"));
   peer.Send(peer.Data(1, "a"));
@@ -143,9 +143,9 @@ TEST_P(Receive, ReorderingIsNotTakenForAnAttemptToFillAHole) {
   Connect();
   peer.Send(peer.Data(2, "b"));
   MaybeHandOver();
-  gateway.Advance(1s);
+  gateway.Advance(2500ms);
   for (const uint32_t number : {4, 3}) peer.Send(peer.Data(number, "x"));
-  gateway.Advance(1s);
+  gateway.Advance(2500ms);
   peer.Take();
   for (const uint32_t number : {6, 5}) peer.Send(peer.Data(number, "x"));
   EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines(2, "SACK 0"));
@@ -153,8 +153,7 @@ TEST_P(Receive, ReorderingIsNotTakenForAnAttemptToFillAHole) {
   EXPECT_EQ(peer.Take(wire::ChunkType::kSack), Lines{"SACK 6"});
 }
 
-TEST_P(Receive, PeerThatCanBeSteeredKeepsItsGapBlocksUntilItsSecondTimeoutHasPassed) {
-  peer.offers_asconf = true;
+TEST_P(Receive, PeerKeepsItsGapBlocksUntilItsSecondTimeoutHasPassed) {
   Connect();
   peer.Send(peer.Data(3, "c"));
   MaybeHandOver();

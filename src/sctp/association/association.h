@@ -35,6 +35,8 @@ class Association {
   void PostponeTrials(Instant time) { heartbeats_.PostponeTrials(time); }
   bool HasQuestionsForMate() const { return sends_heartbeats() && heartbeats_.HasQuestionsForMate(); }
   bool window_update_due() const { return receiver_.window_update_due(); }
+  bool owes_sack_again() const { return takes_data() && receiver_.owes_repeat(); }
+  void RepeatSack() { receiver_.RequestSack(); }
   void GiveUpLoan() { receiver_.GiveUpLoan(); }
 
   // Acts on the timers, and sends all that is due.
@@ -102,9 +104,10 @@ class Association {
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
   bool steers() const { return tcb_.state != State::kShutdownAckSent; }
   // RFC 9260, 8.3 ends them at our SHUTDOWN. But a peer that repeats DATA cannot hear us, and only they can find a
-  // path.
+  // path. And one that our window holds back owes the SHUTDOWN no answer yet, so only they can show that it lives.
   bool sends_heartbeats() const {
-    return !tcb_.has_said_goodbye() || (tcb_.state == State::kShutdownSent && peer_repeats_);
+    return !tcb_.has_said_goodbye() ||
+           (tcb_.state == State::kShutdownSent && (peer_repeats_ || receiver_.holds_peer_back()));
   }
 
   Context& context_;

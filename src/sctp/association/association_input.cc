@@ -151,7 +151,7 @@ void Association::OnHeartbeatAck(const wire::Chunk& chunk, const Reading& readin
   const std::optional<Instant> sent_at = heartbeats_.OnAck(chunk, reading.incoming.route.local);
   if (!sent_at) return;
   sender_.OnPathAnswered();
-  receiver_.OnPathAnswered();
+  receiver_.RepeatDoubtfulSack();
   if (probation_) probation_->OnHeartbeatAck(*sent_at, context_.now);
 }
 
@@ -179,7 +179,8 @@ Outcome Association::OnAsconf(const wire::Chunk& chunk, Reading& reading) {
   const auto asconf = wire::Asconf::Parse(chunk);
   if (!asconf) return DropMalformed(reading);
   if (chunk.type() == ChunkType::kAsconfAck) return steerer_.OnAck(*asconf);
-  if (AnswerAsconf(context_, tcb_, *asconf, reading.incoming.route, reading.replies)) {
+  const bool is_followed = reading.rest.without_front().Find(ChunkType::kAsconf).has_value();
+  if (AnswerAsconf(context_, tcb_, *asconf, reading.incoming.route, is_followed, reading.replies)) {
     if (paths_.FollowAddresses()) sender_.OnPathsRenumbered();
     reading.from_known_address = tcb_.addresses.IndexOf(reading.incoming.route.remote).has_value();
   }

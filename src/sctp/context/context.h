@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/event_log.h"
+#include "sctp/context/earlier_asconfs.h"
 #include "sctp/context/ending.h"
 #include "sctp/context/receive_memory.h"
 #include "sctp/context/recent_shutdowns.h"
@@ -53,6 +54,7 @@ struct Context {
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
   bool condemned = false;
   RecentShutdowns shutdowns{started};
+  EarlierAsconfs earlier_asconfs{};
   ReceiveMemory memory{config, store};
   Duration work{};                      // in all; see work.h
   Evidence evidence = Evidence::kNone;  // of the packet that is being read

@@ -14,6 +14,8 @@ inline constexpr Duration kMessage = 2us;
 inline constexpr Duration kSignature = 2us;
 inline constexpr Duration kPacketSent = 5us;
 inline constexpr Duration kOpeningOrClosing = 10us;
+inline constexpr Duration kAsconf = 4us;
+inline constexpr Duration kRenumbering = 10us;       // of the peer's addresses
 inline constexpr Duration kOutstandingChunk = 12ns;  // for each walk over them
 inline constexpr Duration kRetransmission = 2us;
 

@@ -22,7 +22,10 @@ class Acceptor {
 
   // Whether the packet's sender may be waiting for our COOKIE ACK.
   bool MayBeOpening(const Incoming& incoming) const {
-    return offered_.MayContain(incoming.header.tag, context_.now) &&
+    // What a predecessor has offered is not known.
+    const bool just_succeeded =
+        context_.startup.has_predecessor && context_.now < context_.started + RecentTags::kGeneration;
+    return (just_succeeded || offered_.MayContain(incoming.header.tag, context_.now)) &&
            !context_.store.tombstones().Find(incoming.identity().key());
   }
 

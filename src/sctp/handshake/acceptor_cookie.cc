@@ -32,8 +32,13 @@ const Tcb* Acceptor::OnCookieEcho(const Incoming& incoming) {
 
 const Tcb* Acceptor::Redeem(const Incoming& incoming, const Cookie& cookie) {
   const Identity& identity = cookie.proposal.identity;
-  if (context_.store.tombstones().Find(identity.key())) {
-    return incoming.replayed() ? nullptr : RefuseCookie(incoming, "a cookie that has been used");
+  if (const Tombstone* const tombstone = context_.store.tombstones().Find(identity.key())) {
+    if (incoming.replayed()) return nullptr;
+    if (tombstone->abandoned) {  // The peer has missed our ABORT, and would go on trying for minutes.
+      context_.ReplyAfterBarrier(incoming, cookie.offer.tag,
+                                 [](wire::Writer& writer) { writer.NestChunk(ChunkType::kAbort, 0, [] {}); });
+    }
+    return RefuseCookie(incoming, "a cookie that has been used");
   }
   const Tcb* const existing = FindExisting(identity, cookie.offer);
   const auto owner = FindOwner(identity, cookie.offer, existing, cookie.written_to);

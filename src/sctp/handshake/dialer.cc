@@ -52,7 +52,9 @@ void Dialer::Visit(size_t index) {
   const Dial& dial = context_.config.dials[index];
   const TcbTable& table = context_.store.table();
   for (const IpAddress& address : dial.addresses) {
-    if (const Tcb* const tcb = table.FindByEndpoint({address, dial.port, dial.local_port, dial.transport})) {
+    const PeerEndpoint endpoint{address, dial.port, dial.local_port, dial.transport};
+    const Tcb* const current = table.FindByEndpoint(endpoint);
+    if (const Tcb* const tcb = current ? current : table.FindByFormerEndpoint(endpoint)) {
       open_.emplace(tcb->id, index);
       return;
     }

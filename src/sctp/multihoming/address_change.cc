@@ -108,7 +108,8 @@ Bytes CarryOutAll(const wire::Parameters& requests, AddressEdit& edit) {
 
 }  // namespace
 
-bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, const Route& from, Bundler& bundler) {
+bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, const Route& from, bool is_followed,
+                  Bundler& bundler) {
   if (asconf.parameters.empty() || !wire::ParseAddress(asconf.parameters.front())) return false;
   bool changed = false;
   if (asconf.serial == tcb.peer_asconf.serial.next()) {
@@ -117,10 +118,14 @@ bool AnswerAsconf(Context& context, const Tcb& tcb, const wire::Asconf& asconf, 
         AsconfAnswered{tcb.id, {asconf.serial, CarryOutAll(asconf.parameters.without_front(), edit)}});
     changed = edit.addresses() != tcb.addresses;
     if (changed) context.recorder.Record(AddressesChanged{tcb.id, edit.addresses()});
+    if (is_followed) context.earlier_asconfs.Add(tcb.id, tcb.peer_asconf);
+    context.work += changed ? work::kAsconf + work::kRenumbering : work::kAsconf;
   }
-  if (asconf.serial != tcb.peer_asconf.serial) return false;
+  const PeerAsconf* const answered =
+      asconf.serial == tcb.peer_asconf.serial ? &tcb.peer_asconf : context.earlier_asconfs.Find(tcb.id, asconf.serial);
+  if (!answered) return false;
 
-  const Bytes& responses = tcb.peer_asconf.responses;
+  const Bytes& responses = answered->responses;
   wire::Writer& writer =
       bundler.Add(from, wire::ChunkType::kAsconfAck, wire::kTlvHeaderSize + sizeof asconf.serial + responses.size());
   writer.NestChunk(wire::ChunkType::kAsconfAck, 0, [&] {

@@ -134,8 +134,10 @@ void Paths::OnHeartbeatLost(Path& path) {
   const auto awaits_sack = [](const Destination& each) { return each.retransmit_at != kNever; };
   const bool speaks_for_destination = &path == BestTo(path.destination) && !awaits_sack(destination) &&
                                       path.heartbeat_sent_at >= destination.timed_out_at;
+  // The timeouts of an ASCONF keep changing which path that is. Any will do, once the best has failed too.
+  const bool would_be_used = &path == &Best() || (tcb_.steering.requested && Best().errors > 0);
   const bool speaks_for_peer =
-      &path == &Best() && absl::c_none_of(destinations_, awaits_sack) && path.heartbeat_sent_at >= silent_at_;
+      would_be_used && absl::c_none_of(destinations_, awaits_sack) && path.heartbeat_sent_at >= silent_at_;
   CountAgainst(path);
   if (speaks_for_destination) CountAgainstDestination(path.destination);
   if (!speaks_for_peer) return;

@@ -57,7 +57,9 @@ const Path& ReplyPath::Take(const Paths& paths, Instant now) {
 }
 
 bool ReplyPath::HasSecondThoughts(const Paths& paths, Instant now) const {
-  const auto took_and_failed = [&](const Path& path) { return last_taken_.AreOf(path) && path.errors > 0; };
+  const auto took_and_failed = [&](const Path& path) {
+    return last_taken_.AreOf(path) && (path.errors > 0 || !paths.IsUsable(path));
+  };
   return (last_was_diverted_ || absl::c_any_of(paths.all(), took_and_failed)) && !last_taken_.AreOf(Choose(paths, now));
 }
 

@@ -21,7 +21,8 @@ class ReplyPath {
   const Path& Choose(const Paths& paths, Instant now) const;
   // The same, for a SACK that is about to be sent.
   const Path& Take(const Paths& paths, Instant now);
-  // The last SACK was diverted, or its path has failed. Another would be chosen now, so it may have been lost.
+  // The last SACK was diverted, or its path has failed or left with the mate. Another would be chosen now, so it may
+  // have been lost.
   bool HasSecondThoughts(const Paths& paths, Instant now) const;
 
  private:

@@ -13,11 +13,11 @@ namespace hitless::sctp {
 // reneging (RFC 9260, 6.2), but we keep every chunk.
 class HoleWatch {
  public:
-  // Longer than an ordinary peer takes to time out by itself.
-  static constexpr Duration kTimeout = 2s;
-  // Longer than its second timeout. After Set-Primary the hole is on the old path and all the rest on the new one. To
-  // put the rest back in flight fills the new path's window, and a retransmission that was about to come cannot leave.
-  static constexpr Duration kTimeoutIfSteered = 5s;
+  // Longer than the peer's second timeout. Its first may skip the hole, and the rest has moved to another path by then.
+  // To put that rest back in flight fills the path's window, and a retransmission that was about to come cannot leave.
+  static constexpr Duration kTimeout = 5s;
+  // The outage before a resumption has used those timeouts up, and is what makes a peer forget.
+  static constexpr Duration kTimeoutAfterOutage = 2s;
   // Longer than any timeout. The probation needs to see what the peer makes of our gap blocks, so it is disturbed only
   // once. That once is needed: the outage before a resumption is just when both paths time out.
   static constexpr Duration kProbationTimeout = 90s;
@@ -49,7 +49,7 @@ class HoleWatch {
  private:
   Duration Timeout(const Tcb& tcb) const {
     if (on_probation_ && has_hidden_gaps_ && !hides_gaps_) return kProbationTimeout;
-    return tcb.steering.offered ? kTimeoutIfSteered : kTimeout;
+    return on_probation_ && !tcb.steering.offered ? kTimeoutAfterOutage : kTimeout;
   }
 
   Instant deadline_ = kNever;

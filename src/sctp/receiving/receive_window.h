@@ -13,7 +13,9 @@ class ReceiveWindow {
 
   // The a_rwnd for a SACK that is about to be sent.
   uint32_t Advertise();
-  bool narrow() const { return narrow_; }  // as last advertised
+  // These two are as last advertised.
+  bool narrow() const { return narrow_; }
+  bool closed() const { return advertised_ < tcb_.group.path_mtu; }
   // Whether the window has opened enough to be worth a SACK of its own.
   bool DeservesUpdate() const;
 

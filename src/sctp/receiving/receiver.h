@@ -32,8 +32,9 @@ class Receiver {
   // For a moment, the next SACK leaves only with DATA, or if the peer may be unable to go on without it.
   void PostponeSack() { delay_.Postpone(context_.now); }
   // Repeats a SACK that may have gone astray. The peer would wait for a timeout, and then try the path that is dead.
-  void OnPathAnswered() {
-    if (reply_path_.HasSecondThoughts(paths_, context_.now)) RequestSack();
+  bool owes_repeat() const { return reply_path_.HasSecondThoughts(paths_, context_.now); }
+  void RepeatDoubtfulSack() {
+    if (owes_repeat()) RequestSack();
   }
   bool window_update_due() const { return window_.DeservesUpdate(); }
   void GiveUpLoan() { window_.GiveUpLoan(); }
@@ -43,6 +44,7 @@ class Receiver {
   void Flush(Bundler& bundler, bool data_follows);
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
   void SetOnProbation(bool on_probation) { hole_watch_.SetOnProbation(on_probation); }
+  bool holds_peer_back() const { return window_.closed(); }
   bool hides_gaps() const { return hole_watch_.hides_gaps(); }
   // Whether Flush would do nothing before the deadlines, if no DATA followed.
   bool CanSkipFlush();

@@ -258,6 +258,7 @@ void Sender::OnPathAnswered() {
 }
 
 void Sender::OnPathsRenumbered() {
+  context_.work += work::kOutstandingChunk * outstanding_.size();
   outstanding_.ForgetDestinations();
   timed_.reset();
   for (Destination& each : paths_.destinations()) each.retransmit_at = kNever;

@@ -62,7 +62,7 @@ void Snapshot::CompleteMessages() {
     const Tcb& tcb = *store_.table().Find(id);
     const auto message = tcb.held.chunks().contains(tsn) ? tcb.held.ExtentAround(tsn) : std::nullopt;
     if (!message || message->first == message->last || owed->second.completed.contains(message->first)) continue;
-    if (!tcb.held.MessageSize(*message)) continue;
+    if (!tcb.inbound.received.ContainsAll(message->first, message->last) || !tcb.held.MessageSize(*message)) continue;
     owed->second.completed.insert(message->first);
     HurryHeld(tcb, owed->second, *message);
   }

@@ -139,7 +139,7 @@ bool Store::On(const AsconfAnswered& fact) {
 
 bool Store::On(const Reaffiliated& fact) {
   Tcb* const tcb = table_.Find(fact.id);
-  if (!tcb) return false;
+  if (!tcb || fact.peer.origin != tcb->peer.origin) return false;
   const AccountTie former = std::exchange(tcb->account, accounts_.Join(tcb->peer = fact.peer));
   const auto transfer = [](size_t amount, size_t& from, size_t& to) {
     from -= amount;

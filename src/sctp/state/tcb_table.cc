@@ -21,6 +21,11 @@ const Tcb* TcbTable::FindByEndpoint(const PeerEndpoint& endpoint, VerificationTa
   return found ? *found : nullptr;
 }
 
+const Tcb* TcbTable::FindByFormerEndpoint(const PeerEndpoint& endpoint) const {
+  const auto* const found = by_former_endpoint_.Find(endpoint);
+  return found ? *found : nullptr;
+}
+
 const Tcb* TcbTable::After(AssociationId id) const {
   const auto next = ids_.upper_bound(id);
   return next == ids_.end() ? nullptr : Find(*next);
@@ -93,6 +98,10 @@ size_t TcbTable::CountTouchedAfter(uint64_t touch_count) const {
 
 void TcbTable::Index(const Tcb& tcb) {
   by_key_[tcb.identity.key()] = &tcb;
+  const auto origin = tcb.addresses.IndexOf(tcb.peer.origin);
+  if (!origin || !tcb.addresses.list[*origin].confirmed) {
+    by_former_endpoint_[PeerEndpoint::Of(tcb.identity, tcb.peer.origin)] = &tcb;
+  }
   for (const PeerAddress& address : tcb.addresses.list) {
     const PeerEndpoint endpoint = PeerEndpoint::Of(tcb.identity, address.ip);
     (address.confirmed ? by_endpoint_[endpoint] : by_unconfirmed_[{endpoint, tcb.identity.peer_tag.value}]) = &tcb;
@@ -101,6 +110,8 @@ void TcbTable::Index(const Tcb& tcb) {
 
 void TcbTable::Unindex(const Tcb& tcb) {
   by_key_.Erase(tcb.identity.key());
+  const PeerEndpoint origin = PeerEndpoint::Of(tcb.identity, tcb.peer.origin);
+  if (FindByFormerEndpoint(origin) == &tcb) by_former_endpoint_.Erase(origin);
   RecentPlaceOf(tcb.identity.key()) = {};
   for (const PeerAddress& address : tcb.addresses.list) {
     const PeerEndpoint endpoint = PeerEndpoint::Of(tcb.identity, address.ip);

@@ -38,6 +38,8 @@ class TcbTable {
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint) const;
   // The same, or else one that has only named that endpoint, if its peer has this tag.
   const Tcb* FindByEndpoint(const PeerEndpoint& endpoint, VerificationTag peer_tag) const;
+  // One that began with this endpoint, and whose peer has given that address up since (RFC 5061).
+  const Tcb* FindByFormerEndpoint(const PeerEndpoint& endpoint) const;
   // The one with the next higher id.
   const Tcb* After(AssociationId id) const;
   size_t size() const { return ids_.size(); }
@@ -95,6 +97,7 @@ class TcbTable {
   SplitMap<uint64_t, const Tcb*> by_key_;
   mutable std::array<RecentKey, 8 * kLookAhead> recent_keys_;
   SplitMap<PeerEndpoint, const Tcb*> by_endpoint_;
+  SplitMap<PeerEndpoint, const Tcb*> by_former_endpoint_;
   SplitMap<std::pair<PeerEndpoint, uint32_t>, const Tcb*> by_unconfirmed_;  // with the peer's tag
 };
 

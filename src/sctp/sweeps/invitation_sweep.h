@@ -5,7 +5,8 @@
 namespace hitless::sctp {
 
 // When the mate returns, wakes the associations whose peers must be invited to its address (see invitations.h), and
-// those whose paths through it must be probed.
+// those whose paths through it must be probed. When it leaves, repeats each last SACK that went through it: the mate
+// may have hung with that SACK in its hands.
 class InvitationSweep {
  public:
   InvitationSweep(Context& context, AssociationTable& association_table)
@@ -24,7 +25,10 @@ class InvitationSweep {
       if (!tcb) return next_step_ = kNever;
       walked_ = tcb->id;
       const Association* const living = association_table_.Find(tcb->id);
-      if (Invitations::AreNeeded(*tcb, Other(context_.config.side)) || (living && living->HasQuestionsForMate())) {
+      if (context_.mate_serves_since == kNever) {
+        if (living && living->owes_sack_again()) association_table_.Attend(*tcb).RepeatSack();
+      } else if (Invitations::AreNeeded(*tcb, Other(context_.config.side)) ||
+                 (living && living->HasQuestionsForMate())) {
         association_table_.Attend(*tcb);
       }
     }

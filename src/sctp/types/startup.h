@@ -10,6 +10,7 @@ struct Startup {
   Duration steer_after{};  // no peer is asked to change its primary path sooner
   // State was lost, so the peers that we dial may still have associations of which we know nothing.
   bool expects_leftovers = false;
+  bool has_predecessor = false;  // in this lineage, whose cookies are good
   bool from_wal = false;
   // We get every packet that the peers have sent and that the store does not show: by shadowing, or from a predecessor
   // that lives. So we know where each peer stands, and no peer waits to hear from us.

@@ -1,0 +1,15 @@
+# With `receive_memory` full, an application that does not read costs associations
+
+Review: B70. Status: open.
+
+**How it shows.** Under a limit of 16 MB, an application that did not read for 27 s cost 357 of about 416 associations, the first after 6.8 s. No acknowledged message was lost.
+
+**Cause.** usrsctp aborts after ten timeouts of one chunk, however promptly each window probe is answered, although RFC 9260, 6.1 says that it should not. With short timers that is about a second. Only taking the probe prevents it, and we never renege,
+so each association costs a packet for every few timeouts. Any bound on memory is then a bound on time.
+
+**The attempt that failed.** Earlier windows are now honoured only for an eighth of the reserve, which leaves three eighths for probes alone ([the rules](../docs/sctp.md#when-memory-is-short)). The first abort moved to 8.6 s, and 372 associations were lost all the same.
+A power cut after 6 s without reading cost 24.
+
+**What is left to try.** Taking one chunk of a probe, and not its packet. Beyond that only the disk could hold the probes. Size `receive_memory` for the longest stop of the application.
+
+**Test.** `ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode`.

@@ -1,0 +1,16 @@
+# One peer could take all of the memory, or of the loop
+
+Review: B23. Status: partly mended.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A peer with a limit of 1 MiB reconnected, sent 60 kB each time, and came to hold all 32 MiB. | The 4 KiB that each association is guaranteed ignored what was unread. | The guarantee ends at the peer's reserve, plus 4 KiB for each open association. |
+| 3,000 packets a second of ASCONFs kept the loop 86 to 96% busy. | Renumbering was not charged for. | It is. The same attack now leaves the loop 28% busy, as harmless ASCONFs did before. |
+| While a follower caught up, one packet of small fragments took 180 ms. | Each fragment walked its whole message. | The received TSNs are asked first. |
+
+**Tests.** `ReassemblyMemory.PeerThatReconnectsStaysNearItsLimitAndLeavesOthersRoom` and `Price.*`.
+
+**Cost.** None was measured. In that run another peer's echo still took 132 ms at worst, on a crowded host.
+
+**Still open.** One peer can fill an application that is slower than it, and the others' messages wait behind its own. An application's deliveries are one queue, so the cure is a rate for each peer, or a fair order. Neither was tried.
+`ReassemblyMemory.KnownBugQuietPeerDoesNotWaitBehindAllThatAnotherHasSent` shows it.

@@ -1,0 +1,15 @@
+# A silent peer's association was still up after 30 minutes
+
+Review: B76. Status: partly mended.
+
+**How it showed.** In about one seed of 8,000 of the hostile peer.
+
+**Cause.** A lost heartbeat counted against the association only if its path was the best at that moment. The timeouts of an unanswered ASCONF, which do not count, kept changing the best path. With an unconfirmed address only that one path is probed, so most losses went uncounted.
+
+**Fix.** While an ASCONF is unanswered and the best path has failed too, a loss on any path counts, once for each silence.
+
+**Test.** `SilentPeer.IsGivenUpInTimeThoughOurAsconfIsUnanswered`. The hostile peer found it four times in 32,000 seeds before, and not once after.
+
+**Cost.** None known.
+
+**Still not traced.** An IPv6 stall of 10 s after a router changed its MAC unannounced, which is probably the kernel's neighbour cache. And five old stalls whose records were not kept.

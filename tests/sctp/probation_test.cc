@@ -162,6 +162,19 @@ TEST_F(OnProbation, PacketsFromBeforeTheFailureAcquitNothing) {
   EXPECT_TRUE(condemned());
 }
 
+TEST_F(OnProbation, LatePacketBeyondTheHoleIsNotAwaitedAgainForEver) {
+  ResumeWithSendsProven();
+  peer.Send(peer.Data(3, "x"));
+  peer.Take();
+  peer.AnswerHeartbeat();
+  peer.Send(peer.Data(5, "x"));
+  gateway.Advance(200ms);
+  peer.Send(peer.Data(5, "x"));
+  Resend(5);
+  Resend(5);
+  EXPECT_TRUE(condemned());
+}
+
 TEST_F(OnProbation, PeerThatForgetsAHoleIsMadeToResendAndIsNotBlamedForIt) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(5, "x"));

@@ -89,7 +89,7 @@ class Association {
   void OnAuth(const wire::Chunk& chunk, Reading& reading);
   void OnError(const wire::Chunk& chunk, Reading& reading);
   void OnUnrecognized(const wire::Chunk& chunk, Reading& reading);
-  Outcome HearTestimony(wire::Tsn tsn);
+  Outcome HearTestimony(wire::Tsn tsn, bool duplicate);
   Outcome DropMalformed(Reading& reading);
   Route ReplyRoute(const Reading& reading) const;
 

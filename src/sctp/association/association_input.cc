@@ -97,14 +97,16 @@ Outcome Association::OnData(const wire::Chunk& chunk, Reading& reading) {
     const ReceivedTsns& received = tcb_.inbound.received;
     peer_repeats_ = received.Contains(Unwrap(data->tsn, received.cumulative()));
   }
+  const bool duplicate =
+      probation_ && tcb_.inbound.received.Contains(Unwrap(data->tsn, tcb_.inbound.received.cumulative()));
   if (Outcome outcome = receiver_.OnData(*data, reading.incoming, reading.replies)) return outcome;
-  return probation_ ? HearTestimony(data->tsn) : std::nullopt;
+  return probation_ ? HearTestimony(data->tsn, duplicate) : std::nullopt;
 }
 
-Outcome Association::HearTestimony(wire::Tsn tsn) {
+Outcome Association::HearTestimony(wire::Tsn tsn, bool duplicate) {
   using Verdict = InboundProbation::Verdict;
   const ReceivedTsns& received = tcb_.inbound.received;
-  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), tcb_, context_.now);
+  const Verdict verdict = probation_->OnData(Unwrap(tsn, received.cumulative()), duplicate, tcb_, context_.now);
   if (verdict != Verdict::kOpen) probation_.reset();
   if (verdict != Verdict::kForgotten) return std::nullopt;
   return context_.Accuse(tcb_, "discards our SACKs, because it has had later ones");

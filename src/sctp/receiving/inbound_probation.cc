@@ -5,12 +5,13 @@ namespace {
 
 // A chunk that left before the HEARTBEAT ACK may arrive after it, by this much or by a round trip.
 constexpr Duration kLeastOvertaking = 50ms;
+constexpr Duration kLongestAnswer = 1s;
 // One can still be the work of a network that reorders or duplicates.
 constexpr uint8_t kDefiancesForProof = 2;
 
 }  // namespace
 
-InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, const Tcb& tcb, Instant now) {
+InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, bool duplicate, const Tcb& tcb, Instant now) {
   const ReceivedTsns& received = tcb.inbound.received;
   if (!tcb.doubts_inbound()) return Verdict::kSound;
   if (before_hole_ != received.cumulative()) {
@@ -20,9 +21,12 @@ InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, const Tcb& tcb, Inst
   if (tsn <= before_hole_.next()) return Verdict::kOpen;
   // A chunk that we refused is rightly sent again, unless the peer has skipped further than we can acknowledge.
   const bool beyond_reach = tsn > received.highest().next() && !received.CanAdd(tsn);
-  if ((!received.Contains(tsn) && !beyond_reach) || (witness_ && tsn > *witness_ && !reneged_)) return Verdict::kOpen;
+  if (!received.Contains(tsn) && !beyond_reach) return Verdict::kOpen;
+  // A witness from before the failure never comes again. Then the peer's timeouts begin with a later chunk.
+  const bool passed_over = (duplicate || beyond_reach) && (now >= heeded_from_ || now - kLongestAnswer >= asked_at_);
+  if (witness_ && tsn > *witness_ && !reneged_ && !passed_over) return Verdict::kOpen;
 
-  repeated_ = repeated_ || witness_ == tsn;
+  repeated_ = repeated_ || duplicate || witness_ == tsn;
   if (std::exchange(witness_, tsn) != tsn || reneged_) {
     reneged_ = false;
     defiances_ = 0;

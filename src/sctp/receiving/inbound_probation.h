@@ -18,7 +18,7 @@ class InboundProbation {
   enum class Verdict { kOpen, kSound, kForgotten };
 
   // For each DATA chunk, once the receiver has dealt with it.
-  Verdict OnData(Tsn tsn, const Tcb& tcb, Instant now);
+  Verdict OnData(Tsn tsn, bool duplicate, const Tcb& tcb, Instant now);
   void OnGapsHidden();  // The peer may now rightly resend anything.
   // The peer has resent a chunk beyond the present hole.
   bool has_suspect(const Tcb& tcb) const { return repeated_ && before_hole_ == tcb.inbound.received.cumulative(); }

@@ -11,7 +11,7 @@ A WAL that has lost its last second looks like one whose machine lost power a se
 | `maybe_seen` was missing after a switchover | Only the primary that had resumed knew of it | The store knows | `OldWal.HasWhatItForgotOffering*` |
 | A TSN was used again | 16 bare SHUTDOWNs were believed, or one SACK that may have been late | The first end the association. A SACK must list our question as a duplicate | `OnProbation.NoNumberOfBareShutdowns*`, `OnProbation.SackFromBefore*` |
 | An association hung for good | One late DATA ended the inbound probation | Every hole is watched for 8,192 TSNs | `OnProbation.PacketsFromBefore*` |
-| The same, in 4 of 30,000 seeds after that fix | A late DATA beyond the hole became the chunk that we watched, and never came again | A later chunk that the peer does resend takes its place | `OnProbation.LatePacketBeyond*` |
+| The same, in 4 of 30,000 seeds after that fix | A late DATA beyond the hole became the chunk that we watched, and never came again | A later chunk that the peer does resend takes its place. At first it did so at once, and reordering then hid a true witness; now only after a whole burst | `OnProbation.LatePacketBeyond*` |
 
 The simulator no longer excuses a false `exact`, and no longer waits for old packets to be gone, but for the one case below. It excuses a forgotten message, send or flag only once the application has been told.
 

@@ -48,6 +48,17 @@ TEST_F(WalOnDisk, MendsWhenRoomIsMadeALittleAtATime) {
   EXPECT_TRUE(IsSackedWithin(1s));
 }
 
+TEST_F(WalOnDisk, KnownBugThatWasNeverWholeMendsWhenRoomIsMadeALittleAtATime) {
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  while (tsn < 200) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+  pair.RunFor(1s);
+  pair.disk_size = 0;
+  pair.Kill(Side::kB);
+  for (int step = 0; step < 10; ++step, pair.RunFor(2s)) pair.disk_size += 100 * kKiB;
+  EXPECT_TRUE(IsSackedWithin(1s));
+}
+
 // Only the mailbox's owner can read a spool, and so free its room.
 TEST_F(WalOnDisk, KnownBugSpoolThatFillsTheDiskCanBeRead) {
   pair.Form();

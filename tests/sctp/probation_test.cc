@@ -168,10 +168,22 @@ TEST_F(OnProbation, LatePacketBeyondTheHoleIsNotAwaitedAgainForEver) {
   peer.Take();
   peer.AnswerHeartbeat();
   peer.Send(peer.Data(5, "x"));
-  gateway.Advance(200ms);
-  peer.Send(peer.Data(5, "x"));
+  for (int timeouts = 0; timeouts < 2; ++timeouts) {
+    gateway.Advance(200ms);
+    peer.Send(peer.Data(5, "x"));
+  }
   Resend(5);
   Resend(5);
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, PeerThatDiscardsOurSacksIsFoundThoughItsPacketsAreReordered) {
+  ResumeWithSendsProven();
+  for (const uint32_t number : {6, 5}) peer.Send(peer.Data(number, "x"));
+  for (int timeouts = 0; timeouts < 2; ++timeouts) {
+    Resend(6);
+    for (const uint32_t number : {5, 6}) peer.Send(peer.Data(number, "x"));
+  }
   EXPECT_TRUE(condemned());
 }
 

@@ -5,7 +5,6 @@ namespace {
 
 // A chunk that left before the HEARTBEAT ACK may arrive after it, by this much or by a round trip.
 constexpr Duration kLeastOvertaking = 50ms;
-constexpr Duration kLongestAnswer = 1s;
 // One can still be the work of a network that reorders or duplicates.
 constexpr uint8_t kDefiancesForProof = 2;
 
@@ -22,9 +21,10 @@ InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, bool duplicate, cons
   // A chunk that we refused is rightly sent again, unless the peer has skipped further than we can acknowledge.
   const bool beyond_reach = tsn > received.highest().next() && !received.CanAdd(tsn);
   if (!received.Contains(tsn) && !beyond_reach) return Verdict::kOpen;
-  // A witness from before the failure never comes again. Then the peer's timeouts begin with a later chunk.
-  const bool passed_over = (duplicate || beyond_reach) && (now >= heeded_from_ || now - kLongestAnswer >= asked_at_);
-  if (witness_ && tsn > *witness_ && !reneged_ && !passed_over) return Verdict::kOpen;
+  if (witness_ && tsn > *witness_ && !reneged_ && !((duplicate || beyond_reach) && IsPassedOver(now)))
+    return Verdict::kOpen;
+  witness_came_at_ = now;
+  passed_over_at_ = kNever;
 
   repeated_ = repeated_ || duplicate || witness_ == tsn;
   if (std::exchange(witness_, tsn) != tsn || reneged_) {
@@ -38,6 +38,13 @@ InboundProbation::Verdict InboundProbation::OnData(Tsn tsn, bool duplicate, cons
   asked_at_ = heeded_from_ = kNever;
   question_due_ = true;
   return Verdict::kOpen;
+}
+
+// A witness from before the failure never comes again, and the peer's timeouts begin with a later chunk. But one that
+// the peer does resend can be overtaken, so it is given up only after a whole burst has lacked it.
+bool InboundProbation::IsPassedOver(Instant now) {
+  if (now >= witness_came_at_ + kLeastOvertaking) passed_over_at_ = std::min(passed_over_at_, now);
+  return now - kLeastOvertaking >= passed_over_at_;
 }
 
 void InboundProbation::OnGapsHidden() {

@@ -27,8 +27,12 @@ class InboundProbation {
   void OnHeartbeatAck(Instant sent_at, Instant now);
 
  private:
+  bool IsPassedOver(Instant now);  // for each later chunk that comes again
+
   Tsn before_hole_;
   std::optional<Tsn> witness_;  // the lowest seen beyond the hole, since a timeout resends the earliest (6.3.3 E3)
+  Instant witness_came_at_;
+  Instant passed_over_at_ = kNever;
   Instant asked_at_ = kNever;
   Instant heeded_from_ = kNever;  // what arrives later left the peer after it had the SACK
   uint8_t defiances_ = 0;

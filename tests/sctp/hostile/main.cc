@@ -1,7 +1,8 @@
 // hostile_peers FIRST_SEED COUNT
 //
 // Two hostile peers play against the engine, among sends, takeovers, resumptions and a follower that catches up. No
-// assertion may fail, the copies must stay equal, and a bystander's association must live. One seed alone is traced.
+// assertion may fail, the copies must stay equal, a bystander's association must live, and a silent peer's must end.
+// One seed alone is traced.
 
 #include <fmt/core.h>
 
@@ -100,9 +101,28 @@ class Game {
     StopFollowing();
     HITLESS_ASSERT(gateway_.store() == gateway_.standby_store());
     HITLESS_ASSERT(gateway_.store().table().Find(bystanders_));
+    if (dice_.Percent(20)) FallSilent();
   }
 
  private:
+  // That must end each association of theirs which this side can probe.
+  void FallSilent() {
+    const Config& config = gateway_.config;
+    if (gateway_.engine().condemned() || config.listeners[1].group.association_max_retransmissions >= 100) return;
+    const AssociationId first_later = gateway_.store().next_id();
+    for (int minute = 0; minute < 30; ++minute) {
+      gateway_.Advance(1min);
+      tracing ? Collect() : gateway_.sent.clear();
+    }
+    const TcbTable& table = gateway_.store().table();
+    for (const Tcb* tcb = table.After(bystanders_); tcb && tcb->id < first_later; tcb = table.After(tcb->id)) {
+      for (const IpAddress& local : tcb->local_addresses) {
+        const auto is_reached = [&](const PeerAddress& remote) { return remote.ip.family() == local.family(); };
+        HITLESS_ASSERT(SideOf(config, local) != config.side || std::ranges::none_of(tcb->addresses.list, is_reached));
+      }
+    }
+  }
+
   void Trace(std::string_view way, const Route& route, ByteView packet) const {
     if (!tracing) return;
     fmt::print("{:.3f} {} {} {}: {}\n", Milliseconds(gateway_.now().time_since_epoch()), route.local.ToString(), way,

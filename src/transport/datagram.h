@@ -60,6 +60,7 @@ struct Datagram {
 inline constexpr uint64_t kFirstNumber = (uint64_t{1} << 32) - 100;
 // From the oldest segment that is not acknowledged to the newest. Their bitmap fits one datagram.
 inline constexpr size_t kMaxSpan = 8192;
+inline constexpr size_t kLargestDatagram = 8960;  // for jumbo frames
 // Most acknowledgements find data to ride on within this.
 inline constexpr Duration kAcknowledgementDelay = 1ms;
 

@@ -18,6 +18,7 @@ void Receiver::OnSegment(Instant arrived_at, uint64_t segment, ByteView bytes, B
     ++expected_;
     return Append(in_order, bytes);
   }
+  if (bytes.size() > kLargestDatagram) return;  // It is forged, and a span of them would fill 512 MiB.
   ahead_.resize(std::max<size_t>(ahead_.size(), segment - expected_ + 1));
   ahead_[segment - expected_].assign(bytes.begin(), bytes.end());
   for (; !ahead_.empty() && !ahead_.front().empty(); ahead_.pop_front(), ++expected_) Append(in_order, ahead_.front());

@@ -148,6 +148,15 @@ TEST_F(TwoEnds, NonsenseWithTheRightTokenBreaksNothingButTheConnection) {
   }
 }
 
+TEST(Receiver, HoldsNoSegmentLargerThanAnySenderMakes) {
+  Receiver receiver;
+  Bytes in_order;
+  receiver.OnSegment({}, kFirstNumber + 1, Bytes(kLargestDatagram + 1), in_order);
+  EXPECT_FALSE(receiver.has_gaps());
+  receiver.OnSegment({}, kFirstNumber + 1, Bytes(kLargestDatagram - sizeof(Header)), in_order);
+  EXPECT_TRUE(receiver.has_gaps());
+}
+
 TEST(Datagram, OfAnotherConnectionIsNotTaken) {
   Bytes bytes;
   Datagram{}.AppendTo(bytes, 1);

@@ -9,12 +9,12 @@
 #include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/socket.h"
+#include "transport/datagram.h"
 
 namespace hitless::host {
 namespace {
 
 constexpr int kSocketBuffer = 16 * kMiB;  // twice the greatest window
-constexpr int kLargestDatagram = 8960;    // for jumbo frames
 constexpr size_t kLargestBatch = 64'000;
 constexpr size_t kMostInBatch = 64;  // UDP_MAX_SEGMENTS
 constexpr size_t kSlots = 16;
@@ -56,7 +56,7 @@ absl::StatusOr<DatagramSocket> DatagramSocket::Beside(int connection) {
   SetOption(socket->get(), SOL_UDP, UDP_GRO, 1);
   // What TCP has found that the path takes, clamps and all.
   const int fits = segment_size + static_cast<int>(sizeof(tcphdr) - sizeof(udphdr));
-  return DatagramSocket(*std::move(socket), static_cast<size_t>(std::min(fits, kLargestDatagram)));
+  return DatagramSocket(*std::move(socket), std::min(static_cast<size_t>(fits), transport::kLargestDatagram));
 }
 
 DatagramSocket::DatagramSocket(FileDescriptor socket, size_t datagram_size)

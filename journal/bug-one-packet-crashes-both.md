@@ -5,11 +5,12 @@ Review: X1. Status: partly mended.
 **How it showed.** [Four packets](bug-crash-after-an-address-is-deleted.md) broke an assertion in the primary, and then in the survivor, which runs the same code.
 
 **Fix.** While an association reads a packet or is flushed, a failed assertion throws. The association's volatile state and its half-built packet are thrown away, and it ends as one of which messages may be missing (`engine_fault`).
-It has changed the store only by whole facts. An assertion in the store, the log or the gate still ends the process. Only the daemon does this: the simulator, the fuzzers and the hostile peers still crash.
+It has changed the store only by whole facts. An assertion in the store, the log or the gate still ends the process. So does a fault that strikes a second peer, if a standby can take over: it may be the process's own, and would otherwise abort every association where a crash aborts none.
+Only the daemon contains faults: the simulator, the fuzzers and the hostile peers still crash.
 
 **Test.** `Containment.*`.
 
-**Cost.** Such an assertion now always ends its association, where a takeover might have hidden one that fails only once. One more virtual call for each fact.
+**Cost.** Such an assertion now ends its association, where a takeover might have hidden one that fails only once. One more virtual call for each fact.
 
 **Still open.** A memory error, or an assertion in a handshake or in the store, still takes both: `Containment.KnownBugMemoryErrorInOneAssociationEndsOnlyThatOne`.
 

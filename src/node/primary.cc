@@ -224,6 +224,7 @@ Instant Primary::FlushEngine() {
   if (std::exchange(mate_was_cut_off_, IsMateCutOff()) && !mate_was_cut_off_)
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), MateServes());
+  engine_->SetHasStandby(!rules().WhyUnprotected());
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();

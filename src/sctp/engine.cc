@@ -146,6 +146,8 @@ Duration Engine::work() const { return parts_->context.work; }
 
 bool Engine::condemned() const { return parts_->context.condemned; }
 
+void Engine::SetHasStandby(bool has_standby) { parts_->context.has_standby = has_standby; }
+
 void Engine::SetMateServes(Instant now, bool serves) {
   Context& context = parts_->context;
   if (serves == (context.mate_serves_since != kNever)) return;

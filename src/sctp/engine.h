@@ -62,6 +62,8 @@ class Engine {
   void ExtendSackDelay(Duration extra);
   // Whether what peers send to the mate's address reaches us through the mate.
   void SetMateServes(Instant now, bool serves);
+  // Whether a crash would be hitless.
+  void SetHasStandby(bool has_standby);
 
   // A peer has shown that the store came from a WAL that had lost its end. Nothing in it can be vouched for.
   bool condemned() const;

@@ -15,9 +15,9 @@ class Containment : public ::testing::Test, protected GatewayAndPeer {
   }
 
   // An association logs the ERROR chunk in the midst of its packet, with an answer half built.
-  void SendPacketThatBreaksAnInvariant() {
+  void SendPacketThatBreaksAnInvariant(ScriptedPeer& from) {
     gateway.before_event = [broken = false]() mutable { HITLESS_ASSERT(std::exchange(broken, true)); };
-    peer.Send(peer.Heartbeat() + peer.Data(1, "before") + peer.Plain(kError));
+    from.Send(from.Heartbeat() + from.Data(1, "before") + from.Plain(kError));
   }
 
   ScriptedPeer other{gateway};
@@ -26,7 +26,7 @@ class Containment : public ::testing::Test, protected GatewayAndPeer {
 TEST_F(Containment, BrokenInvariantInOneAssociationEndsOnlyThatOne) {
   Send(1);
   peer.Take();
-  SendPacketThatBreaksAnInvariant();
+  SendPacketThatBreaksAnInvariant(peer);
   EXPECT_EQ(peer.Take(kAbort).size(), 1u);
   EXPECT_EQ(peer.taken.size(), 1u);
   EXPECT_EQ(inbox().downs, std::vector{(Inbox::Down{id, CloseReason::kGatewayFailed, true, true})});
@@ -37,6 +37,23 @@ TEST_F(Containment, BrokenInvariantInOneAssociationEndsOnlyThatOne) {
   other.Send(other.Data(1, "after"));
   EXPECT_EQ(inbox().texts(), (Lines{"before", "after"}));
   EXPECT_TRUE(gateway.store() == gateway.standby_store());
+}
+
+// The fault may be this process's, and would then end every association that a takeover could have kept.
+TEST_F(Containment, FaultWithASecondPeerIsLeftToTheStandbyIfThereIsOne) {
+  constexpr Duration kUntilLoggedAgain = 15s;
+  gateway.engine().SetHasStandby(true);
+  for (int connections = 0; connections < 2; ++connections) {
+    if (connections > 0) Connect();
+    SendPacketThatBreaksAnInvariant(peer);
+    gateway.Advance(kUntilLoggedAgain);
+    peer.Take();
+  }
+  EXPECT_DEATH(SendPacketThatBreaksAnInvariant(other), "broken invariant");
+
+  gateway.engine().SetHasStandby(false);
+  SendPacketThatBreaksAnInvariant(other);
+  EXPECT_EQ(std::ranges::count(gateway.events, "engine_fault"), 3);
 }
 
 TEST_F(Containment, BrokenInvariantOfTheStoreStillEndsTheProcess) {

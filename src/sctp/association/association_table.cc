@@ -34,11 +34,16 @@ std::string Explain(const Ending& ending) {
 
 // The survivor runs the same code and gets the same packets, so a crash that a peer can cause would take both machines.
 // An Association changes the store only by whole facts, and all else that it changes goes with it.
+//
+// A fault that strikes a second peer may be this process's own, and would go on to end them all. A takeover ends none.
 Outcome AssociationTable::Contain(const Tcb& tcb, auto&& work) {
   try {
     const AssertionsThrow scope(context_.config.contains_faults);
     return work();
   } catch (const BrokenInvariant& fault) {
+    const std::string peer = tcb.peer.ToString();
+    const bool spreads = std::exchange(last_faulty_peer_, peer).value_or(peer) != peer;
+    if (spreads && context_.has_standby) AssertionFailed(fault.what(), __FILE__, __LINE__);
     context_.log.Write(Severity::kAlarm, "engine_fault",
                        fmt::format("A bug of the gateway's ends {}. Please report it: {}", NameOf(tcb), fault.what()));
     entries_.Erase(tcb.id);

@@ -76,6 +76,7 @@ class AssociationTable {
   Context& context_;
   std::function<void(AssociationId)> on_closed_;
   Instant last_trial_at_ = kLongAgo;  // of a new association's other paths
+  std::optional<std::string> last_faulty_peer_;
   TimerWheel wheel_;
   IdMap<Entry> entries_;
   Ring<Waiting, kKeptInQueues> queue_;

@@ -53,6 +53,7 @@ struct Context {
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest
   bool condemned = false;
+  bool has_standby = false;
   RecentShutdowns shutdowns{started};
   EarlierAsconfs earlier_asconfs{};
   ReceiveMemory memory{config, store};

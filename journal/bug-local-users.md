@@ -1,6 +1,6 @@
 # A local user could harm the sidecar, announce the addresses, or be any application
 
-Review: B25, X7. Status: mended.
+Review: B25, X7. Status: partly mended.
 
 **How it showed.** `nobody` hung `hitless exec` with a lingering socket, used up its descriptors, and made its program's calls fail. On an idle spare it had bird announce both service addresses.
 
@@ -14,3 +14,5 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 **Cost.** Two more system calls for each request to the sidecar. One new key and one new option. Without `user`, the socket's group is trusted as before. A machine that is only a spare has no file for the drop-in to read, and is guarded from when `hitless spare` starts.
 
 **Not taken.** A socket in a private folder is out of reach of a program that has changed its root, and an inherited one is closed by most daemons.
+
+**Still open.** Unless the operator sets `user`, whoever may open the Unix socket attaches as any application (X7): `ConnectionsTest.KnownBugLocalUserCannotChooseItsApplicationByDefault`. Nothing else tells the gateway which user is which.

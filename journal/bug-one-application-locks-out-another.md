@@ -1,6 +1,6 @@
 # One application locked out another
 
-Review: B24, X9. Status: mended.
+Review: B24, X9. Status: partly mended.
 
 **How it showed.** An application left its failed sends unconsumed, and another's commit was then refused for ever. Or it held 512 idle connections, and no other could attach.
 
@@ -12,4 +12,4 @@ Review: B24, X9. Status: mended.
 
 **Cost.** One more hash lookup when a send queue changes, which was not measured. Applications that ignore their parts can together hold about twice `send_memory`. One application has at most 384 connections, where it had 512.
 
-**Not taken.** The gateway still leaves the limit for each *peer* to the library. Its only means is to refuse the connection, which an older library would repeat for ever. What such an application lets one peer take is now only its own part.
+**Still open.** The gateway still leaves the limit for each *peer* to the library. Its only means is to refuse the connection, which an older library would repeat for ever. What such an application lets one peer take is now only its own part (X9): `Refusals.KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary`.

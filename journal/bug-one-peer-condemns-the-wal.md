@@ -13,3 +13,5 @@ when a second peer says the same, or if no other peer has an association. A peer
 
 **Cost.** An old WAL that only one of several peers can give away no longer ends the lineage, unless an application knows too. That peer's association
 still ends with its notice, and the others keep their own probation. The first witness is not remembered through a takeover.
+
+Attacked: by reading, for a silent loss. A forgotten commit whose sends reached only that peer is now undone without `Lost`; the application gets that peer's `Down`, and `WalResumed`. An unnamed peer with two addresses is two witnesses.

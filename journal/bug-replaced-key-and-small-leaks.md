@@ -13,5 +13,4 @@ Review: B28, X8. Status: partly mended.
 **Cost.** An application whose key is replaced, or which is removed from the file, is cut off at the reload. Its messages wait.
 
 **Still open.** Where one interface carries both the service and the management address, a peer can read the status and the metrics: `AdminTest.KnownBugPeerOnASharedInterfaceCannotReadTheStatus`.
-To refuse the peers' addresses would also lock out a monitor that runs on one, so it needs a setting. Three findings from reading were not taken up: `hitless init` gives the embedded arbiter the
-pair's own key, etcd's password may travel over `http://`, and someone who sees the link's token can make a node hold 512 MiB.
+To refuse the peers' addresses would also lock out a monitor that runs on one, so it needs a setting. So are [two ways in which a secret travels too far](bug-secrets-travel-too-far.md).

@@ -112,7 +112,7 @@ void RouteMonitor::Discover(const sctp::TcbTable& table) {
   uint64_t coins = context_.environment.Next();
   for (const size_t end = std::min(table.size(), next_place_ + kAssociationsPerStep); next_place_ < end; coins >>= 1) {
     const sctp::Tcb& tcb = table.At(next_place_++);
-    if (!sctp::TakesHeartbeats(tcb) || !sctp::IsTested(context_.config.sctp, tcb)) continue;
+    if (!sctp::TakesHeartbeats(tcb)) continue;
     const IpAddress& name = sctp::NameOfPeer(tcb);
     auto found = peers_.find(name);
     if (found == peers_.end())

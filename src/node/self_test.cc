@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kReportFlawsAfter = 100ms;
 // One peer can bring that about by answering only the other machine, and must not be able to keep the role moving.
 constexpr Duration kBetweenGivingWayForSome = 10min;
+// So can one application, of several. But if it is honest it goes unserved meanwhile, so this is shorter.
+constexpr Duration kBetweenGivingWayForOneApplication = 1min;
 
 }  // namespace
 
@@ -55,6 +57,8 @@ void SelfTest::FollowRecord() {
   if (role == former) return;
   if (gave_way_ && role == pair::Role::kStandby && context_.coverage.misses_peers)
     gave_way_at_ = context_.watch.awake();
+  if (gave_way_ && role == pair::Role::kStandby && audience_.misses_only_some())
+    gave_way_for_application_at_ = context_.watch.awake();
   context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
   if (!role) routes_.OnParted();
   if (!former) routes_.OnPaired();
@@ -164,8 +168,11 @@ bool SelfTest::gives_way() const {
   if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
   const bool may_for_some =
       context_.steering.both_adopt() && context_.watch.AwakeSince(gave_way_at_) >= kBetweenGivingWayForSome;
+  const bool heeds_applications =
+      !audience_.misses_only_some() ||
+      context_.watch.AwakeSince(gave_way_for_application_at_) >= kBetweenGivingWayForOneApplication;
   const pair::Flaws found = flaws();
-  return found.call_for_giving_way() || (may_for_some && found.call_for_giving_way_with_adoption());
+  return found.call_for_giving_way(heeds_applications) || (may_for_some && found.call_for_giving_way_with_adoption());
 }
 
 }  // namespace hitless::node

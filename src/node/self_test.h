@@ -74,7 +74,8 @@ class SelfTest {
   pair::Flaws reported_;
   AwakeTime as_reported_at_ = kLongAgoAwake;
   bool gave_way_ = false;
-  AwakeTime gave_way_at_ = kLongAgoAwake;  // while it missed some peers
+  AwakeTime gave_way_at_ = kLongAgoAwake;                  // while it missed some peers
+  AwakeTime gave_way_for_application_at_ = kLongAgoAwake;  // while it heard another
 };
 
 }  // namespace hitless::node

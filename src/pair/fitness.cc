@@ -66,9 +66,9 @@ bool Flaws::cripple_standby() const {
 // with loss, messages only wait, so the standby must be able to serve. Neither rule can send the role back again. A
 // primary that misses only some peers sends to those through the standby. So that flaw stops no swap, or else one peer
 // could keep a broken primary in its role by ignoring the standby's probes.
-bool Flaws::call_for_giving_way() const {
+bool Flaws::call_for_giving_way(bool heeds_applications) const {
   if (Has(Flaw::kPrimaryPeers)) return !Has(Flaw::kStandbyPeers);
-  return (Has(Flaw::kPrimaryApplication) || Has(Flaw::kPrimaryLoss)) && !cripple_standby();
+  return ((heeds_applications && Has(Flaw::kPrimaryApplication)) || Has(Flaw::kPrimaryLoss)) && !cripple_standby();
 }
 
 std::string Flaws::ToString() const {

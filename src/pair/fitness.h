@@ -101,7 +101,7 @@ class Flaws {
   // Whether a switchover would put the traffic on a machine that cannot carry it.
   bool disqualify_standby() const;
   // Whether the pair would do better with the roles swapped.
-  bool call_for_giving_way() const;
+  bool call_for_giving_way(bool heeds_applications = true) const;
   // The same, if a standby that misses some peers loses its address to the primary.
   bool call_for_giving_way_with_adoption() const { return Has(Flaw::kPrimarySomePeers) && !disqualify_standby(); }
   std::string ToString() const;

@@ -65,6 +65,10 @@ TEST(Etcd, ConnectionThatOpenedAfterTheGivenTimeIsRefusedUnused) {
   EXPECT_EQ(Must(post("/v3/kv/range", std::nullopt)).body.find("kvs"), std::string::npos);
 }
 
+TEST(Etcd, KnownBugPasswordIsNeverSentInClear) {
+  EXPECT_FALSE(EtcdCluster::Check({.endpoints = {"http://one"}, .user = "pair", .password = "secret"}).ok());
+}
+
 TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {
   std::atomic<int> asked = 0;
   EtcdCluster cluster({.endpoints = {"http://one", "http://two", "http://three"}});

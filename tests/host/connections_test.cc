@@ -295,6 +295,12 @@ TEST_F(ConnectionsTest, LocalUserIsOnlyTheApplicationThatNamesIt) {
   EXPECT_EQ(Credentials::Of(config).value()->IdentityOf(geteuid() + 1), std::nullopt);
 }
 
+TEST_F(ConnectionsTest, KnownBugLocalUserCannotChooseItsApplicationByDefault) {
+  Config config = ConfigOf(Side::kA);
+  config.applications = {{.name = "echo"}, {.name = "other"}};
+  EXPECT_NE(Credentials::Of(config).value()->IdentityOf(geteuid() + 1), "");  // which is any application
+}
+
 TEST_F(ConnectionsTest, ApplicationIsKnownByItsOwnKeyAndNoOther) {
   Config config = ConfigOf(Side::kA);
   config.applications = {{"echo", Key{{1}}}, {"other", Key{{2}}}, {"keyless"}};

@@ -80,6 +80,16 @@ TEST_F(Hoarding, QueuedSendsOfOneApplicationDoNotLockOutAnother) {
   ExpectOthersSendsToCostUsNothing(a().replica->Open("other", 1024 * kMiB), id);
 }
 
+// Only the library keeps to that limit.
+TEST_F(Refusals, KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary) {
+  a().config.peer_send_memory = 64 * kKiB;
+  id = a().replica->Open("app", 1024 * kMiB);
+  Attach();
+  const Bytes large(kMiB);
+  for (RequestNumber number{1}; number.value <= 8; number = number.next()) Write(frame::Send{number, {id, 0, large}});
+  EXPECT_LE(a().replica->associations.outbound_bytes(), 2 * kMiB);
+}
+
 TEST_F(Refusals, AnotherVersion) { ExpectRefusedAndHarmless("speaks version 2", frame::Hello{.version = 1}); }
 
 TEST_F(Refusals, AnythingBeforeHello) { ExpectRefusedAndHarmless("Hello must be", frame::Ping{}); }

@@ -65,5 +65,15 @@ TEST_F(OneOfTwoApplications, IsBelievedByTheSuccessorOfAPrimaryThatResumed) {
   EXPECT_TRUE(EndsTheLineageAt(Side::kB));
 }
 
+// It is the only witness of a forgotten commit, and nothing can yet end just its own mailbox.
+TEST_F(OneOfTwoApplications, KnownBugDoesNotEndTheOthersAssociationsAfterAResumption) {
+  for (const Side side : {Side::kB, Side::kA}) {
+    pair_.Kill(side);
+    pair_.RunFor(1s);
+  }
+  pair_.Form();
+  EXPECT_FALSE(EndsTheLineageAt(Side::kA));
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -11,9 +11,9 @@ namespace {
 // Ten honest peers, and one switch with fifteen addresses that ignores some of the primary's probes.
 class RogueSwitch : public testing::Test {
  protected:
-  void Play(bool self_test, const std::function<bool(const sim::Chunk&)>& ignores) {
+  void Play(const std::function<bool(const sim::Chunk&)>& ignores) {
     const IpNetwork rogue = *IpNetwork::Parse("10.0.2.0/24");
-    pair_.named_peers = {{.name = "rogue", .addresses = {rogue}, .self_test = self_test}};
+    pair_.named_peers = {{.name = "rogue", .addresses = {rogue}}};
     std::vector<std::tuple<Side, IpAddress, Bytes>> questions;
     pair_.on_packet = [&](Side from, const sim::Packet& packet) {
       for (const sim::Chunk& chunk : packet.chunks) {
@@ -43,18 +43,51 @@ class RogueSwitch : public testing::Test {
 };
 
 TEST_F(RogueSwitch, HasOneVoteOnWhetherLargePacketsPass) {
-  Play(/*self_test=*/true, IsLarge);
+  Play(IsLarge);
   EXPECT_FALSE(pair_.node(Side::kA).status().is_protected);
 }
 
 TEST_F(RogueSwitch, HasOneVoteOnWhetherThePortLosesPackets) {
   std::mt19937 dice;
-  Play(/*self_test=*/true, [&](const sim::Chunk&) { return dice() % 4 != 0; });
+  Play([&](const sim::Chunk&) { return dice() % 4 != 0; });
 }
 
-TEST_F(RogueSwitch, CanBeLeftOutOfTheSelfTest) {
-  Play(/*self_test=*/false, IsLarge);
+// It cannot be told from a switch to which one machine has really lost its way.
+TEST_F(RogueSwitch, KnownBugDoesNotKeepThePairUnprotected) {
+  Play(IsLarge);
   EXPECT_TRUE(pair_.node(Side::kA).status().is_protected);
+}
+
+// "echo" speaks only to whichever machine is the standby. Returns how often the roles were swapped.
+int SwitchoversByOneApplication(bool with_another, Duration duration) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  Side primary = Side::kA;
+  int switchovers = 0;
+  for (Duration passed{}; passed < duration; passed += 20ms) {
+    for (const Side side : kSides) {
+      if (with_another) pair.Greet(side, "other");
+    }
+    pair.Greet(Other(primary), "echo");
+    pair.RunFor(20ms);
+    if (pair.node(Other(primary)).role() != Role::kPrimary) continue;
+    primary = Other(primary);
+    ++switchovers;
+  }
+  return switchovers;
+}
+
+TEST(RogueApplication, DoesNotKeepTheRoleMovingUnderAnother) {
+  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 20s), 2);
+}
+
+TEST(RogueApplication, ThatIsTheOnlyOneIsFollowedEveryTime) {
+  EXPECT_GT(SwitchoversByOneApplication(/*with_another=*/false, 20s), 4);
+}
+
+// It cannot be told from one that has really lost its way to the primary.
+TEST(RogueApplication, KnownBugForcesNoSwitchover) {
+  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 import stat
 
+import pytest
 from rig import PRIVILEGED, eventually
 
 
@@ -34,6 +35,13 @@ def test_init_chooses_adoption_or_else_warns_of_the_stall(site):
     assert init("moves", "--interface", "eth0") == (True, False)
     assert init("stays", "--interface", "eth0", "--steering", "plain") == (False, True)
     assert init("bare") == (False, True)
+
+
+@pytest.mark.xfail(reason="the arbiter reads only the pair's own key, and derives its key from that")
+def test_init_gives_the_arbiter_no_key_that_admits_a_follower(make_site):
+    folder = make_site().folder / "site"
+    (arbiters,) = (folder / "arbiter").glob("*.key")
+    assert arbiters.read_text() != (folder / "a/pair.key").read_text()
 
 
 def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site):

@@ -57,7 +57,6 @@ void ReadNamedPeer(Section& section, std::string_view name, sctp::Config& config
   }
   ReadPeerLimits(section, "max_associations", "receive_memory", peer.limits);
   if (size_t most; section.Read("send_memory", most, 64 * kKiB, kMostMemory)) peer.send_memory = most;
-  section.Read("self_test", peer.self_test);
   for (const sctp::NamedPeer& other : config.peers) {
     for (const IpNetwork& ours : peer.addresses) {
       const auto overlaps = [&](const IpNetwork& theirs) {

@@ -83,7 +83,6 @@ struct NamedPeer {
   std::vector<IpNetwork> addresses;
   PeerLimits limits;
   std::optional<size_t> send_memory;  // The client library keeps to this one, so no association records it.
-  bool self_test = true;
 };
 
 // What an application may listen on, and connect to, at run time. The first that fits gives the terms.

@@ -12,3 +12,5 @@ on one chunk. The primary died in `Paths::DataPathTo`, and the same packets then
 **Test.** `Renumbering.OvertakenSackAfterADeletionDoesNotCrashTheGateway`. The hostile peers that found it are now `sctp.hostile_peers`; without the fix they fail at seed 4.
 
 **Cost.** None.
+
+Attacked: 120,000 more seeds of the hostile peers found no crash.

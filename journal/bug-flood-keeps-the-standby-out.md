@@ -13,3 +13,5 @@ Review: B27. Status: mended.
 **Cost.** Twice as many handshakes may wait.
 
 **Not taken.** Hanging up on strangers at once would end a pair whose management network translates addresses.
+
+Attacked: the reproducer was run again, and all three ports were stormed from both sides, 110,000 times in 12 s. The pair stayed protected, and the application attached.

@@ -15,3 +15,5 @@ A client still signs a bare challenge of 32 digits, for a gateway of 1.0.0. That
 **Test.** `ImpostorTest.*`, `ChallengerTest.*`.
 
 **Cost.** Two commands that reach a gateway of 1.0.0 at the same moment are no longer tried again, so one is refused. The `hitless` command of 1.0.0 can still be made to repeat itself until it is upgraded.
+
+Attacked: both reproducers were run again, and the admin port was stormed with malformed signatures. It held.

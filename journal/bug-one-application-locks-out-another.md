@@ -13,3 +13,5 @@ Review: B24, X9. Status: partly mended.
 **Cost.** One more hash lookup when a send queue changes, which was not measured. Applications that ignore their parts can together hold about twice `send_memory`. One application has at most 384 connections, where it had 512.
 
 **Still open.** The gateway still leaves the limit for each *peer* to the library. Its only means is to refuse the connection, which an older library would repeat for ever. What such an application lets one peer take is now only its own part (X9): `Refusals.KnownBugOnePeerHoldsNoMoreThanItsSendMemoryWhateverTheLibrary`.
+
+Attacked: both reproducers were run again. It held.

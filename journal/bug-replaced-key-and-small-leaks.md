@@ -14,3 +14,5 @@ Review: B28, X8. Status: partly mended.
 
 **Still open.** Where one interface carries both the service and the management address, a peer can read the status and the metrics: `AdminTest.KnownBugPeerOnASharedInterfaceCannotReadTheStatus`.
 To refuse the peers' addresses would also lock out a monitor that runs on one, so it needs a setting. So are [two ways in which a secret travels too far](bug-secrets-travel-too-far.md).
+
+Attacked: the reproducer of the key was run again. It held.

@@ -13,3 +13,5 @@ The format has not changed.
 **Test.** `Pair.RecordingOfAnotherProcessSaysNothing`, `Standby.HeartbeatOfAnEarlierProcessDoesNotMakeAReplayCountForLonger`.
 
 **Cost.** A node learns the record from a mate that has just started one round trip later, and not at all from one that has never heard it.
+
+Attacked: the reproducer was run again, and the leases were read for a replay that prolongs them. It held.

@@ -13,3 +13,5 @@ Review: B76. Status: partly mended.
 **Cost.** None known.
 
 **Still not traced.** An IPv6 stall of 10 s after a router changed its MAC unannounced, which is probably the kernel's neighbour cache. And five old stalls whose records were not kept.
+
+Attacked: the hostile peers check this again, in a fifth of their games. Seeds 109422, 213306, 305543 and 421487 failed without the fix; with it 120,000 seeds passed, those among them.

@@ -212,6 +212,9 @@ class Site:
             **options,
         )
         library = f"LD_LIBRARY_PATH={self.build_of(name)}/lib"
+        program = (
+            f"old/{program}" if name in self.s.old else program
+        )  # it is not compiled again when its library changes
         self.spawn(name, host, "env", library, f"{self.tools}/{program}", *(f"{k}={v}" for k, v in options.items()))
 
     def start(self, name):

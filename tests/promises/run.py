@@ -373,6 +373,9 @@ def main():
             for node in site.boots:
                 site.freeze_disk(node, False)  # or its gateway could never die
     subprocess.run(["make", "-s", "-j4", "-C", HERE, f"PRODUCT={args.product}", f"BIN={args.out}/bin"], check=True)
+    if args.old:
+        old = f"{args.out}/bin/old"
+        subprocess.run(["make", "-s", "-C", HERE, f"PRODUCT={args.old}", f"BIN={old}", f"{old}/app"], check=True)
     names = {
         name: settings + args.set for word in args.scenarios for name, settings in SETS.get(word, {word: []}).items()
     }

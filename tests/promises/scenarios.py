@@ -393,7 +393,7 @@ SCENARIOS = {
         config=COLD,
         profiles=("quick", "tuned"),
         receive_buffer=SMALL,
-        quiet=8,
+        quiet=35,  # an idle `quick` peer learns of a lost association by its next heartbeat
     ),
     "put-back-quiet": Scenario(
         [
@@ -421,7 +421,7 @@ SCENARIOS = {
         profiles=("quick", "tuned"),
         application="twins",
         receive_buffer=SMALL,
-        quiet=8,
+        quiet=35,  # an idle `quick` peer learns of a lost association by its next heartbeat
     ),
     "last-copy": Scenario(
         [

@@ -166,9 +166,7 @@ void Handle(const hitless_event& e) {
     case HITLESS_PATH_CHANGED:
       dirty = true;
       break;
-    case HITLESS_REACHABILITY:
-    case HITLESS_WAL_RESUMED:
-    case HITLESS_WRITABLE:
+    default:  // It must compile with an earlier version's header too. No other event excuses anything.
       break;
   }
   if (r.type) out->Add(r);

@@ -12,7 +12,7 @@ Earlier windows are now honoured only for an eighth of the reserve, so that the 
 
 **Tests.** `ReassemblyMemory.*`. In the drill above all 46 arrive with no ABORT, under limits of 4 MiB and 64 KiB for the peer and of 1 MiB for the node.
 
-**Cost.** Under such limits the messages pass one after another: the last waited 8, 9 and 15 s, at a round trip of 20 ms. A borrower that needs more than five minutes for one message while others wait is aborted.
+**Cost.** Under such limits the messages pass one after another: the last waited 8 to 15 s, at a round trip of 20 ms. A borrower that needs more than five minutes for one message while others wait is aborted.
 So is one that stalls on purpose, but under a node's budget of a few MiB it holds up other peers' large messages until then. A successor may exceed the reserve by what its predecessor had lent.
 
 **Attempts that failed.**

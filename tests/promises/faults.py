@@ -18,7 +18,7 @@ from rig import HOSTILE, HOSTS, now, sh
 class Faults:
     def __init__(self, site, rng):
         self.site, self.rng = site, rng
-        self.asked, self.watchers = {}, []
+        self.asked, self.watchers, self.filled = {}, [], set()
         self.entry = {}  # the fault's line in the record
 
     def strike(self, name):
@@ -98,6 +98,8 @@ class Faults:
         ports = self.ports(node, "all")
         self.site.rebuild_host(node)
         self.site.remount(node)
+        if node not in self.filled:
+            self.disk(node, "emptied")  # again, if the power cut has undone that
         if state != "keep":
             self.site.replace_state(node, f"{self.site.dir}/old-{node}" if state == "old" else None)
         self.site.cut(ports, ports, "delete")
@@ -566,6 +568,7 @@ class Faults:
         """frozen and thawed; full and emptied; or broken, which only a power cut mends."""
         site, filler = self.site, f"{self.site.dir}/disk-{node}/filler"
         if how == "full":
+            self.filled.add(node)
             with open(filler, "ab") as f:
                 for size in (1 << 26, 1 << 20, 1 << 12):
                     while (
@@ -576,6 +579,7 @@ class Faults:
                     ):
                         pass
         elif how == "emptied":
+            self.filled.discard(node)
             subprocess.run(["rm", "-f", filler])
         else:
             site.break_disk(node) if how == "broken" else site.freeze_disk(node, how == "frozen")

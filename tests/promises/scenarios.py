@@ -151,7 +151,7 @@ SLIPS = either(
 SCENARIOS = {
     "selftest": Scenario(
         [
-            f"backlog 20; {ALONE}; off primary; on standby; until leads standby; plant_in_spool; on primary; read",
+            f"backlog 20; {ALONE}; stop primary; on standby; until leads standby; plant_in_spool; cont primary; read",
             "plant",
         ],
         seconds=0,

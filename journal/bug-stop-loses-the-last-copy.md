@@ -8,7 +8,7 @@ primary left at once, even with the last copy or a spool that was only in memory
 
 **Cause.** The daemon decided when to exit, by role and by the clock. It never asked who had the state, and the simulator never ran it.
 
-**Fix.** `node::Departure` decides, in the core. A node leaves when a mate that is not stopping, and whose disk is not known to fail, has answered a fresh heartbeat as the primary of its lineage,
+**Fix.** `node::Departure` decides, in the core. A node leaves when a mate that is not stopping, and whose disk is not known to fail, has answered a fresh heartbeat as the primary of its lineage with a whole WAL,
 or when its disk has all that it holds. A primary that cannot hand over takes no more input and writes the WAL that the record names, whoever else follows it.
 Any other node takes over if it can, and otherwise writes a provisional spool. The only limit is 30 s without progress of the disk: then it raises `stopped_unsaved` and fails.
 The daemon asks systemd for time while the node runs, so a gateway that hangs is still killed. That was tested against a socket, and not against systemd itself.
@@ -22,4 +22,6 @@ ignores. A mate of that version still leaves as it used to.
 
 **A failed attempt.** At first a stopping standby still relieved a primary that gave way, and then handed the role back, for ever (1 seed of 8,000).
 
-**Not done.** A standby does not wait for its primary's WAL. So a primary that dies just after its standby has left is a double failure, as before.
+**Attacked, and broken.** With memory alone a node left as soon as its mate served, before that had a WAL. One power cut then lost every unread message (`stop-and-fail-memory`, about 10,000 each time).
+Now a primary writes a WAL when it hears that its mate is stopping, and the mate stays as its standby until that is whole. After 10 s it spools instead, as it does at once beside the version before, which writes none.
+With `wal.optional` it leaves then. The cost is the time for that WAL. The tests are `Stopping.*MayDieTheMoment*` and the two that follow them.

@@ -14,6 +14,12 @@ has answered or timed out, so it sends nothing and claims no address. The simula
 
 **Cost.** One round trip to the arbiter after such a pause, or `arbiter_timeout_ms` if it is away.
 
-**What remains.** A lone primary that reaches the peers, but neither its mate nor the arbiter, goes on serving and dialling. It cannot tell that from an outage of both.
-Its dials then restart its successor's associations, which is reported. That is the one excuse that the simulator keeps, for restarts alone.
-Holding its dials back would close this, but a pair that had lost a site with its standby and its arbiter could then never dial again. We chose to dial.
+**Attacked, and broken.** A lone primary that reaches the peers, but neither its mate nor the arbiter, still dialled, and the simulator excused the restarts.
+Such a primary now asks the peer. After the INIT ACK it sends a HEARTBEAT with a wrong tag, and echoes the cookie only if that comes back in an out-of-the-blue ABORT.
+A cookie can restart only the association that the peer had when it made it, so no race is left. The excuse is gone.
+The tests are `CutOff.*` in `tests/node`, `Dialing.PrimaryThatMayHaveASuccessor...`, and `tests/operations/test_stale_primary.py`.
+
+That costs a round trip for each dial, from 1.5 s after the primary has last heard its standby or the arbiter. Meanwhile it cannot dial a peer that ignores out-of-the-blue packets,
+or one that still has an earlier association. A peer still sees its INIT, which changes nothing. The Linux stack's answer was not tried.
+
+**Rejected.** Holding every dial back would keep a pair without standby and arbiter from ever dialling again. Failsafe mode proves nothing: such a standby may still end the lineage.

@@ -14,7 +14,7 @@ Departure::Step Departure::Next(const Belongings& belongings) {
   const AwakeTime awake = context_.watch.awake();
   if (const bool primary = context_.membership.role() == pair::Role::kPrimary; primary != primary_) {
     relieved_ = std::exchange(primary_, primary);
-    since_ = progress_at_ = awake;
+    since_ = progress_at_ = served_at_ = awake;
     ready_at_ = kNever;
   }
   const Step step = primary_ ? AsPrimary(belongings) : AsFollower(belongings);
@@ -53,9 +53,15 @@ Departure::Step Departure::AsFollower(const Belongings& belongings) {
   const Duration patience =
       linger + config.longest_silence() + kLongestHandicap * config.suspect_after + pair::kSwitchoverTimeout;
   if (MateServesOurState() && context_.mate.since_round_trip() < patience) {
+    served_at_ = context_.watch.awake();
+    if (!context_.mate.node_status().has_whole_wal) {
+      // A mate of an earlier version would write none beside us, and would not say so.
+      if (waited < kMateWalTimeout && context_.mate.node_status().settings.known()) return Step::kWait;
+      if (!config.wal_optional) return Step::kSpool;
+    }
     return belongings.spool || context_.mate.HasAnsweredSince(ready_at_) ? Step::kLeave : Step::kWait;
   }
-  return MayYetTakeOver() && waited < patience ? Step::kWait : Step::kSpool;
+  return MayYetTakeOver() && context_.watch.AwakeSince(served_at_) < patience ? Step::kWait : Step::kSpool;
 }
 
 bool Departure::MateServesOurState() const {

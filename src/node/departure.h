@@ -7,11 +7,14 @@ namespace hitless::node {
 // How a node that has been asked to stop gets to where it may.
 //
 // To exit is to free every copy. So it leaves only when a mate that stays has just shown that it serves with this
-// state, or when its own disk has all that it holds. It waits for the disk for as long as that makes progress.
+// state and has a whole WAL of it, or when its own disk has all that it holds. It waits for the disk for as long as
+// that makes progress.
 class Departure {
  public:
   // Of a disk that takes nothing. An operator who sees the alarm may still make room.
   static constexpr Duration kDiskTimeout = 30s;
+  // For the mate's WAL, whose progress is not known here. After that the node writes a spool.
+  static constexpr Duration kMateWalTimeout = 10s;
 
   // What would be lost with the process.
   struct Belongings {
@@ -45,6 +48,7 @@ class Departure {
   bool relieved_ = false;                     // It has been primary since it was asked.
   AwakeTime since_ = context_.watch.awake();  // it was asked, or `primary_` changed
   Instant ready_at_ = kNever;                 // Since then, only the mate's answer is missing.
+  AwakeTime served_at_ = since_;              // the last time that the mate was seen to serve our state
   uint64_t saved_ = 0;
   AwakeTime progress_at_ = since_;
 };

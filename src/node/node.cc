@@ -238,7 +238,7 @@ void Node::SpeakToMateAndArbiter() {
   // Or a mate of an earlier version that is in maintenance would hand the role straight back.
   node_status.in_maintenance = in_maintenance_ || stopping();
   node_status.stopping = stopping();
-  node_status.has_whole_wal = wal() && wal()->has_all_revealed();
+  node_status.has_whole_wal = wal() && wal()->has_all_revealed() && !context_.arbiter.MayVoidWal();
   const auto heartbeat = context_.mate.PollHeartbeat(node_status);
   if (!heartbeat || context_.config.pair.single) return;
   for (const pair::Network network : pair::kNetworks) context_.environment.SendHeartbeat(network, *heartbeat);

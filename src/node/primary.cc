@@ -84,6 +84,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   engine_.emplace(context_.config.sctp, term_.epoch, replica.associations, log_, static_cast<PacketSink&>(*this),
                   context_.environment, context_.environment, context_.counters.sctp, context_.watch.now(),
                   StartupFor(term_.reason, context_, legacy, wal_after.has_value()));
+  engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
 }
 
 mailbox::Service Primary::service() {
@@ -225,6 +226,7 @@ Instant Primary::FlushEngine() {
     engine_->SetMateServes(context_.watch.now(), false);
   engine_->SetMateServes(context_.watch.now(), MateServes());
   engine_->SetHasStandby(!rules().WhyUnprotected());
+  engine_->SetUnrivalledUntil(context_.membership.unrivalled_until());
   engine_->LimitWindows(mate_gates() ? mate_->back_pressure().window() : std::nullopt);
   if (gate_.shut_for(context_.watch.now()) >= kLongShut) return context_.watch.now() + kLongShut / 100;
   const Pace& pace = context_.load.pace();

@@ -69,6 +69,7 @@ class Arbiter {
   bool unsettled() const { return !unsettled_.empty(); }
   // A mere renewal does not count, if it would make the edition on which the standby is in failsafe mode.
   bool MayNameStandby(uint64_t failsafe_edition) const;
+  bool MayVoidWal() const;
 
  private:
   // The first may have met the beginning of an outage, which the next read would show.

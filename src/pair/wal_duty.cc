@@ -16,6 +16,7 @@ constexpr Duration kForgetsDiskAfter = 60s;
 
 void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby) {
   if (named_id() != id_) OnVoided();
+  begun_ |= always() && !given_up();
   // A WAL that was needed during a rest is named, so it goes on when a standby returns.
   if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
   const Disk before = std::exchange(disk_, Judge(wal, has_standby));
@@ -27,6 +28,7 @@ void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby) {
 
 void WalDuty::OnVoided() {
   id_ = named_id();
+  begun_ = false;
   next_id_ = context_.random.Next();
   if (disk_ != Disk::kToBeStruck) return;
   if (context_.watch.AwakeSince(std::exchange(struck_at_, context_.watch.awake())) > rest_ + kForgetsDiskAfter)
@@ -48,7 +50,7 @@ WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_sta
 }
 
 std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
-  const bool needed = always() || (!context_.config.single && !has_standby);
+  const bool needed = always() || begun_ || (!context_.config.single && !has_standby);
   const bool resting = CanSpare(has_standby) && given_up();
   if (!needed || resting) return std::nullopt;
   return named_id();

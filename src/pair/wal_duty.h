@@ -17,7 +17,8 @@ class WalDuty {
   void Step(const std::optional<WalProgress>& wal, bool has_standby);
   bool Insist() { return !std::exchange(indispensable_, true); }
 
-  bool always() const { return context_.config.wal_always || indispensable_; }
+  // A standby does not relieve the WAL. One that is stopping waits for it.
+  bool always() const { return context_.config.wal_always || indispensable_ || context_.mate.node_status().stopping; }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
@@ -41,6 +42,7 @@ class WalDuty {
   Disk disk_ = Disk::kGood;
   Lag lag_{context_.watch.awake()};
   bool indispensable_ = false;
+  bool begun_ = false;  // Once it has been wanted beside a standby, the WAL is written until it is void.
   AwakeTime struck_at_ = context_.watch.awake();
   Duration rest_{};
   AwakeTime rests_until_ = kLongAgoAwake;

@@ -158,6 +158,8 @@ void Engine::SetMateServes(Instant now, bool serves) {
   parts_->invitation_sweep.Begin();
 }
 
+void Engine::SetUnrivalledUntil(Instant until) { parts_->context.unrivalled_until = until; }
+
 std::vector<AssociationStatus> Engine::Describe(AssociationId after, size_t limit) const {
   const TcbTable& table = parts_->context.store.table();
   std::vector<AssociationStatus> described;

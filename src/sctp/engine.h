@@ -64,6 +64,8 @@ class Engine {
   void SetMateServes(Instant now, bool serves);
   // Whether a crash would be hitless.
   void SetHasStandby(bool has_standby);
+  // No later lineage can begin before then. From then on a dial must not restart what a peer already has.
+  void SetUnrivalledUntil(Instant until);
 
   // A peer has shown that the store came from a WAL that had lost its end. Nothing in it can be vouched for.
   bool condemned() const;

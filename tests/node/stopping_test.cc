@@ -45,10 +45,55 @@ class Stopping : public ::testing::Test {
   uint32_t last_tsn = 0;
 };
 
-TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswers) {
+TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswersWithAWholeWal) {
+  for (const Side side : kSides) pair.Kill(side);
+  pair.wal_always = true;
+  pair.Form();
+  pair.RunFor(5s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
   pair.Stop(Side::kB);
   EXPECT_EQ(AwaitExit(Side::kB, 50ms), kSafe);
   EXPECT_EQ(pair.spooled_bytes, 0);
+}
+
+TEST_F(Stopping, PrimaryMayDieTheMomentThatItsStandbyHasLeft) {
+  pair.Stop(Side::kB);
+  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  EXPECT_EQ(pair.spooled_bytes, 0);
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
+  pair.sync_takes = 30ms;
+  pair.Stop(Side::kA);
+  ASSERT_EQ(AwaitExit(Side::kA), kSafe);
+  EXPECT_EQ(pair.spooled_bytes, 0);
+  ExpectToResume(Side::kB);
+}
+
+TEST_F(Stopping, StandbySpoolsIfItsPrimarysWalNeverGetsWhole) {
+  pair.disk_stalls = Side::kA;
+  pair.Stop(Side::kB);
+  EXPECT_EQ(AwaitExit(Side::kB, Departure::kMateWalTimeout + 1s), kSafe);
+  EXPECT_GE(pair.spooled_bytes, kMessages * kSize);
+}
+
+TEST_F(Stopping, StandbyThatHasLongWaitedForTheWalStillTakesOver) {
+  pair.disk_stalls = Side::kA;
+  pair.Stop(Side::kB);
+  ASSERT_EQ(AwaitExit(Side::kB, Departure::kMateWalTimeout / 2), std::nullopt);
+  pair.Kill(Side::kA);
+  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  ExpectToResume(Side::kB);
+}
+
+TEST_F(Stopping, WalThatWasWrittenForAStopEndsWhenTheMateIsBack) {
+  pair.Stop(Side::kB);
+  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  pair.Start(Side::kB);
+  pair.RunFor(3s);
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  EXPECT_TRUE(pair.wal(Side::kA).empty());
 }
 
 TEST_F(Stopping, StandbyDoesNotRelyOnAPrimaryWhoseDiskFails) {
@@ -207,6 +252,32 @@ TEST_F(Waking, PrimaryThatWasSupersededShowsPeersNothingAtAll) {
   EXPECT_NE(pair.node(Side::kA).status().reading.record->lineage.first_epoch, Epoch{1});
   EXPECT_EQ(pair.node(Side::kA).status().associations, 0);
   EXPECT_EQ(packets, 0);
+}
+
+// Its mate may have begun another lineage, and the peer may have an association of that.
+TEST(CutOff, LonePrimaryEchoesNoCookieUntilItHearsTheArbiterAgain) {
+  fuzz::SmallPair pair;
+  pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
+  uint32_t tag = 0;
+  size_t echoes = 0;
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    if (packet.Has(sim::ChunkType::kInit)) tag = sim::Reader(packet.chunks.front().value).U32();
+    echoes += packet.Has(sim::ChunkType::kCookieEcho);
+  };
+  pair.Start(Side::kA);
+  pair.RunFor(5s);
+  pair.without_arbiter = Side::kA;
+  pair.RunFor(pair::Config().knock_timeout());
+
+  sim::Writer init_ack;
+  constexpr uint16_t kStateCookie = 7;
+  init_ack.U32(1).U32(65536).U16(2).U16(2).U32(1).Tlv(kStateCookie, AsBytes("biscuit"));
+  pair.FromPeer(Side::kA, tag, {sim::ChunkType::kInitAck, 0, init_ack.bytes});
+  pair.RunFor(1s);
+  EXPECT_EQ(echoes, 0);
+  pair.without_arbiter.reset();
+  pair.RunFor(5s);
+  EXPECT_GT(echoes, 0);
 }
 
 }  // namespace

@@ -152,6 +152,9 @@ class Site:
     def start_peer(self, ports, *options):
         """Association N dials the Nth of `ports`, from port 10000 + N."""
         table = "".join(f"{index} {10000 + index} {port} 192.0.2.1 dial\n" for index, port in enumerate(ports))
+        self.start_peer_with(table, *options)
+
+    def start_peer_with(self, table, *options):
         (self.folder / "table").write_text(table)
         self.peer = self._add_host("peer", PEER).start(
             *f"hitless-peer --address {PEER} --udp-port 9899 --associations table --record record".split(),

@@ -29,6 +29,34 @@ TEST_P(Dialing, HandshakeKeepsItsTagThroughEveryStep) {
   EXPECT_EQ(gateway.counters.dials, 1u);
 }
 
+TEST_P(Dialing, PrimaryThatMayHaveASuccessorEchoesOnlyToAPeerThatHasNoAssociation) {
+  gateway.engine().SetUnrivalledUntil(gateway.now());
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  gateway.Advance(2s);
+  EXPECT_EQ(peer.Take(kCookieEcho), Lines{});
+  EXPECT_NE(wire::CommonHeader::Read(peer.LastPacketWith(kHeartbeat).bytes).tag, peer.tag);
+
+  const Script knows_none = peer.Plain(kAbort, {}, wire::kTagReflected);
+  for (int answers = 0; answers < 2; ++answers) peer.Send(knows_none);
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+  peer.Send(peer.Plain(kCookieAck));
+  peer.Send(knows_none);
+  EXPECT_EQ(inbox().ups.size(), 1);
+  EXPECT_TRUE(inbox().downs.empty());
+}
+
+TEST_P(Dialing, CookieFromBeforeAnySuccessorIsStillEchoed) {
+  gateway.engine().SetUnrivalledUntil(gateway.now() + 1ms);
+  StartDialing();
+  peer.Take();
+  peer.Send(peer.Init(kInitAck));
+  peer.Take();
+  gateway.Advance(500ms);
+  EXPECT_EQ(peer.Take(), Lines{"COOKIE-ECHO"});
+}
+
 TEST_P(Dialing, AttemptIsNotGivenUpWhileThePeerSendsData) {
   StartDialing();
   peer.Take();

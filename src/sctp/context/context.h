@@ -45,10 +45,11 @@ struct Context {
   Instant now;
   Instant mate_serves_since = kNever;  // while what is sent to the mate's address reaches us through the mate
   Instant mate_left_at = started;
-  uint32_t changes = 0;            // to the configuration and to the mate's service, which concern every association
-  Bytes packet;                    // the one being built
-  size_t narrow_windows = 0;       // receive windows last advertised as less than half open
-  size_t window_limit = SIZE_MAX;  // while the link cannot take all that the peers would send
+  Instant unrivalled_until = kNever;  // see Engine::SetUnrivalledUntil
+  uint32_t changes = 0;               // to the configuration and to the mate's service, which concern every association
+  Bytes packet;                       // the one being built
+  size_t narrow_windows = 0;          // receive windows last advertised as less than half open
+  size_t window_limit = SIZE_MAX;     // while the link cannot take all that the peers would send
   Duration extra_sack_delay{};
   absl::InlinedVector<std::pair<std::string_view, Instant>, 16> last_complaints;
   std::optional<std::string> accuser;  // the first peer to say that the WAL was not the latest

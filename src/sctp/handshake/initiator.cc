@@ -72,6 +72,10 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
   attempt.retransmit_at = context_.now + attempt.timeout.value();
   schedule_.emplace(attempt.retransmit_at, tcb.id);
 
+  if (tcb.state == State::kCookieEchoed) {
+    attempt.may_echo |= context_.now < context_.unrivalled_until;
+    if (!attempt.may_echo) return AskIfVacant(tcb, route);
+  }
   Bundler bundler(context_, tcb);
   if (tcb.state == State::kCookieWait) {
     wire::Writer& writer = bundler.Add(route, ChunkType::kInit, 0);
@@ -84,6 +88,26 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
     if (!bundler.HasRoomFor(ChunkType::kError, 2 * wire::kTlvHeaderSize + parameter.size())) break;
     bundler.AddCause(route, ChunkType::kError, CauseCode::kUnrecognizedParameters, parameter);
   }
+}
+
+// A cookie restarts only the association that the peer had when it made it (RFC 9260, 5.2.4), and that may be a
+// successor's. A peer that has one ignores a wrong tag (8.5). One that has none hands the tag back in an ABORT (8.4).
+void Initiator::AskIfVacant(const Tcb& tcb, const Route& route) {
+  const Identity& identity = tcb.identity;
+  wire::Writer writer =
+      wire::BeginPacket(context_.packet, {identity.local_port, identity.peer_port, identity.local_tag});
+  writer.NestChunk(ChunkType::kHeartbeat, 0,
+                   [&] { writer.PutParameter(wire::ParameterType::kHeartbeatInfo, AsBytes("vacant?")); });
+  context_.Send(route, wire::SealPacket(context_.packet), /*may_wait=*/false, tcb.group.dscp);
+}
+
+void Initiator::OnVacant(const Tcb& tcb) {
+  const auto found = attempts_.find(tcb.id);
+  if (found == attempts_.end() || std::exchange(found->second.may_echo, true)) return;
+  Attempt& attempt = found->second;
+  schedule_.erase({attempt.retransmit_at, tcb.id});
+  --attempt.transmissions;  // The way that the question took works.
+  Transmit(tcb, attempt);
 }
 
 bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
@@ -107,6 +131,8 @@ bool Initiator::OnPacket(const Tcb& tcb, const Incoming& incoming) {
     Bundler(context_, tcb).AddChunk(incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   } else if (chunk.type() == ChunkType::kAbort && !chunk.tag_reflected()) {
     association_table_.Close(tcb, Ending::Aborted(chunk, "the peer refused"));
+  } else if (chunk.type() == ChunkType::kAbort && echoed) {
+    OnVacant(tcb);
   } else if (chunk.type() == ChunkType::kError && echoed && ReportsStaleCookie(chunk)) {
     association_table_.Close(tcb, {CloseReason::kPeerAborted, "the peer found its cookie stale"});  // RFC 9260, 5.2.6
   }

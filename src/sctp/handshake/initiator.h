@@ -28,6 +28,7 @@ class Initiator {
     Instant retransmit_at;  // T1-init or T1-cookie
     uint32_t transmissions = 0;
     uint32_t forgiven = 0;  // of those, the ones before the peer was last heard
+    bool may_echo = false;  // The cookie is known to restart no successor's association.
   };
 
   bool OnCookieAck(const Tcb& tcb);
@@ -36,6 +37,8 @@ class Initiator {
   bool MayHaveRestartedPeer(const Tcb& tcb) const;
   void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
+  void AskIfVacant(const Tcb& tcb, const Route& route);
+  void OnVacant(const Tcb& tcb);
 
   Context& context_;
   AssociationTable& association_table_;

@@ -115,10 +115,6 @@ void Gateway::WatchLineage() {
   }
   const std::optional<Instant> ended_at = machine_.around.arbiter.EndOf(*lineage_);
   if (ended_at) machine_.around.circumstances.afterlives[*ended_at] = run_.now();
-  Circumstances& circumstances = machine_.around.circumstances;
-  if (lineage_->number() != circumstances.recorded_lineage && !node_->status().arbiter_reachable) {
-    circumstances.cut_off_primary_served_at = run_.now();
-  }
 }
 
 bool Gateway::Wants(Source source) const {

@@ -20,7 +20,7 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580002;
+inline constexpr uint32_t kChannelVersion = 0x48580003;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -180,9 +180,11 @@ enum class Call : uint32_t {
   kBind,       // addresses; SCTP_BINDX_ADD_ADDR, SCTP_BINDX_REM_ADDR, or zero for bind itself
   kListen,     // backlog
   kAccept,     // returns a descriptor, its slot and the peer's address
-  kConnect,    // addresses; returns the association, which is still connecting
-  kResolve,    // an sctp_initmsg and addresses; whether to connect if need be. Returns the association
+  kConnect,    // addresses; second, whether the thread is at work. Returns the association, which is still connecting
+  kResolve,    // an sctp_initmsg and addresses; whether to connect if need be, and as above. Returns the association
+  kAwaitTurn,  // answered once it is known whether a connect is given an inherited association
   kAwait,      // association; answered once it is connected, or has failed
+  kEnd,        // the flags of a send with SCTP_EOF or SCTP_ABORT, and its association
   kPeelOff,    // association, with the socket's own descriptor; returns a descriptor and its slot
   kName,       // whether the peer's; returns an address
   kShutdown,   // how

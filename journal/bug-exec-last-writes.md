@@ -16,3 +16,6 @@ and an association for which it is too small is aborted.
 A send that must not block waits through a takeover. `hitless-drill --exec` gives `--write-behind`, since one thread could not keep its rates.
 
 **What failed.** The reserve was first opened at SIGTERM. A program with a backlog used it all up, and the next restart lost an answer: the test under load found that in one run of five. It now opens only once the backlog is withheld.
+
+Attacked: with 24 threads on a full one-to-many socket, under signals, through takeovers, a pause and a switchover; and with the death of both gateways, a deposition, an abort, `SO_SNDTIMEO` and SIGTERM while `send` waited.
+It broke once: `SCTP_SENDALL` waited for a slow peer on a socket that must not block, and no signal ended that. It is now refused unless all have room (`test_a_full_one_to_many_socket_...`).

@@ -10,3 +10,5 @@ Review: B49. Status: mended.
 and one after a failed replay is notified. The last two have no test.
 
 **Tests.** `test_a_daemon_outlives_an_orphan_that_fails_and_its_own_failure_is_the_end`, `test_alarms_and_real_time_signals_are_passed_on`. **Cost.** None.
+
+Attacked: by reading only.

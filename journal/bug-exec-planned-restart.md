@@ -15,3 +15,6 @@ The end of file waits until the mailbox has been read up to the last write. Data
 An end of file takes a round trip more for a socket that subscribes to failed sends.
 
 **What remains** is in [the last reads](bug-exec-last-reads.md). A successor's new Origin-State-Id is left alone: the program has lost its state, which is what that says.
+
+Attacked: it broke. A relay that had read a message, and connected to pass it on, was left waiting, since no connect was made after SIGTERM. That of a thread which is at work now is:
+`test_a_planned_restart_lets_a_relay_connect_for_the_message_that_it_holds`.

@@ -9,3 +9,5 @@ Review: B45. Status: mended.
 **Fix.** Without a payload protocol, only an opening request of the stated length names one.
 
 **Tests.** `Recognition.APortAloneIsNoEvidence`, `test_a_peers_port_does_not_make_its_messages_an_opening_exchange`. **Cost.** None.
+
+Attacked: by reading only. The changed unit test drops just the rule that was the bug.

@@ -9,3 +9,5 @@ Review: B42. Status: mended.
 **Fix.** Reads are never withheld. The transcript sees a write only in the commit that carries it, so a request whose answer still waits is replayed as unanswered.
 
 **Test.** `test_a_relay_forwards_nothing_twice_while_an_opening_waits_behind_writes`. **Cost.** A copy of the transcript in each commit that changes it.
+
+Attacked: the test only had `--write-behind`, since its relay would block without. It now has a relay that does not, and runs in both modes. On c223497 the far side gets 200 messages. The fix held.

@@ -9,3 +9,5 @@ Review: B44. Status: mended.
 **Fix.** That time does not run while any process of the program is exiting (`PF_EXITING`). [It remains](bug-exec-lingering-wrapper.md) for a socket whose process has ended while others live on, as with a child for each association.
 
 **Test.** `test_a_program_that_is_slow_to_die_leaves_its_associations_and_messages`, which holds the exit up with a PID namespace. **Cost.** Such a close comes later while other children exit.
+
+Attacked: by reading only.

@@ -12,3 +12,5 @@ A successor claims nothing for a `connect` until it has had the whole mailbox, w
 **Tests.** `test_a_deposed_twin_keeps_no_answer_for_its_next_turn`, `test_a_successors_connect_is_not_given_what_its_predecessor_has_closed`.
 
 **Cost.** A round trip before a successor's first `connect`. The checkpoint has two more bytes, which an earlier version ignores. A program that itself keeps an answer until its next turn still sends it.
+
+Attacked: a twin was deposed while its `send` waited for a receipt, and for room. It held: `test_a_send_that_waits_for_the_pair_is_answered_when_its_sidecar_is_deposed`.

@@ -11,3 +11,5 @@ Review: B43. Status: mended.
 **Tests.** `test_a_successor_that_connects_reads_what_came_before_the_peer_closed`, `test_an_association_that_has_ended_is_replayed_before_its_last_messages`.
 
 **Cost.** Such a `connect` gets an association that takes no writes, and must be repeated. Messages for a socket that no program ever opens stay in the gateway.
+
+Attacked: by reading, and with the associations that a wrapper leaves, accepted or not. It held.

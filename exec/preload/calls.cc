@@ -36,7 +36,7 @@ Result InheritTimeouts(const Handle& parent, Result child) {
 
 // RFC 6458, 9.9. The association is known even if the call returns EINPROGRESS.
 Result ConnectTo(const Handle& handle, std::span<const std::byte> addresses, sctp_assoc_t& id) {
-  const Answer begun = Ask(handle, {.call = Call::kConnect, .argument = addresses});
+  const Answer begun = Ask(handle, {.call = Call::kConnect, .second = IsAtWork(), .argument = addresses});
   if (begun.reply.error != 0) return begun.result();
   id = begun.reply.value;
   PlugIfAsked(handle, begun.reply);

@@ -111,6 +111,7 @@ Answer Aim(const Handle& handle, const Directions& directions, int send_flags) {
   const auto peer = std::as_bytes(std::span(&directions.peer, 1));
   Answer answer = Ask(handle, {.call = Call::kResolve,
                                .first = (send_flags & kEndings) == 0,
+                               .second = IsAtWork(),
                                .argument = peer.first(sizeof(sctp_initmsg) + directions.addresses_size)});
   PlugIfAsked(handle, answer.reply);
   return answer;
@@ -132,7 +133,7 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
     enclosure.Enclose(record, file.get());
   }
   const Result sent = Checked(HITLESS_NEXT(sendmsg)(handle.descriptor, &record, (flags & MSG_DONTWAIT) | MSG_NOSIGNAL));
-  return sent < 0 ? sent : (header.info.sinfo_flags & kEndings) != 0 ? 0 : Result{header.size};
+  return sent < 0 ? sent : Result{header.size};
 }
 
 // A slot for the sidecar's answer to one write.
@@ -204,10 +205,25 @@ Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iove
 Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags, bool connecting) {
   const Commons& commons = TheCommons();
   if (commons.muted) return -ECONNRESET;
-  const bool ends = (header.info.sinfo_flags & kEndings) != 0;
-  if (!commons.writes_behind && !connecting && !ends) return WriteThrough(handle, header, buffers, flags);
+  if (const sctp_sndrcvinfo& info = header.info; (info.sinfo_flags & kEndings) != 0) {
+    if (header.size != 0) Complain("The reason given with SCTP_ABORT is not sent to the peer.");
+    // It must pass a full socket, since it is how a program gets rid of the peer that has filled it.
+    return Ask(handle, {Call::kEnd, info.sinfo_flags, info.sinfo_assoc_id}).result();
+  }
+  if (!commons.writes_behind && !connecting) return WriteThrough(handle, header, buffers, flags);
   const Result written = Write(handle, header, buffers, flags);
   return written >= 0 && commons.muted ? -ECONNRESET : written;
+}
+
+// A write to a new association need not wait for its handshake. But a connect may be given an inherited one instead,
+// whose stream would go on without a write that had died with this machine.
+Result AwaitConnection(const Handle& handle, sctp_assoc_t id, int flags) {
+  if (!TheCommons().writes_behind && !TheCommons().muted) {
+    if (const Result failed = Ask(handle, {.call = Call::kAwaitTurn, .interruptible = true}).result()) return failed;
+  }
+  // A failure is notified, and so is that of the write.
+  if (!MustNotWait(handle.descriptor, flags)) Ask(handle, {.call = Call::kAwait, .first = id, .interruptible = true});
+  return handle.IsCurrent() ? 0 : -EBADF;
 }
 
 Result Check(const Handle& handle, const sctp_sndrcvinfo& info, size_t size) {
@@ -239,9 +255,8 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   if (!ends && info.sinfo_stream >= association.streams) return -EINVAL;
   if (!ends && association.closing) return -ESHUTDOWN;
 
-  if (!ends && association.connecting && !MustNotWait(handle.descriptor, flags)) {
-    // A failure is notified, and so is that of the write.
-    Ask(handle, {.call = Call::kAwait, .first = aim.reply.value, .interruptible = true});
+  if (!ends && association.connecting) {
+    if (const Result failed = AwaitConnection(handle, aim.reply.value, flags)) return failed;
   }
   const Result written = Transmit(handle, header, buffers, flags, association.connecting);
   if (written >= 0 && ends) association.closing = true;

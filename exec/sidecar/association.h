@@ -62,6 +62,13 @@ struct Association : std::enable_shared_from_this<Association> {
     kDetached,    // the program has closed it, or has been told of its end
   };
 
+  // What becomes of the messages that are unread when it loses its socket.
+  enum class Unread {
+    kDiscarded,
+    kToBeLeft,  // to a successor
+    kLeft,      // there has been one, so none of its events is consumed any more
+  };
+
   bool is_up() const { return up.association != 0 && !down; }
   bool is_replaying() const { return replay && !replay->done(); }
   bool is_ending() const { return down || dues.ending != Ending::kNone || transcript.parting() != Parting{}; }
@@ -82,8 +89,9 @@ struct Association : std::enable_shared_from_this<Association> {
   bool inherited = false;
   bool ordered = false;  // while kConnecting: the gateway has been asked
   bool reordered = false;
-  size_t kept = 0;    // while kUnclaimed: the bytes that it holds, once it is overdue and has ended
-  bool down = false;  // the gateway has said so, though the program may not know yet
+  bool for_work = false;  // while kConnecting: a message that the program has read may depend on it
+  size_t kept = 0;        // while kUnclaimed: the bytes that it holds, once it is overdue and has ended
+  bool down = false;      // the gateway has said so, though the program may not know yet
 
   Socket* socket = nullptr;
   std::optional<std::pair<uint32_t, uint64_t>> last_socket;  // its slot and cookie
@@ -94,6 +102,7 @@ struct Association : std::enable_shared_from_this<Association> {
   Instant last_used;
   std::vector<uint16_t> next_ssn;
 
+  Unread unread = Unread::kDiscarded;
   std::deque<client::Event> waiting;  // not yet given to the socket
   uint64_t last_sequence = 0;
   size_t records = 0;                // in some pipe

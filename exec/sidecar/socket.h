@@ -62,6 +62,7 @@ struct Socket {
   bool port_is_chosen = false;  // by the program
   std::map<sctp_assoc_t, AssociationRef> associations;
   std::deque<AssociationRef> arrivals;
+  Instant asked_at = kLongAgo;  // the program's last listen or connect
   std::optional<Endpoint> last_peer;
   std::pair<sctp_assoc_t, int> last_failure;  // of a connect, with its errno
 
@@ -71,6 +72,7 @@ struct Socket {
   bool discards = false;     // shut down for reading
   // Set once its last descriptor is gone. Unless the program has said why, it may be dying.
   Instant dropped_at = kNever;
+  bool went_with_all = false;  // the program had no socket left then
 };
 
 // Notifications, as RFC 6458, 6.1 lays them out. Each is a silent record unless the socket has subscribed to it.

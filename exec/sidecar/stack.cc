@@ -32,10 +32,7 @@ Stack::Stack(const Settings& settings, const Program& program, Poller& poller, s
     : settings_(settings), program_(program), poller_(poller), commons_(commons), commons_file_(commons_file) {
   poller_.Watch(client->descriptor(), Poller::Source::kGateway);
   commons_.writes_behind = settings_.write_behind;
-  uplink_.emplace(std::move(client), counters_, [this](Association& association) {
-    association.dues.congested = true;
-    if (association.socket) BackUp(*association.socket);
-  });
+  uplink_.emplace(std::move(client), counters_, [this](Association& association) { Congest(association); });
 }
 
 void Stack::OnGateway() {
@@ -55,6 +52,10 @@ void Stack::OnPipe(uint32_t index, uint32_t events) {
   // The event may be that of an earlier socket in this slot.
   if ((events & (EPOLLRDHUP | EPOLLHUP)) != 0 && socket->pipe.IsHungUp()) {
     socket->dropped_at = std::min(socket->dropped_at, Now());
+    if (std::ranges::any_of(sockets_, [](const auto& each) { return each && each->dropped_at == kNever; })) return;
+    for (const std::unique_ptr<Socket>& each : sockets_) {
+      if (each) each->went_with_all = true;
+    }
   }
 }
 
@@ -82,6 +83,11 @@ Instant Stack::Turn() {
   const bool has_room_again =
       std::ranges::any_of(backed_up_, [&](const Socket* socket) { return !IsBackedUp(*socket); });
   return readable_.empty() && !has_room_again ? due : now_;
+}
+
+void Stack::Congest(Association& association) {
+  association.dues.congested = true;
+  if (association.socket) BackUp(*association.socket);
 }
 
 void Stack::BackUp(Socket& socket) {
@@ -124,7 +130,7 @@ void Stack::Deliver(Association& association, client::Event& event) {
                                .sinfo_context = static_cast<uint32_t>(failed->context)};
     FailWrite(association, {info, sent.payload}, failed->outcome != client::SendOutcome::kNeverSent, event.sequence);
   } else if (!socket) {
-    counters_.unread_discarded += message ? 1 : 0;
+    if (message) GiveUp(association, message->payload.size());
     Skip(association, event.sequence);
   } else if (const auto* const down = event.As<client::Down>()) {
     End(association, *down, event.sequence);
@@ -195,6 +201,17 @@ void Stack::OnRead(Record& record) {
   for (const uint64_t sequence : std::exchange(association.overtaking, {})) Consume(association, sequence);
 }
 
+// For a message that this program will not read.
+void Stack::GiveUp(Association& association, size_t message_size) {
+  if (association.unread == Association::Unread::kDiscarded) {
+    ++counters_.unread_discarded;
+    return;
+  }
+  association.unread = Association::Unread::kLeft;
+  ++counters_.unread_handed_over;
+  bequeathed_ += sizeof association + message_size;
+}
+
 // For an event that has no record. Events are consumed in their order, so it waits for those that have.
 void Stack::Skip(Association& association, uint64_t sequence) {
   if (association.records == 0) return Consume(association, sequence);
@@ -202,7 +219,7 @@ void Stack::Skip(Association& association, uint64_t sequence) {
 }
 
 void Stack::Consume(Association& association, uint64_t sequence) {
-  if (association.forgotten || sequence == 0) return;
+  if (association.forgotten || association.unread == Association::Unread::kLeft || sequence == 0) return;
   association.dues.consumed.push_back(sequence);
   uplink_->Note(association);
   if (association.down && sequence == association.last_sequence) associations_.erase(association.up.association);
@@ -227,10 +244,7 @@ bool Stack::ReadWrites(Socket& socket) {
 
 void Stack::Route(Socket& socket, Write write) {
   if (phase_ < Phase::kSettling) {
-    if ((write.info.sinfo_flags & SCTP_SENDALL) != 0) {
-      for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
-      return;
-    }
+    if ((write.info.sinfo_flags & SCTP_SENDALL) != 0) return RouteToAll(socket, write);
     const sctp_assoc_t id = write.info.sinfo_assoc_id;
     // Another thread may have peeled it off meanwhile.
     const uint32_t index = commons_.SlotOf(id).socket;
@@ -245,6 +259,16 @@ void Stack::Route(Socket& socket, Write write) {
   }
   counters_.writes_lost += write.payload.empty() ? 0 : 1;
   write.Fail(ECONNRESET);
+}
+
+// It cannot be taken back from one association alone, so a sender that waits is refused unless all have room.
+void Stack::RouteToAll(Socket& socket, const Write& write) {
+  for (const auto& [id, each] : socket.associations) {
+    if (!write.receipt || uplink_->client().HasRoom(each->up.association)) continue;
+    Congest(*each);
+    return write.Fail(EAGAIN);
+  }
+  for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
 }
 
 // A program that goes on writing cannot hold us here: this is more than its socket holds.
@@ -265,7 +289,6 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     complaints_.Add("SCTP_ADDR_OVER and SCTP_SACK_IMMEDIATELY are not honoured: the gateway decides.");
   }
   if ((flags & (SCTP_ABORT | SCTP_EOF)) != 0) {
-    if (!write.payload.empty()) complaints_.Add("The reason given with SCTP_ABORT is not sent to the peer.");
     association.shut_down_here = true;
     dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
   } else if (Replayed(association, write)) {
@@ -311,7 +334,8 @@ Protocol Stack::ProtocolOf(const Association& association, ByteView payload, con
   return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
 }
 
-// Linux closes the sockets of a process that dies, and may tell its parent only seconds later.
+// Linux closes the sockets of a process that dies, and may tell its parent only seconds later. If all went together,
+// what lives on may be no more than a wrapper script, so their messages are a successor's.
 void Stack::CloseDropped() {
   std::optional<bool> dying;
   for (const std::unique_ptr<Socket>& socket : sockets_) {
@@ -320,7 +344,7 @@ void Stack::CloseDropped() {
     if (*dying) {
       socket->dropped_at = now_;
     } else {
-      Close(*socket);
+      Close(*socket, /*bequeath=*/socket->went_with_all && bequeathed_ < kMostKept);
     }
   }
 }

@@ -58,9 +58,13 @@ class Stack {
   const Counters& counters() const { return counters_; }
 
  private:
+  // Of the messages that are kept on associations which have ended: those that nobody has had a socket for, unless they
+  // were inherited, and as much again of those whose sockets have gone with their process.
+  static constexpr size_t kMostKept = 32 * kMiB;
+
   // A call that is answered when something has happened, or at the deadline.
   struct Waiter {
-    enum class For { kListening, kConnection, kEnd };
+    enum class For { kListening, kTurn, kConnection, kEnd };
     For what;
     Caller caller;
     Instant deadline = kNever;
@@ -81,15 +85,18 @@ class Stack {
   void FeedPipes();
   void SettleReads(Socket& socket);
   void OnRead(Record& record);
+  void GiveUp(Association& association, size_t message_size);
   void Skip(Association& association, uint64_t sequence);
   void Consume(Association& association, uint64_t sequence);
   bool ReadWrites(Socket& socket);
   void Drain(Socket& socket);
   void Route(Socket& socket, Write write);
+  void RouteToAll(Socket& socket, const Write& write);
   void OnWrite(Socket& socket, Association& association, Write write);
   Socket* LastSocketOf(const Association& association) const;  // null unless it can still be told something
   void FailWrite(Association& association, const Write& write, bool sent, uint64_t sequence = 0);
   Protocol ProtocolOf(const Association& association, ByteView payload, const sctp_sndrcvinfo& info) const;
+  void Congest(Association& association);
   void BackUp(Socket& socket);
   bool IsBackedUp(const Socket& socket);
   void CloseDropped();
@@ -124,7 +131,7 @@ class Stack {
   void OnDeposed(bool by_twin = true);
   void Disown(bool for_successor);
   void BreakDisowned();  // tells the program that they are lost
-  void NoteClaimed();
+  void NoteClaimed(const Socket& socket);
   void Pause();
   uint32_t CountThreadsAtWork();
   Instant StepDraining();
@@ -154,15 +161,17 @@ class Stack {
   void OnListening(Socket& socket, int error);
   void StopListening(Socket& socket);
   void OnAccept(Socket& socket, Visit& visit);
-  Reply Connect(Socket& socket, const std::vector<Endpoint>& peer, const sctp_initmsg& init);
+  Reply Connect(Socket& socket, const std::vector<Endpoint>& peer, const sctp_initmsg& init, bool for_work);
   Reply Resolve(Socket& socket, const Visit& visit);
+  void OnAwaitTurn(Visit& visit);
   void OnAwait(Socket& socket, Visit& visit);
   void OnPeelOff(Socket& socket, Visit& visit);
   void OnName(const Socket& socket, Visit& visit) const;
+  void OnEnding(Socket& socket, uint16_t flags, sctp_assoc_t id);
   int Shutdown(Socket& socket, int how);
   void OnOption(Socket& socket, Visit& visit);
   void OnClosed(Socket& socket, Visit& visit);
-  std::vector<AssociationRef> Close(Socket& socket);
+  std::vector<AssociationRef> Close(Socket& socket, bool bequeath = false);
   void Wake(const std::function<bool(const Waiter&)>& which, int error);
 
   const Settings& settings_;
@@ -181,7 +190,7 @@ class Stack {
   Phase phase_ = Phase::kWaiting;
   Instant phase_deadline_ = kNever;
   Instant patience_ends_ = kNever;  // with a backlog while kDraining, and with slow peers while kSettling
-  std::optional<std::pair<Instant, Instant>> claims_;  // the first and the last, while kReplaying
+  std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read or write
   Instant quiet_ends_ = kNever;
   Will will_;
@@ -190,6 +199,7 @@ class Stack {
   bool has_replayed_ = false;  // anything, in this succession
   Instant stale_ports_end_ = kNever;
   LastReads last_reads_;
+  size_t bequeathed_ = 0;  // bytes
 
   std::vector<std::unique_ptr<Socket>> sockets_;  // by slot
   std::vector<uint32_t> free_slots_;

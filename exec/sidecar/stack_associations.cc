@@ -8,8 +8,6 @@ using State = Association::State;
 
 // The Up of a restart follows the Down at once, unless another application gets it.
 constexpr Duration kRestartWithin = 1s;
-// Of the messages that nobody has had a socket for, on associations that have ended and were not inherited.
-constexpr size_t kMostKept = 32 * kMiB;
 constexpr Duration kLookForEnd = 200ms;
 
 int ErrorFor(client::Answer answer) {
@@ -208,7 +206,7 @@ bool Stack::OfferToListener(Association& association) {
     }
     const AssociationRef keep = unclaimed_.extract(association.up.association).mapped();
     association.deadline = kNever;
-    NoteClaimed();
+    NoteClaimed(socket);
     if (many) {
       Attach(association, socket);
       Open(association, SCTP_COMM_UP);
@@ -237,13 +235,13 @@ bool Stack::ClaimFor(Association& connecting) {
   const auto found = std::ranges::find_if(unclaimed_, fits);
   if (found == unclaimed_.end()) return false;
   const AssociationRef keep = connecting_.extract(connecting.up.context).mapped();
-  NoteClaimed();
+  NoteClaimed(*socket);
   Replace(connecting, *unclaimed_.extract(found).mapped(), SCTP_COMM_UP);
   return true;
 }
 
 void Stack::Order(Association& connecting) {
-  const bool is_for_successor = phase_ >= Phase::kDraining && connecting.dues.writes.empty();
+  const bool is_for_successor = phase_ >= Phase::kDraining && !connecting.for_work && connecting.dues.writes.empty();
   if (!is_owner() || !caught_up_ || is_for_successor || std::exchange(connecting.ordered, true)) return;
   if (ClaimFor(connecting)) return;
   client::Peer peer{.port = connecting.up.peer_port};

@@ -51,11 +51,16 @@ void Stack::OnVisit(Visit visit) {
     case Call::kAccept:
       return OnAccept(*socket, visit);
     case Call::kConnect:
-      return caller.Give(Connect(*socket, Unpack(visit.argument), {}));
+      return caller.Give(Connect(*socket, Unpack(visit.argument), {}, /*for_work=*/request.second != 0));
     case Call::kResolve:
       return caller.Give(Resolve(*socket, visit));
+    case Call::kAwaitTurn:
+      return OnAwaitTurn(visit);
     case Call::kAwait:
       return OnAwait(*socket, visit);
+    case Call::kEnd:
+      OnEnding(*socket, static_cast<uint16_t>(request.first), request.second);
+      return caller.Finish();
     case Call::kPeelOff:
       return OnPeelOff(*socket, visit);
     case Call::kName:
@@ -182,6 +187,7 @@ void Stack::OnListen(Socket& socket, Visit& visit) {
   if (IsPortTaken(socket, socket.port, socket.bound.front())) return visit.caller.Finish(EADDRINUSE);
 
   socket.state = Socket::State::kListening;
+  socket.asked_at = now_;
   socket.Publish();
   const Instant deadline = is_owner() ? now_ + kAnswerWithin : started_ + kOwnerWithin;
   if (deadline <= now_) return visit.caller.Finish();
@@ -232,7 +238,7 @@ void Stack::OnAccept(Socket& socket, Visit& visit) {
   visit.caller.Give({.value = static_cast<int>(child->index)}, ViewOf(peer), programs_end.get());
 }
 
-Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sctp_initmsg& init) {
+Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sctp_initmsg& init, bool for_work) {
   const bool many = socket.style == Style::kOneToMany;
   if (!many && socket.state != Socket::State::kFresh) {
     return {.error = socket.state == Socket::State::kConnecting ? EALREADY : EISCONN};
@@ -245,6 +251,7 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
 
   const auto connecting = std::make_shared<Association>();
   connecting->state = Association::State::kConnecting;
+  connecting->for_work = for_work;
   connecting->up = {.peer_port = peer.front().port,
                     .local_port = any_port ? uint16_t{0} : socket.port,
                     .outbound_streams =
@@ -255,6 +262,7 @@ Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sc
   }
   const bool needs_plug = !many && !std::exchange(socket.plugged, true);
   if (!many) socket.state = Socket::State::kConnecting;
+  socket.asked_at = now_;
   socket.slot.error = 0;
   Attach(*connecting, socket);
   client::Tuning& tuning = connecting->tuning;
@@ -279,12 +287,18 @@ Reply Stack::Resolve(Socket& socket, const Visit& visit) {
     return {.error = socket.state == Socket::State::kEnded ? EPIPE : EADDRNOTAVAIL};
   }
   if (!existing && visit.request.first == 0) return {.error = EINVAL};
-  const Reply reply = existing ? Reply{.value = existing->id} : Connect(socket, peer, init);
+  const Reply reply =
+      existing ? Reply{.value = existing->id} : Connect(socket, peer, init, /*for_work=*/visit.request.second != 0);
   if (reply.error == 0) {
     commons_.SlotOf(reply.value).peer = peer.front();
     commons_.HintFor(socket.index, peer.front()) = reply.value;
   }
   return reply;
+}
+
+void Stack::OnAwaitTurn(Visit& visit) {
+  if (caught_up_ || phase_ == Phase::kLeft) return visit.caller.Finish();
+  waiters_.push_back({Waiter::For::kTurn, std::move(visit.caller)});
 }
 
 void Stack::OnAwait(Socket& socket, Visit& visit) {
@@ -337,6 +351,12 @@ void Stack::OnName(const Socket& socket, Visit& visit) const {
   visit.caller.Give({}, ViewOf(socket.Name(ip, socket.port_in_use)));
 }
 
+// It comes behind what the program has written.
+void Stack::OnEnding(Socket& socket, uint16_t flags, sctp_assoc_t id) {
+  if (!socket.plugged) Drain(socket);
+  Route(socket, {{.sinfo_flags = flags, .sinfo_assoc_id = id}});
+}
+
 // RFC 6458, 4.1.7.
 int Stack::Shutdown(Socket& socket, int how) {
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return EINVAL;
@@ -349,8 +369,7 @@ int Stack::Shutdown(Socket& socket, int how) {
   }
   if (Association* const association = socket.only(); association && how != SHUT_RD) {
     association->shut_down_here = commons_.SlotOf(association->id).closing = true;
-    if (!socket.plugged) Drain(socket);
-    Route(socket, {{.sinfo_flags = SCTP_EOF, .sinfo_assoc_id = association->id}});
+    OnEnding(socket, SCTP_EOF, association->id);
   }
   if (how != SHUT_WR) {
     Give(socket, {Record::Role::kEnd});
@@ -385,15 +404,21 @@ void Stack::OnClosed(Socket& socket, Visit& visit) {
 }
 
 // RFC 6458, 3.1.5 and 8.1.4. As on Linux, to leave data unread is to abort.
-std::vector<AssociationRef> Stack::Close(Socket& socket) {
+std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
   Drain(socket);
+  if (bequeath) {
+    for (const AssociationRef& arrival : socket.arrivals) arrival->unread = Association::Unread::kToBeLeft;
+    for (const auto& [id, association] : socket.associations) association->unread = Association::Unread::kToBeLeft;
+    for (const Record& record : socket.pipe.records()) {
+      if (record.is_message()) record.association->unread = Association::Unread::kToBeLeft;  // It may have ended.
+    }
+  }
   if (socket.state == Socket::State::kListening) StopListening(socket);
   socket.has_no_more = true;
   std::deque<Record> unread = socket.pipe.TakeAll();
-  const auto messages = std::ranges::count_if(unread, &Record::is_message);
   const linger lingering = socket.options.lingering;
-  const bool abort = messages != 0 || (lingering.l_onoff != 0 && lingering.l_linger == 0);
-  if (is_owner()) counters_.unread_discarded += messages;
+  const bool abort =
+      std::ranges::any_of(unread, &Record::is_message) || (lingering.l_onoff != 0 && lingering.l_linger == 0);
 
   std::vector<AssociationRef> ending;
   for (const auto& [id, association] : socket.associations) ending.push_back(association);
@@ -403,6 +428,7 @@ std::vector<AssociationRef> Stack::Close(Socket& socket) {
     if (pointless && !is_owner()) connecting_.erase(association->up.context);
   }
   for (Record& record : unread) {
+    if (record.is_message() && is_owner()) GiveUp(*record.association, record.payload.size());
     record.role = Record::Role::kSilent;
     OnRead(record);
   }

@@ -42,6 +42,7 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   CatchUp([this] {
     caught_up_ = true;
     for (const auto& [context, connecting] : std::map(connecting_)) Order(*connecting);
+    Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, 0);
   });
   for (const auto& [port, socket] : by_port_) {
     if (socket->state == Socket::State::kListening) OrderListening(*socket);
@@ -65,6 +66,7 @@ void Stack::Disown(bool for_successor) {
   listening_.clear();
   unclaimed_.clear();
   awaited_.clear();
+  bequeathed_ = 0;
   for (const auto& [id, association] : std::exchange(associations_, {})) {
     association->forgotten = association->down = true;
     association->waiting.clear();
@@ -78,6 +80,7 @@ void Stack::Disown(bool for_successor) {
     socket->pipe.Silence([](const Record& record) { return record.is_message() && record.association->forgotten; });
   }
   Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kEnd; }, 0);
+  Wake([](const Waiter& waiter) { return waiter.what == Waiter::For::kTurn; }, ENETDOWN);
   for (const auto& [context, connecting] : std::map(connecting_)) FailConnect(*connecting, ENETDOWN);
   for (const Mark& mark : std::exchange(marks_, {})) mark.then();
   caught_up_ = false;
@@ -90,8 +93,11 @@ void Stack::BreakDisowned() {
   }
 }
 
-void Stack::NoteClaimed() {
-  if (!awaited_.empty()) claims_ = {claims_ ? claims_->first : now_, now_};
+// What passes between a call and its claim is our wait, and not the program's.
+void Stack::NoteClaimed(const Socket& socket) {
+  if (awaited_.empty()) return;
+  if (!claims_) claims_ = {now_, now_};
+  claims_->second = std::max(claims_->second, socket.asked_at);
 }
 
 void Stack::BeginReplay(Association& association) {
@@ -225,7 +231,8 @@ void Stack::BeginServing() {
   if (!awaited_.empty()) Log("{} inherited associations are not ready yet. Data flows on the others.", awaited_.size());
   awaited_.clear();
   if (claims_) {
-    Log("Data has waited {} ms for the program, from the first association that it took up to the last.",
+    Log("Data has waited {} ms for the program, from the first association that it took up until it asked for the "
+        "last.",
         (claims_->second - claims_->first) / 1ms);
   }
   phase_ = Phase::kServing;

@@ -27,8 +27,9 @@ bool IsOwing(const Dues& dues) {
 Parting PartingOf(const Association& association) {
   const Parting& recorded = association.transcript.parting();
   if (association.dues.ending == Ending::kNone) return recorded;
-  return {std::max(recorded.ending, association.dues.ending),
-          recorded.closed || association.state == Association::State::kDetached};
+  const bool closed =
+      association.state == Association::State::kDetached && association.unread == Association::Unread::kDiscarded;
+  return {std::max(recorded.ending, association.dues.ending), recorded.closed || closed};
 }
 
 // The checkpoint for a commit with that many of the writes, if it needs one. A request whose answer is not among them

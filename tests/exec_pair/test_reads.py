@@ -1,6 +1,5 @@
 """What a program had not read reaches its successor, and what it had read does not."""
 
-import contextlib
 import struct
 import subprocess
 import sys
@@ -9,7 +8,7 @@ from pathlib import Path
 
 import hitless
 import pytest
-from lab import TIMEOUT_S, Program, eventually
+from lab import MODES, TIMEOUT_S, Program, eventually
 
 ASP_UP, ASP_UP_ACK = bytes([1, 0, 3, 1, 0, 0, 0, 8]), bytes([1, 0, 3, 4, 0, 0, 0, 8])
 ECHO = """
@@ -37,22 +36,27 @@ def send_numbers(peer, association, count):
     return messages
 
 
+@MODES
 @pytest.mark.parametrize("how", ["stop", "kill"])
-def test_a_relay_forwards_nothing_twice_while_an_opening_waits_behind_writes(run, new_peer, port, how):
+def test_a_relay_forwards_nothing_twice_while_an_opening_waits_behind_writes(run, new_peer, port, how, mode):
     text = f"""
 doors = listening(), listening(PORT + 1)
 slow, far = (door.accept()[0] for door in doors)
 while message := slow.recv(2000):
     if message == b"download":  # a little more than the gateway has room for
         for _ in range(130):
-            slow.send(bytes(10000))
+            try:
+                slow.send(bytes(10000), socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                pass
             time.sleep(0.002)
     elif message == {ASP_UP}:
-        slow.send({ASP_UP_ACK})
+        threading.Thread(target=slow.send, args=[{ASP_UP_ACK}]).start()  # It may have to wait for room.
+        time.sleep(0.1)
     else:
         far.send(message)
 """
-    slow, far, options = new_peer(), new_peer(), ["--write-behind", "--replay", "m3ua"]
+    slow, far, options = new_peer(), new_peer(), [*mode, "--replay", "m3ua"]
     first = run(text, *options)
     far.connect(port + 1)
     association = slow.connect(port)
@@ -233,22 +237,87 @@ def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, p
     assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == [b"request"]
 
 
-@pytest.mark.xfail(reason="A wrapper that outlives its program looks like a server that outlives one of its children.")
-def test_what_a_program_had_not_read_survives_a_wrapper_that_lingers(run, peer, port):
-    first = run(
-        """
+@pytest.mark.xfail(reason="The gateway takes two send buffers at most, and the answer has nowhere else to wait.")
+def test_a_planned_restart_loses_no_answer_to_a_peer_that_is_stuck(run, peer, port):
+    text = (ECHO % "").replace("ours.send(message)", "[ours.send(message.ljust(100000)) for _ in range(30)]")
+    first = run(text, "--finish-within", 0.3)
+    association = peer.connect(port)
+    peer.send(association, b"request")
+    first.await_saying("read")
+    first.stop()
+    run(ECHO % "")
+    peer.send(association, b"the end")
+    assert len(peer.await_last(b"the end")[:-1]) == 30
+
+
+@pytest.mark.parametrize("forward", ["far.connect(PEER); far.send(message)", "far.sendto(message, PEER)"])
+def test_a_planned_restart_lets_a_relay_connect_for_the_message_that_it_holds(run, new_peer, port, forward):
+    near, far = new_peer(), new_peer()
+    far.listen(port)
+    first = run(ECHO % f"sys.stdin.readline(); far = sctp(); {forward}", "--finish-within", 20)
+    near.send(near.connect(port), b"request")
+    first.await_saying("read")
+    first.terminate()
+    time.sleep(0.2)
+    first.tell()
+    first.wait(TIMEOUT_S)
+    assert far.await_messages(1) == [b"request"]
+
+
+# A child reads one message and dies, while another waits. Its parent lives on.
+PARENT = """
+%s
 if os.fork() == 0:
-    ours = listening().accept()[0]
+    %s
+    ours = door.accept()[0]
+    ours.recv(100)
     select.select([ours], [], [])
+    say("dying")
+    sys.stdin.readline()
     os._exit(1)
 os.wait()
 sys.stdin.readline()
 os._exit(1)
 """
-    )
-    peer.send(peer.connect(port), b"unread")
-    with contextlib.suppress(AssertionError):
-        eventually(lambda: peer.of(hitless.Down))
-    first.tell()
-    first.wait(TIMEOUT_S)
-    assert "unread_discarded" not in first.log()
+WRAPPER, FORKING_SERVER = PARENT % ("", "door = listening()"), PARENT % ("door = listening()", "")
+
+
+def outlive_a_child(run, peer, port, text):
+    """Returns once the parent has ended too. A second association was never accepted."""
+    parent = run(text)
+    association = peer.connect(port)
+    for message in (b"read", b"unread"):
+        peer.send(association, message)
+    parent.await_saying("dying")
+    peer.client.await_acceptance(peer.send(peer.connect(port), b"unaccepted"))
+    parent.tell()
+    deadline = time.monotonic() + TIMEOUT_S / 3
+    eventually(lambda: peer.of(hitless.Down, association) or time.monotonic() > deadline)
+    parent.tell()
+    parent.wait(TIMEOUT_S)
+
+
+def first_reads_of_a_successor(run, count):
+    text = """
+door, kept = listening(), []
+while True:
+    kept.append(door.accept()[0])
+    say("read", kept[-1].recv(100).decode())
+"""
+    return run(text).await_saying("read", count)
+
+
+def test_what_a_program_had_not_read_survives_a_wrapper_that_lingers(run, peer, port):
+    outlive_a_child(run, peer, port, WRAPPER)
+    assert sorted(first_reads_of_a_successor(run, 2)) == ["unaccepted", "unread"]
+
+
+def test_what_a_servers_child_leaves_unread_goes_as_on_linux(run, peer, port):
+    outlive_a_child(run, peer, port, FORKING_SERVER)
+    assert first_reads_of_a_successor(run, 1) == ["unaccepted"]
+
+
+@pytest.mark.xfail(reason="A wrapper that outlives its program looks like a program that is done with its sockets.")
+def test_the_associations_survive_a_wrapper_that_lingers(run, peer, port):
+    outlive_a_child(run, peer, port, WRAPPER)
+    assert peer.of(hitless.Down) == []

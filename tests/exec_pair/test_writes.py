@@ -2,13 +2,13 @@
 
 import json
 import signal
+import struct
 import time
 
 import hitless
 import pytest
-from lab import TIMEOUT_S, eventually
+from lab import MODES, TIMEOUT_S, eventually
 
-MODES = pytest.mark.parametrize("mode", [(), ("--write-behind",)], ids=["through", "behind"])
 # It writes until there is no room, and is answered by nobody.
 FLOOD = """
 ours, count = listening().accept()[0], 0
@@ -75,16 +75,18 @@ time.sleep(100)
     assert len(peer.await_last(b"the end")[:-1]) >= len(first.said("sent"))
 
 
-def test_a_full_one_to_many_socket_refuses_a_write_and_takes_it_later(run, peer, port):
+@pytest.mark.parametrize("flags", [0, 64], ids=["one", "SCTP_SENDALL"])
+def test_a_full_one_to_many_socket_refuses_a_write_and_takes_it_later(run, peer, port, flags):
     program = run(
-        """
+        f"""
+info = socket.IPPROTO_SCTP, 2, {struct.pack("HHIIi", 0, flags, 0, 0, 0)}  # SCTP_SNDINFO
 ours = listening(kind=socket.SOCK_SEQPACKET)
 _, sender = ours.recvfrom(100)
 ours.setblocking(False)
 count = 0
 while count < 100:
     try:
-        ours.sendto(b"%d " % count + bytes(40000), sender)
+        ours.sendmsg([b"%d " % count + bytes(40000)], [info], 0, sender)
         count += 1
     except BlockingIOError:
         say("full")
@@ -211,3 +213,70 @@ def test_no_stream_begins_without_a_write_that_was_made_before_the_handshake(run
     run(bound + "ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
     peer.await_last(b"the end")
     assert peer.got(peer.accept()) == []
+
+
+@pytest.mark.parametrize("dies", [False, True])
+def test_no_inherited_stream_goes_on_without_a_write_that_a_twin_made_before_its_turn(run, peer, port, dies):
+    text = "ours = sctp(); ours.setblocking(%s); say('begun'); ours.sendto(%r, PEER); say('sent'); time.sleep(100)"
+    peer.listen(port)
+    first = run(text % (True, b"first"))
+    peer.await_messages(1)
+    twin = run(text % (False, b"of the twin"))
+    twin.await_saying("begun")
+    time.sleep(0.3)
+    if dies:
+        twin.kill()
+    first.stop()
+    if not dies:
+        twin.await_saying("sent")
+        twin.stop()
+    run(text % (True, b"the end"))
+    assert peer.await_last(b"the end") == [b"first", *[b"of the twin"] * len(twin.said("sent")), b"the end"]
+
+
+@MODES
+def test_a_program_can_abort_the_peer_that_has_filled_its_one_to_many_socket(run, new_peer, port, mode):
+    text = """
+import struct
+ours = listening(kind=socket.SOCK_SEQPACKET)
+senders = dict(ours.recvfrom(100) for _ in range(2))
+ours.setblocking(False)
+while select.select([], [ours], [], 0.3)[1]:
+    try:
+        ours.sendto(bytes(40000), senders[b"stuck"])
+    except BlockingIOError:
+        pass
+ours.setblocking(True)
+abort = socket.IPPROTO_SCTP, 2, struct.pack("HHIIi", 0, 4, 0, 0, 0)  # SCTP_SNDINFO with SCTP_ABORT
+ours.sendmsg([], [abort], 0, senders[b"stuck"])
+ours.sendto(b"rid of it", senders[b"other"])
+time.sleep(100)
+"""
+    run(text, *mode)
+    stuck, other = new_peer(), new_peer()
+    stuck.send(stuck.connect(port), b"stuck")
+    other.send(other.connect(port), b"other")
+    assert other.await_messages(1) == [b"rid of it"]
+
+
+def test_a_send_that_waits_for_the_pair_is_answered_when_its_sidecar_is_deposed(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+say("accepted")
+sys.stdin.readline()
+try:
+    ours.send(b"of the deposed")
+except ConnectionResetError:
+    say("refused")
+time.sleep(100)
+"""
+    first = run(text)
+    association = peer.connect(port)
+    first.await_saying("accepted")
+    first.send_signal(signal.SIGSTOP)
+    first.tell()
+    run("ours = listening().accept()[0]\nwhile True: ours.send(ours.recv(100))").await_turn()
+    first.send_signal(signal.SIGCONT)
+    first.await_saying("refused")
+    peer.send(association, b"the end")
+    assert peer.await_last(b"the end") == [b"the end"]

@@ -1,5 +1,5 @@
 # A deposition dropped sends without a notice
-Review: B30. Status: mended.
+Review: B30. Status: partly mended.
 
 **How it showed.** While a second worker came and went, 2% of the first one's sends neither arrived nor failed, and a later `Accepted` covered them. After a WAL was put back, the only instance was deposed, with the same loss.
 
@@ -15,4 +15,9 @@ An owner that resumes names its predecessor and its generation, and a mailbox th
 
 **Left.** `Accepted` is one number, so a later one lies beyond the dropped tickets, as after `Lost`. A WAL that has forgotten two changes of owner still deposes the only instance, which gets its open sends back.
 
+**Open.** A deposed instance forgets its *accepted* sends. If the lineage later ends before the peer has one, it is not listed: `Down` has `sends_may_be_missing`, and a spool has it if one survives.
+`KnownBugSendOfAnEarlierGenerationComesBackAtTheLoss` shows it. The library would have to keep them, and hear of confirmations for associations that are no longer its own. That has not been tried.
+
 **Not done.** A replicated count of owners would find every such WAL, but a standby of the version before would drop it.
+
+Attacked: by new seeds of `workers`, `crews` and `rollback`, for a send that comes back as never sent and arrives, and for a sound WAL that is called stale. Neither was found.

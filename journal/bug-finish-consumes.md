@@ -10,3 +10,5 @@ Review: B32. Status: mended.
 **Test.** `tests/mailbox/finish_test.cc`, and `test_finish_leaves_the_events_that_are_being_kept`.
 
 **Cost.** An application without `auto_commit` that relied on `Finish` as its last commit now leaves that batch to its successor.
+
+Attacked: by reading `Finish` and `close` in all three languages, in each mode. Only Python's broke: see [the interrupted receive](bug-interrupted-receive.md).

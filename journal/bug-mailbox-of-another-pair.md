@@ -1,5 +1,5 @@
 # An application took another pair's mailbox
-Review: B31. Status: mended.
+Review: B31. Status: partly mended.
 
 **How it showed.** On a shared spare, one pair's application consumed another pair's message. With a wrong endpoint, two pauses made the library end a sound gateway's lineage.
 
@@ -12,4 +12,7 @@ It reports any other as `Refused`, which the review's test did not expect.
 
 **Cost.** An application that names no pair starts up to 100 ms later while a machine is silent. On a spare it goes by TCP until it is given the new path. Renaming a pair needs a restart of its applications.
 
-**Left.** Without `Options::pair`, a wrong endpoint that alone answers at the start cannot be told from a right one. Nor can two pairs of one name, or an older gateway.
+**Open.** Without `Options::pair`, which `hitless exec` cannot give, a wrong endpoint that alone answers at the start wins, if it takes the application's name and key. `KnownBugLibraryThatIsNotToldItsPairWaitsForThat` shows it.
+The library hears the same as from its own pair with one machine dead, and to wait for every endpoint would keep it from starting then. Nor can it tell two pairs of one name, or an older gateway.
+
+Attacked: a silent right endpoint (above), and each version's library against the other's gateway, which held.

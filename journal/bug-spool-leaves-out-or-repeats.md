@@ -5,13 +5,15 @@ Review: B35. Status: partly mended.
 | --- | --- | --- |
 | An exact spool gave an association's old checkpoint, and left out messages after it. | The library put in only the application's checkpoint. | It keeps each association's last one too. |
 | An exact spool repeated what another worker had committed. | A library knows only its own last commits. | Workers are never told `exact`. The repeat stays, under the same name. |
-| So did a twin's, when the last owner had been cut off with its primary and lived on (`spool-twins` of `tests/promises`). | The same. | Each node lists the instances that it hears, and a spool whose last owner is another of those is not called exact. An owner that lives and that neither machine hears is not found. |
+| So did a twin's, when the last owner had been cut off with its primary and lived on (`spool-twins` of `tests/promises`). | The same. | Only the last owner is told `exact`. We first had each node list the instances that it hears, but that missed an owner which slept. |
 | A worker between two generations got no `Lost`. | Only an owner reported one. | It keeps its last ledger until the next `Resumed`. |
 | What was read and not released did not come again after `kNoSpool`. | The library remembered it until the ownership ended. | It forgets that when the reading ends. |
+| A release that a machine's failure cut off said `kNoSpool`, yet its messages never came again. | One status for a release that held, and one that did not. | One that holds says `kOk`. |
 
-**Test.** `tests/mailbox/last_commits_test.cc`; `ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease` in `spool_test.cc`.
+**Test.** `tests/mailbox/last_commits_test.cc`; `ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease` and `ReleaseThatItsMachineCutsOffSaysThatItHolds` in `spool_test.cc`.
 
 **Cost.** The library holds a copy of each association's checkpoint. An application that acts on a spool's messages before it releases them needs their names after `kNoSpool`.
+A twin or a restarted process is no longer told that a spool lacks nothing.
 
 **Open: an inexact spool repeats its last commits' messages,** though its checkpoint covers them, and that checkpoint may never have taken effect. They are flagged, and have their names.
 `KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers` shows it. We built a spool with the checkpoints from before those commits. That lost an *accepted* checkpoint whenever the copy ended within 50 ms of it,
@@ -21,3 +23,8 @@ What is left to try is to give the application both checkpoints, and mark the me
 **Open: twins can both keep one message.** An owner is paused, its twin takes over and commits a message, and the lineage ends before the first hears of that. The first commits the same message, gets `kOk`, and then `Lost`.
 `KnownBugTwinsDoNotBothKeepOneMessage` shows it. No fix is possible: that instance receives the same frames as one that had no twin, and no gateway knows any more. To refuse the commit would lose the message in the second case, unless a spool survives.
 `AwaitAcceptance` says `kStateLost` for it, and the name tells the repeat.
+
+**Open: a spool repeats what the other twin, or another worker, has kept.** That one committed what its library held after the lineage had ended, so no gateway knows of it. The messages are flagged and have their names.
+`KnownBugSpoolRepeatsNothingThatTheOtherTwinHasKept` shows it. To refuse the commit would lose them if no spool survives. The instances could tell the new primary what they keep, but the reader cannot wait for one that sleeps, so we did not build that.
+
+Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.

@@ -43,6 +43,7 @@ class Core {
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends
   Status ReleaseSpool() { return spools_.Release(); }
   Status SpoolRelease() const { return spools_.release_status(); }  // kTimedOut until the machines have recorded it
+  bool spool_is_last_state() const { return spools_.exact(); }      // though Spooled says so only to the last owner
   bool spool_readable() const { return spools_.readable(); }
   bool has_spool_work() const { return spools_.wants_flush(); }
 

@@ -44,7 +44,7 @@ void Link::ReportLineageEnded() {
     AppendRecord(output_, frame::LineageEnded{role_.term});
 }
 
-Instant Link::Flush(Instant now, mailbox::InstanceId instance, mailbox::InstanceId former) {
+Instant Link::Flush(Instant now, mailbox::InstanceId instance) {
   // If we were not running ourselves, the silence proves nothing.
   if (now > std::exchange(last_flush_, now) + options_.silence_timeout / 2) last_heard_ = now;
   if (state_ != State::kClosed && !local_ && now >= last_heard_ + options_.silence_timeout) HangUp(now, 0s);
@@ -63,7 +63,7 @@ Instant Link::Flush(Instant now, mailbox::InstanceId instance, mailbox::Instance
     echoed_ = role_.stamp;
     announced_ = instance;
     pinged_at_ = now;
-    AppendRecord(output_, frame::Ping{instance, now, echoed_, former});
+    AppendRecord(output_, frame::Ping{instance, now, echoed_});
   }
   if (!output_.empty()) {
     transport_.Write(endpoint_, output_);

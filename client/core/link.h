@@ -39,7 +39,7 @@ class Link {
 
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.
-  Instant Flush(Instant now, mailbox::InstanceId instance, mailbox::InstanceId former);
+  Instant Flush(Instant now, mailbox::InstanceId instance);
 
  private:
   enum class State { kClosed, kDialling, kOpen };

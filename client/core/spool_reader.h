@@ -35,6 +35,7 @@ class SpoolReader {
   // The machines hear of it only once the commits before it are accepted. Those may hold all that came of the released
   // messages, and a deposed owner's never take effect.
   Status Release();
+  bool exact() const { return exact_; }  // as far as the gateways know, whoever reads it
   Status release_status() const { return release_status_; }
 
  private:
@@ -48,10 +49,10 @@ class SpoolReader {
   };
 
   void Open(Instant now, std::span<Link> links, const Lineage& current);
-  void Announce(std::span<const Link> links, const Session& owner);
-  bool MayAnotherKeepSome(std::span<const Link> links, const Session& owner, mailbox::InstanceId last_owner) const;
+  void Announce(const Session& owner);
   void Close();
   void VerifyRelease(Session& owner);
+  bool IsReleaseRecorded() const;
   Status Readiness() const;
   SpoolSource* NextInOrder();
   SendName NameOfSend(const sctp::Send& send) const;

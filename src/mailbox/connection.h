@@ -10,14 +10,12 @@ namespace hitless::mailbox {
 struct Connection {
   ConnectionId id;
   std::string application;  // until it is greeted, the name that the host authenticated
-  bool local = false;       // over the Unix socket
   bool greeted = false;
   Instant greeted_at = kLongAgo;
   uint64_t application_bits = 0;  // once it is greeted: see Server::HeardSince
   RecordStream frames{frame::kMaxHelloSize};
 
   InstanceId instance;  // or the worker
-  InstanceId former;    // as its Ping says
   Instant last_heard = kLongAgo;
   Instant heard_before = kLongAgo;  // the time before that
   RequestDelay delay;

@@ -44,10 +44,7 @@ struct Ping {
   InstanceId instance;          // or the worker
   Instant sent_at;              // by the library's clock
   std::optional<Instant> echo;  // the latest Role's stamp; an older library sends none
-  InstanceId former;            // under which it owned the last lineage that it has lost; zero if none
-  static void Fields(auto& self, auto&& visit) {
-    visit(self.instance, Appended(self.sent_at), Appended(self.echo), Appended(self.former));
-  }
+  static void Fields(auto& self, auto&& visit) { visit(self.instance, Appended(self.sent_at), Appended(self.echo)); }
 };
 
 struct Attach {
@@ -195,12 +192,10 @@ struct Role {
   Duration ping_interval = kPingInterval;
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
   std::string pair;          // its name; an older gateway gives none
-  std::vector<InstanceId>
-      living;  // with an offer of spools: the present and former names of the application's instances
 
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
-          Appended(self.stamp), Appended(self.pair), Appended(self.living));
+          Appended(self.stamp), Appended(self.pair));
   }
 };
 

@@ -56,7 +56,6 @@ Server::~Server() = default;
 void Server::OnOpened(ConnectionId id, std::string application) {
   auto& connection = connections_[id] = std::make_unique<Connection>();
   connection->id = id;
-  connection->local = application.empty();
   connection->application = std::move(application);
 }
 
@@ -109,7 +108,6 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  [&](const frame::Attach& attach) { return OnAttach(connection, attach); },
                  [&](const frame::Ping& ping) {
                    if (!attachment && !connection.candidacy) connection.instance = ping.instance;
-                   connection.former = ping.former;
                    connection.delay.OnStamp(connection.last_heard, ping.sent_at);
                    OnEcho(connection, ping);
                    return Outcome();
@@ -344,24 +342,7 @@ void Server::Announce(const Connection& connection) {
                    .pair = pair_};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
-  if (!role.spools.offers.empty()) role.living = LivingInstancesOf(connection.application);
   outbox_.SendNow(connection.id, Encode(role));
-}
-
-// A connection over the network outlasts a machine that has lost its power.
-std::vector<InstanceId> Server::LivingInstancesOf(const std::string& application) const {
-  constexpr Duration kLongestSilence = 1s;
-  constexpr size_t kMostNames = 64;  // Only workers are so many, and they have no use for this.
-  std::vector<InstanceId> names;
-  for (const auto& [id, connection] : connections_) {
-    if (names.size() >= kMostNames) break;
-    const bool lives = connection->local || connection->last_heard + kLongestSilence > asked_at_;
-    if (!lives || connection->application != application) continue;
-    for (const InstanceId name : {connection->instance, connection->former}) {
-      if (name != InstanceId{}) names.push_back(name);
-    }
-  }
-  return names;
 }
 
 void Server::AskAll(Instant now) {

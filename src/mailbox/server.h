@@ -78,7 +78,6 @@ class Server {
   Instant DismissSilentWorkers(Instant now, const std::string& application, const Position& position);
   void Depose(Connection& connection);
   void Announce(const Connection& connection);
-  std::vector<InstanceId> LivingInstancesOf(const std::string& application) const;
   void AnnounceToAll();
   void FreeReplicatedCommits();
   void ChangeTerm(Instant now);

@@ -75,6 +75,29 @@ def test_finish_consumes_a_batch_unless_its_loop_was_broken_off(near, peer, atta
     assert attach(near.socket).next(hitless.Message).payload == (b"first" if broken_off else b"second")
 
 
+def stop_before_the_loop(client):
+    client.receive()
+    client.finish(TIMEOUT_S)
+
+
+def stop_in_a_loop_over_a_copy(client):
+    with pytest.raises(Interrupt):
+        try:
+            for _ in [each for each in client.receive() if isinstance(each, hitless.Message)]:
+                raise Interrupt
+        finally:
+            client.finish(TIMEOUT_S)
+
+
+@pytest.mark.parametrize("stop", [stop_before_the_loop, stop_in_a_loop_over_a_copy])
+def test_finish_leaves_a_batch_that_may_not_have_been_dealt_with(near, peer, attach, application, stop):
+    peer.send(b"first")
+    stop(application.client)
+    application.client.close()
+    peer.send(b"second")
+    assert attach(near.socket).next(hitless.Message).payload == b"first"
+
+
 def test_finish_leaves_the_events_that_are_being_kept(near, peer, attach):
     first = attach(near.socket, per_association=True)
     peer.send(b"kept")

@@ -97,6 +97,53 @@ TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
   EXPECT_THAT(worker.Drain(), ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted", "resumed ''"));
 }
 
+TEST_F(LastCommits, SpoolIsNotCalledExactWhileItsLastOwnerSleeps) {
+  Application& first = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  Run();
+  const Bytes wal = a().replica->log;
+  first.silent = true;
+  ColdStart();
+  Application& second = StartOwner({.auto_commit = false});
+  first.Receive();
+  ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
+  first.Disconnect(now, machines);
+  ComeBack(wal);
+  EXPECT_THAT(second.Drain(), ElementsAre("spooled ''"));
+}
+
+// journal/bug-spool-leaves-out-or-repeats.md
+TEST_F(LastCommits, KnownBugSpoolRepeatsNothingThatTheOtherTwinHasKept) {
+  Application& first = StartOwner({.auto_commit = false});
+  a().replica->Arrive(id, "one");
+  Run();
+  const Bytes wal = a().replica->log;
+  first.silent = true;
+  ColdStart();
+  Application& second = StartOwner({.auto_commit = false});
+  first.silent = false;
+  Run(100ms);
+  first.Receive();
+  ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
+  ComeBack(wal);
+  second.Drain();
+  EXPECT_THAT(Read(second), IsEmpty());
+}
+
+// journal/bug-deposition-drops-sends.md
+TEST_F(LastCommits, KnownBugSendOfAnEarlierGenerationComesBackAtTheLoss) {
+  Application& worker = StartOwner({.worker = true});
+  worker.Drain();
+  ASSERT_EQ(worker.Send(id, "accepted"), Status::kOk);
+  Run();
+  Kill(StartOwner({.worker = true}));
+  Run(300ms);
+  worker.Drain();
+  ColdStart();
+  Run(1s);
+  EXPECT_THAT(worker.Drain(), ::testing::Contains("unknown accepted"));
+}
+
 // No fix is possible: journal/bug-spool-leaves-out-or-repeats.md.
 TEST_F(LastCommits, KnownBugTwinsDoNotBothKeepOneMessage) {
   Application& first = StartOwner({.auto_commit = false});

@@ -51,5 +51,12 @@ TEST_F(TwoPairs, LibraryThatIsToldItsPairWaitsForThat) {
   EXPECT_THAT(application.Drain(), ElementsAre("refused: it is of the pair 'other', and not of 'site'", "resumed ''"));
 }
 
+// No fix is possible: journal/bug-mailbox-of-another-pair.md.
+TEST_F(TwoPairs, KnownBugLibraryThatIsNotToldItsPairWaitsForThat) {
+  Application& application = Start();
+  Pause(0, 1s);
+  EXPECT_THAT(application.Drain(), ::testing::Not(::testing::Contains("not ours")));
+}
+
 }  // namespace
 }  // namespace hitless::mailbox::testing

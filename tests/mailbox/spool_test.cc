@@ -334,6 +334,21 @@ TEST_F(Spools, ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "read", "unread"));
 }
 
+// An application that is told kNoSpool takes back what it has done, and expects the messages again.
+TEST_F(Spools, ReleaseThatItsMachineCutsOffSaysThatItHolds) {
+  const Bytes wal = Strand({"released", "unread"});
+  Lose();
+  ComeBack(wal, /*exact=*/true);
+  application->Receive();
+  Read(2);
+  ASSERT_EQ(application->core.ReleaseSpool(), Status::kOk);
+  RestartWith(sim::SpoolFolder(a().folder));
+  EXPECT_EQ(application->core.SpoolRelease(), Status::kOk);
+  EXPECT_EQ(application->core.ReleaseSpool(), Status::kOk) << "asked again, after a timeout";
+  EXPECT_THAT(application->Receive(), SizeIs(1));
+  EXPECT_THAT(Read(), ElementsAre("up 1", "unread"));
+}
+
 TEST_F(Spools, FullDiskRaisesAnAlarmAndTheSpoolIsReadFromMemoryUntilItCanBeWritten) {
   const Bytes wal = Strand({"one", "two"});
   Lose();
@@ -446,7 +461,8 @@ TEST_F(Spools, IsOpenedOnceThoughTwoEndpointsLeadToItsMachine) {
   Run(600ms);
   application->Receive();
   Run(600ms);
-  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' exact late"));
+  EXPECT_THAT(application->Receive(), ElementsAre("spooled 'state' late"));
+  EXPECT_TRUE(application->core.spool_is_last_state());
   EXPECT_THAT(Read(), ElementsAre("up 1", "one", "unknown accepted"));
 }
 

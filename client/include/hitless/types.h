@@ -214,8 +214,8 @@ struct Spooled {
   // At most: the library leaves out what this instance has had, and what two machines both have.
   uint64_t messages = 0;
   uint64_t sends = 0;
-  // It is the lineage's last whole state: nothing is missing, and nothing was committed. Otherwise messages may be
-  // missing, and another instance may have had some.
+  // It is the lineage's last whole state: nothing is missing, and nothing was committed. Only its last owner is told
+  // so. Otherwise messages may be missing, and another instance may have had some.
   bool exact = false;
   bool late = false;     // another spool of this lineage may have been read, with later messages of the same streams
   bool damaged = false;  // some of it cannot be read

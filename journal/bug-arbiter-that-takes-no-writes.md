@@ -12,3 +12,5 @@ The embedded arbiter writes a row. After two failed trials the arbiter counts as
 **Test.** `ArbiterThatTakesNoWrites.*`, and `tests/operations/test_latent_faults.py` with both real arbiters.
 
 **Cost.** Each node makes one more request every 3 s, which the arbiter syncs: up to 200 a second for 300 pairs. A trial makes no revision, so it does not fill etcd. An embedded arbiter of an earlier version passes every trial.
+
+Attacked: a standby that asked [another arbiter than its primary](bug-two-arbiters.md) passed its trials there. Mended.

@@ -10,7 +10,9 @@ Review: B59. Status: mended.
 
 **Test.** `HostChanges.*` in `tests/kernel`.
 
-**Cost.** One thread, and some thirty netlink requests a second. With an `ingress` qdisc and shadowing the gateway does not start, and says why. Only the table's presence is checked, and not the rules in it.
+**Cost.** One thread, and some thirty netlink requests a second. With an `ingress` qdisc and shadowing the gateway does not start, and says why. The rules are counted, and not compared.
 
 **What failed.** Our first version opened libnftables anew for each look. That library ends the process if it has no descriptor, so a gateway at its limit died. One that is kept open grows with
 every listing. So the look is now a plain netlink request: `HostChanges.ProcessThatHasRunOutOfDescriptorsGoesOn`.
+
+Attacked: `nft flush table`, or the deletion of one rule, went unnoticed, because only the table was looked for. Mended: `HostChanges.RulesThatAreTakenOutOfTheirTableArePutBack`. A table that another program owns is reported: `test_doctor_and_the_verdict_name_rules_*`.

@@ -12,3 +12,5 @@ Review: B53. Status: mended.
 **Test.** `Verdict.FullDiskIsAFlawUntilThereIsRoom`, `Verdict.DiskThatHangsIsAFlaw`, and `test_drain_does_not_leave_the_traffic_to_a_machine_whose_disk_has_failed`.
 
 **Cost.** One thread, and one small sync a second on each machine. A pair with under 64 MiB free is now called unprotected. The trial does not measure a disk's throughput.
+
+Attacked: the test of `drain` failed once, and its log ended with the standby falling silent. So does that of any test, as its end kills the standby first; the log now marks that moment. 186 more runs passed, half of them eight at a time on two cores.

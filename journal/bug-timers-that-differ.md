@@ -14,3 +14,5 @@ Whatever the reason, a standby whose leases have been of no use for 420 ms is dr
 **Cost.** 25 bytes at the end of a heartbeat. A shorter timer takes effect only once both machines have it. An earlier version with a much shorter timer is not kept as this one's standby.
 
 **What failed.** Granting the longer of the two *leases* in both directions would never let a lease shrink again, so the configured value travels instead.
+
+Attacked: the simulator found [two more faults](bug-restarted-node-with-shorter-timers.md), now mended. With real processes, `tests/operations/test_restart_keys.py` changes every timer and most other keys there and back, under load.

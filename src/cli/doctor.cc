@@ -92,7 +92,7 @@ class Examination {
       return Note("rules", Verdict::kWarning, "cannot be seen without CAP_NET_ADMIN; run this as root");
     }
     Expect("rules", *kernel_.rules, "the host will not answer for a dead gateway", Verdict::kFailed,
-           "something has removed them, perhaps a firewall's `flush ruleset`; restart the gateway");
+           "something has removed them, perhaps a firewall's `flush ruleset`, and the gateway has not put them back");
     Expect("sctp module", !kernel_.sctp_module || *kernel_.rules,
            kernel_.sctp_module ? "loaded, and silenced" : "not loaded", Verdict::kFailed,
            "it is loaded, and without the rules it aborts associations over plain IP");

@@ -23,20 +23,20 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
   if (!record) {
     // A WAL, or anything in the store, shows that there has been a record, which a silent mate may still act on.
     const bool has_past = has_remains || arbiter.reading().revision != 0;
-    if (!mate.alive()) return joining_for >= (has_past ? config.cold_start_after : kCourtesy);
+    if (!mate.alive()) return joining_for >= (has_past ? mate.cold_start_after() : kCourtesy);
     // A mate that knows of a record would have told us. So this is a first start, and A goes first.
     return config.side == Side::kA || joining_for >= kCourtesy;
   }
   if (record->reason == Reason::kEnded) return true;
   if (record->primary.side == config.side && !StandbyMayTakeOver(*record, mate)) return true;
-  return HasGivenUpOnMate(config, arbiter, mate, joining_for);
+  return joining_for >= kCourtesy && HasGivenUpOnMate(arbiter, mate, joining_for);
 }
 
 }  // namespace
 
-bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
+bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listening_for) {
   return !arbiter.lost() &&
-         std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= config.cold_start_after;
+         std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= mate.cold_start_after();
 }
 
 bool IsLastWholeState(const Remains& remains, const Record& record) {

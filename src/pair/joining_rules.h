@@ -25,6 +25,6 @@ Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& 
                       const std::optional<Remains>& remains, Instant joined_at, Duration joining_for);
 
 // Whether the record's primary, on the other machine, has been silent for so long that we give it up.
-bool HasGivenUpOnMate(const Config& config, const Arbiter& arbiter, const Mate& mate, Duration listening_for);
+bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listening_for);
 
 }  // namespace hitless::pair

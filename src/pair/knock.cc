@@ -44,14 +44,16 @@ bool Knock::FindsNobody() {
 
 bool Knock::OutwaitsPrimary(Duration following_for) {
   const Duration quiet = std::min({context_.mate.silence(), context_.arbiter.unchanged_for(), following_for});
-  return quiet >= context_.config.cold_start_after - answer_within() && quiet >= context_.config.cold_start_after / 2 &&
-         FindsNobody() && HasGivenUpOnMate(context_.config, context_.arbiter, context_.mate, following_for);
+  const Duration limit = context_.mate.cold_start_after();
+  return quiet >= limit - answer_within() && quiet >= limit / 2 && FindsNobody() &&
+         HasGivenUpOnMate(context_.arbiter, context_.mate, following_for);
 }
 
-// A primary that has just woken may answer before it finds that its standby is dead, so we look once more.
+// A primary may answer before it finds that our predecessor is dead, so we look once more when it has had the time.
 bool Knock::found_side_taken() const {
-  return answered_at_ && !context_.arbiter.record()->knocked &&
-         context_.arbiter.confirmed_at() >= *answered_at_ + context_.config.arbiter_poll / 2;
+  const Duration to_drop_it = context_.mate.deaf_to_successor_for() + context_.config.arbiter_poll / 2;
+  return answered_at_ && !context_.mate.alive() && !context_.arbiter.record()->knocked &&
+         context_.arbiter.confirmed_at() >= *answered_at_ + to_drop_it;
 }
 
 }  // namespace hitless::pair

@@ -1,6 +1,7 @@
 #include "pair/mate.h"
 
 #include "base/codec.h"
+#include "pair/timers.h"
 
 namespace hitless::pair {
 namespace {
@@ -15,6 +16,13 @@ bool MayHoldItsSide(const NodeStatus& said, const Arbiter& arbiter) {
       (!theirs || (theirs->lineage.cluster_id == known->lineage.cluster_id && theirs->sequence <= known->sequence));
   const std::optional<Record>& latest = ours_is_later ? known : theirs;
   return !latest || latest->holders.of(said.member.side) == said.machine;
+}
+
+// After so long a silence its sender gives us up. No legal setting makes that longer than the limit.
+Duration TimeoutOf(const NodeStatus& said) {
+  const Duration limit = TimerOf(&Config::max_timeout).most;
+  const Duration extra = std::clamp<Duration>(said.extra_timeout, 0s, limit);
+  return std::min(std::max(said.settings.suspect_after + extra, said.lease), limit);
 }
 
 }  // namespace
@@ -45,6 +53,7 @@ bool Mate::OnHeartbeat(Network network, ByteView bytes, const Arbiter* arbiter) 
     // Or it is a recording, of any age and from any cluster, unless it answers something that no other process has.
     if (!answers_us || heartbeat.echo.at <= echoed_) {
       Echo(heartbeat.sent);
+      claimed_timeout_ = std::max(claimed_timeout_, TimeoutOf(said));
       return true;
     }
     ForgetProcess();
@@ -103,6 +112,7 @@ void Mate::ForgetProcess() {
 void Mate::Believe(const Heartbeat& heartbeat) {
   const NodeStatus& said = heartbeat.node_status;
   hung_up_ = false;
+  claimed_timeout_ = TimeoutOf(said);
   if (heartbeat.echo.at > echoed_) {
     echoed_ = heartbeat.echo.at;
     round_trip_at_ = watch_.awake();

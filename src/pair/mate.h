@@ -49,6 +49,10 @@ class Mate {
   bool stutters() const { return stutter_.found(); }
   // The silence after which it counts as gone.
   Duration suspected_after() const;
+  // The mate hears a new process of ours only once it has given up the last one, which it has done by then.
+  Duration deaf_to_successor_for() const { return 2 * std::max(config_.longest_silence(), claimed_timeout_); }
+  // The silence after which its lineage is given up. Our own setting may be too short for the mate's timers.
+  Duration cold_start_after() const { return std::max(config_.cold_start_after, deaf_to_successor_for()); }
   // To be added to every limit on how long something may take to cross the network.
   Duration extra_timeout() const { return adaptive_timeout_.At(watch_.now()); }
   // The round trip to it, where that is long enough to matter.
@@ -106,6 +110,7 @@ class Mate {
   AdaptiveTimeout adaptive_timeout_;
   Distance distance_{config_};
   Stutter stutter_;
+  Duration claimed_timeout_{};  // also by a process that has not answered us: a recording can only make us wait
   bool hung_up_ = false;
   bool has_died_ = false;
   Lease lease_held_;

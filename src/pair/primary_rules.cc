@@ -83,7 +83,7 @@ bool PrimaryRules::MateSeesSameReset() const {
 bool PrimaryRules::cannot_restore() const {
   if (gating_.MateCannotPromote()) return false;
   return MateSeesSameReset() ? gating_mate() != context_.mate.node_status().member.incarnation
-                             : context_.mate.silence() >= context_.config.cold_start_after;
+                             : context_.mate.silence() >= context_.mate.cold_start_after();
 }
 
 bool PrimaryRules::stuck() const {

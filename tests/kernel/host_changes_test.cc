@@ -44,6 +44,18 @@ TEST_P(HostChanges, FenceAndRulesThatSomethingHasRemovedArePutBack) {
   EXPECT_TRUE(StaysSilent(at_peer_));
 }
 
+TEST_P(HostChanges, RulesThatAreTakenOutOfTheirTableArePutBack) {
+  const auto a = StartServing(ConfigOf(Side::kA));
+  const auto count_rules = [&] { return a_.Run("nft list ruleset inet | grep -c drop || true"); };
+  const std::string all = count_rules();
+  const std::string table = a_.Run("nft list tables inet | cut -d ' ' -f 2- | tr -d '\\n'");
+  const std::string first = "$(nft -a list ruleset inet | grep -m 1 drop | sed 's/.*#//')";
+  for (const std::string& change : {"flush table " + table, "delete rule " + table + " output " + first}) {
+    a_.Run("nft " + change);
+    ASSERT_TRUE(Eventually([&] { return count_rules() == all; })) << change;
+  }
+}
+
 TEST_P(HostChanges, FenceThatCannotBePutBackIsReported) {
   NEEDS_FENCE();
   const auto a = StartServing(ConfigOf(Side::kA));

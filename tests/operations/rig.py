@@ -177,5 +177,8 @@ class Site:
         return eventually(listed)
 
     def close(self):
+        ended = {each.pid: each.poll() for host in self.hosts for each in host.processes if each.poll() is not None}
+        with open(self.folder / "log", "a") as log:
+            print("The test is over, and now kills every process. These had ended before:", ended, file=log)
         for host in reversed(self.hosts):
             host.close()

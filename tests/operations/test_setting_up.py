@@ -1,9 +1,10 @@
 """init and doctor."""
 
 import stat
+import subprocess
 
 import pytest
-from rig import PRIVILEGED, eventually
+from rig import PRIVILEGED, await_protection, eventually
 
 
 def complaints(gateway, expect):
@@ -42,6 +43,17 @@ def test_init_gives_the_arbiter_no_key_that_admits_a_follower(make_site):
     folder = make_site().folder / "site"
     (arbiters,) = (folder / "arbiter").glob("*.key")
     assert arbiters.read_text() != (folder / "a/pair.key").read_text()
+
+
+def test_doctor_and_the_verdict_name_rules_that_the_gateway_cannot_put_back(site):
+    table = site.a.host.shell("nft list tables inet").strip()
+    firewall = site.a.host.start("nft", "--interactive", stdin=subprocess.PIPE)
+    # Only its owner may change such a table.
+    print(f"delete {table}; add {table} {{ flags owner; }}", file=firewall.stdin, flush=True)
+    eventually(lambda: site.b.status()["flaws"] == ["primary-fence"])
+    assert "rules" in complaints(site.a, expect=1)
+    firewall.kill()
+    await_protection(site.a, site.b)
 
 
 def test_doctor_passes_a_new_pair_and_names_each_thing_that_is_then_broken(site):

@@ -64,6 +64,19 @@ TEST_P(LateArbiter, DoesNotCostThePairItsTakeover) {
   EXPECT_EQ(world_.store.record->lineage, lineage);
 }
 
+// journal/bug-failsafe-mode-after-one-late-read.md
+TEST_F(Pair, KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfterIt) {
+  const Lineage lineage = world_.store.record->lineage;
+  a_->reaches_arbiter = b_->reaches_arbiter = false;
+  Run(3s);
+  a_->running = false;
+  Run(50ms);
+  b_->reaches_arbiter = true;
+  Run(3s);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  EXPECT_EQ(world_.store.record->lineage, lineage);
+}
+
 // The standby freezes and is dropped. The operator replaces it, as the runbook says. Then the old machine wakes, and
 // shares nothing with the pair but the arbiter.
 TEST_F(Pair, StandbyThatWakesAfterItWasReplacedChangesNothingAndStops) {
@@ -141,6 +154,62 @@ TEST_F(Pair, PrimaryIsNotTakenForRestartedOnTheWordOfItsPredecessor) {
   EXPECT_NE(RoleOf(b_), Role::kPrimary);
   Run(10s);
   EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
+// A node hears a new process of its mate only once it has given up the last one, and it goes by its own timers for
+// that.
+TEST_F(Pair, RestartedPrimaryWaitsForAStandbyWithLongerTimers) {
+  const Lineage lineage = world_.store.record->lineage;
+  b_->config.suspect_after = 10s;
+  Run(100ms);
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  a_->config.cold_start_after = 3s;
+  Run(12s);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  EXPECT_EQ(world_.store.record->lineage, lineage);
+}
+
+TEST_F(Pair, RestartedPrimaryWaitsForTheHeartbeatOfAStandbyThatSendsFew) {
+  const Lineage lineage = world_.store.record->lineage;
+  b_->config.suspect_after = 3s;
+  Run(100ms);
+  b_->config.heartbeat_interval = 1s;
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  a_->config.arbiter_poll = a_->config.arbiter_timeout = 10ms;
+  a_->config.cold_start_after = 600ms;
+  Run(6s);
+  EXPECT_EQ(world_.store.record->lineage, lineage);
+}
+
+TEST_F(Pair, RestartedStandbyDoesNotTakeItsPredecessorForAnotherMachine) {
+  a_->config.suspect_after = a_->config.slow_standby = 5s;
+  Run(100ms);
+  b_->running = false;  // Its power fails, so its connection stays open.
+  Machine next(world_, Side::kB);
+  for (const Instant end = world_.now + 7s; world_.now < end; Run(1ms)) {
+    next.mate.OnHeartbeat(Network::kLink, a_->last_heartbeat);
+    Turn(next, *a_);
+    ASSERT_FALSE(next.membership.side_is_taken());
+  }
+  EXPECT_EQ(next.membership.role(), Role::kCatchingUp);
+}
+
+// Its file names another arbiter than the primary's does, so it could never take over.
+TEST(Arbiter, StaysResetWhileTheMateTellsOfWritesToAnotherStore) {
+  World world;
+  Machine standby(world, Side::kB);
+  const auto run = [&](Duration duration) {
+    for (const Instant end = world.now + duration; world.now < end; standby.watch.Advance(world.now += 1ms)) {
+      while (const auto request = standby.arbiter.PollRequest()) standby.arbiter.OnReply({request->id, world.store});
+    }
+  };
+  run(1ms);
+  for (uint64_t renewal = 1; renewal < 5; ++renewal) {
+    standby.arbiter.Learn({2, renewal, Record{.sequence = renewal, .arbiter = 2}});
+    if (renewal == 1) run(20ms);
+    EXPECT_TRUE(standby.arbiter.lost()) << renewal;
+    run(1100ms);
+  }
 }
 
 // As `etcdctl put` does with what `etcdctl get` printed.

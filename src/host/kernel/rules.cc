@@ -6,6 +6,7 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <nftables/libnftables.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "host/kernel/bgp_messages.h"
@@ -62,7 +63,8 @@ std::string ArpRuleset(const Config& config) {
   return fmt::format(kArpTable, TableName(config), fmt::join(addresses, ", "), fmt::join(config.interfaces, "\", \""));
 }
 
-std::string Ruleset(const Config& config) {
+// One to a line.
+std::string OutputRules(const Config& config) {
   std::string rules;
   for (const auto& networks : config.service) {
     for (const IpNetwork& network : networks) {
@@ -74,7 +76,7 @@ std::string Ruleset(const Config& config) {
     }
   }
   if (config.bgp_port != 0) rules += fmt::format(kUnmarkedBgp, bgp::kDaemonAddress, config.bgp_port);
-  return fmt::format(kTable, TableName(config), rules);
+  return rules;
 }
 
 std::unique_ptr<nft_ctx, void (*)(nft_ctx*)> OpenNftables() {
@@ -96,7 +98,7 @@ Rules::Rules(const Config& config) : config_(config), nft_(OpenNftables()) {}
 
 absl::Status Rules::Install() {
   // A kernel may be built without tables for ARP. Its operator must then set `arp_ignore`.
-  const std::string rules = Ruleset(config_);
+  const std::string rules = fmt::format(kTable, TableName(config_), OutputRules(config_));
   return Change(nft_.get(), rules + ArpRuleset(config_)).ok() ? absl::OkStatus() : Change(nft_.get(), rules);
 }
 
@@ -110,20 +112,28 @@ absl::Status Rules::Remove() {
   return Change(nft_.get(), fmt::format("add table inet {0}\ndelete table inet {0}", TableName(config_)));
 }
 
-// Not by libnftables, whose cache grows with every listing.
+// It counts them, and not by libnftables, whose cache grows with every listing.
 std::optional<bool> Rules::AreInstalled(const Config& config) {
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_NETFILTER));
-  alignas(nlmsghdr) std::array<char, 8 * kKiB> buffer{};
+  alignas(nlmsghdr) std::array<char, 32 * kKiB> buffer{};
   nlmsghdr* const request = mnl_nlmsg_put_header(buffer.data());
-  request->nlmsg_type = NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETTABLE;
-  request->nlmsg_flags = NLM_F_REQUEST;
+  request->nlmsg_type = NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETRULE;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
   static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(nfgenmsg)))->nfgen_family = kInetFamily;
-  mnl_attr_put_strz(request, NFTA_TABLE_NAME, TableName(config).c_str());
+  mnl_attr_put_strz(request, NFTA_RULE_TABLE, TableName(config).c_str());
   if (send(netlink.get(), request, request->nlmsg_len, 0) < 0) return std::nullopt;
-  const ssize_t size = recv(netlink.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);  // The kernel has answered.
-  if (size < 0) return std::nullopt;
-  if (mnl_cb_run(buffer.data(), size, 0, 0, nullptr, nullptr) != MNL_CB_ERROR) return true;
-  return errno == ENOENT ? std::optional(false) : std::nullopt;
+
+  ptrdiff_t found = 0;
+  const mnl_cb_t count = [](const nlmsghdr*, void* sum) {
+    ++*static_cast<ptrdiff_t*>(sum);
+    return MNL_CB_OK;
+  };
+  for (int result = MNL_CB_OK; result != MNL_CB_STOP;) {
+    const ssize_t size = recv(netlink.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);  // The kernel has answered.
+    result = size < 0 ? MNL_CB_ERROR : mnl_cb_run(buffer.data(), size, 0, 0, count, &found);
+    if (result == MNL_CB_ERROR) return std::nullopt;
+  }
+  return found >= std::ranges::count(OutputRules(config), '\n');
 }
 
 }  // namespace hitless::host::kernel

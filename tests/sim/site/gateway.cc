@@ -96,6 +96,8 @@ void Gateway::Exit() {
   if (!alive()) return;
   run_.Count(fmt::format("stop: left as {}", ToString(role())));
   asked_to_stop_at_ = std::min(asked_to_stop_at_, run_.now());
+  run_.Require(!node_->side_is_taken() || !machine_.around.circumstances.single_faults,
+               "a node takes its predecessor for another machine");
   // Nobody has asked for that, so the service manager starts it again.
   if (node_->side_is_taken()) run_.After(250ms, [this] { machine_.StartGateway(); });
   if (node_->exit() == node::Node::Exit::kSafe) return machine_.around.copies.OnExit(machine_, asked_to_stop_at_);

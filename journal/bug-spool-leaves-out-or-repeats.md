@@ -9,16 +9,19 @@ Review: B35. Status: partly mended.
 | A worker between two generations got no `Lost`. | Only an owner reported one. | It keeps its last ledger until the next `Resumed`. |
 | What was read and not released did not come again after `kNoSpool`. | The library remembered it until the ownership ended. | It forgets that when the reading ends. |
 | A release that a machine's failure cut off said `kNoSpool`, yet its messages never came again. | One status for a release that held, and one that did not. | One that holds says `kOk`. |
+| The commonest spool, that of the last primary's WAL, repeated what its last commit had consumed. | It is no longer called exact, and every inexact copy was taken to have had a successor. | A copy that nobody went on from leaves those out, exact or not. |
 
-**Test.** `tests/mailbox/last_commits_test.cc`; `ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease` and `ReleaseThatItsMachineCutsOffSaysThatItHolds` in `spool_test.cc`.
+**Test.** `tests/mailbox/last_commits_test.cc`; `ReadingThatAMachineBreaksOffGoesOnFromTheLastRelease` and `ReleaseThatItsMachineCutsOffSaysThatItHolds` in `spool_test.cc`;
+`OfTheLastPrimaryLeavesASpoolWithoutWhatItsLastCommitConsumed` in `tests/node/wal_test.cc`.
 
 **Cost.** The library holds a copy of each association's checkpoint. An application that acts on a spool's messages before it releases them needs their names after `kNoSpool`.
 A twin or a restarted process is no longer told that a spool lacks nothing.
 
-**Open: an inexact spool repeats its last commits' messages,** though its checkpoint covers them, and that checkpoint may never have taken effect. They are flagged, and have their names.
+**Open: the spool of a copy that had a successor repeats its last commits' messages,** though its checkpoint covers them, and that checkpoint may never have taken effect. They are flagged, and have their names.
 `KnownBugInexactOneRepeatsNothingThatItsCheckpointCovers` shows it. We built a spool with the checkpoints from before those commits. That lost an *accepted* checkpoint whenever the copy ended within 50 ms of it,
 which `tests/client/test_spool.py` caught, so it was undone. To leave out the messages instead would lose them if a successor had gone on without the commit. The copy cannot tell the two cases apart.
-What is left to try is to give the application both checkpoints, and mark the messages between them.
+No rule can mend the rest. Take a primary that dies just after a commit, and a standby that takes over and is lost with its disk. The standby may or may not have had that commit, and the primary's WAL is the same.
+If it had, the messages must not come again; if not, they must. A standby's copy has the same two histories, with a primary that resumes from its WAL. To give both checkpoints would only pass that choice to the application.
 
 **Open: twins can both keep one message.** An owner is paused, its twin takes over and commits a message, and the lineage ends before the first hears of that. The first commits the same message, gets `kOk`, and then `Lost`.
 `KnownBugTwinsDoNotBothKeepOneMessage` shows it. No fix is possible: that instance receives the same frames as one that had no twin, and no gateway knows any more. To refuse the commit would lose the message in the second case, unless a spool survives.

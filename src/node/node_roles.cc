@@ -145,7 +145,7 @@ void Node::SpoolCopies(pair::LineageEnd end) {
   std::vector<Spooler::Ended> ended;
   for (std::unique_ptr<Replica>& copy : kept_.TakeAll()) ended.push_back({std::move(copy), false, end.lineage_lives});
   const bool exact = end.exact && !replica_->associations.was_resumed();  // It lacks whatever that WAL had lost.
-  ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), exact, end.lineage_lives});
+  ended.push_back({std::exchange(replica_, std::make_unique<Replica>()), exact, end.lineage_lives, end.no_successor});
   HITLESS_RULE(EveryCopyIsSpooled, ended.size() == held);
   const bool recovered = std::exchange(std::get<Joining>(work_).recovered_to, std::nullopt).has_value();
   spooler_.Keep(std::move(ended), context_.next_segment, recovered ? Spooler::Source::kWal : Spooler::Source::kMemory);

@@ -20,8 +20,8 @@ void Spooler::Keep(std::vector<Ended> copies, uint64_t end_of_wal, Source source
   for (Ended& ended : copies) {
     const std::shared_ptr<const Replica> copy = std::move(ended.copy);
     HITLESS_ASSERT(copy->whole || !ended.exact);
-    order.copies.push_back(
-        {copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact, ended.provisional});
+    order.copies.push_back({copy, &copy->mailboxes, &copy->associations, copy->lineage, copy->epoch, ended.exact,
+                            ended.provisional, ended.no_successor});
     consignment.lineages.push_back(copy->lineage);
     consignment.bytes += order.copies.back().bytes();
   }

@@ -15,6 +15,7 @@ class Spooler {
     std::unique_ptr<Replica> copy;
     bool exact = false;
     bool provisional = false;  // see spool::Copy
+    bool no_successor = false;
   };
 
   enum class Source { kWal, kMemory };

@@ -39,10 +39,15 @@ bool HasGivenUpOnMate(const Arbiter& arbiter, const Mate& mate, Duration listeni
          std::min({mate.silence(), arbiter.unchanged_for(), listening_for}) >= mate.cold_start_after();
 }
 
-bool IsLastWholeState(const Remains& remains, const Record& record) {
+bool HadNoSuccessor(const Remains& remains, const Record& record) {
   const bool ended_with_its_epoch = record.former && record.former->lineage == remains.lineage &&
                                     record.lineage == Lineage{remains.lineage.cluster_id, remains.epoch.next()};
-  return ended_with_its_epoch && remains.sound && remains.mark.id == kNoWal;
+  return ended_with_its_epoch && remains.sound &&
+         (remains.mark.id == kNoWal || remains.mark.Reaches(record.former->wal));
+}
+
+bool IsLastWholeState(const Remains& remains, const Record& record) {
+  return HadNoSuccessor(remains, record) && remains.mark.id == kNoWal;
 }
 
 Prospect FindProspect(const Config& config, const Arbiter& arbiter, const Mate& mate,

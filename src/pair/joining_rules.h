@@ -16,8 +16,9 @@ enum class Prospect {
   kFound,   // nobody has any state: begin a lineage
 };
 
-// Whether nobody went on from `remains` before their lineage ended, so that a spool of them is exact. Of a WAL that is
-// never known, because it may have lost its last moments.
+// Whether nobody went on from `remains` before their lineage ended, so that every commit in them holds.
+bool HadNoSuccessor(const Remains& remains, const Record& record);
+// Whether a spool of them is exact. Of a WAL that is never known, because it may have lost its last moments.
 bool IsLastWholeState(const Remains& remains, const Record& record);
 
 // The node has been listening for its mate since `joined_at`, and has been awake for `joining_for` of that time.

@@ -63,9 +63,9 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
         [&](const mailbox::SendFailed& failed) { remnants_[failed.association].sends.push_back(&failed.send); },
         [&](const mailbox::Down& down) { remnants_[down.info.id].info = down.info; }, [](const auto&) {}});
   };
-  // An exact copy has no successor that could lack one of its commits.
+  // Only a successor could lack one of its commits.
   for (const mailbox::Store::Consumed& commit : copy_.mailboxes->consumed()) {
-    if (copy_.exact || commit.mailbox != &mailbox) continue;
+    if (copy_.no_successor || copy_.exact || commit.mailbox != &mailbox) continue;
     for (const mailbox::Delivery& delivery : commit.deliveries) take(position.committed, delivery);
   }
   for (const auto& [number, delivery] : mailbox.aside()) take(number, delivery);

@@ -19,6 +19,7 @@ struct Copy {
   // Its lineage lives on without this machine. It is kept in case the later copies are lost, and one of them replaces
   // it.
   bool provisional = false;
+  bool no_successor = false;  // Nobody went on from it. That holds for an exact one, and for the last primary's WAL.
 
   size_t bytes() const { return associations->inbound_bytes() + associations->outbound_bytes(); }
 };

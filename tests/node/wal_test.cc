@@ -70,6 +70,24 @@ TEST_F(WalOnDisk, KnownBugSpoolThatFillsTheDiskCanBeRead) {
   EXPECT_EQ(pair.attachments, 1u);
 }
 
+TEST_F(WalOnDisk, OfTheLastPrimaryLeavesASpoolWithoutWhatItsLastCommitConsumed) {
+  pair.Form();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  tag = pair.Open(Side::kA).value();
+  pair.Bid(Side::kA, {1}, kMiB);
+  ASSERT_TRUE(IsSackedWithin(2s));
+  const fuzz::SmallPair::Wal before = pair.wal(Side::kA);
+  pair.FromApplication(Side::kA, mailbox::frame::Consumed{{2}});  // The Up, and one message of two.
+  while (pair.wal(Side::kA) == before) pair.RunFor(1ms);
+  pair.Kill(Side::kA);
+  pair.Start(Side::kB);
+  pair.RunFor(5s);
+  pair.Start(Side::kA);
+  pair.RunFor(1s);
+  EXPECT_EQ(pair.spooled_messages, 1u);
+}
+
 // Nothing tells a WAL that has lost its last moments from one that has not.
 class OldWal : public WalOnDisk {
  protected:

@@ -73,10 +73,11 @@ Instant Stack::Turn() {
   }
   for (Socket* const socket : std::vector(unread_.begin(), unread_.end())) SettleReads(*socket);
   if (now_ >= next_tick_) Tick();
+  const Instant release_due = ReleaseHeld();
   const Instant phase_due = StepPhase();
   FeedPipes();
 
-  Instant due = std::min(next_tick_, phase_due);
+  Instant due = std::min({next_tick_, release_due, phase_due});
   if (phase_ < Phase::kSettling) will_.last_reads = last_reads_.Count(now_);
   if (is_owner()) due = std::min(due, uplink_->Flush(now_, will_));
   if (!unread_.empty() || !backed_up_.empty()) due = std::min(due, now_ + kLookForReads);
@@ -168,6 +169,7 @@ void Stack::Give(Socket& socket, Record record) {
 void Stack::FeedPipes() {
   for (Socket* const socket : feedable_) {
     if (phase_ == Phase::kDraining || phase_ == Phase::kSettling) return;
+    if (held_.contains(socket)) continue;
     const bool full = !socket->pipe.Feed();
     if (socket->pipe.has_unread()) unread_.insert(socket);
     if (full == std::exchange(socket->awaits_room, full)) continue;

@@ -139,6 +139,7 @@ class Stack {
   void BeginReplay(Association& association);
   void StepReplay(Association& association);
   bool Replayed(Association& association, const Write& write);
+  Instant ReleaseHeld();
   void FailReplay(Association& association, std::string_view why);
   bool HasProgramRested(Duration silence) const;
   Instant StepPhase();
@@ -205,6 +206,8 @@ class Stack {
   std::vector<uint32_t> free_slots_;
   std::multimap<uint16_t, Socket*> by_port_;  // those that were bound, and not accepted or peeled off
   absl::flat_hash_set<Socket*> readable_, feedable_, unread_, backed_up_;
+  absl::flat_hash_set<Socket*> held_;  // They are not fed, since the program has only just played its part in a replay.
+  Instant held_since_;
 
   absl::flat_hash_map<client::Association, AssociationRef> associations_;
   std::map<client::Association, AssociationRef> unclaimed_;

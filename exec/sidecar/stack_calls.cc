@@ -433,7 +433,7 @@ std::vector<AssociationRef> Stack::Close(Socket& socket, bool bequeath) {
     OnRead(record);
   }
   Wake([&](const Waiter& waiter) { return waiter.socket == &socket; }, EBADF);
-  for (auto* const set : {&readable_, &feedable_, &unread_, &backed_up_}) set->erase(&socket);
+  for (auto* const set : {&readable_, &feedable_, &unread_, &backed_up_, &held_}) set->erase(&socket);
   const auto [first, last] = by_port_.equal_range(socket.port);
   const auto entry = std::find_if(first, last, [&](const auto& each) { return each.second == &socket; });
   if (entry != last) by_port_.erase(entry);

@@ -8,6 +8,7 @@ namespace {
 // so long, and has nothing left to run. One that never rests is given data after the longer time.
 constexpr Duration kSilenceAfterReplays = 10ms;
 constexpr Duration kLongestAfterReplays = 1s;
+constexpr Duration kQuickestReply = 1ms, kSlowestReply = 20ms;  // in a replay
 constexpr Duration kAnnouncementsFollowWithin = 100ms;
 constexpr Duration kLongestForSlowPeers = 1s;
 constexpr Duration kLongestSettling = 3s;
@@ -136,9 +137,22 @@ bool Stack::Replayed(Association& association, const Write& write) {
   if (verdict == Replay::Verdict::kFailed) {
     FailReplay(association, "has rejected what its predecessor accepted");
   } else if (was_replaying) {
+    if (held_.empty()) held_since_ = Now();
+    held_.insert(association.socket);
     StepReplay(association);
   }
   return true;
+}
+
+// No peer replies in the instant in which `send` returns, and programs have races that rely on that.
+Instant Stack::ReleaseHeld() {
+  if (held_.empty()) return kNever;
+  const Duration age = now_ - held_since_;
+  if (age < kQuickestReply || (age < kSlowestReply && program_.IsBusy())) return now_ + kQuickestReply;
+  feedable_.merge(held_);
+  held_.clear();
+  FeedPipes();
+  return kNever;
 }
 
 // The peer will open a new association, and begin again.
@@ -157,7 +171,8 @@ void Stack::FailReplay(Association& association, std::string_view why) {
 
 // Silence alone proves nothing on a busy machine, where the program may only be waiting for a core.
 bool Stack::HasProgramRested(Duration silence) const {
-  return (unread_.empty() || commons_.paused) && now_ >= last_activity_ + silence && !program_.IsBusy();
+  return ((unread_.empty() && held_.empty()) || commons_.paused) && now_ >= last_activity_ + silence &&
+         !program_.IsBusy();
 }
 
 uint32_t Stack::CountThreadsAtWork() {

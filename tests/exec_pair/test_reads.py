@@ -107,6 +107,29 @@ time.sleep(100)
     assert second.await_saying("read", 2) == [ASP_UP.hex(), b"data".hex()]
 
 
+def test_a_replayed_answer_does_not_come_in_the_instant_of_its_request(run, peer, port):
+    """freeDiameterd moves the queue for the answer just after it has asked, and ends if the two collide."""
+    text = f"""
+ours = sctp()
+ours.connect(PEER)
+asked = time.monotonic()
+ours.send({ASP_UP})
+ours.recv(100)
+say("answered", time.monotonic() - asked)
+time.sleep(100)
+"""
+    peer.listen(port)
+    program = run(text, "--replay", "m3ua")
+    peer.await_messages(1)
+    peer.send(peer.accept(), ASP_UP_ACK)
+    program.await_saying("answered")
+    for _ in range(3):
+        program.stop()
+        program = run(text, "--replay", "m3ua")
+        assert float(program.await_saying("answered")[0]) >= 0.001
+    assert peer.got() == [ASP_UP]
+
+
 def test_a_program_that_is_slow_to_die_leaves_its_associations_and_messages(run, peer, port):
     """Its sockets go first. Freeing gigabytes would then hold up its end. Here it must wait for its PID namespace."""
     first = run(

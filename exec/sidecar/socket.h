@@ -72,6 +72,7 @@ struct Socket {
   bool discards = false;     // shut down for reading
   // Set once its last descriptor is gone. Unless the program has said why, it may be dying.
   Instant dropped_at = kNever;
+  bool was_dying = false;      // the program, at the last look. It has the whole of its grace after that.
   bool went_with_all = false;  // the program had no socket left then
 };
 

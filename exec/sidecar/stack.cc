@@ -343,7 +343,7 @@ void Stack::CloseDropped() {
   for (const std::unique_ptr<Socket>& socket : sockets_) {
     if (!socket || socket->dropped_at > now_ - kDropGrace) continue;
     if (!dying) dying = program_.IsDying();
-    if (*dying) {
+    if (std::exchange(socket->was_dying, *dying) || *dying) {
       socket->dropped_at = now_;
     } else {
       Close(*socket, /*bequeath=*/socket->went_with_all && bequeathed_ < kMostKept);

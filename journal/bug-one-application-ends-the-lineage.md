@@ -1,22 +1,20 @@
 # Nine bytes from any application ended every association
 
-Review: B18. Status: partly mended.
+Review: B18. Status: mended.
 
 **How it showed.** An application sent `LineageEnded`, or an `Attach` that was ahead of its empty mailbox. A healthy pair made a cold start, and the other applications lost all their associations.
 
-**Cause.** The server took the application's word.
+**Cause.** The server took the application's word. It had to take something, because an application may be the only witness of a forgotten commit.
 
-**Fix.** The word is kept with the connection, and ends the lineage only if every application says the same, or if the node has doubts of its own. It has those for
-ten minutes after it has learnt of a resumption from a WAL or of a restored record (`node::Doubt`), and while it may have been superseded.
+**Fix.** Gateways seal how far a mailbox has got, and which lineage they serve, and the library hands these [vouchers](../docs/application-protocol.md#moving-to-a-new-lineage) back.
+A word ends the lineage only if a voucher bears it out, or if every application says the same. Otherwise it ends only that application's own associations, with "messages may be missing", and is not served.
 
-**Test.** `Refusals.OneApplicationsWordDoesNotEndALineageThatNothingElseSuspects`, `Refusals.WordOfAllApplicationsEndsALineage`, `Doubt.*`.
+**Test.** `OneOfTwoApplications.*`, `Refusals.OneApplicationsWordEndsOnlyItsOwnAssociations` and `Vouchers.*` for the liar. For the honest witness, one of two: `Lineages.NodeThatResumesFromAnOldWalIsFoundOut`, `Lineages.OwnerThatHasOnlyReceivedSince*`,
+`Lineages.NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne` and `Workers.OneThatHasSeenMoreOfItsOwnSeatShowsTheStateToBeStale`.
 
-**Cost.** An honest application, one of several, that first reaches the node more than ten minutes late is not served until it is restarted. The alarm `stale_state` says so.
-While the node has doubts, one application is still believed: it is the only witness of a forgotten commit.
+**Cost.** Four frames have a field more, which older readers ignore. An attachment costs an HMAC and 49 bytes in each turn that accepts or offers something.
+An honest witness can lack proof: its library is older, or the gateway that it last heard was; `key_file` has been replaced; the later lineage is of another cluster and does not name this one; or all that was forgotten is a change of owner.
+If it is one of several and the others do not say the same, it waits for a restart (`stale_state`), and its successor is where it would be had it [restarted anyway](../docs/failures.md#what-cannot-be-detected), but for the `Down`s that tell it.
 
-**Not taken.** Giving that application a new mailbox would confine it always, but needs a new frame, and every library that exists would have to understand it.
-
-**Still open.** While the node has doubts, one application still ends everybody's associations: `OneOfTwoApplications.KnownBugDoesNotEndTheOthersAssociationsAfterAResumption`.
-A single gateway has them after each start. In a lineage that was ever resumed or restored, so has each new process. And a word that is not believed counts later, if doubts arise while its connection is open.
-
-Attacked: by reading, for an old WAL that now goes unnoticed. A witness that is not believed is not served either, and its successor gets `WalResumed`. The test above shows what remains.
+**Failed attempts.** The first fix believed one application while the node had doubts of its own: for ten minutes after a resumption or a restored record, and while nothing confirmed it. A single gateway has those after each start.
+A voucher cannot name the owner's predecessor, because a liar can bid again under that name, and so make a sound mailbox look old. A new mailbox for the witness alone would need a lineage and a spool for each application.

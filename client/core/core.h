@@ -53,6 +53,7 @@ class Core {
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
   void FollowLineages(Instant now);
   bool HasEnded(const Lineage& lineage) const;
+  frame::LineageVoucher SuccessorOf(const Lineage& lineage) const;
   void MoveOn(Instant now, const Lineage& lineage);
   void StepDown(Instant now);
   void CheckInvariants() const;
@@ -72,9 +73,10 @@ class Core {
   Outage outage_;
   std::vector<Link> links_;
   std::unique_ptr<Session> current_;
-  std::unique_ptr<Session> deposed_;  // a worker's last, until the application has received the next Resumed
-  std::deque<Lineage> ended_;         // the latest that this instance has left for good
-  std::deque<LostOwnership> losses_;  // one for each of the latest Lost events
+  std::unique_ptr<Session> deposed_;            // a worker's last, until the application has received the next Resumed
+  std::deque<Lineage> ended_;                   // the latest that this instance has left for good
+  std::deque<frame::LineageVoucher> vouchers_;  // of the latest that it has moved to
+  std::deque<LostOwnership> losses_;            // one for each of the latest Lost events
   SpoolReader spools_{inbox_, losses_};
   Ticket last_ticket_ = 0;
 };

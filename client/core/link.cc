@@ -39,9 +39,9 @@ void Link::OnRole(const frame::Role& role) {
   refusal_.clear();
 }
 
-void Link::ReportLineageEnded() {
+void Link::ReportLineageEnded(const frame::LineageVoucher& successor) {
   if (std::exchange(end_reported_in_, generation_) != generation_)
-    AppendRecord(output_, frame::LineageEnded{role_.term});
+    AppendRecord(output_, frame::LineageEnded{role_.term, successor});
 }
 
 Instant Link::Flush(Instant now, mailbox::InstanceId instance) {

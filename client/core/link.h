@@ -35,7 +35,7 @@ class Link {
   bool has_answered() const { return role_.term != 0; }  // on this connection
 
   // Tells the node, once in a term, that the lineage which it serves has ended.
-  void ReportLineageEnded();
+  void ReportLineageEnded(const frame::LineageVoucher& successor);
 
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.

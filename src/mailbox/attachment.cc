@@ -1,6 +1,7 @@
 #include "mailbox/attachment.h"
 
 #include "base/codec.h"
+#include "mailbox/vouchers.h"
 #include "sctp/state/store.h"
 
 namespace hitless::mailbox {
@@ -42,6 +43,8 @@ Attachment::Attachment(const Service& service, const sctp::Config& config, const
       counters_(counters),
       share_(share),
       requests_(service, config, send_memory, mailbox_, application, share, counters),
+      instance_(attach.instance),
+      worker_(attach.worker),
       term_(attach.term),
       resuming_(attach.resuming),
       predecessor_(predecessor),
@@ -64,24 +67,25 @@ Instant Attachment::Flush(Instant now) {
 Instant Attachment::Report(Instant now, ByteBuffer& out) {
   if (roll_call_after_ && !resuming_ && !HasRoomForRollCall()) return now + kRollCallRest;
   if (roll_call_after_ && !StepRollCall(out)) roll_call_after_.reset();
-  if (!welcomed_ && (resuming_ || !roll_call_after_)) Welcome(out);
+  const bool welcomes = !welcomed_ && (resuming_ || !roll_call_after_);
+  if (welcomes) Welcome(out);
   if (!welcomed_) {
     roll_call_unread_ += out.size();
     roll_call_mark_ = line_.outbox.Mark();
     return now;
   }
 
-  if (const RequestNumber last = mailbox_.position().LastRequestOf(share_); accepted_ < last) {
+  if (share_.is_workers()) PassOthersBacklog();
+  const bool offered = OfferMore();
+  if (const RequestNumber last = mailbox_.position().LastRequestOf(share_); accepted_ < last || offered || welcomes) {
     accepted_ = last;
-    AppendRecord(out, frame::Accepted{accepted_});
+    AppendRecord(out, frame::Accepted{accepted_, Vouch()});
   }
   if (const auto verify = std::exchange(to_verify_, std::nullopt)) {
     // This fact changes nothing. But the answer now waits for the standby, which a deposed primary no longer has.
     service_.recorder.Record(Offered{application_, mailbox_.position().offered});
     AppendRecord(out, frame::Verified{verify->number, line_.outbox.may_be_superseded()});
   }
-  if (share_.is_workers()) PassOthersBacklog();
-  const bool offered = OfferMore();
   if (offered || !out.empty() || now >= last_output_ + kConfirmationDelay) {
     for (const frame::Confirmed& confirmed : confirmed_) AppendRecord(out, confirmed);
     confirmed_.clear();
@@ -159,6 +163,13 @@ void Attachment::Welcome(ByteBuffer& out) {
                            .peers = peer_terms_,
                            .predecessor = predecessor_,
                            .wal_resumption = service_.associations.first_since_wal().value});
+}
+
+frame::MailboxVoucher Attachment::Vouch() const {
+  const Position& position = mailbox_.position();
+  frame::MailboxVoucher voucher{position.offered, position.maybe_seen, accepted_, position.generation};
+  voucher.seal = SealOf(voucher, service_.associations.secret(), application_, instance_, worker_);
+  return voucher;
 }
 
 // This worker wants more, and all that may be offered has been. A slow worker must not hold the cursor back.

@@ -45,6 +45,7 @@ class Attachment {
   bool StepRollCall(ByteBuffer& out);
   void Mention(AssociationId id, ByteBuffer& out);
   void Welcome(ByteBuffer& out);
+  frame::MailboxVoucher Vouch() const;
   Instant Report(Instant now, ByteBuffer& out);
   void PassOthersBacklog();
   bool OfferMore();
@@ -63,6 +64,8 @@ class Attachment {
   Counters& counters_;
   Share share_;
   Requests requests_;
+  InstanceId instance_;
+  WorkerId worker_;
   uint32_t term_;
   bool resuming_;
   std::optional<InstanceId> predecessor_;

@@ -29,6 +29,35 @@ inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 inline constexpr Duration kPingInterval = 10ms;  // the shortest; a Role may ask for a longer one
 inline constexpr Duration kRoleInterval = 50ms;
 
+// What a gateway vouches for: see vouchers.h.
+
+using Seal = std::array<uint8_t, 16>;
+
+// A mailbox has got this far. None of these numbers ever falls in a lineage, unless something has been forgotten.
+struct MailboxVoucher {
+  DeliveryNumber offered;
+  DeliveryNumber maybe_seen;
+  RequestNumber accepted;
+  uint64_t generation = 0;
+  Seal seal{};
+  static void Fields(auto& self, auto&& visit) {
+    visit(self.offered, self.maybe_seen, self.accepted, self.generation, self.seal);
+  }
+};
+
+// The pair has served this lineage.
+struct LineageVoucher {
+  Lineage lineage;
+  std::optional<Lineage> former;
+  Seal seal{};
+
+  bool ShowsEndOf(const Lineage& other) const {
+    const bool is_later = lineage.cluster_id == other.cluster_id && lineage.first_epoch > other.first_epoch;
+    return lineage != other && (is_later || former == other);
+  }
+  static void Fields(auto& self, auto&& visit) { visit(self.lineage, self.former, self.seal); }
+};
+
 // From the library.
 
 struct Hello {
@@ -60,9 +89,10 @@ struct Attach {
   // If it is resuming, what its first Attached said. A mailbox that stands before that has forgotten this ownership.
   std::optional<InstanceId> predecessor;
   uint64_t generation = 0;
+  MailboxVoucher voucher;  // the latest that it has had
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.instance, self.resuming, self.received, self.accepted, self.credit, self.incumbent,
-          Appended(self.worker), Appended(self.predecessor), Appended(self.generation));
+          Appended(self.worker), Appended(self.predecessor), Appended(self.generation), Appended(self.voucher));
   }
 };
 
@@ -166,7 +196,8 @@ using SpoolRequest = std::variant<OpenSpool, ReadSpool, ReleaseSpool>;
 struct LineageEnded {
   static constexpr uint8_t kType = 27;
   uint32_t term = 0;
-  static void Fields(auto& self, auto&& visit) { visit(self.term); }
+  LineageVoucher successor;
+  static void Fields(auto& self, auto&& visit) { visit(self.term, Appended(self.successor)); }
 };
 
 // Asks whether the instance still owns the mailbox, now that its earlier requests have been carried out.
@@ -192,10 +223,12 @@ struct Role {
   Duration ping_interval = kPingInterval;
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
   std::string pair;          // its name; an older gateway gives none
+  Seal seal{};
 
+  LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
-          Appended(self.stamp), Appended(self.pair));
+          Appended(self.stamp), Appended(self.pair), Appended(self.seal));
   }
 };
 
@@ -270,7 +303,8 @@ struct Deposed {
 struct Accepted {
   static constexpr uint8_t kType = 37;
   RequestNumber through;
-  static void Fields(auto& self, auto&& visit) { visit(self.through); }
+  std::optional<MailboxVoucher> voucher;  // an older gateway gives none
+  static void Fields(auto& self, auto&& visit) { visit(self.through, Appended(self.voucher)); }
 };
 
 // The peer has acknowledged the association's sends up to this one. Zero says that the association has ended: unlike

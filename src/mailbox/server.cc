@@ -6,6 +6,9 @@
 
 #include "base/overloaded.h"
 #include "mailbox/connection.h"
+#include "mailbox/vouchers.h"
+#include "sctp/engine.h"
+#include "sctp/state/store.h"
 
 namespace hitless::mailbox {
 namespace {
@@ -124,7 +127,9 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                  [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
                  [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
                  [&](const frame::LineageEnded& ended) {
-                   if (service_ && ended.term == term_) OnDispute(connection, "the end of this node's lineage");
+                   if (service_ && ended.term == term_) {
+                     OnDispute(connection, "the end of this node's lineage", Proves(ended));
+                   }
                    return Outcome();
                  },
                  [&](const auto& request) { return attachment ? attachment->requests().Execute(request) : Outcome(); }},
@@ -174,7 +179,7 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   const bool ahead = attach.received > position.offered || attach.accepted > position.LastRequestOf(share) ||
                      HasForgotten(position, attach);
   if (ahead) {
-    OnDispute(connection, "later state than this node holds");
+    OnDispute(connection, "later state than this node holds", Proves(attach, connection.application, share));
   } else if (attach.worker != WorkerId{}) {
     OnWorkerAttach(connection, attach);
   } else if (position.owner == attach.instance) {
@@ -201,26 +206,58 @@ void Server::OnSpoolAnswer(ConnectionId id, ByteView frame) {
   outbox_.SendNow(id, frame);
 }
 
-void Server::OnDispute(Connection& connection, std::string_view what) {
-  connection.disputes = true;
-  if (!disputers_.insert(connection.application).second) return;
-  log_.Write(Severity::kAlarm, "stale_state",
-             fmt::format("Application '{}' says that it has seen {}.", connection.application, what));
+bool Server::Proves(const frame::LineageEnded& ended) const {
+  const auto has_sealed_it = [&](const sctp::Secret& key) {
+    return SealsMatch(ended.successor.seal, SealOf(ended.successor, key, pair_));
+  };
+  return ended.successor.ShowsEndOf(service_->lineage) && std::ranges::any_of(keys_, has_sealed_it);
 }
 
-// An application may be lying. Its word ends the lineage only if the node has doubts of its own, or if no application
-// is left that it could wrong. Until then it is not served on that connection.
-void Server::WeighDisputes() {
+// A voucher has passed the gate, so every sound copy of the mailbox has got as far.
+bool Server::Proves(const frame::Attach& attach, const std::string& application, Share share) const {
+  const Position& position = service_->store.PositionOf(application);
+  const frame::MailboxVoucher& voucher = attach.voucher;
+  const bool ahead = voucher.offered > position.offered || voucher.maybe_seen > position.maybe_seen ||
+                     voucher.accepted > position.LastRequestOf(share) || voucher.generation > position.generation;
+  const sctp::Secret& secret = service_->associations.secret();
+  return ahead && SealsMatch(voucher.seal, SealOf(voucher, secret, application, attach.instance, attach.worker));
+}
+
+// An application may be lying. Its word ends the lineage only if a voucher bears it out, or if no application is left
+// that it could wrong. Otherwise it ends only that application's associations, and is not served on that connection.
+void Server::OnDispute(Connection& connection, std::string_view what, bool proven) {
+  connection.disputes = true;
+  if (proven) saw_later_state_ = true;
+  if (!disputers_.try_emplace(connection.application, AssociationId{}).second) return;
+  log_.Write(Severity::kAlarm, "stale_state",
+             fmt::format("Application '{}' {} that it has seen {}.", connection.application, proven ? "proves" : "says",
+                         what));
+}
+
+bool Server::DoAllDispute() const {
   std::set<std::string_view> disputing;
   for (const auto& [id, connection] : connections_) {
     if (connection->disputes) disputing.insert(connection->application);
   }
-  if (disputing.empty()) return;
   const auto disputes = [&](const std::string& application) { return disputing.contains(application); };
   const auto its_owner_disputes = [&](const auto& named_mailbox) { return disputes(named_mailbox.first); };
-  saw_later_state_ = saw_later_state_ || outbox_.doubts_state() ||
-                     (std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
-                      std::ranges::all_of(ApplicationsOf(config_), disputes));
+  return !disputing.empty() && std::ranges::all_of(service_->store.mailboxes(), its_owner_disputes) &&
+         std::ranges::all_of(ApplicationsOf(config_), disputes);
+}
+
+// It may be right, so its next instance must hear that messages may be missing. Returns whether more are left.
+bool Server::EndDisputersAssociations() {
+  constexpr int kStepsPerTurn = 128;
+  for (auto& [application, last] : disputers_) {
+    for (int step = 0; last; ++step) {
+      if (step == kStepsPerTurn) return true;
+      last = service_->associations.NextAfter(*last);
+      if (last && service_->associations.SendingOf(*last).value().application == application) {
+        service_->engine.AbortInDoubt(*last);
+      }
+    }
+  }
+  return false;
 }
 
 Instant Server::ConsiderCandidate(Instant now, Connection& candidate) {
@@ -342,6 +379,7 @@ void Server::Announce(const Connection& connection) {
                    .pair = pair_};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
+  if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
   outbox_.SendNow(connection.id, Encode(role));
 }
 
@@ -359,9 +397,10 @@ Instant Server::Flush(Instant now) {
     AskAll(now);
     if (service_) FreeReplicatedCommits();
   }
-  if (connections_.empty()) return kNever;
-  if (!disputers_.empty()) WeighDisputes();
-  Instant deadline = asked_at_ + frame::kRoleInterval;
+  if (!disputers_.empty() && DoAllDispute()) saw_later_state_ = true;
+  const bool more_to_end = !saw_later_state_ && EndDisputersAssociations();
+  if (connections_.empty() && !more_to_end) return kNever;
+  Instant deadline = more_to_end ? now : asked_at_ + frame::kRoleInterval;
   if (service_) {
     for (const auto& [name, mailbox] : service_->store.mailboxes()) {
       if (!mailbox.position().seats.empty())

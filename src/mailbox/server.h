@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "base/codec.h"
 #include "base/event_log.h"
@@ -14,6 +13,7 @@
 #include "mailbox/status.h"
 #include "mailbox/succession.h"
 #include "mailbox/worker_timeout.h"
+#include "sctp/state/facts.h"
 #include "sctp/types/config.h"
 
 namespace hitless::mailbox {
@@ -27,6 +27,9 @@ class Server {
   Server(const sctp::Config& config, Outbox& outbox, Spools& spools, EventLog& log, Counters& counters,
          Duration ping_interval = frame::kPingInterval, std::string pair = "");
   ~Server();
+
+  // Both machines have them, in every lineage. The first seals vouchers, and a seal of any is accepted.
+  void SetKeys(std::vector<sctp::Secret> keys) { keys_ = std::move(keys); }
 
   // `application` is the name that the host has authenticated. If it is empty, any name will do.
   void OnOpened(ConnectionId id, std::string application);
@@ -65,8 +68,11 @@ class Server {
   std::optional<frame::Refusal> OnAttach(Connection& connection, const frame::Attach& attach);
   std::optional<frame::Refusal> AskSpools(Connection& connection, const frame::SpoolRequest& request);
   void OnEcho(const Connection& connection, const frame::Ping& ping);
-  void OnDispute(Connection& connection, std::string_view what);
-  void WeighDisputes();
+  bool Proves(const frame::LineageEnded& ended) const;
+  bool Proves(const frame::Attach& attach, const std::string& application, Share share) const;
+  void OnDispute(Connection& connection, std::string_view what, bool proven);
+  bool DoAllDispute() const;
+  bool EndDisputersAssociations();
   Instant ConsiderCandidate(Instant now, Connection& candidate);
   void Admit(Connection& connection, frame::Attach attach);
   void BeforeOwnerChanges(const std::string& application);
@@ -85,6 +91,7 @@ class Server {
 
   const sctp::Config& config_;
   std::string pair_;
+  std::vector<sctp::Secret> keys_;
   Outbox& outbox_;
   Spools& spools_;
   EventLog& log_;
@@ -98,7 +105,8 @@ class Server {
   SendMemory send_memory_;
   Succession succession_;
   WorkerTimeout worker_timeout_;
-  std::set<std::string> disputers_;  // the applications that have done so in this term
+  // The applications that have done so in this term, and how far the walk that ends their associations has got.
+  std::map<std::string, std::optional<AssociationId>> disputers_;
   bool saw_later_state_ = false;
 };
 

@@ -20,8 +20,6 @@ class Outbox {
   virtual GateMark passed() = 0;
   // Whether another lineage may have begun meanwhile. The gate of a lone primary does not rule that out.
   virtual bool may_be_superseded() = 0;
-  // Whether the node has a reason of its own to think that its state may be old, or its lineage over.
-  virtual bool doubts_state() = 0;
   // Past the gate: roles and refusals, which promise nothing, and deliveries whose mark has passed.
   virtual void SendNow(ConnectionId connection, ByteView whole_frames) = 0;
   virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that have passed the gate, and wait to be sent

@@ -189,9 +189,6 @@ Instant Node::Turn(Instant now) {
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.
 Instant Node::Flush() {
   const Instant now = context_.watch.now();
-  if (const auto& record = context_.arbiter.record(); record && record->lineage == replica_->lineage) {
-    doubt_.Watch(context_.watch.awake(), replica_->associations.first_since_wal(), *record);
-  }
   if (!primary()) return server_.Flush(now);
   // In this order, which the braces guarantee: packets make deliveries, and the engine sends what both have asked for.
   return std::min({primary()->ProcessQueued(), server_.Flush(now), primary()->FlushEngine()});

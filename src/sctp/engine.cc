@@ -106,6 +106,13 @@ void Engine::Abort(AssociationId id) {
   }
 }
 
+void Engine::AbortInDoubt(AssociationId id) {
+  if (const Tcb* const tcb = parts_->FindIfUp(id)) {
+    parts_->association_table.Close(*tcb, {CloseReason::kGatewayFailed, "its application disputes the gateway's state",
+                                           Objection{wire::CauseCode::kUserInitiatedAbort}, /*state_in_doubt=*/true});
+  }
+}
+
 bool Engine::has_narrow_windows() const { return parts_->context.narrow_windows > 0; }
 
 void Engine::OnWindowOpened(AssociationId id) {

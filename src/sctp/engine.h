@@ -39,9 +39,10 @@ class Engine {
   // The order must be valid. For a connect, kDone says only that the handshake has begun.
   Answer Take(const std::string& application, const Order& order);
 
-  // These three do nothing for an association that has closed.
+  // These four do nothing for an association that has closed.
   void Shutdown(AssociationId id);
   void Abort(AssociationId id);
+  void AbortInDoubt(AssociationId id);  // Its application says that it knows of more than the store holds.
   void OnWindowOpened(AssociationId id);
   bool has_narrow_windows() const;  // Otherwise that call does nothing.
 

@@ -98,12 +98,22 @@ TEST_F(Lineages, NodeThatResumesFromAnOldWalIsFoundOut) {
   application->Receive();
   machines[1].silent = true;
   Reboot(0);
-  a().from_wal = true;
   a().Serve(now, kFirst, {1}, old_wal);
   a().replica->Arrive(id, "under the same number");
   Run(3s);
   EXPECT_TRUE(a().server.saw_later_state());
   EXPECT_THAT(application->Receive(), IsEmpty());
+}
+
+TEST_F(Lineages, OwnerThatHasOnlyReceivedSinceStillFindsAnOldWalOut) {
+  Begin();
+  const Bytes old_wal = a().replica->log;
+  a().replica->Arrive(id, "later");
+  Run();
+  Reboot(0);
+  a().Serve(now, kFirst, {2}, old_wal);
+  Run(1s);
+  EXPECT_TRUE(a().server.saw_later_state());
 }
 
 TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
@@ -112,7 +122,6 @@ TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
   Run();
   application->Receive();
   machines[0].silent = false;
-  a().cut_off = true;
   a().replica->Arrive(id, "of the ended lineage");
   Run(1s);
   EXPECT_FALSE(a().server.saw_later_state());

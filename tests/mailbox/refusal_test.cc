@@ -36,16 +36,77 @@ class Refusals : public Site {
   ConnectionId connection = a().Accept();
 };
 
-TEST_F(Refusals, OneApplicationsWordDoesNotEndALineageThatNothingElseSuspects) {
+TEST_F(Refusals, OneApplicationsWordEndsOnlyItsOwnAssociations) {
+  std::vector<AssociationId> its_own(300);
+  for (AssociationId& each : its_own) each = a().replica->Open("other");
+  a().cut_off = true;
   Write(frame::Hello{.application = "other"}, frame::LineageEnded{2});
   Write(frame::Attach{.term = 2, .instance = {7}, .received = {1}}, frame::LineageEnded{2});
+  a().Turn(now);
   EXPECT_FALSE(a().server.saw_later_state());
   EXPECT_EQ(a().counters.attachments, 0);
   EXPECT_THAT(a().alarms, ::testing::ElementsAre("stale_state"));
+  EXPECT_TRUE(a().replica->associations.SendingOf(id));
+  for (const AssociationId each : its_own) {
+    const Down* down = a().replica->mailboxes.Find("other")->NextClosingAfter({each.value - 1});
+    ASSERT_TRUE(down && down->info.id == each);
+    EXPECT_TRUE(down->inbound_may_be_missing && down->sends_may_be_missing);
+  }
+}
 
-  a().cut_off = true;
-  a().Turn(now);
-  EXPECT_TRUE(a().server.saw_later_state());
+class Vouchers : public Refusals {
+ protected:
+  template <typename Frame>
+  Frame Latest() {
+    std::optional<Frame> latest;
+    ByteView frames = a().pipes[connection].to_client;
+    while (const auto record = TakeRecord(frames)) {
+      if (const auto frame = DecodeRecordAs<Frame>(*record)) latest = frame;
+    }
+    return latest.value();
+  }
+
+  bool IsBelieved(const auto& word) {
+    Write(word);
+    return a().server.saw_later_state();
+  }
+};
+
+TEST_F(Vouchers, OfAMailboxProvesOnlyWhatItSaysAndOnlyForItsHolder) {
+  const Bytes old_wal = a().replica->log;
+  Attach();
+  const frame::MailboxVoucher genuine = Latest<frame::Accepted>().voucher.value();
+  frame::Attach attach{.term = 2, .instance = {7}, .received = {99}, .voucher = genuine};
+  EXPECT_FALSE(IsBelieved(attach));
+  attach.voucher.offered = {99};
+  EXPECT_FALSE(IsBelieved(attach));
+
+  a().Serve(now, kFirst, {2}, old_wal);
+  attach = {.term = Latest<frame::Role>().term, .instance = {7}, .received = {99}, .voucher = genuine};
+  const ConnectionId holders = std::exchange(connection, a().Accept());
+  Write(frame::Hello{.application = "other"});
+  EXPECT_FALSE(IsBelieved(attach));
+  a().server.OnClosed(std::exchange(connection, holders));
+  EXPECT_TRUE(IsBelieved(attach));
+}
+
+TEST_F(Vouchers, OfALineageProvesOnlyTheEndOfAnEarlierOne) {
+  const Lineage later{kFirst.cluster_id, {9}};
+  Write(frame::Hello{.application = "app"});
+  const auto serve = [&](Lineage lineage, Lineage former) {
+    a().former = former;
+    a().Serve(now, lineage, lineage.first_epoch);
+    return Latest<frame::Role>();
+  };
+  const frame::Role of_later = serve(later, later);  // as if its record had been restored
+  EXPECT_FALSE(IsBelieved(frame::LineageEnded{of_later.term, of_later.voucher()}));
+
+  const frame::Role of_first = serve(kFirst, kFirst);
+  EXPECT_FALSE(IsBelieved(frame::LineageEnded{of_first.term, {later, later, of_first.seal}}));
+  a().server.SetKeys({sctp::Secret{2}});
+  EXPECT_FALSE(IsBelieved(frame::LineageEnded{of_first.term, of_later.voucher()}));
+  a().server.SetKeys({sctp::Secret{2}, sctp::Secret{1}});
+  EXPECT_TRUE(IsBelieved(frame::LineageEnded{of_first.term, of_later.voucher()}));
 }
 
 TEST_F(Refusals, WordOfAllApplicationsEndsALineage) {

@@ -115,7 +115,6 @@ TEST_F(Workers, OneThatHasSeenMoreOfItsOwnSeatShowsTheStateToBeStale) {
   workers.front().application->Send(FirstOf(workers.front()), "forgotten");
   Run();
   machines[0].silent = true;
-  b().from_wal = true;
   b().Serve(now, kFirst, {2}, earlier);
   Run();
   EXPECT_TRUE(b().server.saw_later_state());

@@ -13,6 +13,12 @@ constexpr int kMaxHeartbeatRounds = 3;
 constexpr Duration kHelperPoll = 1ms;
 constexpr Duration kSocketRetry = 5s;
 
+std::vector<sctp::Secret> VoucherKeys(const Config& config) {
+  std::vector<sctp::Secret> keys;
+  for (const Key& key : config.accepted_keys()) keys.push_back(key.Derive("vouchers").bytes);
+  return keys;
+}
+
 }  // namespace
 
 Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
@@ -39,7 +45,9 @@ Gateway::Gateway(const Config& config, EventLoop& loop, EventLog& log)
           config.io_threads, loop, log, [this](auto datagrams) { node_.OnPackets(Now(), datagrams); },
           [this](const sctp::Datagram& quoted) { node_.OnProtocolUnreachable(Now(), quoted); }),
       connections_(config.io_threads, loop, log, *this, [this] { return peers_.sender().threads().Help(); }),
-      node_(config.node, *this, Now()) {}
+      node_(config.node, *this, Now()) {
+  node_.SetVoucherKeys(VoucherKeys(config));
+}
 
 absl::Status Gateway::Start() {
   // First, because a second process for the same addresses fails here, before it can disturb the first one's fence.
@@ -84,6 +92,7 @@ void Gateway::SignDeathNotices() {
 void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
   SignDeathNotices();
+  node_.SetVoucherKeys(VoucherKeys(config_));
   node_.Reconfigure(Now(), config_.node.sctp, config_.node.digests);
 }
 

@@ -67,7 +67,6 @@ class Gateway : Outbox, Spools, EventLog, sctp::PacketSink {
   GateMark Mark() override { return passed_.next(); }
   GateMark passed() override { return passed_; }
   bool may_be_superseded() override { return cut_off; }
-  bool doubts_state() override { return from_wal || cut_off; }
   void SendNow(ConnectionId id, ByteView frames) override { Append(pipes[id].to_client, frames); }
   void Close(ConnectionId id) override { pipes[id].closed = true; }
   SpoolListing List(const std::string& application) const override;

@@ -22,6 +22,7 @@ Gateway::Gateway(Machine& machine)
       }) {
   run_.Trace(name_, "starts");
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
+  node_->SetVoucherKeys({sctp::Secret{1}});
   Recover();
   WakeSoon();
 }

@@ -16,9 +16,9 @@ constexpr Duration kForgetsDiskAfter = 60s;
 
 void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby) {
   if (named_id() != id_) OnVoided();
-  begun_ |= always() && !given_up();
   // A WAL that was needed during a rest is named, so it goes on when a standby returns.
   if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
+  begun_ |= always() && !given_up();
   const Disk before = std::exchange(disk_, Judge(wal, has_standby));
   if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
   context_.log.Write(

@@ -17,14 +17,14 @@ class WalDuty {
   void Step(const std::optional<WalProgress>& wal, bool has_standby);
   bool Insist() { return !std::exchange(indispensable_, true); }
 
-  // A standby does not relieve the WAL. One that is stopping waits for it.
-  bool always() const { return context_.config.wal_always || indispensable_ || context_.mate.node_status().stopping; }
+  bool always() const { return context_.config.wal_always || indispensable_ || mate_relies_on_it(); }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
   bool given_up() const { return context_.watch.awake() < rests_until_; }  // and not yet to be tried again
   bool CanSpare(bool has_standby) const {
-    return !indispensable_ && (has_standby || (context_.config.wal_optional && !context_.config.single));
+    return !indispensable_ &&
+           ((has_standby && !mate_relies_on_it()) || (context_.config.wal_optional && !context_.config.single));
   }
   // A record that names this voids the present WAL.
   uint64_t next_id() const { return next_id_; }
@@ -34,6 +34,8 @@ class WalDuty {
 
   void OnVoided();
   Disk Judge(const std::optional<WalProgress>& wal, bool has_standby);
+  // One that is stopping leaves as soon as it hears that the WAL is whole.
+  bool mate_relies_on_it() const { return context_.mate.node_status().stopping; }
   uint64_t named_id() const { return context_.arbiter.record()->wal.id; }
 
   const Context context_;

@@ -71,6 +71,25 @@ TEST_F(Stopping, SuccessorMayDieTheMomentThatThePrimaryHasLeft) {
   ExpectToResume(Side::kB);
 }
 
+TEST_F(Stopping, WalThatTheStandbyHasReliedOnIsNotGivenUp) {
+  pair.Stop(Side::kB);
+  ASSERT_EQ(AwaitExit(Side::kB), kSafe);
+  pair.disk_full = true;
+  Send();
+  pair.RunFor(1s);
+  pair.disk_full = false;
+  ExpectToResume(Side::kA);
+}
+
+TEST_F(Stopping, NeitherNodeCallsThePairProtectedWhileTheStandbyWaits) {
+  pair.RunFor(5s);
+  ASSERT_TRUE(pair.node(Side::kB).status().is_protected);
+  pair.sync_takes = 30ms;
+  pair.Stop(Side::kB);
+  pair.RunFor(24ms);
+  for (const Side side : kSides) EXPECT_FALSE(pair.node(side).status().is_protected);
+}
+
 TEST_F(Stopping, StandbySpoolsIfItsPrimarysWalNeverGetsWhole) {
   pair.disk_stalls = Side::kA;
   pair.Stop(Side::kB);

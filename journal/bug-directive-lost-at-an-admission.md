@@ -9,3 +9,5 @@ Review: B15. Status: mended.
 **Fix.** A directive puts a mark in the gate, and is safe once that has been released.
 
 **Test.** `Primary.DirectiveThatWasCalledSafeJustBeforeAnAdmissionOutlivesIt`. **Cost.** None.
+
+Attacked: read only. Nothing was found.

@@ -24,4 +24,7 @@ ignores. A mate of that version still leaves as it used to.
 
 **Attacked, and broken.** With memory alone a node left as soon as its mate served, before that had a WAL. One power cut then lost every unread message (`stop-and-fail-memory`, about 10,000 each time).
 Now a primary writes a WAL when it hears that its mate is stopping, and the mate stays as its standby until that is whole. After 10 s it spools instead, as it does at once beside the version before, which writes none.
-With `wal.optional` it leaves then. The cost is the time for that WAL. The tests are `Stopping.*MayDieTheMoment*` and the two that follow them.
+With `wal.optional` it leaves then. The cost is the time for that WAL. The tests are `Stopping.*MayDieTheMoment*` and those that follow them, and the simulator now wants a disk to have each message at an exit.
+
+That fix broke in turn. A primary whose disk had just filled gave up its whole WAL, in the moment before it noticed that its standby had left, and a power cut lost 10,562 messages.
+A mate that is stopping therefore no longer counts as a reason to spare the disk. Frozen and full disks, failsafe mode, catch-ups and a pair of two versions were tried under load too.

@@ -9,6 +9,6 @@ Review: B54. Status: mended.
 **Fix.** Every node knocks before it ends a lineage. The wait for the answer begins again after any outage, and the record is read ten times a second meanwhile, so that a short one is seen.
 A follower whose knock is answered with another standby in the record steps aside, and stops as `side_taken`.
 
-**Test.** `LongOutage.*` and `Pair.StandbyThatWakesAfterItWasReplacedChangesNothingAndStops`.
+**Test.** `LongOutage.*` and `ReplacedStandby.ThatWakesChangesNothingAndStops`.
 
 **Cost.** A cold start comes up to 1.5 s later after an outage of the arbiter. In the SPIN model only joining nodes knock, as before.

@@ -27,9 +27,15 @@ void Knock::Forget() {
   answered_at_.reset();
 }
 
+// A lone primary's renewals leave room for us. Those that go on naming a standby tell us nothing.
+Duration Knock::WithoutNews(Duration listening_for) const {
+  const std::optional<Record>& record = context_.arbiter.record();
+  return record && record->standby ? listening_for : std::min(listening_for, context_.arbiter.unchanged_for());
+}
+
 void Knock::KnockIfQuiet(Duration joining_for) {
   if (!NamesAnybody() || context_.mate.IsAliveAs(context_.arbiter.record()->primary.incarnation)) return;
-  if (std::min(joining_for, context_.arbiter.unchanged_for()) >= answer_within()) FindsNobody();
+  if (WithoutNews(joining_for) >= answer_within()) FindsNobody();
 }
 
 bool Knock::FindsNobody() {
@@ -43,7 +49,7 @@ bool Knock::FindsNobody() {
 }
 
 bool Knock::OutwaitsPrimary(Duration following_for) {
-  const Duration quiet = std::min({context_.mate.silence(), context_.arbiter.unchanged_for(), following_for});
+  const Duration quiet = WithoutNews(std::min(context_.mate.silence(), following_for));
   const Duration limit = context_.mate.cold_start_after();
   return quiet >= limit - answer_within() && quiet >= limit / 2 && FindsNobody() &&
          HasGivenUpOnMate(context_.arbiter, context_.mate, following_for);

@@ -17,7 +17,8 @@ class Knock {
 
   // At each step.
   void Listen();
-  // Knocks if the primary is not heard and has long not written the record, so that a second machine learns early.
+  // Knocks if the primary is not heard, and has a standby or has long not written, so that a second machine learns
+  // early.
   void KnockIfQuiet(Duration joining_for);
   // Knocks. Returns true once that has gone unanswered, or if the record names nobody.
   bool FindsNobody();
@@ -30,6 +31,7 @@ class Knock {
  private:
   void Forget();
   bool NamesAnybody() const;
+  Duration WithoutNews(Duration listening_for) const;
   Duration answer_within() const { return context_.mate.shared().knock_timeout; }
 
   const Context context_;

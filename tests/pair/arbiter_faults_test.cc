@@ -79,7 +79,11 @@ TEST_F(Pair, KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfte
 
 // The standby freezes and is dropped. The operator replaces it, as the runbook says. Then the old machine wakes, and
 // shares nothing with the pair but the arbiter.
-TEST_F(Pair, StandbyThatWakesAfterItWasReplacedChangesNothingAndStops) {
+class ReplacedStandby : public Pair, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WalAlways, ReplacedStandby, testing::Bool());
+
+TEST_P(ReplacedStandby, ThatWakesChangesNothingAndStops) {
+  a_->config.wal_always = GetParam();
   b_->running = false;
   Run(1s);
   const std::unique_ptr<Machine> old = std::exchange(b_, std::make_unique<Machine>(world_, Side::kB));

@@ -129,6 +129,16 @@ TEST_P(SecondMachine, IsRefusedByAProtectedPairAndChangesNothing) {
   EXPECT_EQ(world_.store.record->wal, before.wal);
 }
 
+TEST_P(SecondMachine, IsRefusedThoughThePrimaryKeepsRecordingItsWal) {
+  a_->config.wal_always = b_->config.wal_always = true;
+  Run(2s);
+  const Record before = *world_.store.record;
+  EXPECT_TRUE(RunBesideIt(5s));
+  EXPECT_EQ(world_.store.record->primary, before.primary);
+  EXPECT_EQ(world_.store.record->standby, before.standby);
+  EXPECT_EQ(world_.store.record->wal, before.wal);
+}
+
 TEST_P(SecondMachine, NeverEndsTheLineageOfALonePrimary) {
   b_->running = false;
   Run(1s);

@@ -16,8 +16,10 @@ class Arbiter {
 
   const pair::Reading& reading() const { return history_.back(); }
   const std::vector<pair::Reading>& history() const { return history_; }
-  // The truth, which a wiped or restored arbiter has forgotten.
-  const std::optional<pair::Record>& last_written() const { return last_written_; }
+  // Whether that side is a lone primary by the record that was last written, which a wipe or a restore does not alter.
+  bool IsAlone(Side side) const {
+    return last_written_ && !last_written_->standby && last_written_->primary.side == side;
+  }
   // When a record of another lineage first followed one of this lineage, if one has.
   std::optional<Instant> EndOf(const Lineage& lineage) const;
 

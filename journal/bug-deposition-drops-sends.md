@@ -21,3 +21,4 @@ An owner that resumes names its predecessor and its generation, and a mailbox th
 **Not done.** A replicated count of owners would find every such WAL, but a standby of the version before would drop it.
 
 Attacked: by new seeds of `workers`, `crews` and `rollback`, for a send that comes back as never sent and arrives, and for a sound WAL that is called stale. Neither was found.
+With real processes, 402 depositions gave back 2,339 of 31,327 sends. The peer got each of the others once, and none of those.

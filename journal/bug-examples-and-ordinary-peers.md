@@ -12,3 +12,5 @@ Review: B33. Status: mended.
 **Test.** `tests/client/test_awkward_peers.py` runs them as printed.
 
 **Cost.** In the short programs, a peer that stops reading holds up the others for 4 s, once. The guide says so, and points to those that do not wait. `hitless-m3ua` makes more commits.
+
+Attacked: by reading the README's, the guide's, `echo` and `count` against `Deposed`, `Lost` and the notices after them, and by their tests against an older gateway. They held.

@@ -10,3 +10,5 @@ Review: B38. Status: mended.
 **Test.** `WhatANewOwnerInheritsWaitsForItsConnection`.
 
 **Cost.** A round trip to the standby for every 8 MiB.
+
+Attacked: by reading only. Nothing was found.

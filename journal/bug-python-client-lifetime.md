@@ -10,3 +10,5 @@ Review: B40. Status: mended.
 **Test.** `tests/client/test_lifetime.py`.
 
 **Cost.** Beside a waiting call, the mailbox is given up within 100 ms of `close()`, and not at once.
+
+Attacked: 384 clients were closed by `with` beside a thread that was receiving. None aborted, and no message was lost.

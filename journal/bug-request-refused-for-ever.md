@@ -12,3 +12,5 @@ Review: B39. Status: mended.
 **Cost.** Until the next change of role, the gateway may hold the new limit and that backlog once for each application.
 
 **Left.** Workers divide that grant evenly, so the one that has the stuck peer may have no room until that peer reads or ends.
+
+Attacked: by reading only. Nothing was found.

@@ -11,3 +11,5 @@ The library then answers `kNoAssociation`, and no longer counts that queue again
 **Test.** `WaitingForRoom` in `tests/mailbox/waiting_test.cc`.
 
 **Cost.** One frame for each end. An older library ignores it, and an older gateway does not send it.
+
+Attacked: by reading whether an older gateway can send a `Confirmed` of zero, or an older library mistake one. Neither was found.

@@ -11,3 +11,5 @@ An error that lasts a minute counts as damage, so that a bad sector does not hid
 **Test.** In `tests/mailbox/spool_test.cc`: `ErrorThatPassesIsNoDamage...`, `DamagedOneIsSetAside...` and `SecondCopyStaysUntil...`.
 
 **Cost.** A bad sector delays its spool by a minute. The operator must remove `ID.damaged`.
+
+Attacked: by reading only. Nothing was found.

@@ -28,6 +28,6 @@ If it had, the messages must not come again; if not, they must. A standby's copy
 `AwaitAcceptance` says `kStateLost` for it, and the name tells the repeat.
 
 **Open: a spool repeats what the other twin, or another worker, has kept.** That one committed what its library held after the lineage had ended, so no gateway knows of it. The messages are flagged and have their names.
-`KnownBugSpoolRepeatsNothingThatTheOtherTwinHasKept` shows it. To refuse the commit would lose them if no spool survives. The instances could tell the new primary what they keep, but the reader cannot wait for one that sleeps, so we did not build that.
+`KnownBugKeepsNothingThatTheSpoolRepeats` shows it. To refuse the commit would lose them if no spool survives. The instances could tell the new primary what they keep, but the reader cannot wait for one that sleeps, so we did not build that.
 
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.

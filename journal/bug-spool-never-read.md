@@ -10,3 +10,5 @@ Review: B37. Status: mended.
 **Test.** `IsOpenedOnceThoughTwoEndpointsLeadToItsMachine` and `OneThatNeverComesDoesNotHoldUpTheOtherForEver`.
 
 **Cost.** A copy that takes longer than that is read afterwards, flagged `late`, and may have earlier messages of the same streams.
+
+Attacked: by reading only. Nothing was found.

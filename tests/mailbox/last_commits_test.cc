@@ -65,20 +65,51 @@ TEST_F(LastCommits, SpoolOfWorkersIsNotCalledExact) {
 }
 
 // The last owner is cut off with its primary, so its twin has the next lineage and reads the spool.
-TEST_F(LastCommits, SpoolIsNotCalledExactWhileItsLastOwnerLivesBesideTheReader) {
+class OwnerThatLivesOn : public LastCommits {
+ protected:
+  OwnerThatLivesOn() {
+    a().replica->Arrive(id, "one");
+    Run();
+    wal = a().replica->log;
+    first.silent = true;
+    ColdStart();
+    second = &StartOwner({.auto_commit = false});
+  }
+  void Wake() {
+    first.silent = false;
+    Run(100ms);
+  }
+  void Keep() {
+    ASSERT_THAT(first.Receive(), ::testing::Contains("one"));
+    ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
+  }
+
   Application& first = StartOwner({.auto_commit = false});
-  a().replica->Arrive(id, "one");
-  Run();
-  const Bytes wal = a().replica->log;
-  first.silent = true;
-  ColdStart();
-  Application& second = StartOwner({.auto_commit = false});
-  first.silent = false;
-  Run(100ms);
-  ASSERT_THAT(first.Receive(), ::testing::Contains("one"));
-  ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
+  Application* second = nullptr;
+  Bytes wal;
+};
+
+TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactForItsTwin) {
+  Wake();
+  Keep();
   ComeBack(wal);
-  EXPECT_THAT(second.Drain(), ElementsAre("spooled ''"));
+  EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
+}
+
+TEST_F(OwnerThatLivesOn, MakesTheSpoolInexactThoughNoMachineHearsIt) {
+  Keep();
+  first.Disconnect(now, machines);
+  ComeBack(wal);
+  EXPECT_THAT(second->Drain(), ElementsAre("spooled ''"));
+}
+
+// journal/bug-spool-leaves-out-or-repeats.md
+TEST_F(OwnerThatLivesOn, KnownBugKeepsNothingThatTheSpoolRepeats) {
+  Wake();
+  Keep();
+  ComeBack(wal);
+  second->Drain();
+  EXPECT_THAT(Read(*second), IsEmpty());
 }
 
 TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
@@ -95,39 +126,6 @@ TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
   ColdStart();
   Run(1s);
   EXPECT_THAT(worker.Drain(), ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted", "resumed ''"));
-}
-
-TEST_F(LastCommits, SpoolIsNotCalledExactWhileItsLastOwnerSleeps) {
-  Application& first = StartOwner({.auto_commit = false});
-  a().replica->Arrive(id, "one");
-  Run();
-  const Bytes wal = a().replica->log;
-  first.silent = true;
-  ColdStart();
-  Application& second = StartOwner({.auto_commit = false});
-  first.Receive();
-  ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
-  first.Disconnect(now, machines);
-  ComeBack(wal);
-  EXPECT_THAT(second.Drain(), ElementsAre("spooled ''"));
-}
-
-// journal/bug-spool-leaves-out-or-repeats.md
-TEST_F(LastCommits, KnownBugSpoolRepeatsNothingThatTheOtherTwinHasKept) {
-  Application& first = StartOwner({.auto_commit = false});
-  a().replica->Arrive(id, "one");
-  Run();
-  const Bytes wal = a().replica->log;
-  first.silent = true;
-  ColdStart();
-  Application& second = StartOwner({.auto_commit = false});
-  first.silent = false;
-  Run(100ms);
-  first.Receive();
-  ASSERT_EQ(first.Commit({}, "has one"), Status::kOk);
-  ComeBack(wal);
-  second.Drain();
-  EXPECT_THAT(Read(second), IsEmpty());
 }
 
 // journal/bug-deposition-drops-sends.md

@@ -1,14 +1,14 @@
 # A peer aborts its graceful close when our answer takes a dead path, or waits
 
-Review: new, found by `make promises`; akin to B64 and B69. Status: open.
+Review: new, found by `make promises`; akin to B64 and B69. Status: partly mended.
 
 No message was lost in any of these. The peers that were traced had `carrier` timers.
 
 - **A multihomed peer's source address cannot be reached.** Our SHUTDOWN reached its other address. But SHUTDOWN COMPLETE answers to where the SHUTDOWN ACK came from, and so do
   the answers to its repeats. The peer aborted after its tenth repeat, and the application had been told of a graceful close. `multihomed-one-way` failed in 2 runs of 2.
-  A fix to try: send SHUTDOWN COMPLETE by the path that the SHUTDOWN took as well.
+  **Mended:** SHUTDOWN COMPLETE now goes by our best path as well, if that leads to another address. `Closing.OursEndsForAPeerWhoseSourceAddressWeCannotReach` shows it. It costs one packet, and if that is lost too the peer still aborts.
 - **Two signaling networks.** After one `kill primary` three closes were aborted, and one more at the loss of a network, in `two-networks` seed 3103. In the first that was traced, the peer had
   acknowledged everything, and no SHUTDOWN ACK was on the wire until 0.48 s later. In the other, DATA that was accepted during the close took 0.3 s to find a path. Why is not known.
 - **Back-pressure alone.** A burst of 400 MB on a link of 1 Gbit/s held one SACK for 0.7 s, with no fault, and that peer aborted its close (`holding` seed 3101).
 
-**Tests.** Those scenarios of `make promises`. They show it by chance, since a close must meet the fault, so they are not in `make test`. No fix has been tried.
+**Tests** of the two that are open. `test_promises_are_kept[two-networks-3103]` and `[holding-3101]`. They show it by chance, since a close must meet the fault, so they are not run. No fix has been tried.

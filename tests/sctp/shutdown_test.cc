@@ -25,6 +25,22 @@ TEST_P(Closing, OursWaitsForEverySendAndStillTakesData) {
   EXPECT_EQ(inbox().downs, (std::vector<Inbox::Down>{{id, CloseReason::kShutdown, false}}));
 }
 
+TEST_P(Closing, OursEndsForAPeerWhoseSourceAddressWeCannotReach) {
+  peer.other_addresses = {kPeerSecond};
+  Connect();
+  MaybeHandOver();
+  const auto works = [](const Route& route) { return route.remote == kPeerSecond; };
+  gateway.engine().Shutdown(id);
+  const auto reaches_peer = [&](wire::ChunkType type) {
+    peer.AnswerEveryHeartbeat(works);
+    std::erase_if(gateway.sent, [&](const SentPacket& each) { return !works(each.route); });
+    return !peer.Take(type).empty();
+  };
+  for (int tries = 0; !reaches_peer(kShutdown); gateway.Advance(50ms)) ASSERT_LT(++tries, 100);
+  peer.Send(peer.Plain(kShutdownAck));
+  EXPECT_TRUE(reaches_peer(kShutdownComplete));
+}
+
 TEST_P(Closing, ThePeersLetsUsFinishSending) {
   Connect();
   Send(5, 1400);

@@ -21,8 +21,13 @@ void Closer::OnShutdown() {
 Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
   const bool crossed = tcb_.state == State::kShutdownReceived && tcb_.outbound.all_acknowledged();
   if (!tcb_.has_said_goodbye() && !crossed) return OnUnaskedShutdownAck();
-  bundler.EndPacket();  // RFC 9260, 6.10: it travels alone.
-  bundler.AddChunk(reply_route, wire::ChunkType::kShutdownComplete);
+  const auto complete = [&](const Route& route) {
+    bundler.EndPacket();  // RFC 9260, 6.10: it travels alone.
+    bundler.AddChunk(route, wire::ChunkType::kShutdownComplete);
+  };
+  complete(reply_route);
+  // We may be unable to reach the peer's source address, and will then know no other to answer its repeats at.
+  if (const Route best = paths_.RouteOf(paths_.Best()); best.remote != reply_route.remote) complete(best);
   return Ending{CloseReason::kShutdown};
 }
 

@@ -15,6 +15,6 @@ Review: B72. Status: partly mended.
 **Cost.** For 10 s after a change of primary, a stranger's lone heartbeat gets no ABORT.
 
 **Still open.**
-- The earlier answers to bundled ASCONFs are not facts, so a successor repeats only the last.
+- The earlier answers to bundled ASCONFs are not facts, so a successor repeats only the last: `HandshakeGaps.KnownBugTwoAsconfsInOnePacketAreBothAnsweredAgainByASuccessor`.
 - The first association of a dial is aborted and dialled again only after a cold start ([why](twins-after-a-loss.md#dialling-a-peer-that-remembers)). It is not after a pair's very first start, nor by a successor that takes over before those dials are up.
-  The first would show every new installation's peers an ABORT, and the second needs a new fact. `HandshakeGaps.KnownBugSuccessorOfAColdStartStillRenewsItsFirstDial` shows the second.
+  The first would show every new installation's peers an ABORT, and the second needs a new fact. `Stalls.KnownBugFirstStartRenewsItsFirstDial` and `HandshakeGaps.KnownBugSuccessorOfAColdStartStillRenewsItsFirstDial` show them.

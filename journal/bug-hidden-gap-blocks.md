@@ -10,7 +10,9 @@ Review: B66. Status: mended.
 
 **Test.** `Receive.PeerKeepsItsGapBlocksUntilItsSecondTimeoutHasPassed`. Two other tests of the remedy now wait 5 s. The drill passed on five seeds, with worst waits of 2.17 to 2.36 s.
 
-**Cost.** A hole that is really forgotten waits 3 s longer, and **that does harm**. In one run each of the scenario `cuts-twins`, 47 cuts in quick succession without adoption, the worst stall was 10.8 s against 5.0 with the old 2 s, and 15 associations were aborted against 8.
-That scenario fails either way, and its stalls were not traced. We keep the 5 s, because the old bug took only one fault. A peer whose timer has backed off beyond 5 s is still slowed until it fires.
+**Cost.** A hole that is really forgotten waits 3 s longer. A peer whose timer has backed off beyond 5 s is still slowed until it fires.
 
-**The attempt that failed.** Keeping 2 s for an association under 15 s old with at most 200 chunks behind the hole. The drill failed again on three seeds of three, at 3.1 to 3.2 s. Still to try: 2 s for groups that declare a short `peer_failover_ms`.
+**The attempt that failed.** Keeping 2 s for an association under 15 s old with at most 200 chunks behind the hole. The drill failed again on three seeds of three, at 3.1 to 3.2 s.
+
+Attacked: the scenario `cuts-twins` seemed worse for the 5 s, with a worst stall of 10.8 s against 5.0, and 15 aborts against 8. The captures show [another cause](bug-slow-handshake-spoils-round-trips.md).
+Of the 14 associations that stalled, 10 had no gap block at all, and one had them hidden, in its last 0.1 s. Of the 15 that were aborted, 12 never had one, and the rest for under 2.5 s.

@@ -14,3 +14,5 @@ Review: B67. Status: mended.
 
 **What is the peer's.** Without a moving address nothing legal shortens the 63 s. By RFC 9260, 6.4 new DATA goes to the primary address until that is inactive, and by 8.2 only Path.Max.Retrans + 1 of the peer's own timeouts make it so.
 No chunk but ASCONF names another primary, short of a restart. An ICMP error could, but it would be forged, and usrsctp reads none.
+
+Attacked: both tests fail on the code before the fix.

@@ -8,4 +8,6 @@ same bytes under the same TSNs, and every message came once. But the rig and the
 **Cause, as far as the capture shows.** The standby had been handed those packets to send from its address, and its sending was 0.3 s behind. Meanwhile it became primary, and
 what it sent through its mate overtook them. Why its sending was behind is not known; the machine was very busy.
 
-**A fix to try.** Drop what waits to be forwarded when the epoch changes. None has been tried, and no test shows it at will.
+**A fix to try.** Drop what waits to be forwarded when the epoch changes. None has been tried.
+
+**Test.** `test_promises_are_kept[workers-3102]`, which is not run: nothing shows it at will.

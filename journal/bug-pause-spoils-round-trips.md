@@ -12,4 +12,5 @@ Review: B73. Status: partly mended.
 
 **Cost.** What waited in a standby for over 0.5 s now waits for the peer's next timeout.
 
-**Still open,** with no test. A primary that wakes and is still the primary answers what has waited. And a peer with a small window gets one window for each commit. The seed that showed that, `ports` 3412048933, passes now, but only because other changes have moved it.
+**Still open.** A primary that wakes and is still the primary answers what has waited. And a peer with a small window gets one window for each commit. The seed that showed that, `ports` 3412048933, passes now, but only because other changes have moved it.
+`Stalls.KnownBugWokenPrimaryLeavesUnansweredAHeartbeatThatMayHaveWaited` and `Stalls.KnownBugSendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit` show them.

@@ -14,3 +14,5 @@ adopts the address if it may, and discards what that machine relays from peers t
 **Cost.** A standby that is starved so, for 0.3 s, now costs the protection until it recovers. A stuttering primary is taken over even by a standby that has a flaw, as a dead one would be.
 
 **Not chosen.** Letting the sick node say that it is stuck: it cannot tell its own pauses from those of a host that both share.
+
+Attacked: 16 drills on two busy cores, with and without real-time priority, six of them beside four busy loops of higher priority. All passed, and no node's sum of pauses reached a third of the limit. Sanitizers were not tried.

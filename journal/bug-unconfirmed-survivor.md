@@ -9,4 +9,4 @@ usrsctp did not ask again before it had used up its retransmissions on the dead 
 
 **What is left to try.** Only the peer's heartbeat can confirm an address, so the remedy is adoption, which `hitless init` now chooses. The pair could also answer the heartbeats that a node heard while it was catching up.
 
-**Test.** `tests/drills/known-bugs/unconfirmed-survivor.toml` shows it only if a handshake falls in that moment, so it is not part of `make test`.
+**Tests.** `Stalls.KnownBugHeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`. `test_drill_passes[unconfirmed-survivor-2]` shows the abort only if a handshake falls in that moment, so it is not run.

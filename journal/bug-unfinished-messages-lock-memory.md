@@ -19,3 +19,6 @@ So is one that stalls on purpose, but under a node's budget of a few MiB it hold
 - Not counting an association's own fragments against it: the drill took 58 s, and lost an association.
 - Loans alone. Each association had been offered all of the free memory, so most chunks of the first burst were refused, and the peer's congestion windows collapsed: one message a second. Each is now offered its share.
 - Honouring a loan's window after the loan. The start of the next message then ate the room for probes, and left holes.
+
+Attacked: 349 random games with up to 31 associations, limits from 64 KiB, loss, reordering, a reader that pauses and takeovers, by senders that forget what a gap block has covered (`ReassemblyChaos.*` is a small form).
+Nothing locked and nothing was reneged on. One game, with 596 takeovers, was still unfinished after ten minutes. But a long queue for loans [still costs usrsctp associations](bug-full-memory-costs-associations.md).

@@ -68,3 +68,40 @@ def test_no_local_user_reaches_bird_where_no_gateway_runs(make_site, command):
     site = make_site(steering="adoption", peers=f"{ROUTED} --spares eth0,eth0")
     result = site.a.host.run(sys.executable, "-c", SQUATTER, "hitless", *command, site.a.config)
     assert result.stdout == "silenced\n", result.stderr
+
+
+# Sends an INIT again and again, and says whether one was answered within 3 s.
+KNOCKER = """
+import socket, struct
+packet = struct.pack(">HHIIBBHIIHHI", 5000, 2905, 0, 0, 1, 0, 20, 1, 65536, 1, 1, 1)
+crc = 0xFFFFFFFF
+for byte in packet:
+    crc ^= byte
+    for _ in range(8):
+        crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+knocker = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+knocker.bind(("2001:db8:1::1", 9899))
+knocker.settimeout(0.1)
+for _ in range(30):
+    knocker.sendto(packet[:8] + struct.pack("<I", crc ^ 0xFFFFFFFF) + packet[12:], ("2001:db8::1", 9899))
+    try:
+        exit(print("answered" * bool(knocker.recv(2000))))
+    except TimeoutError:
+        pass
+"""
+
+
+@pytest.mark.xfail(reason="The kernel trusts the old MAC for 15 s or more; see journal/bug-silent-peer-lives-on.md.")
+def test_ipv6_goes_on_when_a_router_changes_its_mac_unannounced(make_site):
+    site = make_site(steering="adoption", peers="--service 2001:db8::1/64,2001:db8::2/64")
+    site.start()
+    site.office.shell("ip address add 2001:db8::9/64 dev switch nodad; ip address add 2001:db8:1::1 dev lo")
+    for gateway in (site.a, site.b):
+        gateway.host.shell("ip route add 2001:db8:1::/64 via 2001:db8::9 dev eth0")
+
+    def is_answered():
+        return site.office.run(sys.executable, "-c", KNOCKER).stdout == "answered\n"
+
+    eventually(is_answered)
+    site.office.shell("ip link set switch address 02:00:00:00:00:02")
+    assert is_answered()

@@ -643,6 +643,7 @@ class Faults:
         rule = {
             "loses": f"ether type ip {chance} drop",
             "mtu": f"meta length > {amount} drop",
+            "mtu-of-one": f"meta length > {amount} ip saddr 10.1.1.1 drop",  # only the first peer's
             "corrupts": f"ip length > 100 {chance} @th,560,8 set 0x55",
         }[how]
         self.site.rules(

@@ -682,6 +682,9 @@ SCENARIOS = {
         config=COLD,
         quiet=10,
     ),
+    "narrow-way": Scenario(
+        either("spoil * peers mtu-of-one 1000; wait 6; unspoil"), seconds=0, steering="plain", churners=0, gap=(4, 4)
+    ),
     "lossy-port": Scenario(
         [
             f"spoil {role} peers loses {percent}; wait 6; unspoil"

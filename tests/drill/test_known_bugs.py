@@ -1,0 +1,38 @@
+"""Open bugs that show only by chance, or in minutes. `--runxfail` runs them, as root, on five idle cores."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+def known(bug, *values):
+    return pytest.param(*values, marks=pytest.mark.xfail(run=False, reason=f"journal/bug-{bug}.md"))
+
+
+@pytest.mark.parametrize(
+    "workload, seed",
+    [known("load-costs-the-standby", "thin-link", 1), known("unconfirmed-survivor", "unconfirmed-survivor", 2)],
+)
+def test_drill_passes(workload, seed):
+    drill = Path(os.environ["HITLESS_BIN"]) / "hitless-drill"
+    subprocess.run([drill, ROOT / f"tests/drills/known-bugs/{workload}.toml", "--seed", str(seed)], check=True)
+
+
+@pytest.mark.parametrize(
+    "scenario, seed",
+    [
+        known("load-costs-the-standby", "overload", 1),
+        known("load-costs-the-standby", "workers", 2611),
+        known("trials-of-a-bad-port", "narrow-way", 1),
+        known("slow-handshake-spoils-round-trips", "cuts-twins", 1),
+        known("closes-that-meet-a-dead-path", "two-networks", 3103),
+        known("closes-that-meet-a-dead-path", "holding", 3101),
+        known("old-epoch-overtaken", "workers", 3102),
+    ],
+)
+def test_promises_are_kept(scenario, seed, tmp_path):
+    subprocess.run([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)], check=True)

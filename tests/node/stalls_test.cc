@@ -1,0 +1,93 @@
+// Stalls of which the pair is the cause, and which are still open.
+
+#include <gtest/gtest.h>
+
+#include "small_pair.h"
+
+namespace hitless::node {
+namespace {
+
+class Stalls : public ::testing::Test {
+ protected:
+  using ChunkType = sim::ChunkType;
+
+  Stalls() {
+    pair.on_packet = [this](Side, const sim::Packet& packet) { sent.push_back(packet); };
+  }
+
+  size_t Count(ChunkType type) const {
+    return std::ranges::count_if(sent, [&](const sim::Packet& packet) { return packet.Has(type); });
+  }
+  void SendHeartbeat(Side to, uint32_t tag) {
+    sent.clear();
+    pair.FromPeer(to, tag, {ChunkType::kHeartbeat, 0, sim::Writer{}.U16(1).U16(8).U32(0).bytes});
+  }
+
+  std::vector<sim::Packet> sent;
+  fuzz::SmallPair pair;
+};
+
+// journal/bug-pause-spoils-round-trips.md
+TEST_F(Stalls, KnownBugWokenPrimaryLeavesUnansweredAHeartbeatThatMayHaveWaited) {
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  pair.PauseBoth(3s);
+  SendHeartbeat(Side::kA, tag);
+  pair.RunFor(200ms);
+  EXPECT_EQ(Count(ChunkType::kHeartbeatAck), 0u);
+}
+
+// The same file.
+TEST_F(Stalls, KnownBugSendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit) {
+  pair.Form();
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  pair.Bid(Side::kA, {1}, 65536);
+  const Bytes message(1400);
+  mailbox::frame::Commit commit{.first = {1}, .through = {1}};
+  commit.sends.resize(20, {pair.node(Side::kA).Describe({}, 1).at(0).id, 0, message});
+  pair.FromApplication(Side::kA, commit);
+  pair.RunFor(50ms);
+  const uint32_t last = pair.initial_tsn() + Count(ChunkType::kData) - 1;
+  ASSERT_GT(Count(ChunkType::kData), 0u);
+
+  sent.clear();
+  pair.FromPeer(Side::kA, tag, {ChunkType::kSack, 0, sim::Writer{}.U32(last).U32(1500).U32(0).bytes});
+  pair.RunFor(1ms);
+  EXPECT_EQ(Count(ChunkType::kData), 1u);
+}
+
+// journal/bug-unconfirmed-survivor.md
+TEST_F(Stalls, KnownBugHeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
+  pair.Form();
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  const uint32_t tag = pair.Open(Side::kA).value();
+  pair.RunFor(100ms);
+  pair.Start(Side::kB);
+  SendHeartbeat(Side::kB, tag);
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).role(), pair::Role::kStandby);
+  EXPECT_EQ(Count(ChunkType::kHeartbeatAck), 1u);
+}
+
+// journal/bug-handshake-and-close.md
+TEST_F(Stalls, KnownBugFirstStartRenewsItsFirstDial) {
+  pair.dials = {{.addresses = {pair.peer}, .port = 5000, .local_port = 2905, .application = "echo"}};
+  pair.Form();
+  pair.RunFor(5s);
+  const auto init = std::ranges::find_if(sent, [](const sim::Packet& each) { return each.Has(ChunkType::kInit); });
+  ASSERT_NE(init, sent.end());
+  const uint32_t tag = sim::Reader(init->chunks.front().value).U32();
+  const Bytes with_cookie = sim::Writer{}.U32(1).U32(65536).U16(2).U16(2).U32(1).U16(7).U16(8).U32(0).bytes;
+  pair.FromPeer(Side::kA, tag, {ChunkType::kInitAck, 0, with_cookie});
+  pair.RunFor(50ms);
+  ASSERT_GT(Count(ChunkType::kCookieEcho), 0u);
+  pair.FromPeer(Side::kA, tag, {ChunkType::kCookieAck, 0, {}});
+  pair.RunFor(200ms);
+  EXPECT_GT(Count(ChunkType::kAbort), 0u);
+}
+
+}  // namespace
+}  // namespace hitless::node

@@ -19,6 +19,11 @@ Our own two runs had five busy cores and a shared disk, and the load generator w
 The WAL took 556 MB in those 30 s, which is **1.6 TB a day**, before the file system's own writes. That is about one drive write a day on a disk of 1.92 TB. Each pair also writes to its arbiter once a second, so
 we now advise etcd to keep ten minutes of history. A single gateway writes a WAL too, and stops while its disk is bad.
 
-**Still open.** While the arbiter is away, a bad disk stops a pair that has its standby. With memory alone it does not. `LostRenewal.KnownBugDiskThatFailsMeanwhileDoesNotStopAPairThatHasItsStandby` shows it.
-The record names the WAL, and only a swap can strike it. A primary that went on regardless, and then restarted, would resume from a stale WAL and replace its standby's good copy. The standby could object, but only if it
-is heard, and a bad disk cannot be marked. We chose the stall over the loss.
+**A bug that the default brought.** While the arbiter was away, a bad disk stopped a pair that had its standby, because only a swap can strike the WAL from the record. Now the primary erases the WAL instead, and
+goes on once the erasure is durable. A WAL that it needs meanwhile has the next id, and cannot be resumed until a swap has named it. `WalWithoutArbiter.*` and a mutant show it. The model does not have this step.
+
+**Still open.** A disk that hangs, or cannot erase, still stops that pair until the arbiter is back. `WalWithoutArbiter.KnownBugThatHangsStopsNothing` shows it.
+Letting the standby remember that the WAL is stale is not safe. If the standby is then dead or unheard, the restarted primary finds the same disk and the same record as when both machines die at once, and there it must resume.
+We chose the stall over the wrong answer.
+
+Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message, but `held-down` passed its stall limit.

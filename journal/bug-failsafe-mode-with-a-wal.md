@@ -16,3 +16,5 @@ that would make that edition, if it names the same standby and the same WAL. Any
 
 **Rejected.** Not renewing beside a standby would let a WAL of any age pass for the current one. Renewing only after a successful read makes the window small, and does not close it.
 The first version of the model failed: it let the next edition name another standby, which the gateway cannot do in one swap.
+
+Attacked: the simulator ran with `wal.always` in every seed and with many more losses of the arbiter, and found nothing.

@@ -14,3 +14,5 @@ Wider damage to the last write still looks torn. It is then [a WAL that has lost
 **Cost.** A torn entry of n bits passes for a flipped one with a chance of n in 2^32. The associations then end, and nothing is lost.
 
 **Rejected.** Revealing a batch only once a later one vouches for it would find any damage, but every message would wait for two syncs.
+
+Attacked: only read, and run in new seeds of the simulator.

@@ -11,3 +11,5 @@ Review: B13. Status: mended.
 **Test.** `Rejoin.SendsThatEndInTheirOwnChecksumAreToldApart`.
 
 **Cost.** The digests differ from those of c223497, so a rejoin between the two versions sends every payload again. The gateway needs `libxxhash-dev` to build. We did not measure the speed.
+
+Attacked: only read, and run in new seeds of the simulator.

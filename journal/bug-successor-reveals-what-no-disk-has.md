@@ -18,3 +18,5 @@ last few milliseconds of messages to be written. c223497 skips the new message a
 While the primary's disk is given up, its standby keeps whatever old WAL it has.
 
 **Not tried.** Waiting for the successor's whole WAL would be simpler, but a takeover would then take as long as writing the backlog.
+
+Attacked: the simulator ran with `wal.always` in every seed, with spares, races and stops, and found nothing.

@@ -11,3 +11,5 @@ Review: B7. Status: mended.
 **Test.** `WalOnDisk.ConfirmsWhateverNumberItsSegmentsHaveReached`.
 
 **Cost.** None. Tickets are not on the disk.
+
+Attacked: only read.

@@ -76,7 +76,7 @@ void Node::OnArbiterReply(Instant now, const pair::ArbiterReply& reply) {
 
 void Node::OnWalSynced(Instant now, uint64_t ticket) {
   context_.watch.Advance(now);
-  if (wal()) wal()->OnSynced(ticket);
+  if (primary()) primary()->OnWalSynced(ticket);
 }
 
 void Node::OnWalFailed(Instant now, uint64_t segment, std::string_view why) {

@@ -269,6 +269,12 @@ void Primary::MatchFollowersToRules() {
     wal_.reset();
     Wal::Erase(context_);
   }
+  if (!rules().wal_revoked()) {
+    erasure_.reset();
+  } else if (!erasure_) {
+    erasure_ = {.ticket = ++context_.wal_tickets};
+    context_.environment.SyncWalRemovals(erasure_->ticket);
+  }
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
   if (wanted && !wal_) {
     StartWal(*wanted, {});
@@ -290,7 +296,15 @@ void Primary::StartWal(uint64_t id, replication::Position after) {
   wal_.emplace(context_, log_, replication::WalName{id, term_.lineage, term_.epoch}, after);
 }
 
+void Primary::OnWalSynced(uint64_t ticket) {
+  if (erasure_ && erasure_->ticket == ticket) erasure_->durable = true;
+  if (wal_) wal_->OnSynced(ticket);
+}
+
+bool Primary::erasing_wal() const { return rules().wal_revoked() && !(erasure_ && erasure_->durable); }
+
 LogIndex Primary::Committed() const {
+  if (erasing_wal()) return {};
   LogIndex committed = log_.latest();
   if (const auto& gating = rules().gating_mate()) {
     committed = mate_ && mate_->incarnation() == *gating ? mate_->follower().Holds() : LogIndex{};
@@ -366,6 +380,7 @@ pair::Progress Primary::progress() const {
   pair::Progress progress;
   if (mate_) progress.follower = mate_->progress(released_);
   if (wal_) progress.wal = wal_->progress();
+  progress.erasing_wal = erasing_wal();
   progress.linked = progress.follower && progress.follower->linked;
   return progress;
 }

@@ -58,9 +58,16 @@ class Primary final : private sctp::PacketSink {
   replication::LogIndex latest() const { return log_.latest(); }
   replication::LogIndex released() const { return released_; }
   sctp::Engine& engine() { return *engine_; }
+  void OnWalSynced(uint64_t ticket);
   Wal* wal() { return wal_ ? &*wal_ : nullptr; }
 
  private:
+  // Of a WAL that has been revoked.
+  struct Erasure {
+    uint64_t ticket = 0;
+    bool durable = false;
+  };
+
   void Send(const sctp::Datagram& datagram) override { gate_.Hold(replication::ToPeer{datagram}); }
   void SendAfterBarrier(const sctp::Datagram& datagram) override { barrier_.Hold(datagram, context_.watch.now()); }
 
@@ -79,6 +86,7 @@ class Primary final : private sctp::PacketSink {
   void Dismiss(ConnectionId id, std::string reason);
   void PassBarrier();
   void MatchFollowersToRules();
+  bool erasing_wal() const;
   void StartWal(uint64_t id, replication::Position after);
   replication::LogIndex Committed() const;
   // Returns whether any output left.
@@ -97,6 +105,7 @@ class Primary final : private sctp::PacketSink {
   // Collects the facts that a standby has missed, if the link to it was lost in the change of roles.
   std::optional<Follower> unsent_;
   std::optional<Wal> wal_;
+  std::optional<Erasure> erasure_;
   bool gated_on_mate_ = term_.standby.has_value();  // in the last turn
   replication::OutputGate gate_;
   replication::Barrier barrier_;

@@ -59,7 +59,7 @@ void Audit::CheckGating(const PrimaryRules& primary) const {
     HITLESS_RULE(OutputWaitsForTheNamedStandby, primary.gating_mate() == record().standby->incarnation);
   }
   HITLESS_RULE(OutputWaitsWhileAnAdmissionMayLand, primary.gating_mate() || !primary.swap_may_let_mate_promote());
-  HITLESS_RULE(NamedWalIsWritten, wal_ != record().wal.id || primary.wal() == wal_);
+  HITLESS_RULE(NamedWalIsWritten, wal_ != record().wal.id || primary.wal() == wal_ || primary.wal_revoked());
 }
 
 void Audit::CheckPromise() const {

@@ -14,19 +14,29 @@ constexpr Duration kForgetsDiskAfter = 60s;
 
 }  // namespace
 
-void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby) {
+void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby, bool mate_in_doubt) {
   if (named_id() != id_) OnVoided();
+  if (revoked() && (!has_standby || !CanSpare(has_standby))) revocation_ = Revocation::kWithNextWal;
   // A WAL that was needed during a rest is named, so it goes on when a standby returns.
   if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
   begun_ |= always() && !given_up();
   const Disk before = std::exchange(disk_, Judge(wal, has_standby));
+  if (to_be_struck() && has_standby && !mate_in_doubt && context_.arbiter.lost()) Revoke();
   if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
   context_.log.Write(
       Severity::kAlarm, "wal_awaited",
       "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
 }
 
+void WalDuty::Revoke() {
+  revocation_ = Revocation::kWithoutWal;
+  disk_ = Disk::kGood;
+  context_.log.Write(Severity::kAlarm, "wal_given_up",
+                     "The disk is full, failing or too slow. Erasing the WAL, to go on until the arbiter is back.");
+}
+
 void WalDuty::OnVoided() {
+  revocation_ = Revocation::kNone;
   id_ = named_id();
   begun_ = false;
   next_id_ = context_.random.Next();
@@ -42,14 +52,15 @@ void WalDuty::OnVoided() {
 
 WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_standby) {
   const Duration limit = context_.config.slow_wal;
-  const bool current = wal && wal->durable.id == id_;
+  const bool current = wal && wal->durable.id == (revoked() ? next_id_ : id_);
   const bool bad = current && (wal->failed || wal->delay > limit);
   const bool lags = lag_.Note(context_.watch.awake(), current && wal->delay > limit / kLaggingFraction, limit);
-  if ((bad || (lags && has_standby)) && CanSpare(has_standby)) return Disk::kToBeStruck;
+  if ((bad || (lags && has_standby)) && CanSpare(has_standby) && !revoked()) return Disk::kToBeStruck;
   return bad ? Disk::kAwaited : Disk::kGood;
 }
 
 std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
+  if (revoked()) return revocation_ == Revocation::kWithNextWal ? std::optional(next_id_) : std::nullopt;
   const bool needed = always() || begun_ || (!context_.config.single && !has_standby);
   const bool resting = CanSpare(has_standby) && given_up();
   if (!needed || resting) return std::nullopt;

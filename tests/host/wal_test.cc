@@ -55,6 +55,20 @@ TEST_F(WalTest, NextProcessRecoversWhatWasSynced) {
   EXPECT_EQ(Live(), (Contents{{9, "abc"}, {10, ""}}));
 }
 
+TEST_F(WalTest, RemovalsAreVouchedForOnlyIfNoneHasFailed) {
+  Live([](Wal& wal) { wal.Append(1, AsBytes("a"), 1); });
+  Live([](Wal& wal) {
+    wal.Remove(1, 2);
+    wal.SyncRemovals(2);
+  });
+  std::filesystem::create_directory(SegmentPath(folder_.path(), 2));  // which cannot be unlinked
+  Live([](Wal& wal) {
+    wal.Remove(2, 3);
+    wal.SyncRemovals(3);
+  });
+  EXPECT_EQ(synced_, (std::vector<uint64_t>{1, 2}));
+}
+
 TEST_F(WalTest, LogOfAVersionBeforeTheFirstStableOneIsRefusedAndLeftAlone) {
   folder_.Write("00000000000000000007.journal", "acknowledged");
   Wal wal(folder_.path(), 0, log_, {});

@@ -179,5 +179,69 @@ TEST_F(WalBesideItsStandby, IsSoonBackAfterEachOfManyHiccupsThatAreFarApart) {
   }
 }
 
+// No swap can strike the WAL from the record.
+class WalWithoutArbiter : public WalBesideItsStandby {
+ protected:
+  WalWithoutArbiter() {
+    pair.arbiter_away = true;
+    pair.RunFor(10s);
+  }
+  void FillDiskForAMoment() {
+    pair.disk_full = true;
+    ASSERT_TRUE(IsSackedWithin(100ms));
+    pair.disk_full = false;
+  }
+  pair::Reason ReasonAfterRestart() {
+    pair.Kill(Side::kA);
+    pair.arbiter_away = false;
+    pair.Start(Side::kA);
+    pair.RunFor(20s);
+    return pair.node(Side::kA).status().reading.record->reason;
+  }
+};
+
+TEST_F(WalWithoutArbiter, ThatIsFullStopsNothingAndIsBackWithTheArbiter) {
+  FillDiskForAMoment();
+  EXPECT_TRUE(pair.node(Side::kA).status().wal_given_up);
+  pair.arbiter_away = false;
+  pair.RunFor(5s);
+  pair.Kill(Side::kB);
+  EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed);
+}
+
+TEST_F(WalWithoutArbiter, ThatIsSlowCostsOneSync) {
+  pair.sync_takes = 1s;
+  ASSERT_TRUE(IsSackedWithin(1500ms));
+  EXPECT_TRUE(IsSackedWithin(50ms));
+}
+
+TEST_F(WalWithoutArbiter, ThatWasGivenUpIsNotResumed) {
+  FillDiskForAMoment();
+  pair.Kill(Side::kB);
+  EXPECT_NE(ReasonAfterRestart(), pair::Reason::kResumed);
+}
+
+TEST_F(WalWithoutArbiter, ThatMayStillBeOnTheDiskLetsNothingOut) {
+  pair.disk_hangs = true;
+  EXPECT_FALSE(IsSackedWithin(5s));
+  pair.arbiter_away = false;
+  EXPECT_TRUE(IsSackedWithin(5s));
+}
+
+TEST_F(WalWithoutArbiter, IsWrittenAgainWhenTheStandbyGoesTooAndNamedLater) {
+  FillDiskForAMoment();
+  pair.Kill(Side::kB);
+  EXPECT_TRUE(IsSackedWithin(1s));
+  EXPECT_EQ(pair.node(Side::kA).status().wal, WalState::kComplete);
+  pair.arbiter_away = false;
+  pair.RunFor(5s);
+  EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed);
+}
+
+TEST_F(WalWithoutArbiter, KnownBugThatHangsStopsNothing) {
+  pair.disk_hangs = true;
+  EXPECT_TRUE(IsSackedWithin(5s));
+}
+
 }  // namespace
 }  // namespace hitless::node

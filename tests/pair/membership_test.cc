@@ -281,7 +281,7 @@ TEST_F(LostRenewal, DoesNotKeepThePrimaryFromGoingOnInFailsafeMode) {
   EXPECT_FALSE(AWaitsForB());
 }
 
-TEST_F(LostRenewal, KnownBugDiskThatFailsMeanwhileDoesNotStopAPairThatHasItsStandby) {
+TEST_F(LostRenewal, DiskThatFailsMeanwhileDoesNotStopAPairThatHasItsStandby) {
   a_->disk_full = true;
   Run(3s);
   EXPECT_EQ(a_->membership.primary()->wal(), std::nullopt) << "all output waits for it";

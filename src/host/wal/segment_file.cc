@@ -11,17 +11,17 @@
 namespace hitless::host {
 namespace {
 
-absl::Status SyncFolder(const std::filesystem::path& path) {
-  const FileDescriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return folder.valid() && fsync(folder.get()) == 0 ? absl::OkStatus() : SystemError("sync " + path.string());
-}
-
 absl::Status Unreadable(const std::filesystem::path& path) {
   const int error = errno;
   return absl::DataLossError(SystemError("read " + path.string(), error).message());
 }
 
 }  // namespace
+
+absl::Status SyncFolder(const std::filesystem::path& path) {
+  const FileDescriptor folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return folder.valid() && fsync(folder.get()) == 0 ? absl::OkStatus() : SystemError("sync " + path.string());
+}
 
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t segment) {
   return folder / fmt::format("{:020}.wal", segment);

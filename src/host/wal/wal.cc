@@ -15,12 +15,9 @@ Wal::Wal(std::filesystem::path folder, int realtime_priority, EventLog& log, Rep
       log_(log),
       reports_(std::move(reports)),
       remover_("wal-remove",
-               [this](std::span<std::filesystem::path> paths) {
-                 for (const std::filesystem::path& path : paths) {
-                   if (unlink(path.c_str()) == 0 || errno == ENOENT) continue;
-                   log_.Write(Severity::kWarning, "wal_not_removed",
-                              std::string(SystemError("remove " + path.string()).message()));
-                 }
+               [this](std::span<Removal> removals) {
+                 for (const Removal& removal : removals)
+                   std::visit([this](const auto& each) { AsRemover(each); }, removal);
                }),
       writer_("wal", [this](std::span<Operation> operations) {
         for (const Operation& operation : operations) {
@@ -92,6 +89,18 @@ void Wal::Perform(const Removing& removing) {
     if (IsPrepared(*segment)) prepared_.reset();
     remover_.Push(SegmentPath(folder_, *segment));
   }
+}
+
+void Wal::AsRemover(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) == 0 || errno == ENOENT) return;
+  removal_failed_ = true;
+  log_.Write(Severity::kWarning, "wal_not_removed", std::string(SystemError("remove " + path.string()).message()));
+}
+
+void Wal::AsRemover(SyncingRemovals syncing) {
+  const absl::Status synced = SyncFolder(folder_);
+  if (!synced.ok()) log_.Write(Severity::kWarning, "wal_not_removed", std::string(synced.message()));
+  if (synced.ok() && !removal_failed_) reports_.synced({syncing.ticket});
 }
 
 void Wal::Sync() {

@@ -13,7 +13,7 @@ namespace hitless::host {
 // Whatever gathers during one sync shares the next.
 class Wal {
  public:
-  // Called on the WAL's thread.
+  // Called on the WAL's threads.
   struct Reports {
     std::function<void(std::vector<uint64_t> tickets)> synced;
     std::function<void(uint64_t segment, std::string why)> failed;
@@ -31,6 +31,7 @@ class Wal {
   void Append(uint64_t segment, ByteView bytes, uint64_t ticket);
   void Prepare(uint64_t segment) { writer_.Push(Preparing{segment}); }
   void Remove(uint64_t first_segment, uint64_t end_segment);
+  void SyncRemovals(uint64_t ticket) { writer_.Push(SyncingRemovals{ticket}); }
 
  private:
   struct Appending {
@@ -46,12 +47,19 @@ class Wal {
     uint64_t first;
     uint64_t end;
   };
-  using Operation = std::variant<Appending, Preparing, Growing, Removing>;
+  struct SyncingRemovals {
+    uint64_t ticket;
+  };
+  using Operation = std::variant<Appending, Preparing, Growing, Removing, SyncingRemovals>;
+  using Removal = std::variant<std::filesystem::path, SyncingRemovals>;
 
   void Perform(const Appending& appending);
   void Perform(const Preparing& preparing);
   void Perform(Growing);
   void Perform(const Removing& removing);
+  void Perform(SyncingRemovals syncing) { remover_.Push(syncing); }
+  void AsRemover(const std::filesystem::path& path);
+  void AsRemover(SyncingRemovals syncing);
   bool IsPrepared(uint64_t segment) const { return prepared_ && *segments_.rbegin() == segment; }
   void Sync();
   void Fail(const absl::Status& why);
@@ -69,8 +77,10 @@ class Wal {
   std::optional<PreparedSegment> prepared_;  // the last of `segments_`, until its first append
   std::vector<uint64_t> unsynced_tickets_;
 
+  bool removal_failed_ = false;  // the remover's own
+
   // Freeing a large file takes the kernel long enough to matter to a commit.
-  Worker<std::filesystem::path> remover_;
+  Worker<Removal> remover_;
   Worker<Operation> writer_;
 };
 

@@ -414,6 +414,10 @@ void Gateway::RemoveWal(uint64_t first_segment, uint64_t end_segment) {
   });
 }
 
+void Gateway::SyncWalRemovals(uint64_t ticket) {
+  Do(Effect::kWal, [=, this] { machine_.disk.SyncRemovals(ticket); });
+}
+
 void Gateway::OrderSpool(spool::Order order) {
   if (const auto* discard = std::get_if<spool::Discard>(&order))
     machine_.around.copies.OnDiscard(machine_, discard->id);

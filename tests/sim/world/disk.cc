@@ -39,6 +39,9 @@ void Disk::SyncLater() {
 void Disk::Complete(const Operation& operation) {
   if (operation.removal) {
     files_.erase(files_.lower_bound(operation.segment), files_.lower_bound(operation.end_segment));
+    if (operation.ticket == 0) return;
+    run_.Count("disk: revoked WAL erased");
+    writer_.on_synced(operation.ticket);
     return;
   }
   if (operation.preparation) {

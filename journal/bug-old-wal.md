@@ -1,6 +1,6 @@
 # After an old WAL, things vanished without a word
 
-Review: B11. Status: mended.
+Review: B11. Status: partly mended.
 
 A WAL that has lost its last second looks like one whose machine lost power a second earlier. What it forgot cannot be brought back. But we claimed more than we knew, in five ways.
 
@@ -22,5 +22,7 @@ The first new send may wait one more round trip, or 16 for a peer that lists no 
 **What nobody can know.** The notice cannot say *what* is missing, and it comes after honest restarts too. A forgotten message that its peer sends again is still not flagged by itself.
 
 Nor can anybody know of a forgotten send that is still in the network. If it outlasts the whole restart, and reaches the peer after that has answered our question, its TSN is used twice, and one of the two messages
-is lost. 2 of 12,000 `rollback` seeds did that, with packets delayed by seconds, so the simulator now drops such DATA. It is in neither the WAL nor the peer, SCTP cannot skip a TSN, and what the gateway sees is
-the same as after an honest restart. So no test of the gateway can tell the two apart. The only cure is to send nothing new for a packet's longest life after each restart, as TCP's quiet time does, and peers would give up meanwhile.
+is lost. 2 of 12,000 `rollback` seeds did that, with packets delayed by seconds, so the simulator now drops such DATA. [That bug](bug-forgotten-send-takes-a-tsn.md) is open.
+
+Attacked: each version resumed the other's WAL in turn, under either library. The Python package of c223497 failed on the new event with this library (`KeyError: 14`), and lost that batch of events.
+Now a program whose `hitless_options` is of the earlier size does not get it: `test_a_program_that_was_built_before_the_notice_does_not_get_it`.

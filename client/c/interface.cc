@@ -11,6 +11,7 @@ using namespace hitless::client;
 
 struct hitless_client {
   std::unique_ptr<Client> client;
+  bool knows_wal_resumed = false;  // An earlier program may fail on a type of event that its header lacks.
   std::vector<Event> events;
   FlatEvents flat;
 };
@@ -78,7 +79,9 @@ hitless_client* hitless_open(const hitless_options* options, char* error, size_t
   if (options->size == sizeof *options || options->size == offsetof(hitless_options, pair)) {
     hitless_options whole{};
     std::memcpy(&whole, options, options->size);
-    if (auto client = Client::Open(ToOptions(whole), reason)) return new hitless_client{std::move(client)};
+    if (auto client = Client::Open(ToOptions(whole), reason)) {
+      return new hitless_client{std::move(client), options->size > offsetof(hitless_options, pair)};
+    }
   }
   std::snprintf(error, error_size, "%s", reason.c_str());
   return nullptr;
@@ -87,7 +90,10 @@ hitless_client* hitless_open(const hitless_options* options, char* error, size_t
 void hitless_close(hitless_client* client) { delete client; }
 
 size_t hitless_receive(hitless_client* client, size_t limit, int timeout_ms) {
-  client->client->Receive(client->events, ToTimeout(timeout_ms), limit);
+  const auto is_unknown = [&](const Event& event) { return !client->knows_wal_resumed && event.As<WalResumed>(); };
+  do {
+    client->client->Receive(client->events, ToTimeout(timeout_ms), limit);
+  } while (std::erase_if(client->events, is_unknown) > 0 && client->events.empty());
   client->flat.Assign(client->events);
   return client->events.size();
 }

@@ -58,6 +58,16 @@ TEST_F(OnProbation, SackFromBeforeTheFailureLetsNoNewSendOut) {
   EXPECT_TRUE(condemned());
 }
 
+// A forgotten send has outlived the restart in the network, and reaches the peer just before the new one.
+TEST_F(OnProbation, KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
+  ResumeWithSendsProven();
+  Send(1);
+  peer.Take();
+  question = peer.gateway_initial_tsn;  // The peer lists the new send as a duplicate.
+  Answer(1);
+  EXPECT_TRUE(condemned() || !inbox().failed_sends.empty());
+}
+
 TEST_F(OnProbation, PeerThatListsNoDuplicatesIsBelievedAfterManySacks) {
   Resume();
   Send(1);

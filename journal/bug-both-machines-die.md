@@ -26,4 +26,4 @@ goes on once the erasure is durable. A WAL that it needs meanwhile has the next 
 Letting the standby remember that the WAL is stale is not safe. If the standby is then dead or unheard, the restarted primary finds the same disk and the same record as when both machines die at once, and there it must resume.
 We chose the stall over the wrong answer.
 
-Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message, but `held-down` passed its stall limit.
+Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s.

@@ -17,3 +17,5 @@ Review: B14. Status: partly mended.
 Nothing limits spools, so they can fill the disk. A lone primary then confirms no owner, and only an owner can read and release a spool. Traffic stops, and nothing is lost. The way out is
 `hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugSpoolThatFillsTheDiskCanBeRead` shows it. We tried no fix. Refusing to write a spool would risk its messages.
 A reserve that is freed when the WAL fails would have to hold `wal.slack` and twice the state, for as long as the spool is read.
+
+Attacked: only read. To let a twin read a spool unconfirmed would let both twins read it, so that was not built.

@@ -19,4 +19,5 @@ While the primary's disk is given up, its standby keeps whatever old WAL it has.
 
 **Not tried.** Waiting for the successor's whole WAL would be simpler, but a takeover would then take as long as writing the backlog.
 
-Attacked: the simulator ran with `wal.always` in every seed, with spares, races and stops, and found nothing.
+Attacked: the simulator ran with `wal.always` in every seed, with spares, races and stops, and found nothing. Nor did the rig, with up to three changes of role just before both machines died.
+Beside c223497, in either role, such deaths still lost 17 to 1,336 messages, and the application was told.

@@ -12,5 +12,16 @@ Review: B61. Status: partly mended.
 
 **Cost.** "Protected" comes a round of probes later, and stays away for up to 10 s after a missed peer has left for good.
 
-**Still open, and not attempted.** A port that loses under a quarter of its packets is never reported: `Covering.KnownBugPortThatLosesAFifthIsReported`. The other limits of detection in
-[the known issues](../docs/known-issues.md#half-dead-machines-and-protection) have no test: random loss that misses the probes, peers beyond the first 1,024, collisions in the set of failing peers, and a standby that is held down.
+Attacked: with churn, 14 of 500 `ports` seeds still said "protected", where 218 of 1,000 had. One cause is mended: a node that reached no peer at all forgot so with the last association (`ThatLosesEverythingStaysCutOffForAWhile*`).
+In the harsher class `churn` that took the failures only from 55 to 49 of 800. We did not trace the rest.
+
+**Still open.** None of the last five has had an attempt.
+
+| the pair may say "protected" | expected to fail |
+| --- | --- |
+| behind a bad port, while associations last for under a second | `sim.keeps_its_verdict_on_a_port_amid_churn` |
+| for seconds, while random loss misses the probes (W10) | `Covering.KnownBugPortThatLosesHalfIsReportedWithinTwoSeconds` |
+| while a port loses under a quarter (W11) | `Covering.KnownBugPortThatLosesAFifthIsReported` |
+| though one machine misses a peer beyond the first 1,024 (W14) | `ManyPeers.KnownBugOneBeyondTheFirst1024IsProbedToo` |
+| though one machine misses a peer, while dozens of others are down (W15) | `Comparison.KnownBugPeersThatAreDownHideNoOtherThatOnlyTheMateReaches` |
+| or miss the primary's loss, while the standby is held down (W17) | `Covering.KnownBugLossIsReportedWhileTheMateIsHeldDown` |

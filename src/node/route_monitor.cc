@@ -10,8 +10,6 @@ using pair::Health;
 constexpr Duration kBetweenSteps = 12ms;
 constexpr Duration kBetweenHints = 1s;
 constexpr Duration kEvidenceLasts = 1s;  // as between two routine probes
-// A peer whose only association has ended is likely to open another, through the same broken port.
-constexpr Duration kVerdictOutlastsPeer = 10s;
 // By then a broken port has a verdict against it.
 constexpr Duration kLongestWaitForProof = 1s;
 constexpr size_t kAssociationsPerStep = 64;
@@ -56,7 +54,7 @@ void RouteMonitor::LookForProof(const pair::Coverage& mate) {
 bool RouteMonitor::IsOfInterest(const Peer& peer) const {
   if (peer.seen_in_pass + 1 >= pass_) return true;
   const auto is_suspect = [](const Address& address) { return address.comparison.is_losing(); };
-  return context_.watch.AwakeSince(peer.seen_at) < kVerdictOutlastsPeer &&
+  return context_.watch.AwakeSince(peer.seen_at) < pair::kVerdictOutlastsPeer &&
          (peer.comparison.is_losing() || std::ranges::any_of(peer.addresses, is_suspect));
 }
 

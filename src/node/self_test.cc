@@ -27,6 +27,7 @@ void SelfTest::Step(const sctp::Store& store, bool reads_packets, bool reads_req
   reads_requests_ = reads_packets && reads_requests;
   const bool has_established = prober_.Survey(store);
   if (!std::exchange(has_established_, has_established) && has_established) context_.reachability.ProbeNow();
+  if (has_established) had_established_at_ = context_.watch.awake();
   FollowRecord();
   CallWitnesses();
   tests_peers() ? TestPeers(store) : context_.reachability.Suspend();
@@ -92,7 +93,7 @@ void SelfTest::TestPeers(const sctp::Store& store) {
   if (peers == 0) return;
   const bool insist = context_.membership.witnesses().in_doubt() || reachability.long_overdue();
   const std::span<const sctp::Datagram> probes = prober_.Ask(store, peers, context_.watch.now(), insist);
-  if (probes.empty()) return reachability.OnNobodyToAsk();
+  if (probes.empty()) return reachability.OnNobodyToAsk(context_.watch.AwakeSince(had_established_at_));
   if (!can_probe) return;  // They count as unanswered.
   // A lone peer is asked several times, or a few lost packets in a row would pass for a cut.
   const size_t packets = std::max(peers, probes.size());

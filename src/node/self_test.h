@@ -67,6 +67,7 @@ class SelfTest {
   bool reads_packets_ = true;
   bool reads_requests_ = true;
   bool could_probe_ = false;
+  AwakeTime had_established_at_ = kLongAgoAwake;
   bool has_established_ = false;
   bool mate_heard_segment_ = false;
   Instant witnesses_called_at_ = kLongAgo;

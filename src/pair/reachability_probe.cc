@@ -84,8 +84,8 @@ void ReachabilityProbe::OnAnswer(Instant asked_at) {
   Suspend();
 }
 
-void ReachabilityProbe::OnNobodyToAsk() {
-  reach_ = Reach::kNobodyAnswers;
+void ReachabilityProbe::OnNobodyToAsk(Duration since_association) {
+  if (reach_ != Reach::kCutOff || since_association >= kVerdictOutlastsPeer) reach_ = Reach::kNobodyAnswers;
   Suspend();
 }
 

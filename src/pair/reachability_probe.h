@@ -7,6 +7,9 @@
 
 namespace hitless::pair {
 
+// A peer whose only association has ended is likely to open another, through the same broken port.
+inline constexpr Duration kVerdictOutlastsPeer = 10s;
+
 // Finds out whether this machine has lost the peers' network while its mate has not. It is the same on both.
 //
 // A cut can be silent, and can be in one direction only, so nothing counts but the answer to a probe. When one is
@@ -25,7 +28,7 @@ class ReachabilityProbe {
   void Forget() { reach_ = Reach::kUntested; }
 
   void OnAnswer(Instant asked_at);
-  void OnNobodyToAsk();
+  void OnNobodyToAsk(Duration since_association);
   // A checked packet has come straight from a peer.
   void OnPacket();
   // With shadowing both nodes get every packet, and the standby answers none. One that only it gets is a warning.

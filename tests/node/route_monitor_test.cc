@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "small_pair.h"
@@ -75,6 +76,19 @@ TEST_F(StandbyWithBrokenPort, DoesNotPassForSoundWhenThePeerReopensItsAssociatio
   EXPECT_TRUE(IsEverProtected(500ms));
 }
 
+TEST_F(StandbyWithBrokenPort, ThatLosesEverythingStaysCutOffForAWhileAfterTheLastAssociation) {
+  broken_ = false;
+  ASSERT_TRUE(IsEverProtected(2s));
+  mute_ = {false, true};
+  const auto is_cut_off = [&] { return pair_.node(Side::kA).status().flaws.Has(pair::Flaw::kStandbyPeers); };
+  for (int turns = 0; turns < 500 && !is_cut_off(); ++turns) IsEverProtected(8ms);
+  ASSERT_TRUE(is_cut_off());
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  IsEverProtected(1s);
+  EXPECT_TRUE(is_cut_off());
+  EXPECT_TRUE(IsEverProtected(10s)) << "it has left for good";
+}
+
 // A successor that is behind with its input does not probe, so it has no answers to show either.
 TEST_F(StandbyWithBrokenPort, PrimaryThatWasCutOffDoesNotPassForSoundByGivingWay) {
   broken_ = false;
@@ -92,6 +106,23 @@ TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {
   HaveItDropped();
   broken_ = false;
   EXPECT_TRUE(IsEverProtected(500ms));
+}
+
+// journal/bug-forgotten-verdicts.md
+TEST(ManyPeers, KnownBugOneBeyondTheFirst1024IsProbedToo) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  for (int number = 0; number <= 1024; ++number) {
+    pair.peer = *IpAddress::Parse(fmt::format("10.8.{}.{}", number / 200, 1 + number % 200));
+    ASSERT_TRUE(pair.Open(Side::kA));
+  }
+  bool probed = false;
+  pair.on_packet = [&](Side, const sim::Packet& packet) {
+    probed |= pair.last_destination == pair.peer && packet.Has(sim::ChunkType::kHeartbeat) &&
+              packet.chunks.front().value.size() > 600;
+  };
+  pair.RunFor(5s);
+  EXPECT_TRUE(probed);
 }
 
 }  // namespace

@@ -29,13 +29,14 @@ class Covering : public testing::Test {
   void Run(Duration duration) {
     for (const Instant end = watch_.now() + duration; watch_.now() < end; watch_.Advance(watch_.now() + 4ms)) {
       Step(ours_, mates_.coverage);
-      Step(mates_, ours_.coverage);
+      if (mate_probes_) Step(mates_, ours_.coverage);
     }
   }
 
   Watch watch_{Instant{} + 1h, 4ms};
   Tester ours_{watch_};
   Tester mates_{watch_};
+  bool mate_probes_ = true;
 
  private:
   void Step(Tester& tester, const Coverage& mate) {
@@ -112,6 +113,36 @@ TEST_F(Covering, KnownBugPortThatLosesAFifthIsReported) {
     reported |= ours_.coverage.has_fault();
   }
   EXPECT_TRUE(reported);
+}
+
+// Its routine probe of an idle peer gets through three times in a row, as one time in eight it does.
+TEST_F(Covering, KnownBugPortThatLosesHalfIsReportedWithinTwoSeconds) {
+  ours_.is_answered = [count = 0](bool) mutable { return ++count <= 3 || count % 2 != 0; };
+  Run(2s);
+  EXPECT_TRUE(ours_.coverage.has_fault());
+}
+
+TEST(Comparison, KnownBugPeersThatAreDownHideNoOtherThatOnlyTheMateReaches) {
+  const auto peer = [](int number) { return *IpAddress::Parse("10.0." + std::to_string(number) + ".7"); };
+  Coverage mate{.testing = true};
+  for (int down = 0; down < 40; ++down)
+    Comparison(Comparison::Subject::kPeer, peer(down)).FillIn(Health::kSilent, mate);
+  int hidden = 0;
+  for (int missed = 40; missed < 250; ++missed) {
+    Comparison comparison(Comparison::Subject::kPeer, peer(missed));
+    for (int round = 0; round < 20; ++round) comparison.OnRound(Health::kSilent, mate);
+    hidden += !comparison.worse();
+  }
+  EXPECT_EQ(hidden, 0);
+}
+
+// The standby cannot probe while the primary keeps its address, so it has no counts to show.
+TEST_F(Covering, KnownBugLossIsReportedWhileTheMateIsHeldDown) {
+  ours_.is_answered = LosesOneIn(2);
+  mate_probes_ = false;
+  ours_.trial.Suspect();
+  Run(5s);
+  EXPECT_TRUE(ours_.coverage.has_fault());
 }
 
 TEST_F(Covering, OneLostProbeDoesNotBringBackAVerdictThatAnAnswerHasEnded) {

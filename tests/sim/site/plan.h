@@ -18,6 +18,7 @@ enum class Class : uint8_t {
   kCuts,      // drawn as kSingle, with the cuts that the seed numbers, and impatient peers; only on request
   kSplits,    // drawn as kCuts, where only witnesses can tell the sound node, amid churn; only on request
   kPorts,     // drawn as kCuts, with a port to the peers that half works; only on request
+  kChurn,     // drawn as kPorts, with associations that last for under a second; only on request
   kSpares,    // drawn as kSingle or kMultiple, with a third machine as a spare, and long faults; only on request
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
   kCrews,     // drawn as kMultiple or kRaces, with workers; only on request

@@ -14,4 +14,4 @@ Review: B68. Status: partly mended.
 
 **Still open,** and not tried.
 - A standby that misses one peer gets its first trial after 2 s, which can meet that peer's second timeout: 6.4 s was seen. `StandbysAddress.KnownBugIsNotLentAgainWhileAMissedPeerMayStillBeBackingOff` shows it. The cure is to test the port without lending it the address.
-- Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. `test_promises_are_kept[narrow-way-1]` is its test, which is not run, since it needs real time.
+- Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. `test_promises_are_kept[narrow-way-1]` is its test, which is not run, since it needs real time. In it that peer waited for all 6 s of the fault.

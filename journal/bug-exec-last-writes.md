@@ -13,6 +13,7 @@ and an association for which it is too small is aborted.
 **Tests.** `tests/exec_pair/test_writes.py`, and `test_under_load.py`.
 
 **Cost.** osmo-stp relays 1,600 to 2,300 messages a second, against 41,000 to 70,000 with `--write-behind` (`measure_stp.py`, windows of 64 to 4,096, five cores, one run each).
+Three later runs, on a host whose other cores were busy, gave 170 to 880, against 8,000 to 52,000 in one with `--write-behind`.
 A send that must not block waits through a takeover. `hitless-drill --exec` gives `--write-behind`, since one thread could not keep its rates.
 
 **What failed.** The reserve was first opened at SIGTERM. A program with a backlog used it all up, and the next restart lost an answer: the test under load found that in one run of five. It now opens only once the backlog is withheld.

@@ -6,6 +6,7 @@
 #include "base/names.h"
 #include "base/random.h"
 #include "pair/config.h"
+#include "pair/heartbeat.h"
 #include "pair/record.h"
 #include "sctp/types/datagram.h"
 #include "spool/orders.h"
@@ -40,6 +41,9 @@ class Environment : public EventLog, public Random {
   virtual void Send(ConnectionId connection, ByteView bytes) = 0;
   virtual size_t Backlog(ConnectionId connection) = 0;  // bytes that wait for room to be sent
   virtual void Close(ConnectionId connection) = 0;      // after one try to write them; the node is not told
+
+  // For the operator's hook, which must hear of a role however short it is.
+  virtual void ReportRole(pair::Role) {}
 
   virtual void AskArbiter(const pair::ArbiterRequest& request) = 0;
 

@@ -165,6 +165,7 @@ void Node::DiscardState() {
 
 void Node::AnnounceRole(Role former) {
   ++context_.counters.role_changes;
+  context_.environment.ReportRole(role());
   const std::optional<pair::Record>& record = context_.arbiter.record();
   const std::string epoch =
       record ? fmt::format(" Epoch {} began with {}.", record->epoch.value, Explain(record->reason)) : "";

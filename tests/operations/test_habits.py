@@ -30,6 +30,24 @@ def test_sighup_reloads_or_names_the_key_that_needs_a_restart_and_the_log_level_
     assert site.a.status()["epoch"] == 1
 
 
+def test_hook_hears_even_a_role_that_ends_within_a_turn(make_site):
+    site = make_site()
+    site.a.config.write_text(
+        """on_role_change = ["sh", "-c", 'echo "$1 $2" >> roles', "hook"]
+        pair = "site"
+        node = "a"
+        key_file = "pair.key"
+        state_dir = "state"
+        run_dir = "run"
+        nodes.a = { service = "192.0.2.1/24", management = "203.0.113.1" }"""
+    )
+    site.a.start()
+    eventually(lambda: site.a.status().get("role") == "primary")
+    site.a.process.terminate()
+    site.a.process.wait()
+    assert (site.folder / "roles").read_text().splitlines()[:2] == ["joining stopped", "primary joining"]
+
+
 def test_machine_in_maintenance_serves_only_while_it_must_and_the_hook_hears_each_role(make_site):
     site = make_site()
     put_first(site.a, """on_role_change = ["sh", "-c", 'echo "$@" >> roles', "hook"]""")

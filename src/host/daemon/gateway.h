@@ -36,6 +36,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
     Dispose(std::exchange(arbiter_, std::move(arbiter)));
   }
 
+  void WatchRole(std::function<void(node::Role)> on_role) { on_role_ = std::move(on_role); }
+
   node::Node& node() { return node_; }
   PeerNetwork& peers() { return peers_; }
   Acceptor& acceptor() { return connections_.acceptor(); }  // for any thread
@@ -64,6 +66,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }
   transport::Quality Measure(ConnectionId connection) override { return connections_.Measure(connection); }
   void Close(ConnectionId connection) override { connections_.Close(connection); }
+  void ReportRole(node::Role role) override { on_role_(role); }
   void AskArbiter(const pair::ArbiterRequest& request) override;
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void PrepareWal(uint64_t segment) override { wal_.Prepare(segment); }
@@ -100,6 +103,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   std::unique_ptr<kernel::Kernel> kernel_;
   SideAddresses side_addresses_;
   std::unique_ptr<DeathWatch> death_watch_;
+  std::function<void(node::Role)> on_role_ = [](node::Role) {};
   node::Node node_;
 };
 

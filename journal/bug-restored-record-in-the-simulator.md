@@ -16,3 +16,4 @@ Had B then lost power too, the messages would have gone with the two memories. T
 stricter, because a wiped arbiter no longer turns it off.
 
 **Test.** That seed fails at c223497, and passes with only this change. It is not in `make test`, since a seed gives another run after any change to the product.
+`SimulatedArbiter.*` is: both cases fail if the rule reads the arbiter's present record.

@@ -4,7 +4,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 
 - **B12:** it is part of that bug of the review. The entry that has `Review: B12` says whether that is mended: `grep -l 'Review:.*B12\b' journal/bug-*.md`.
 - **Impossible,** or **no promise** is broken: the reason follows. These are arguments, and no fix was tried.
-- **Uncovered:** it breaks a promise, or may, and belongs to no bug of the review. It has no test unless the row names one.
+- **Open,** or **mended:** it belongs to no bug of the review, and has an entry and a test of its own.
 
 ## Confirmed data is lost
 
@@ -24,16 +24,16 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | L12 | The 33rd abandoned catch-up frees a partial copy. | B12 |
 | L13 | An old copy is freed before a commit is synced. | B12 |
 | L14 | A message that is split between two copies is in neither spool. | B12 |
-| L15 | A lone primary that is cut off SACKs on after its lineage has ended, and may then lose its disk. | **Uncovered.** It could stop before `cold_start_after_ms`, at the price of stopping whenever it has neither mate nor arbiter |
+| L15 | A lone primary that is cut off SACKs on after its lineage has ended, and may then lose its disk. | Impossible. Its memory and its disk are the only copies, as in L2. It cannot tell its isolation from the loss of its mate and the arbiter, in which it must go on, and the application has had `Lost` |
 | L16 | A crash while the WAL fills ends the associations. | No promise: it takes two failures, and the messages are spooled |
 | L17 | After a total loss a new instance cannot list its predecessor's sends. | Impossible: every copy of the list is gone. It gets `fresh` |
-| L18 | A bit that flips in a held payload is delivered. | **Uncovered.** A checksum kept from the packet onwards would find most; without one it is left to ECC |
+| L18 | A bit that flips in a held payload is delivered. | No promise: the promises are about machines that stop, and a bit can flip before any checksum is taken, or in the code. The machines need ECC memory, and deployment.md says so |
 | L19 | Under `hitless exec`, last reads and writes die with the program or its machine. | B47 |
 | L20 | A program that sleeps for 30 ms is taken to have finished. | B47 |
 | L21 | A Diameter relay loses the answers in flight. | No promise: the table of requests is the program's own |
 | L22 | A write fails after the end of file, untold. | B47 |
 | L23 | A worker's plain send is lost when another comes. | B30 |
-| L24 | A library from before d92880b can have a request acknowledged in vain. | **Uncovered.** The gateway could refuse such a library |
+| L24 | A library from before d92880b can have a request acknowledged in vain. | No promise: no release has such a library. That of 1.0.0 has the fix, and that of 0.1.0 speaks an earlier protocol, which is refused |
 | L25 | A WAL without its last entries passes for whole. | B10 |
 | L26 | A late packet defeats the probation. | B11 |
 
@@ -51,13 +51,13 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | W9 | A close that the peer gave up is reported as graceful. | Impossible: the packets are the same, and all was acknowledged |
 | W10 to W15, W17 | "Protected" is said of a port that is broken, lossy, forgotten or not probed. | B61 |
 | W16 | A removed fence is no flaw. | B59 |
-| W18 | "Protected" is said for a second after the arbiter was wiped. | Impossible to know before the next read. **Uncovered:** a crash in that second ends the lineage beside a whole standby |
+| W18 | "Protected" is said for a second after the arbiter was wiped. | Impossible to know before the next read. With the record and the primary both gone, the standby cannot know that it was not dropped, and two failures excuse the restart |
 | W19 | "Unprotected" is said of a sound pair. | No promise: it errs on the safe side |
-| W20 | `status` trusts routes that the router may have refused. | **Uncovered.** Only a trial of the mate's address would show it |
-| W21 | A stock Linux peer is shown as exposed, and a truly exposed one late. | Impossible for the first: a peer's timers cannot be seen. **Uncovered** for the second |
+| W20 | `status` trusts routes that the router may have refused. | [Open](bug-routes-taken-on-trust.md) |
+| W21 | A stock Linux peer is shown as exposed, and a truly exposed one late. | Impossible for the first: a peer's timers cannot be seen. The second is [open](bug-exposed-too-late.md) |
 | W22 | `PathChanged` is missing, and `Answered` goes to the wrong worker. | No promise: the guide says both |
-| W23 | A spare is named for two sides. | **Uncovered.** It heals after `vacant_after_ms`, but spares.md says "never" |
-| W24 | The role hook misses a short role, or a kill. | **Uncovered.** operations.md says "at each change" |
+| W23 | A spare is named for two sides. | [Open](bug-spare-claims-in-vain.md) |
+| W24 | The role hook misses a short role, or a kill. | The first is [mended](bug-hook-misses-a-short-role.md). No promise for the second: `stopped` follows only an orderly stop |
 | W25 | A duplicated COOKIE ECHO reopens a dial that we aborted. | No promise: nothing was accepted on it |
 | W26 | An arbiter that is restored without `--new-identity` is believed. | B11 |
 
@@ -72,7 +72,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | E6 | An association that opened during one fault is aborted at the next. | B71 |
 | E7 | A way that drops large packets ends in an ABORT. | B68 |
 | E8 | A dial whose answers are all lost ends in an ABORT. | No promise: RFC 9260, 5.1 prescribes it, and the application never had it |
-| E9 | With several cuts of one machine the wrong node wins: with no known peer, a firewall on port 9, or distant peers. | **Uncovered** |
+| E9 | With several cuts of one machine the wrong node wins: with no known peer, a firewall on port 9, or distant peers. | [Open](bug-wrong-node-wins.md) |
 | E10 | The arbiter and then the primary: traffic stops. | Impossible: a standby in failsafe mode cannot know that it has everything |
 | E11 | The arbiter and the standby within a second: traffic stops. | Impossible: the primary cannot tell that from being deposed |
 | E12, E13 | A full disk keeps spools from being read, and spools can fill it. | B14 |
@@ -83,11 +83,11 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | E20 | The library ends a lineage that was revived. | No promise: it takes three faults, and is reported |
 | E21, E22 | A site that goes dark slowly, or a slow election of etcd's, costs associations. | No promise at the default timers: a site is many machines. deployment.md has the settings |
 | E23 | With spares, two nodes that hear nobody meet again only through the arbiter. | No promise: two failures, and nothing is lost |
-| E24 | A spare whose gateway cannot start keeps a good one out. | **Uncovered** |
+| E24 | A spare whose gateway cannot start keeps a good one out. | [Open](bug-spare-claims-in-vain.md) |
 | E25 | Slow BGP, or a link of 75 ms, never becomes protected. | No promise: the pair says so |
 | E26 | A second machine with a live node's addresses may cause a takeover. | Impossible to prevent from here. It is hitless |
 | E27 | An INIT between the same ports is refused; an address taken out of `service` strands its associations. | No promise for the first. B57 for the second |
-| E28 | Fragmented memory, or two copies, can pass the stated limit. | **Uncovered.** It is a matter of sizing until the kernel kills the process |
+| E28 | Fragmented memory, or two copies, can pass the stated limit. | [Open](bug-fragmented-memory.md) |
 | E29 | A successor freeDiameterd looks restarted, and may reject data. | B47 |
 | E30 | Without the fence a woken primary sends one old batch. | Impossible in user space. To the peer they are duplicates |
 | E31 | A lone primary that wakes claims its successor's addresses. | B8 |
@@ -107,7 +107,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | S12 | A saturated machine stalls for minutes. | B74 |
 | S13 | 128,000 associations stall for 3.1 to 7.7 s. | No promise: the rated load is 2,000 |
 | S14 | A stopped reader's backlog takes seconds to drain. | No promise: that wait is the reader's own |
-| S16 | An uplink that fails before BFD is up takes 3 s. | **Uncovered,** if the pair says "protected" by then |
+| S16 | An uplink that fails before BFD is up takes 3 s. | [Open](bug-routes-taken-on-trust.md) |
 | S17 | A successor freeDiameterd waits up to 4 s of its own accord. | No promise: it is the program's failure and timer. B80 has its test |
 | S19 | A stock peer waited 3.1 s at a standby's trial. | B68 |
 
@@ -125,7 +125,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | X8 | Peers may be able to read the status. | B28 |
 | X9 | Only the library limits a peer's `send_memory`. | B24 |
 | X10 | `packet_rings` passes by the firewall. | No promise: it is off, and says so. B26 has its reload |
-| X11 | Blocks end with the lineage, and maintenance with the disk. | No promise: operations.md says so of blocks. **Uncovered** for maintenance, which ends without a word |
+| X11 | Blocks end with the lineage, and maintenance with the disk. | No promise: operations.md says so of blocks, and promises maintenance through restarts and reboots, but not on a new disk |
 
 ## Seen, and never traced
 
@@ -137,5 +137,5 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | U5 to U9 | Stalls in `many-associations`, `workers`, `lossy-link`, `two-sites` and on busy cores. | B76 |
 | U10 | A run at 500,000 messages/s fell a second behind. | No promise: that is speed, far above the rated load |
 | U11 | Three workloads missed their own limits, by up to 0.2 s. | No promise: all were within 3 s |
-| U12, U14 | Failures of seeds, and five missed sends, that ceased before they were traced. | **Uncovered.** They were of the design before the spool, and no later run has shown them |
-| U13 | A dropped standby had not caught up after 52 s. | **Uncovered.** Likely causes were mended |
+| U12, U14 | Failures of seeds, and five missed sends, that ceased before they were traced. | Nothing is left to trace: they were of the salvage that the spool replaced. The simulator still draws those faults, and 3,500 new `rollback` seeds pass. That is no proof |
+| U13 | A dropped standby had not caught up after 52 s. | Nothing is left to trace, and its likely causes were mended. `sim.rejoins_by_difference` and the drills' `redundant_s` would show it again. That is no proof |

@@ -84,6 +84,18 @@ TEST(Allocator, WhatOneSizeFreesServesAnotherAtOnce) {
   });
 }
 
+TEST(Allocator, KnownBugAFewPayloadsThatStayDoNotPinTheMemoryOfAllTheirSize) {
+  InFreshProcess([] {
+    const size_t before = Resident();
+    std::vector<Payload> small = Fill(250);
+    for (size_t index = 0; index < small.size(); ++index) {
+      if (index % 32 != 0) small[index] = Payload();
+    }
+    const std::vector<Payload> large = Fill(1444);
+    return Resident() - before <= kHeld * 3 / 2;
+  });
+}
+
 TEST(Allocator, AssemblingMessagesWhoseFragmentsCameMingledTakesNoMoreMemory) {
   InFreshProcess([] {
     constexpr uint64_t kFragments = 100;

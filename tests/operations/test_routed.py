@@ -1,7 +1,9 @@
 """A routed site, from `hitless init` to the router's table."""
 
+import re
 import signal
 import sys
+import time
 
 import pytest
 from rig import OFFICE, await_protection, eventually
@@ -44,6 +46,36 @@ def test_routes_last_only_while_a_gateway_serves_and_doctor_knows_each_step(make
     eventually(lambda: next_hops() == {})
     stranger = site.b.host.run("curl", "--noproxy", "*", "-m", 0.3, "--interface", "127.0.0.2", "127.0.0.1:7414", "-v")
     assert "Trying" in stranger.stderr and "Connected" not in stranger.stderr
+
+
+def start_with_router(make_site, router):
+    site = make_site(steering="adoption", peers=ROUTED)
+    site.start()
+    for gateway in (site.a, site.b):
+        start_bird(gateway.host, gateway.config.parent)
+    (site.folder / "bird.conf").write_text(router)
+    start_bird(site.office, site.folder)
+    eventually(lambda: len(site.office.shell("ip route show proto bird").splitlines()) == 2)
+    return site
+
+
+def assert_stays_unprotected(site):
+    time.sleep(2)
+    with pytest.raises(AssertionError):
+        await_protection(site.a)
+
+
+@pytest.mark.xfail(reason="the gateway cannot see which routes the router has taken")
+def test_pair_is_not_protected_if_the_router_refuses_each_machine_its_mates_address(make_site):
+    router = ROUTER.replace("import all", "import where net = 10.9.0.1/32", 1)
+    site = start_with_router(make_site, router.replace("import all", "import where net = 10.9.0.2/32"))
+    assert_stays_unprotected(site)
+
+
+@pytest.mark.xfail(reason="the verdict does not wait for BFD")
+def test_pair_is_not_protected_until_bfd_is_up(make_site):
+    site = start_with_router(make_site, re.sub(r"protocol bfd.*|bfd;", "", ROUTER))
+    assert_stays_unprotected(site)
 
 
 # It opens a session with what stands for bird, runs its arguments, and says whether it can then still write.

@@ -34,3 +34,11 @@ def test_one_spare_serves_one_pair_and_then_the_other_when_the_first_machine_tak
     assert returned.status()["held_by"] == {}
     eventually(lambda: fleet.spare_states() == {"spare0": "/".join(unlucky)})
     eventually(lambda: [each["health"] for each in fleet.ask()] == ["protected"] * 2)
+
+
+@pytest.mark.xfail(reason="a spare finds out only after its claim that it cannot start")
+def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):
+    (fleet.folder / "spare0/pairs/pair0/hitless.toml").write_text("spoilt")
+    fleet.power_off(("pair0", "b"))
+    eventually(lambda: fleet.claims() or " no_spare: " in (fleet.folder / "log").read_text(), seconds=15)
+    assert fleet.claims() == {}

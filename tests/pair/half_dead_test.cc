@@ -51,6 +51,29 @@ TEST_F(Pair, OfTwoNodesThatLoseEachOtherTheOneWithPeersWins) {
   EXPECT_EQ(world_.store.record->primary, b_->membership.self());
 }
 
+// The primary has lost the link, the management network and its peers, but has a third way to the arbiter.
+class CutOffPrimary : public Pair {
+ protected:
+  Side Winner() {
+    a_->heard = b_->heard = false;
+    Run(1s);
+    return world_.store.record->primary.side;
+  }
+};
+
+TEST_F(CutOffPrimary, LosesToAStandbyWhosePeersAreNear) {
+  a_->peers_answer = false;
+  b_->peers_answer = true;
+  EXPECT_EQ(Winner(), Side::kB);
+}
+
+TEST_F(CutOffPrimary, KnownBugLosesToAStandbyWhosePeersAreFar) {
+  a_->peers_answer = false;
+  b_->peers_answer = true;
+  a_->peers_round_trip = b_->peers_round_trip = 60ms;
+  EXPECT_EQ(Winner(), Side::kB);
+}
+
 TEST_F(Pair, PrimaryWithNobodyToAskGoesBeforeAStandbyThatIsNotAnswered) {
   b_->peers_answer = false;
   a_->heard = false;

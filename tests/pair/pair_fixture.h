@@ -54,6 +54,7 @@ struct Machine {
   bool swaps_reach_arbiter = true;  // or else only its reads do
   bool hears_arbiter = true;
   std::optional<bool> peers_answer;  // if it has any
+  Duration peers_round_trip = 1ms;
   std::optional<Instant> application_answers_until;
   std::optional<Instant> probes_until;  // after that it has no lease, or no address
   bool disk_full = false;
@@ -113,7 +114,8 @@ class Pair : public testing::Test {
     }
     progress.proven_stale = self.proven_stale;
     if (self.peers_answer) {
-      progress.testimony = {.peers_answer_in = 1ms, .peers_proven_at = *self.peers_answer ? world_.now : kLongAgo};
+      progress.testimony = {.peers_answer_in = self.peers_round_trip,
+                            .peers_proven_at = *self.peers_answer ? world_.now : kLongAgo};
       progress.testimony.can_probe = !self.probes_until;
       progress.testimony.peers_proven_at =
           std::min(progress.testimony.peers_proven_at, self.probes_until.value_or(kNever));

@@ -61,6 +61,18 @@ TEST_F(SpareSearch, ClaimsNothingElseUntilALostClaimCanNoLongerLand) {
   EXPECT_EQ(spare_.place()->pair, 1);
 }
 
+TEST_F(SpareSearch, KnownBugClaimsNoSecondSideAfterARestartWithAClaimOnItsWay) {
+  Poll();
+  Renew(0);
+  Poll(/*lost=*/true);
+  ASSERT_EQ(claims_, std::vector<size_t>{0});
+  spare_ = Spare({candidate_, candidate_});
+  Poll();
+  Renew(1);
+  Poll();
+  EXPECT_EQ(arbiter_[1].record->holders, Offer().record->holders) << "the first claim may yet land";
+}
+
 TEST_F(SpareSearch, GoesBackToASideThatIsItsAlready) {
   arbiter_[1].record->holders = {{"", "spare"}};
   Poll();

@@ -20,7 +20,7 @@ file(RELATIVE_PATH preload_folder ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_F
 file(GLOB sidecar_sources CONFIGURE_DEPENDS sidecar/*.cc)
 add_executable(hitless-exec ${sidecar_sources})
 target_compile_definitions(hitless-exec PRIVATE HITLESS_PRELOAD_FOLDER="${preload_folder}")
-target_include_directories(hitless-exec PRIVATE ../client)
+target_include_directories(hitless-exec PRIVATE ../client ../src)
 target_link_libraries(hitless-exec PRIVATE hitless_replay hitless_client CLI11::CLI11)
 target_link_options(hitless-exec PRIVATE LINKER:--as-needed)
 add_dependencies(hitless-exec hitless_preload)

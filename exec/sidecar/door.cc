@@ -3,8 +3,9 @@
 #include <fcntl.h>
 #include <sys/un.h>
 
-#include <csignal>
 #include <random>
+
+#include "host/system/impatience.h"
 
 namespace hitless::exec {
 namespace {
@@ -26,26 +27,9 @@ uid_t UserOf(const Descriptor& connection) {
   return caller.uid;
 }
 
-// To close a stranger's connection releases whatever it has enclosed, and a lingering socket makes that wait for as
-// long as its maker likes. A signal ends the wait.
 void CloseWithoutWaiting(Descriptor connection) {
-  struct sigaction interrupt = {}, before = {};
-  interrupt.sa_handler = [](int) {};
-  sigaction(SIGURG, &interrupt, &before);
-  sigset_t urgent, mask;
-  sigemptyset(&urgent);
-  sigaddset(&urgent, SIGURG);
-  pthread_sigmask(SIG_UNBLOCK, &urgent, &mask);
-  sigevent to_us{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID};
-  to_us._sigev_un._tid = gettid();
-  timer_t timer{};
-  const itimerspec often{.it_interval = {.tv_nsec = 200'000}, .it_value = {.tv_nsec = 200'000}};
-  const bool timed = timer_create(CLOCK_MONOTONIC, &to_us, &timer) == 0;
-  if (timed) timer_settime(timer, 0, &often, nullptr);
+  const host::Impatience impatience;
   connection = Descriptor();
-  if (timed) timer_delete(timer);
-  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
-  sigaction(SIGURG, &before, nullptr);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/un.h>
 
+#include "lingering.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -293,6 +294,19 @@ TEST_F(ConnectionsTest, LocalUserIsOnlyTheApplicationThatNamesIt) {
   ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
   EXPECT_EQ(gateway.identity, "echo");
   EXPECT_EQ(Credentials::Of(config).value()->IdentityOf(geteuid() + 1), std::nullopt);
+}
+
+TEST_F(ConnectionsTest, LocalApplicationsLingeringSocketsDoNotHangTheLoop) {
+  Config config = ConfigOf(Side::kA);
+  End gateway(config, loop_, log_, /*io_threads=*/0);
+  const FileDescriptor application = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  Lingering lingering;
+  lingering.SendOver(application);  // One is read,
+  lingering.SendOver(application);  // and one is still waiting when the connection is closed.
+  const Instant began = Now();
+  EXPECT_TRUE(RunUntil([&] { return gateway.closed.has_value(); }));
+  EXPECT_LT(Now() - began, Lingering::kWait / 2);
 }
 
 TEST_F(ConnectionsTest, KnownBugLocalUserCannotChooseItsApplicationByDefault) {

@@ -68,8 +68,9 @@ void Callers::Accept(Instant now) {
   for (size_t count = 0; count < kAcceptedAtOnce; ++count) {
     SocketAddress name;
     socklen_t size = sizeof name;
-    FileDescriptor socket(accept4(listener_.get(), name.raw(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!socket.valid()) return;
+    FileDescriptor accepted(accept4(listener_.get(), name.raw(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!accepted.valid()) return;
+    GuardedSocket socket(std::move(accepted));
     if (!admit_(socket.get()) || (callers_.size() == kMostCallers && !MakeRoom())) continue;
     const std::string source = name.family() == AF_UNIX ? "" : name.address().ToString();
     Heed(callers_.emplace_back(Caller{std::move(socket), source, now + kTimeForRequest}), EPOLLIN);
@@ -92,7 +93,7 @@ bool Callers::MakeRoom() {
 
 void Callers::Read(Caller& caller, Instant now) {
   std::array<char, 16 * kKiB> buffer;
-  const ssize_t count = recv(caller.socket.get(), buffer.data(), buffer.size(), 0);
+  const ssize_t count = caller.socket.Receive(buffer.data(), buffer.size());
   if (count <= 0) {
     if (count == 0 || errno != EAGAIN) caller.stage = Stage::kDone;
     return;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "host/system/guarded_socket.h"
 #include "host/system/poller.h"
 #include "host/system/worker.h"
 
@@ -26,7 +27,7 @@ class Callers {
  private:
   enum class Stage { kReading, kWaiting, kBeingAnswered, kWriting, kDone };
   struct Caller {
-    FileDescriptor socket;
+    GuardedSocket socket;
     std::string source;
     Instant due;
     Stage stage = Stage::kReading;

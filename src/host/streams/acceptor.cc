@@ -164,6 +164,7 @@ void Acceptor::AcceptLocal(FileDescriptor socket) {
     return handler_(
         {Party::kApplication, {}, std::make_shared<Stream>(std::move(socket), nullptr), *identity, caller.uid});
   }
+  const GuardedSocket refused(std::move(socket));
   log_.Write(Severity::kWarning, "application_refused",
              fmt::format("Refused the local user {}, who is no application's `user`.", caller.uid));
 }

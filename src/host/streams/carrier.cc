@@ -11,7 +11,7 @@ bool WouldBlock() { return errno == EAGAIN || errno == EINTR; }
 }  // namespace
 
 Carrier::Received SocketCarrier::Receive(std::span<uint8_t> space) {
-  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+  const ssize_t size = socket_.Receive(space.data(), space.size());
   if (size <= 0) return {.ended = size == 0 || !WouldBlock()};
   return {.bytes = space.first(static_cast<size_t>(size)), .drained = size < std::ssize(space)};
 }

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "host/system/file_descriptor.h"
+#include "host/system/guarded_socket.h"
 #include "transport/quality.h"
 
 namespace hitless::host {
@@ -56,7 +56,7 @@ class SocketCarrier final : public Carrier {
   int descriptor() const override { return socket_.get(); }
 
  private:
-  FileDescriptor socket_;
+  GuardedSocket socket_;
 };
 
 }  // namespace hitless::host

@@ -1,0 +1,16 @@
+# A local application could hang the gateway
+
+Review: B25, by another road. Status: mended.
+
+**How it showed.** An application sent one byte over `application.sock`, and enclosed a TCP socket that had unsent data and `SO_LINGER`. The primary's loop slept until the lingering was over, and the standby took over.
+A single gateway, or a lone primary, would have stopped for as long as the application liked. The same byte on `admin.sock` hung the thread that serves the local operator.
+
+**Cause.** A read that has no room for enclosed descriptors releases them, and so does closing the connection. Whoever releases a socket last waits for it. Only [the sidecar](bug-local-users.md) had been mended.
+
+**Fix.** `GuardedSocket` reads with room for them, and closes them, and the connection, under the sidecar's timer (`Impatience`). A connection that encloses anything ends.
+
+**Test.** `ConnectionsTest.LocalApplicationsLingeringSocketsDoNotHangTheLoop`.
+
+**Cost.** Five more system calls to close a Unix connection. A hostile connection still costs the loop two waits of 0.2 ms, and the work of releasing what it has enclosed.
+
+**Not taken.** `SO_PASSRIGHTS` would refuse descriptors in one line, but needs Linux 6.16.

@@ -13,3 +13,6 @@ Review: B22. Status: partly mended.
 **Cost.** An honest application, one of several, that loses the same machine twice within a minute waits for the rest of that minute. Its messages are kept.
 
 **Still open.** It can still force those switchovers, and keep the pair unprotected, because a real cut looks the same: `RogueApplication.KnownBugForcesNoSwitchover`.
+
+Attacked: it broke. The reason was looked up only after the swap, so an application that spoke to the primary again just before that was never counted: 13 switchovers in 20 s.
+The reason is now noted when the primary asks, for peers too. `RogueApplication.IsNotForgivenForComingBackDuringTheSwitchover`.

@@ -56,10 +56,7 @@ void SelfTest::FollowRecord() {
   const auto role = IsPaired() ? std::optional(context_.membership.role()) : std::nullopt;
   const auto former = std::exchange(paired_as_, role);
   if (role == former) return;
-  if (gave_way_ && role == pair::Role::kStandby && context_.coverage.misses_peers)
-    gave_way_at_ = context_.watch.awake();
-  if (gave_way_ && role == pair::Role::kStandby && audience_.misses_only_some())
-    gave_way_for_application_at_ = context_.watch.awake();
+  if (role == pair::Role::kStandby) gave_way_at_ = asked_at_;
   context_.reachability.Retest(/*stepped_down=*/former && role == pair::Role::kStandby);
   if (!role) routes_.OnParted();
   if (!former) routes_.OnPaired();
@@ -115,6 +112,8 @@ void SelfTest::Report() {
     context_.environment.Write(Severity::kAlarm, "giving_way",
                                fmt::format("Asking the standby to swap roles: {}.", found.ToString()));
   }
+  if (gave_way_ && context_.coverage.misses_peers) asked_at_.for_some_peers = context_.watch.awake();
+  if (gave_way_ && audience_.misses_only_some()) asked_at_.for_one_application = context_.watch.awake();
   if (found == reported_) as_reported_at_ = context_.watch.awake();
   if (context_.watch.AwakeSince(as_reported_at_) < kReportFlawsAfter) return;
   reported_ = found;
@@ -167,11 +166,11 @@ pair::Flaws SelfTest::flaws() const {
 
 bool SelfTest::gives_way() const {
   if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
-  const bool may_for_some =
-      context_.steering.both_adopt() && context_.watch.AwakeSince(gave_way_at_) >= kBetweenGivingWayForSome;
+  const bool may_for_some = context_.steering.both_adopt() &&
+                            context_.watch.AwakeSince(gave_way_at_.for_some_peers) >= kBetweenGivingWayForSome;
   const bool heeds_applications =
       !audience_.misses_only_some() ||
-      context_.watch.AwakeSince(gave_way_for_application_at_) >= kBetweenGivingWayForOneApplication;
+      context_.watch.AwakeSince(gave_way_at_.for_one_application) >= kBetweenGivingWayForOneApplication;
   const pair::Flaws found = flaws();
   return found.call_for_giving_way(heeds_applications) || (may_for_some && found.call_for_giving_way_with_adoption());
 }

@@ -75,8 +75,13 @@ class SelfTest {
   pair::Flaws reported_;
   AwakeTime as_reported_at_ = kLongAgoAwake;
   bool gave_way_ = false;
-  AwakeTime gave_way_at_ = kLongAgoAwake;                  // while it missed some peers
-  AwakeTime gave_way_for_application_at_ = kLongAgoAwake;  // while it heard another
+  // The reason is noted when it asks, because whoever gave it can take it away again before the roles have swapped.
+  struct Occasions {
+    AwakeTime for_some_peers = kLongAgoAwake;
+    AwakeTime for_one_application = kLongAgoAwake;  // while it heard another
+  };
+  Occasions asked_at_;
+  Occasions gave_way_at_;
 };
 
 }  // namespace hitless::node

@@ -81,6 +81,28 @@ TEST(RogueApplication, DoesNotKeepTheRoleMovingUnderAnother) {
   EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 20s), 2);
 }
 
+// It has learnt how long the primary takes to make up its mind, and speaks to it again just then.
+TEST(RogueApplication, IsNotForgivenForComingBackDuringTheSwitchover) {
+  constexpr Duration kTick = 8ms;
+  fuzz::SmallPair pair;
+  bool asked = false;
+  pair.on_event = [&](std::string_view event) { asked = asked || event == "giving_way"; };
+  pair.Form();
+  Side primary = Side::kA;
+  int switchovers = 0;
+  for (Duration passed{}; passed < 20s; passed += kTick) {
+    for (const Side side : kSides) pair.Greet(side, "other");
+    pair.Greet(Other(primary), "echo");
+    if (asked) pair.Greet(primary, "echo");
+    pair.RunFor(kTick);
+    if (pair.node(Other(primary)).role() != Role::kPrimary) continue;
+    primary = Other(primary);
+    asked = false;
+    ++switchovers;
+  }
+  EXPECT_LE(switchovers, 2);
+}
+
 TEST(RogueApplication, ThatIsTheOnlyOneIsFollowedEveryTime) {
   EXPECT_GT(SwitchoversByOneApplication(/*with_another=*/false, 20s), 4);
 }

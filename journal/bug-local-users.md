@@ -16,3 +16,6 @@ A spare installs bird's rule, and so does `hitless bird --guard`, which the pack
 **Not taken.** A socket in a private folder is out of reach of a program that has changed its root, and an inherited one is closed by most daemons.
 
 **Still open.** Unless the operator sets `user`, whoever may open the Unix socket attaches as any application (X7): `ConnectionsTest.KnownBugLocalUserCannotChooseItsApplicationByDefault`. Nothing else tells the gateway which user is which.
+
+Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. And three processes of `nobody` that flooded the sidecar's address made no call fail, but each took up to 0.55 s, because it queues behind theirs.
+That is still open: `test_a_flood_of_strangers_does_not_delay_the_programs_calls`, which is not run, since the delay depends on the machine.

@@ -15,3 +15,5 @@ when a second peer says the same, or if no other peer has an association. A peer
 still ends with its notice, and the others keep their own probation. The first witness is not remembered through a takeover.
 
 Attacked: by reading, for a silent loss. A forgotten commit whose sends reached only that peer is now undone without `Lost`; the application gets that peer's `Down`, and `WalResumed`. An unnamed peer with two addresses is two witnesses.
+
+Attacked: with real processes, two peers, a restarted application and a WAL that was put back. Where one peer's message or one send was forgotten, that association alone ended, with both flags set, after `WalResumed`. Where both peers' were, the lineage ended. No loss went untold.

@@ -11,3 +11,5 @@ Review: B26. Status: mended.
 **Test.** `EveryKey.ChangesTheSettings` asks the parser for the keys of every table, and changes each. So a new key cannot be forgotten.
 
 **Cost.** None. The mate's `interface` and `router`, and a group that nothing uses, still change nothing, because this machine does not use them.
+
+Attacked: on a running pair, a changed listener, `allow`, dial, permit, named peer, both limits on associations and `on_role_change` each took effect, and five other keys were refused by name. `send_memory` reaches an application only when it next attaches, as its documentation says.

@@ -6,7 +6,9 @@ import resource
 import signal
 import socket
 import struct
+import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -87,3 +89,27 @@ def test_silent_callers_make_room_for_the_programs_calls(sidecar):
         await_refusal(callers[0])
         sidecar.tell("")
         assert sidecar.stdout.readline() == b"answered\n"
+
+
+_FLOOD = """
+import contextlib, socket, sys
+while True:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as caller, contextlib.suppress(OSError):
+        caller.connect("\\0" + sys.argv[1])
+        caller.send(b"x")
+"""
+
+
+@pytest.mark.xfail(run=False, reason="calls queue behind a stranger's; how long depends on the machine's cores")
+def test_a_flood_of_strangers_does_not_delay_the_programs_calls(sidecar):
+    floods = [subprocess.Popen([sys.executable, "-c", _FLOOD, sidecar.address[1:]]) for _ in range(3)]
+    try:
+        time.sleep(1)
+        began = time.monotonic()
+        sidecar.tell("")
+        assert sidecar.stdout.readline() == b"answered\n"
+        assert time.monotonic() - began < 3
+    finally:
+        for flood in floods:
+            flood.kill()
+            flood.wait()

@@ -19,11 +19,18 @@ Our own two runs had five busy cores and a shared disk, and the load generator w
 The WAL took 556 MB in those 30 s, which is **1.6 TB a day**, before the file system's own writes. That is about one drive write a day on a disk of 1.92 TB. Each pair also writes to its arbiter once a second, so
 we now advise etcd to keep ten minutes of history. A single gateway writes a WAL too, and stops while its disk is bad.
 
-**A bug that the default brought.** While the arbiter was away, a bad disk stopped a pair that had its standby, because only a swap can strike the WAL from the record. Now the primary erases the WAL instead, and
+**A bug that the default brought.** While the arbiter was away, a bad disk stopped a pair that had its standby, because only a swap can strike the WAL from the record. Now the primary erases a WAL that has failed, and
 goes on once the erasure is durable. A WAL that it needs meanwhile has the next id, and cannot be resumed until a swap has named it. `WalWithoutArbiter.*` and a mutant show it. The model does not have this step.
 
-**Still open.** A disk that hangs, or cannot erase, still stops that pair until the arbiter is back. `WalWithoutArbiter.KnownBugThatHangsStopsNothing` shows it.
+**And one that this brought.** At first a slow WAL was erased too. One sync of 500 ms then left the pair without a WAL for the whole outage, and when both machines died a minute later, all was lost.
+The erasure had not even shortened that stall, because it waits for the same disk. `WalWithoutArbiter.OutlastsAHiccupOfItsDisk` and a mutant show it.
+
+**Still open.** A WAL that has failed is not tried again beside the standby until the arbiter is back: `WalWithoutArbiter.KnownBugThatWasFullForAMomentIsWrittenAgain`. It could be, under the next id,
+but it would have to be revocable in turn, also while a swap that names it may land.
+
+A disk that is slow, hangs, or cannot erase still holds up that pair until the arbiter is back. `WalWithoutArbiter.KnownBugThatIsSlowCostsOneSync` and `KnownBugThatHangsStopsNothing` show it.
 Letting the standby remember that the WAL is stale is not safe. If the standby is then dead or unheard, the restarted primary finds the same disk and the same record as when both machines die at once, and there it must resume.
 We chose the stall over the wrong answer.
 
-Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s.
+Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).
+The erasure was reached in 831 of 2,800 seeds that we biased towards it, and none failed. The ordinary seeds hardly reach it.

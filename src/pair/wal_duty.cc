@@ -21,7 +21,8 @@ void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby, bool
   if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
   begun_ |= always() && !given_up();
   const Disk before = std::exchange(disk_, Judge(wal, has_standby));
-  if (to_be_struck() && has_standby && !mate_in_doubt && context_.arbiter.lost()) Revoke();
+  // A slow disk would hold up the erasure as long as the write, and one hiccup would cost the WAL for the whole outage.
+  if (to_be_struck() && wal->failed && has_standby && !mate_in_doubt && context_.arbiter.lost()) Revoke();
   if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
   context_.log.Write(
       Severity::kAlarm, "wal_awaited",
@@ -32,7 +33,7 @@ void WalDuty::Revoke() {
   revocation_ = Revocation::kWithoutWal;
   disk_ = Disk::kGood;
   context_.log.Write(Severity::kAlarm, "wal_given_up",
-                     "The disk is full, failing or too slow. Erasing the WAL, to go on until the arbiter is back.");
+                     "The disk is full or failing. Erasing the WAL, to go on until the arbiter is back.");
 }
 
 void WalDuty::OnVoided() {

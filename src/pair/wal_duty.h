@@ -11,8 +11,9 @@ namespace hitless::pair {
 // Whether a primary writes a WAL, and under which id. A bad disk that it can do without is struck from the record,
 // as a bad standby is, and tried again later.
 //
-// While the arbiter is away the WAL is *revoked* instead. It is erased, and output waits until that is durable, so that
-// no restart can resume from it. Any WAL that is needed meanwhile has the next id, which the next swap will name.
+// While the arbiter is away a WAL that has failed is *revoked* instead. It is erased, and output waits until that is
+// durable, so that no restart can resume from it. Any WAL that is needed meanwhile has the next id, which the next swap
+// will name.
 class WalDuty {
  public:
   explicit WalDuty(const Context& context) : context_(context) {}

@@ -209,10 +209,26 @@ TEST_F(WalWithoutArbiter, ThatIsFullStopsNothingAndIsBackWithTheArbiter) {
   EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed);
 }
 
-TEST_F(WalWithoutArbiter, ThatIsSlowCostsOneSync) {
+TEST_F(WalWithoutArbiter, KnownBugThatIsSlowCostsOneSync) {
   pair.sync_takes = 1s;
   ASSERT_TRUE(IsSackedWithin(1500ms));
   EXPECT_TRUE(IsSackedWithin(50ms));
+}
+
+TEST_F(WalWithoutArbiter, OutlastsAHiccupOfItsDisk) {
+  pair.sync_takes = 500ms;
+  IsSackedWithin(1ms);
+  pair.sync_takes = 0s;
+  pair.RunFor(60s);
+  pair.Kill(Side::kB);
+  EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed) << pair.spooled_bytes << " bytes are spooled";
+}
+
+TEST_F(WalWithoutArbiter, KnownBugThatWasFullForAMomentIsWrittenAgain) {
+  FillDiskForAMoment();
+  pair.RunFor(60s);
+  pair.Kill(Side::kB);
+  EXPECT_TRUE(ReasonAfterRestart() == pair::Reason::kResumed || pair.spooled_bytes > 0);
 }
 
 TEST_F(WalWithoutArbiter, ThatWasGivenUpIsNotResumed) {
@@ -222,7 +238,7 @@ TEST_F(WalWithoutArbiter, ThatWasGivenUpIsNotResumed) {
 }
 
 TEST_F(WalWithoutArbiter, ThatMayStillBeOnTheDiskLetsNothingOut) {
-  pair.disk_hangs = true;
+  pair.disk_full = pair.disk_hangs = true;
   EXPECT_FALSE(IsSackedWithin(5s));
   pair.arbiter_away = false;
   EXPECT_TRUE(IsSackedWithin(5s));

@@ -10,4 +10,8 @@ Review: none. Status: mended.
 
 **Test.** `test_a_replayed_answer_does_not_come_in_the_instant_of_its_request` checks the delay. The race itself is too rare to test: it showed about once in a thousand restarts, and the cause is read from freeDiameter's source.
 
-**Cost.** 1 to 20 ms for each step of a replay. The associations wait side by side.
+**Cost.** 1 to 20 ms for each step of a replay. The associations wait side by side, unless the program takes them up one after another.
+
+Attacked: it broke. Each hold looked at all of the program's threads, or lasted 20 ms if one of them never slept. A server with a thread for each of 1,000 associations had not resumed after 30 s, against 1.3 s without the hold.
+Once the holds of a succession add up to 250 ms, the rest now last 1 ms, and that server takes 1.4 s. So the later links of a large freeDiameterd have only the 1 ms.
+`test_a_program_that_is_never_idle_does_not_wait_the_longest_for_every_replayed_answer` shows it.

@@ -1,6 +1,6 @@
 # A write before the handshake could die with the machine
 
-Review: B41. Status: mended.
+Review: B41. Status: partly mended.
 
 **How it showed.** A program wrote to an association that was still connecting, and `hitless exec` was killed. The successor was given the association, whose stream then began without that write.
 
@@ -14,4 +14,8 @@ Review: B41. Status: mended.
 
 Attacked: it broke. A `connect` that claims an inherited association has no `Up`, so a write that a waiting twin had made died with that twin, and the stream went on. Such a write now waits for the twin's turn,
 even if it must not block, and a signal ends that wait with `EINTR`. `test_no_inherited_stream_goes_on_without_a_write_that_a_twin_made_before_its_turn` shows it.
-Found by reading, and not shown: a write that races with the `Up` itself, by microseconds, still has no receipt.
+A non-blocking `SCTP_SENDALL` waited for the handshake of a dead peer. It no longer does: `test_a_write_to_all_does_not_wait_for_the_handshake_of_a_dead_peer`.
+
+**What remains.** A non-blocking write that finds its association connecting, and reaches the sidecar only after the `Up` has been committed, has no receipt. If the machine dies within the next round trip, the stream goes on without it.
+`test_a_write_that_the_handshake_overtakes_does_not_die_with_the_machine` holds a write between those two moments, and is expected to fail.
+Left to try: offer a receipt with every write, and give it up if the association is still connecting afterwards.

@@ -270,7 +270,12 @@ void Stack::RouteToAll(Socket& socket, const Write& write) {
     Congest(*each);
     return write.Fail(EAGAIN);
   }
-  for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
+  for (const auto& [id, each] : std::map(socket.associations)) {
+    Write copy = write;
+    // The sender must not wait for a handshake, which a dead peer would draw out for minutes.
+    if (each->state == Association::State::kConnecting && each->ordered) copy.receipt.reset();
+    OnWrite(socket, *each, std::move(copy));
+  }
 }
 
 // A program that goes on writing cannot hold us here: this is more than its socket holds.

@@ -208,6 +208,7 @@ class Stack {
   absl::flat_hash_set<Socket*> readable_, feedable_, unread_, backed_up_;
   absl::flat_hash_set<Socket*> held_;  // They are not fed, since the program has only just played its part in a replay.
   Instant held_since_;
+  Duration held_for_{};  // in all, in this turn as the owner
 
   absl::flat_hash_map<client::Association, AssociationRef> associations_;
   std::map<client::Association, AssociationRef> unclaimed_;

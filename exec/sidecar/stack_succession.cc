@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kSilenceAfterReplays = 10ms;
 constexpr Duration kLongestAfterReplays = 1s;
 constexpr Duration kQuickestReply = 1ms, kSlowestReply = 20ms;  // in a replay
+// Replies that are slow may add up, and a look at thousands of threads is slow too. The rest are then the quickest.
+constexpr Duration kForSlowReplies = 250ms;
 constexpr Duration kAnnouncementsFollowWithin = 100ms;
 constexpr Duration kLongestForSlowPeers = 1s;
 constexpr Duration kLongestSettling = 3s;
@@ -36,6 +38,7 @@ void Stack::OnResumed(const client::Resumed& resumed) {
   stale_ports_end_ = now_ + settings_.claim_within;
   phase_ = Phase::kReplaying;
   has_replayed_ = false;
+  held_for_ = 0s;
   claims_.reset();
   commons_.muted = false;
   phase_deadline_ = kNever;
@@ -148,7 +151,9 @@ bool Stack::Replayed(Association& association, const Write& write) {
 Instant Stack::ReleaseHeld() {
   if (held_.empty()) return kNever;
   const Duration age = now_ - held_since_;
-  if (age < kQuickestReply || (age < kSlowestReply && program_.IsBusy())) return now_ + kQuickestReply;
+  const bool patient = age < kSlowestReply && held_for_ < kForSlowReplies;
+  if (age < kQuickestReply || (patient && program_.IsBusy())) return now_ + kQuickestReply;
+  held_for_ += Now() - held_since_;
   feedable_.merge(held_);
   held_.clear();
   FeedPipes();

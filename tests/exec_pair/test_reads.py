@@ -130,6 +130,40 @@ time.sleep(100)
     assert peer.got() == [ASP_UP]
 
 
+def test_a_program_that_is_never_idle_does_not_wait_the_longest_for_every_replayed_answer(run, peer, port):
+    """At 20 ms each, some hundreds of links would outlast --claim-within."""
+    text = f"""
+links, waits, parent = [sctp() for _ in range(100)], [], os.getpid()
+if (spinner := os.fork()) == 0:
+    os.nice(19)
+    while os.getppid() == parent:
+        pass
+    os._exit(0)
+for ours in links:
+    ours.connect(PEER)
+    asked = time.monotonic()
+    ours.send({ASP_UP})
+    if %s:
+        ours.recv(100)
+    waits.append(time.monotonic() - asked)
+os.kill(spinner, signal.SIGKILL)
+say("quickest", min(waits))
+for ours in links:
+    ours.recv(100)
+say("answered")
+time.sleep(100)
+"""
+    peer.listen(port)
+    first = run(text % False, "--replay", "m3ua")
+    peer.await_messages(100)
+    for each in peer.of(hitless.Up):
+        peer.send(each.association, ASP_UP_ACK)
+    first.await_saying("answered")
+    first.stop()
+    second = run(text % True, "--replay", "m3ua", "--claim-within", 100)
+    assert float(second.await_saying("quickest")[0]) < 0.02
+
+
 def test_a_program_that_is_slow_to_die_leaves_its_associations_and_messages(run, peer, port):
     """Its sockets go first. Freeing gigabytes would then hold up its end. Here it must wait for its PID namespace."""
     first = run(

@@ -3,11 +3,12 @@
 import json
 import signal
 import struct
+import subprocess
 import time
 
 import hitless
 import pytest
-from lab import MODES, TIMEOUT_S, eventually
+from lab import MODES, PEER, TIMEOUT_S, eventually
 
 # It writes until there is no room, and is answered by nobody.
 FLOOD = """
@@ -20,6 +21,28 @@ sys.stdin.readline()
 os._exit(0)
 """
 LAST_WORD = "ours = listening().accept()[0]; ours.send(b'the end'); time.sleep(100)"
+# The library puts a long message in a file after it has seen that the association is not up. That holds the write here.
+OVERTAKEN = r"""
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int ours;
+static char message[40000];
+static void await_word(const char* after) { dprintf(1, "%s\n", after), getchar(); }
+int memfd_create(const char* name, unsigned flags) {
+  await_word("held");
+  send(ours, "up", 2, 0);
+  await_word("up");
+  return syscall(SYS_memfd_create, name, flags);
+}
+int main(int count, char** words) {
+  struct sockaddr_in peer = {AF_INET, htons(atoi(words[1])), {inet_addr(PEER)}};
+  ours = socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP);
+  if (sendto(ours, message, sizeof message, MSG_DONTWAIT, (void*)&peer, sizeof peer) > 0) await_word("sent");
+}
+"""
 
 
 def numbers(messages):
@@ -99,6 +122,21 @@ time.sleep(100)
     peer.send(peer.connect(port), b"go")
     program.await_saying("full")
     assert numbers(peer.await_last(b"the end")[:-1]) == list(range(100))
+
+
+def test_a_write_to_all_does_not_wait_for_the_handshake_of_a_dead_peer(run, peer, port):
+    text = f"""
+ours = listening(kind=socket.SOCK_SEQPACKET)
+_, sender = ours.recvfrom(100)
+ours.setblocking(False)
+ours.sendto(b"to nobody", ("203.0.113.9", PORT))
+ours.sendmsg([b"to all"], [(socket.IPPROTO_SCTP, 2, {struct.pack("HHIIi", 0, 64, 0, 0, 0)})])  # SCTP_SENDALL
+ours.sendto(b"the end", sender)
+time.sleep(100)
+"""
+    run(text)
+    peer.send(peer.connect(port), b"go")
+    assert peer.await_last(b"the end") == [b"to all", b"the end"]
 
 
 @MODES
@@ -213,6 +251,28 @@ def test_no_stream_begins_without_a_write_that_was_made_before_the_handshake(run
     run(bound + "ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
     peer.await_last(b"the end")
     assert peer.got(peer.accept()) == []
+
+
+@pytest.mark.xfail(reason="A write that has found its association connecting asks for no receipt.")
+def test_a_write_that_the_handshake_overtakes_does_not_die_with_the_machine(run, peer, port, lab, tmp_path):
+    command = ["cc", "-w", "-rdynamic", f'-DPEER="{PEER}"', "-o", tmp_path / "client", "-x", "c", "-"]
+    subprocess.run(command, input=OVERTAKEN, text=True, check=True)
+    peer.listen(port)
+    lab.processes["p"].send_signal(signal.SIGSTOP)
+    try:
+        first = run(tmp_path / "client")
+        first.await_saying("held")
+    finally:
+        lab.processes["p"].send_signal(signal.SIGCONT)
+    first.tell()
+    first.await_saying("up")
+    first.send_signal(signal.SIGSTOP)
+    first.tell()
+    deadline = time.monotonic() + TIMEOUT_S / 3
+    eventually(lambda: first.said("sent") or time.monotonic() > deadline)
+    first.kill()
+    run("ours = sctp(); ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
+    assert peer.await_last(b"the end") == [b"up", *[bytes(40000)] * len(first.said("sent")), b"the end"]
 
 
 @pytest.mark.parametrize("dies", [False, True])

@@ -13,4 +13,4 @@ Review: B48. Status: partly mended.
 **What remains.** The waiting call fails with `EBADF`, where Linux goes on with the old socket. A copy of the descriptor would allow that, but would leak into every `fork`.
 `accept` needs two free descriptors, and loses nothing without: `test_the_last_free_descriptor_can_be_accepted_into` is expected to fail.
 
-Attacked: by reading. A send that had waited for its handshake went on by number too, and now checks the cookie. That has no test.
+Attacked: by reading. A send that had waited for its handshake went on by number too, and now checks the cookie. That has no test. A send that waited on a full socket, or for a handshake, was then run while its number was reused: nothing reached the wrong peer.

@@ -1,6 +1,6 @@
 # `hitless exec` killed a daemon when an orphan of it failed
 
-Review: B49. Status: mended.
+Review: B49. Status: partly mended.
 
 **How it showed.** A program in the background ran `(sleep 0.1; false) &`, and was killed.
 
@@ -11,4 +11,5 @@ and one after a failed replay is notified. The last two have no test.
 
 **Tests.** `test_a_daemon_outlives_an_orphan_that_fails_and_its_own_failure_is_the_end`, `test_alarms_and_real_time_signals_are_passed_on`. **Cost.** None.
 
-Attacked: by reading only.
+Attacked: a daemon that forks four times still ends with its own status. But a process that a start script has left beside the daemon counts as the program too, and its failure still kills the daemon. The associations wait for a successor.
+That is open: `test_a_daemon_outlives_a_failing_process_that_was_started_beside_it` is expected to fail. No fix was tried. To go by who holds the sockets would miss a master that crashes and leaves its workers.

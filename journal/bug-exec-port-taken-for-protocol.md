@@ -10,4 +10,4 @@ Review: B45. Status: mended.
 
 **Tests.** `Recognition.APortAloneIsNoEvidence`, `test_a_peers_port_does_not_make_its_messages_an_opening_exchange`. **Cost.** None.
 
-Attacked: by reading only. The changed unit test drops just the rule that was the bug.
+Attacked: it held. Diameter with no payload protocol, from ports 38412 and 2905, had its opening replayed and none of 300 requests repeated. The changed unit test drops just the rule that was the bug.

@@ -123,6 +123,29 @@ os._exit(3)
     assert daemon.wait(30) == 3
 
 
+@pytest.mark.xfail(reason="Nothing says which of the processes that the first has left behind is the daemon.")
+def test_a_daemon_outlives_a_failing_process_that_was_started_beside_it(run):
+    daemon = run(
+        """
+if os.fork() == 0:
+    sys.stdin.readline()
+    os._exit(1)
+first = os.getpid()
+if os.fork():
+    os._exit(0)
+while os.getppid() == first:
+    time.sleep(0.01)
+door = listening()
+say("ready")
+time.sleep(100)
+"""
+    )
+    daemon.await_saying("ready")
+    daemon.tell()
+    with pytest.raises(subprocess.TimeoutExpired):
+        daemon.wait(20)
+
+
 def test_alarms_and_real_time_signals_are_passed_on(run):
     program = run(
         """

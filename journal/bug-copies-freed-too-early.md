@@ -15,6 +15,6 @@ One step of a snapshot can be a whole message, of up to 1 MiB.
 
 **Rejected.** Dropping the smallest copy still drops payloads. Always spooling would fill the disk on a link that stays too thin.
 
-**What remains.** A WAL that is put back can forget fragments that no other copy has either. The application is told, and the simulator's `rollback` class excuses it.
+**What remains.** A WAL that is put back can forget fragments that no other copy has either. The application is told. That is [open](bug-message-split-by-old-wal.md).
 
 Attacked: read, and the mutant `copies-are-freed-before-the-admission` was planted and caught. Nothing broke.

@@ -113,5 +113,49 @@ TEST(WalOfAnEndedLineage, StaysBesideTheNextOnesUntilItsSpoolIsSafe) {
   EXPECT_TRUE(!found[0].remains.sound && found[1].remains.sound);
 }
 
+// A primary resumes from a WAL that was put back to before TSN 1, which its paused standby still has. It takes TSN 2,
+// and is then found out. Both nodes spool what they hold.
+class WalThatWasPutBack : public ::testing::Test {
+ protected:
+  size_t MessagesSpooled(uint8_t first_flags, uint8_t second_flags) {
+    pair.wal_always = pair.writes_spools = true;
+    pair.Form();
+    const uint32_t tag = pair.Open(Side::kA).value();
+    pair.RunFor(2s);
+    const auto send = [&](uint32_t tsn, uint8_t flags) {
+      const size_t sacks = pair.sacks;
+      for (int i = 0; i < 2; ++i) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(tsn, sim::kUnordered | flags, 100));
+      pair.RunFor(48ms);
+      EXPECT_GT(pair.sacks, sacks);
+    };
+
+    const fuzz::SmallPair::Wal earlier = pair.wal(Side::kA);
+    send(1, first_flags);
+    pair.paused = Side::kB;
+    pair.Kill(Side::kA);
+    pair.wal(Side::kA) = earlier;
+    pair.Start(Side::kA);
+    pair.RunFor(2s);
+    EXPECT_EQ(pair.node(Side::kA).status().reading.record->reason, pair::Reason::kResumed);
+    send(2, second_flags);
+
+    pair.FromPeer(Side::kA, tag, {sim::ChunkType::kShutdownAck, 0, {}});  // It knows of no SHUTDOWN.
+    pair.RunFor(2s);
+    pair.paused.reset();
+    pair.RunFor(5s);
+    return pair.spooled_messages;
+  }
+
+  fuzz::SmallPair pair;
+};
+
+TEST_F(WalThatWasPutBack, LosesNoMessageThatEitherNodeHas) {
+  EXPECT_EQ(MessagesSpooled(fuzz::kWholeMessage, fuzz::kWholeMessage), 2);
+}
+
+TEST_F(WalThatWasPutBack, KnownBugLosesNoMessageOfWhichEachNodeHasAPart) {
+  EXPECT_EQ(MessagesSpooled(sim::kFirstFragment, sim::kLastFragment), 1);
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -50,6 +50,10 @@ TEST_F(Stopping, StandbyLeavesAtOnceIfItsPrimaryAnswersWithAWholeWal) {
   pair.wal_always = true;
   pair.Form();
   pair.RunFor(5s);
+  tag = pair.Open(Side::kA).value();
+  for (last_tsn = 0; last_tsn < kMessages;) Send();
+  pair.RunFor(1s);
+  ASSERT_GE(pair.node(Side::kA).status().inbound_bytes, kMessages * kSize);
   ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
   pair.Stop(Side::kB);
   EXPECT_EQ(AwaitExit(Side::kB, 50ms), kSafe);

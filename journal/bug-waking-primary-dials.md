@@ -20,6 +20,9 @@ A cookie can restart only the association that the peer had when it made it, so 
 The tests are `CutOff.*` in `tests/node`, `Dialing.PrimaryThatMayHaveASuccessor...`, and `tests/operations/test_stale_primary.py`.
 
 That costs a round trip for each dial, from 1.5 s after the primary has last heard its standby or the arbiter. Meanwhile it cannot dial a peer that ignores out-of-the-blue packets,
-or one that still has an earlier association. A peer still sees its INIT, which changes nothing. The Linux stack's answer was not tried.
+or one that still has an earlier association. A peer still sees its INIT, which changes nothing.
+
+Attacked again, with Linux's SCTP and usrsctp, over IP and UDP. A pair, a single gateway, and a lone primary that had resumed, lost its arbiter, or both, all dialled.
+A stale primary left its successor's associations alone. But [a dial waited for minutes](bug-dial-waits-for-old-association.md) for an association that the primary had ended itself.
 
 **Rejected.** Holding every dial back would keep a pair without standby and arbiter from ever dialling again. Failsafe mode proves nothing: such a standby may still end the lineage.

@@ -109,7 +109,8 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
   const wire::Chunk chunk = incoming.chunks.front();
   // While our INIT is unanswered, the packet is of an earlier association. Until the peer drops that, usrsctp may send
   // its INIT ACK to that one's primary address, which may be dead.
-  if (!tcb || tcb->state == State::kCookieWait || (!tcb->is_up() && chunk.type() == ChunkType::kShutdownAck)) {
+  if (!tcb || tcb->state == State::kCookieWait ||
+      (!tcb->is_up() && (chunk.type() == ChunkType::kShutdownAck || HasMissedOurAbort(context_, incoming)))) {
     return AnswerOutOfTheBlue(context_, incoming);
   }
 

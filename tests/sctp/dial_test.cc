@@ -47,6 +47,46 @@ TEST_P(Dialing, PrimaryThatMayHaveASuccessorEchoesOnlyToAPeerThatHasNoAssociatio
   EXPECT_TRUE(inbox().downs.empty());
 }
 
+// A primary that may have a successor has given an association up, and its ABORT was lost. It has dialled again.
+class PeerWithOurOldAssociation : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  PeerWithOurOldAssociation() {
+    StartDialing();
+    peer.Take();
+    peer.Send(peer.Init(kInitAck));
+    peer.Send(peer.Plain(kCookieAck));
+    old_tag = peer.gateway_tag;
+    gateway.engine().SetUnrivalledUntil(gateway.now());
+    while (inbox().downs.empty()) gateway.Advance(100ms);
+    peer.Take();
+    while (peer.Take(kInit).empty()) gateway.Advance(100ms);
+    peer.Send(peer.Init(kInitAck));
+  }
+
+  wire::VerificationTag old_tag;
+};
+
+TEST_F(PeerWithOurOldAssociation, IsToldOfItsEndWithoutTheBarrierAndNoOtherIs) {
+  peer.Take();
+  peer.gateway_tag = {old_tag.value + 1};
+  peer.Send(peer.Data(1, "to a successor"));
+  EXPECT_EQ(peer.Take(), Lines{});
+
+  peer.gateway_tag = old_tag;
+  peer.Send(peer.Data(1, "to us"));
+  ASSERT_EQ(peer.Take(kAbort).size(), 1);
+  EXPECT_FALSE(peer.LastPacketWith(kAbort).after_barrier);
+  EXPECT_EQ(wire::CommonHeader::Read(peer.LastPacketWith(kAbort).bytes).tag, old_tag);
+}
+
+TEST_F(PeerWithOurOldAssociation, KnownBugIsDialledThoughItSendsNothing) {
+  peer.Take();
+  gateway.Advance(1min);
+  EXPECT_TRUE(std::ranges::any_of(peer.Take(), [](const std::string& line) {
+    return line.starts_with("COOKIE-ECHO") || line.starts_with("ABORT");
+  }));
+}
+
 TEST_P(Dialing, CookieFromBeforeAnySuccessorIsStillEchoed) {
   gateway.engine().SetUnrivalledUntil(gateway.now() + 1ms);
   StartDialing();

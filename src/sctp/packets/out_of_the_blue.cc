@@ -4,11 +4,18 @@ namespace hitless::sctp {
 
 using wire::ChunkType;
 
+bool HasMissedOurAbort(const Context& context, const Incoming& incoming) {
+  if (context.now < context.unrivalled_until) return false;
+  const Tombstone* const tombstone = context.store.tombstones().Find(incoming.identity().key());
+  return tombstone && tombstone->abandoned;
+}
+
 void AnswerOutOfTheBlue(Context& context, const Incoming& incoming) {
   const auto has = [&](ChunkType type) { return incoming.chunks.Find(type).has_value(); };
   const auto answer = [&](ChunkType type) {
-    context.ReplyAfterBarrier(incoming, incoming.header.tag,
-                              [&](wire::Writer& writer) { writer.PutChunk(type, {}, wire::kTagReflected); });
+    const auto write = [&](wire::Writer& writer) { writer.PutChunk(type, {}, wire::kTagReflected); };
+    if (HasMissedOurAbort(context, incoming)) return context.Reply(incoming, incoming.header.tag, write);
+    context.ReplyAfterBarrier(incoming, incoming.header.tag, write);
   };
   if (!incoming.replayed()) ++context.counters.out_of_the_blue;
   if (incoming.header.tag == VerificationTag{} || has(ChunkType::kAbort) || has(ChunkType::kInit)) return;

@@ -13,3 +13,5 @@ Review: B50. Status: mended.
 **Cost.** None that we know of.
 
 **What failed.** We first ran the whole gateway in that guest, but its kernel has no `inet` tables. The packaged unit was run once instead, under systemd and 6.1.0-61 in QEMU, as a lone primary with each kind of steering.
+
+Attacked: held. Under 6.1.0-61 with the unit's capabilities, a pair with adoption fenced its paused primary, and a peer that asked again waited 0.04 s.

@@ -13,3 +13,5 @@ Review: B62. Status: mended.
 **Cost.** A lone primary cannot use the arbiter until it has a mate, as after any reset.
 
 **What failed.** Simply taking the new revision would be unsafe: the copy may have overwritten a takeover that this node has not seen.
+
+Attacked: with etcd under load, the same record and an older one were put again four times each, and then the primary was killed. No call dropped. A restart of the standby before the restoration ends the lineage, as after any reset.

@@ -11,3 +11,5 @@ Review: B56. Status: mended.
 **Test.** `Pair.StandbyDoesNotSayProtectedWhileThePrimaryHasLostTheArbiter` and `Verdict.StandbyInFailsafeModeDoesNotSayProtected`.
 
 **Cost.** One byte at the end of a heartbeat.
+
+Attacked: held, under load, with either node or both cut off from the arbiter, and with the link cut.

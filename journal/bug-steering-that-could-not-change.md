@@ -11,3 +11,5 @@ Review: B58. Status: mended.
 **Test.** `test_steering_changes_one_machine_at_a_time_between_any_two_kinds` makes all six changes. The simulator's `timers` class draws each machine's steering separately in many runs.
 
 **Cost.** None. An earlier version does not say how it steers, so finish an upgrade before you change the steering.
+
+Attacked: held. In each of the six mixed pairs the primary was killed three times under load. No call dropped, and each address was held once afterwards.

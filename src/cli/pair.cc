@@ -132,6 +132,10 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
   if (*primary != &node && (*primary)->has_flaw_as_primary()) {
     return absl::FailedPreconditionError("the primary could not carry on alone: " + Text(status.at("why_unprotected")));
   }
+  // Any other trouble hides the flaws.
+  if (*primary != &node && status.value("disk_unfit", false)) {
+    return absl::FailedPreconditionError("the primary could not carry on alone: the primary's disk takes no WAL");
+  }
   const absl::StatusOr<Json> methods = FailoverMethods();
   if (!methods.ok()) return methods.status();
   const Json& loss = methods->at("if_lost").at(node.name);

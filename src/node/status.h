@@ -43,6 +43,7 @@ struct Status {
   WalState wal = WalState::kOff;
   bool wal_always = false;
   bool wal_given_up = false;
+  bool disk_unfit = false;  // unlike `flaws`, also while the standby is not in sync
 
   size_t associations = 0;
   size_t inbound_bytes = 0;

@@ -123,3 +123,20 @@ def test_neither_a_hook_that_hangs_nor_a_full_log_keeps_a_gateway_from_ending(ma
     assert process.wait(8) == 0
     os.close(read_end)
     os.close(write_end)
+
+
+@pytest.mark.parametrize(
+    "key",
+    [
+        "on_role_change",
+        pytest.param("steering.hook", marks=pytest.mark.xfail(reason="journal/bug-small-faults-of-the-host.md")),
+    ],
+)
+def test_hook_that_is_already_hanging_does_not_keep_a_gateway_from_ending(make_site, key):
+    site = make_site()
+    _steer(site.a, "plain")
+    site.a.config.write_text(f'{key} = ["sh", "-c", "touch began; sleep 12"]\n{site.a.config.read_text()}')
+    site.a.start()
+    eventually((site.folder / "began").exists)
+    site.a.process.terminate()
+    assert site.a.process.wait(7) == 0

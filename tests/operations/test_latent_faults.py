@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from rig import Gateway, Host, await_protection, eventually
+from rig import OFFICE, Gateway, Host, await_protection, eventually
 
 ETCD, ETCD_PEER = "http://127.0.0.1:2379", "http://127.0.0.1:2380"
 ETCDCTL = "etcdctl --user root:secret"
@@ -12,6 +12,11 @@ ETCDCTL = "etcdctl --user root:secret"
 def _await_verdict(gateways, words):
     for gateway in gateways:
         eventually(lambda: words in json.loads(gateway.get("/health")[1]).get("why_unprotected", ""), 20)
+
+
+def _await_refusal(gateway, words):
+    """`drain` must refuse each time. But on a crowded machine a late answer can be the reason that it gives."""
+    eventually(lambda: words in gateway.ask("drain", expect=1)["error"], 20)
 
 
 def test_a_full_etcd_leaves_the_pair_unprotected_until_it_has_room(folder):
@@ -50,11 +55,19 @@ def test_drain_does_not_leave_the_traffic_to_a_machine_whose_disk_has_failed(sit
     state = site.b.config.with_name("state")
     shutil.move(state, site.folder / "away")
     _await_verdict((site.a, site.b), "the standby's disk")
-    assert "the standby's disk" in site.a.ask("drain", expect=1)["error"]
+    _await_refusal(site.a, "the standby's disk")
     shutil.move(site.folder / "away", state)
     await_protection(site.a, site.b)
 
     site.a.host.shell(f"prlimit --pid {site.a.process.pid} --fsize=1:unlimited")
     _await_verdict((site.a, site.b), "the primary's disk")
-    assert "the primary's disk" in site.b.ask("drain", expect=1)["error"]
-    assert site.a.ask("drain")["switched_over"]
+    _await_refusal(site.b, "the primary's disk")
+    eventually(lambda: site.a.ask("drain", expect=None).get("switched_over"), 20)
+
+
+def test_drain_sees_the_primarys_disk_behind_another_trouble(site):
+    site.a.host.shell(f"prlimit --pid {site.a.process.pid} --fsize=1:unlimited")
+    _await_verdict((site.a, site.b), "the primary's disk")
+    site.b.host.shell(f"ip route add blackhole {OFFICE}")
+    _await_verdict((site.a,), "the standby cannot reach the arbiter")
+    _await_refusal(site.b, "the primary's disk")

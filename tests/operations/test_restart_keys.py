@@ -127,3 +127,14 @@ def test_another_arbiter_by_reload_and_no_protection_meanwhile(site, order):
     site.arbiter.kill()
     site.a.kill()
     calls.check()
+
+
+@pytest.mark.xfail(run=False, reason="journal/bug-two-arbiters.md; it needs 40 s")
+def test_machines_that_ask_different_arbiters_and_lose_each_other_are_not_both_primary(site):
+    other = f"{OFFICE}:7513"
+    site.office.start("hitless", "arbiter", "--listen", other, "--data", "other", "--key-dir", "site/arbiter")
+    site.b.config.write_text(_changed(site.b.config.read_text(), {"arbiter.endpoints": [other]}))
+    eventually(lambda: "changed" in site.b.ask("reload", expect=None))
+    site.b.host.shell("ip route add blackhole 198.51.100.1; ip route add blackhole 203.0.113.1")
+    time.sleep(40)
+    assert [site.a.status()["role"], site.b.status()["role"]] != ["primary", "primary"]

@@ -136,6 +136,7 @@ std::string Report::ToJson() const {
       {"wal", Name(kWalStateNames, status.wal)},
       {"wal_always", status.wal_always},
       {"wal_given_up", status.wal_given_up},
+      {"disk_unfit", status.disk_unfit},
       {"associations", status.associations},
       {"inbound_bytes", status.inbound_bytes},
       {"outbound_bytes", status.outbound_bytes},

@@ -9,6 +9,7 @@
 
 #include <csignal>
 
+#include "host/system/clock.h"
 #include "host/system/errors.h"
 #include "host/system/file_descriptor.h"
 
@@ -46,18 +47,25 @@ absl::Status Spawn(std::vector<std::string>& command, pid_t& child) {
 }  // namespace
 
 absl::Status RunCommand(std::vector<std::string> command, Duration limit) {
+  return RunCommand(std::move(command), [limit] { return limit; });
+}
+
+absl::Status RunCommand(std::vector<std::string> command, const std::function<Duration()>& limit) {
+  constexpr int kLookAgainMs = 50;
   pid_t child = 0;
   if (absl::Status status = Spawn(command, child); !status.ok()) return status;
 
   const FileDescriptor ended(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
   pollfd watched = {ended.get(), POLLIN};
-  const bool in_time = TEMP_FAILURE_RETRY(poll(&watched, 1, static_cast<int>(limit / 1ms))) == 1;
+  const Instant began = Now();
+  bool in_time = false;
+  while (!in_time && Now() < began + limit()) in_time = poll(&watched, 1, kLookAgainMs) == 1;
   if (!in_time) kill(-child, SIGKILL);
   int result = -1;
   TEMP_FAILURE_RETRY(waitpid(child, &result, 0));
   if (result == 0) return absl::OkStatus();
 
-  const std::string how = !in_time            ? fmt::format("did not end within {} s", limit / 1s)
+  const std::string how = !in_time            ? fmt::format("did not end within {} s", limit() / 1s)
                           : WIFEXITED(result) ? fmt::format("exited with {}", WEXITSTATUS(result))
                                               : fmt::format("died of signal {}", WTERMSIG(result));
   return absl::UnavailableError(fmt::format("`{}` {}", fmt::join(command, " "), how));

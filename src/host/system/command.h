@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,5 +12,7 @@ namespace hitless::host {
 
 // Runs a program and waits for it; at `limit` it is killed, with its children. What it prints goes to our stderr.
 absl::Status RunCommand(std::vector<std::string> command, Duration limit);
+// With a limit that may shrink meanwhile.
+absl::Status RunCommand(std::vector<std::string> command, const std::function<Duration()>& limit);
 
 }  // namespace hitless::host

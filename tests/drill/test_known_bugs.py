@@ -36,3 +36,14 @@ def test_drill_passes(workload, seed):
 )
 def test_promises_are_kept(scenario, seed, tmp_path):
     subprocess.run([ROOT / "tests/promises/run.py", ROOT, tmp_path, scenario, "--seed", str(seed)], check=True)
+
+
+@pytest.mark.xfail(run=False, reason="journal/bug-peer-stays-with-a-deaf-primary.md")
+def test_held_down_bears_slow_syncs(tmp_path):
+    library = tmp_path / "slow_syncs.so"
+    subprocess.run(
+        ["c++", "-shared", "-fPIC", "-o", library, ROOT / "tests/drills/known-bugs/slow_syncs.cc"], check=True
+    )
+    drill = [Path(os.environ["HITLESS_BIN"]) / "hitless-drill", ROOT / "tests/drills/held-down.toml"]
+    for _ in range(40):
+        subprocess.run(drill, env={**os.environ, "LD_PRELOAD": str(library)}, check=True)

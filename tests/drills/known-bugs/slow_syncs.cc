@@ -1,7 +1,4 @@
 // Holds up every sync for 300 ms in each 2.3 s. See journal/bug-peer-stays-with-a-deaf-primary.md.
-//
-//   c++ -shared -fPIC -o /var/tmp/slow_syncs.so tests/drills/known-bugs/slow_syncs.cc
-//   LD_PRELOAD=/var/tmp/slow_syncs.so build/bin/hitless-drill tests/drills/held-down.toml
 
 #include <sys/syscall.h>
 #include <unistd.h>

@@ -10,4 +10,4 @@ Review: B15. Status: mended.
 
 **Test.** `Primary.DirectiveThatWasCalledSafeJustBeforeAnAdmissionOutlivesIt`. **Cost.** None.
 
-Attacked: 1,600 random runs of two whole nodes, with crashes, pauses, stops, switchovers and a blocked link. No successor lacked any of 62,000 blocks that were called safe.
+Attacked: 300 random runs of two whole nodes, with crashes, pauses, stops and switchovers aimed at admissions. No successor lacked a block that was called safe. Without the fix, 8 runs of 150 lost one.

@@ -19,5 +19,5 @@ A peer that has not yet confirmed the survivor's address never sends there: see 
 **Attempts that failed.** Lifting the congestion window alone leaves a queue larger than the peer's window, and a peer of whose closing we have not heard. Sending the gap at every timeout, without a heartbeat's answer, turned a dead peer's `never sent` into `unknown`.
 
 Attacked: the drill `close-later-quick` still fails on some seeds (1 of 2), but only because it ends 0.2 s after the last message, with a close that awaits the peer's timer. Given 35 s more, five seeds of five passed:
-no send waited over 0.7 s, and no close took over 6.2 s. The abort in `workers` seed 2611 is [another bug](bug-load-costs-the-standby.md).
+no send waited over 0.7 s, and no close took over 6.2 s. The abort in `workers` seed 2611 is [another bug](bug-starved-packet-thread.md).
 The loss of one of two networks [can still abort a close](bug-closes-that-meet-a-dead-path.md).

@@ -6,7 +6,7 @@ Review: new, found by `make promises`. Status: open.
 same bytes under the same TSNs, and every message came once. But the rig and the [judge](../docs/judge.md#the-rules) both count it as stale output.
 
 **Cause, as far as the capture shows.** The standby had been handed those packets to send from its address, and its sending was 0.3 s behind. Meanwhile it became primary, and
-what it sent through its mate overtook them. Why its sending was behind is not known; the machine was very busy.
+what it sent through its mate overtook them. [A starved packet thread](bug-starved-packet-thread.md) does that: it showed the same finding twice more. That is mended, but nothing yet forbids the overtaking.
 
 **A fix to try.** Drop what waits to be forwarded when the epoch changes. None has been tried.
 

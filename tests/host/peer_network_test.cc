@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "frozen_thread.h"
 #include "loopback_pair.h"
 
 namespace hitless::host {
@@ -210,6 +211,27 @@ TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IoThreads, PeerNetworkTest, testing::Values(1, 2, 4));
+
+using StarvedPacketThread = LoopbackPair;
+
+TEST_F(StarvedPacketThread, LoopSendsWhatLagsAndStillSeesAHang) {
+  PeerNetwork network(2, loop_, log_, nullptr);
+  ASSERT_EQ(network.Open(ConfigOf(Side::kA)), absl::OkStatus());
+  const FrozenThread frozen("packets");
+  const auto backlog_after_turn = [&](Instant now) {
+    network.Lags(now);
+    while (network.sender().Flush(now) == now) continue;
+    return network.sender().backlog();
+  };
+  const Instant start = Now();
+  for (int count = 0; count < 50; ++count) network.Send({{Address(5), Address(6), Ports().sctp_udp}, Bytes(100)}, 0);
+  EXPECT_FALSE(network.Hangs(start));
+  EXPECT_EQ(backlog_after_turn(start), 50u);
+  EXPECT_EQ(backlog_after_turn(start + 5ms), 50u);
+  EXPECT_EQ(backlog_after_turn(start + 20ms), 0u);
+  EXPECT_FALSE(network.Hangs(start + 200ms));
+  EXPECT_TRUE(network.Hangs(start + 400ms));
+}
 
 }  // namespace
 }  // namespace hitless::host

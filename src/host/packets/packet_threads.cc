@@ -51,7 +51,10 @@ size_t PacketThreads::backlog() const {
 }
 
 bool PacketThreads::Dispatch() {
-  if (has_threads() && (awake_ != 0 || UnclaimedWork() > kWorthWakingFor)) return WakeOneIfNeeded(), true;
+  if (has_threads() && (awake_ != 0 || UnclaimedWork() > kWorthWakingFor)) {
+    WakeOneIfNeeded();
+    if (!lagging_) return true;
+  }
   for (const Instant until = Now() + kCallersLongestWork; SendSome(callers_next_queue_);) {
     if (Now() >= until) return backlog() == 0;
   }
@@ -69,7 +72,10 @@ void PacketThreads::SetReceiving(bool receiving) {
   if (receiving && (awake_.fetch_or(Bit(0)) & Bit(0)) == 0) threads_[0].wake.Release();
 }
 
-bool PacketThreads::HasStuckQueue() {
+bool PacketThreads::IsStuck() {
+  // The queues alone would not show it, since the loop sends what lags.
+  const uint64_t steps = steps_;
+  if (steps == steps_at_last_look_) return true;
   for (size_t number = 0; number < queues_.size(); ++number) {
     if (queues_[number].backlog() > 0 && queues_[number].times_served() == served_at_last_look_[number]) return true;
   }
@@ -77,6 +83,7 @@ bool PacketThreads::HasStuckQueue() {
     const uint64_t served = queues_[number].times_served();
     served_at_last_look_[number] = queues_[number].backlog() > 0 ? std::optional(served) : std::nullopt;
   }
+  steps_at_last_look_ = awake_ != 0 ? std::optional(steps) : std::nullopt;
   return false;
 }
 
@@ -86,12 +93,13 @@ void PacketThreads::Run(unsigned number) {
   for (wake.Acquire(); !stopping_; wake.Acquire()) {
     Work(number, space);
     awake_ &= ~Bit(number);
+    ++steps_;
     WakeOneIfNeeded();  // for work that came while this thread still counted as awake
   }
 }
 
 void PacketThreads::Work(unsigned number, ReceiveSpace& space) {
-  for (unsigned next_queue = number * kQueuesPerThread; !stopping_;) {
+  for (unsigned next_queue = number * kQueuesPerThread; !stopping_; ++steps_) {
     WakeOneIfNeeded();
     bool more_to_read = receiving_;
     for (int reads = 0; more_to_read && reads < kReadsPerSend; ++reads) more_to_read = receive_(space);

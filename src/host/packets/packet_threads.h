@@ -37,12 +37,15 @@ class PacketThreads {
   // back, and then wait for Dispatch again. After more than a brief lapse they are thrown away.
   void set_fence(Instant deadline) { fence_ = deadline; }
   void set_in_gso_batches(bool in_gso_batches) { in_gso_batches_ = in_gso_batches; }
+  // A loop that runs in real time can keep these threads from their cores. So while packets lag, Dispatch sends too.
+  void set_lagging(bool lagging) { lagging_ = lagging; }
   // While they read the sockets, the first thread only naps.
   void SetReceiving(bool receiving);
   bool has_threads() const { return !threads_.empty(); }
 
-  // Whether some queue has had packets, and has sent none, since the last call that returned false.
-  bool HasStuckQueue();
+  // Whether, since the last call that returned false, some queue has had packets and has sent none, or a thread has
+  // been awake and none has run.
+  bool IsStuck();
 
  private:
   struct Thread {
@@ -62,6 +65,8 @@ class PacketThreads {
   const Receive receive_;
   std::deque<SendQueue> queues_;
   std::vector<std::optional<uint64_t>> served_at_last_look_;
+  std::optional<uint64_t> steps_at_last_look_;
+  bool lagging_ = false;
   unsigned callers_next_queue_ = 0;
   unsigned helpers_next_queue_ = 0;
   std::atomic<Instant> fence_ = kNever;
@@ -70,6 +75,7 @@ class PacketThreads {
   std::atomic<bool> stopping_ = false;
   alignas(kCacheLine) std::atomic<uint64_t> awake_ = 0;  // a bit for each thread that is, or is about to be
   std::atomic<Duration> cost_of_packet_{10us};           // of late
+  std::atomic<uint64_t> steps_ = 0;                      // that the threads have made
   std::deque<Thread> threads_;
 };
 

@@ -156,7 +156,9 @@ bool PeerNetwork::Lags(Instant now) {
     marked_ = sender_.packets_queued();
     marked_at_ = now;
   }
-  return marked_at_ < now - kLag || HasHelperNotReadSince(now - kLag);
+  const bool sending_lags = marked_at_ < now - kLag;
+  sender_.threads().set_lagging(sending_lags);
+  return sending_lags || HasHelperNotReadSince(now - kLag);
 }
 
 Duration PeerNetwork::Behind(Instant now) const {
@@ -168,7 +170,7 @@ Duration PeerNetwork::Behind(Instant now) const {
 bool PeerNetwork::Hangs(Instant now) {
   constexpr Duration kHang = 200ms;
   if (now < progress_at_ + kHang) return false;
-  if (HasHelperNotReadSince(now - kHang) || sender_.threads().HasStuckQueue()) return true;
+  if (HasHelperNotReadSince(now - kHang) || sender_.threads().IsStuck()) return true;
   progress_at_ = now;
   return false;
 }

@@ -29,6 +29,7 @@ class PeerNetwork {
   // Carries out its part of the pace, until the next call.
   void SetPace(const node::Pace& pace);
   // Whether packets are waiting in this process, either way, as when a helper thread gets no core. Call it every turn.
+  // While those to be sent lag, the loop helps to send them.
   bool Lags(Instant now);
   // How long the packets of established associations wait for the loop.
   Duration Behind(Instant now) const;

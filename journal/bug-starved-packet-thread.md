@@ -1,0 +1,30 @@
+# Our real-time threads starved the thread that sends
+
+Review: new, found by `make promises`. Status: mended.
+
+**How it showed.** For seconds after a change of role, the primary's packets left up to 1.4 s late. Peers aborted graceful closes, and a rolling restart stalled for 3.1 s (`operator` seed 3104, `workers` seed 2611).
+Both gateways shared two cores.
+
+**Cause.** A loop that has once been late runs in real time for 10 s, and the WAL's writer always does. The `packets` thread does not. In a profile of such a stall it stayed on one core behind those threads and
+got 13 to 18% of it, about half of what it needs, while the other core was a fifth to a third idle. The loop left all sending to it as long as it was awake. The fault is old, but
+`wal.always` as the default keeps the writer busy on every primary.
+
+**Fix.** While packets have been unsent for 10 ms, the loop sends too, for at most a millisecond at a time. That would hide a thread that hangs, so a hang is now also told by the threads' own progress.
+
+Each run below is 40 s of rolling restarts on five cores, on a host that was itself held up at times:
+`run.py . OUT calm --set seconds=40 --set 'faults=["term standby; start standby; until protected; term primary; start primary"]'`.
+
+| | worst stall of each run, ms | associations lost |
+| --- | --- | --- |
+| c223497 | 711 | 0 |
+| c223497 with `wal.always` | 2,615 | 0 |
+| before the fix | 3,080 and 2,096 | 3 and 2 |
+| before the fix, without `wal.always` | 908 | 0 |
+| before the fix, with `realtime_priority = 0` | 398 | 0 |
+| with the fix | 460, 454, 512 and 655 | 0 |
+
+**Test.** `StarvedPacketThread.LoopSendsWhatLagsAndStillSeesAHang`. Both scenarios have passed since, with their seeds.
+
+**Cost.** A loop whose packet threads are overloaded now spends time on sending. The highest rate was not measured again.
+
+**Not tried.** Real time for the packet threads: under heavy load they never sleep, and the kernel could throttle them and the loop alike.

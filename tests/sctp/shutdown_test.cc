@@ -41,6 +41,25 @@ TEST_P(Closing, OursEndsForAPeerWhoseSourceAddressWeCannotReach) {
   EXPECT_TRUE(reaches_peer(kShutdownComplete));
 }
 
+class ClosingGaps : public ::testing::Test, protected GatewayAndPeer {};
+
+TEST_F(ClosingGaps, KnownBugSuccessorEndsOursForAPeerWhoseSourceAddressItCannotReach) {
+  peer.other_addresses = {kPeerSecond};
+  Connect();
+  gateway.engine().Shutdown(id);
+  gateway.Flush();
+  gateway.HandOver();
+  peer.route.local = own_address();
+  const auto works = [](const Route& route) { return route.remote == kPeerSecond; };
+  for (int repeats = 0; repeats < 10; ++repeats, gateway.Advance(100ms)) {
+    peer.Send(peer.Plain(kShutdownAck));
+    peer.AnswerEveryHeartbeat(works);
+    std::erase_if(gateway.sent, [&](const SentPacket& each) { return !works(each.route); });
+    if (!peer.Take(kShutdownComplete).empty()) return;
+  }
+  FAIL() << "no SHUTDOWN COMPLETE has reached the peer";
+}
+
 TEST_P(Closing, ThePeersLetsUsFinishSending) {
   Connect();
   Send(5, 1400);

@@ -52,6 +52,10 @@ class Improviser {
   void Fill(Instant& instant) { instant = Instant(Duration(input_.ConsumeIntegral<int64_t>())); }
   void Fill(Duration& duration) { duration = Duration(input_.ConsumeIntegral<int64_t>()); }
   void Fill(frame::Hello& hello) { Fill(hello.application); }
+  template <size_t kSize>
+  void Fill(std::array<uint8_t, kSize>& bytes) {
+    bytes.fill(Byte());
+  }
   template <typename T>
   void Fill(Appended<T>& appended) {
     Fill(appended.field);

@@ -123,6 +123,10 @@ class ImpostorTest : public AdminTest {
           .Post("/count", {{kSignatureHeader, request.get_header_value(kSignatureHeader)}}, body, "application/json");
       response.status = 401;
     });
+    impostor_.set_socket_options([](int socket) {  // An earlier test may have left connections in TIME_WAIT there.
+      const int on = 1;
+      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    });
     EXPECT_TRUE(impostor_.bind_to_port(config_.mate().management.ToString(), config_.ports.admin));
     thread_ = std::jthread([this] { impostor_.listen_after_bind(); });
     while (!impostor_.is_running()) std::this_thread::yield();

@@ -31,3 +31,4 @@ If it had, the messages must not come again; if not, they must. A standby's copy
 `KnownBugKeepsNothingThatTheSpoolRepeats` shows it. To refuse the commit would lose them if no spool survives. The instances could tell the new primary what they keep, but the reader cannot wait for one that sleeps, so we did not build that.
 
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.
+Attacked again: since only the last owner is told `exact`, the rig excused a message that was missing from a successor's spool. It now takes the gateways' word for which spools are exact, and finds such a planted loss.

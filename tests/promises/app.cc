@@ -66,7 +66,7 @@ void Opened(const hitless_association& a) {
 }
 
 uint64_t NameOf(const hitless_name& name) {
-  return uint64_t(Hash(&name.lineage, 8, 0) | 1) << 48 | uint64_t(Hash(&name, sizeof name, 1) & 0xffff) << 32 |
+  return uint64_t(TagOfLineage(name.lineage)) << 48 | uint64_t(Hash(&name, sizeof name, 1) & 0xffff) << 32 |
          Hash(&name, sizeof name, 2);
 }
 

@@ -7,7 +7,9 @@
 #include <fstream>
 #include <map>
 #include <ranges>
+#include <set>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "common.h"
@@ -74,6 +76,10 @@ std::unordered_map<uint64_t, Message> messages[2];
 std::vector<uint64_t> losses;  // when the application got Lost, or a fresh Resumed
 std::map<uint64_t, Tenure> tenures;
 std::map<uint16_t, const Record*> exact_spools;  // by lineage
+// Only a lineage's last owner is told that a spool is exact. Any other reader's is known by its lineage and its number
+// of messages, which a gateway has listed, and is held to the same.
+std::set<std::pair<uint16_t, uint32_t>> listed_as_exact;
+std::unordered_set<const Record*> from_exact_spools;
 std::vector<std::pair<uint64_t, const Record*>> names;
 
 // Findings of one kind are gathered by the peer, and by the tenth of a second.
@@ -88,6 +94,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
   for (const Log& log : logs) {
     Tenure* tenure = nullptr;
     std::vector<const Record*> open;
+    bool reads_exact = false;
     for (const Record* r = log.begin(); r != log.end(); ++r) {
       const auto shown = [&] { tenures[r->id].kept = std::max(tenures[r->id].kept, r->aux); };
       if (r->type == kResumed) {
@@ -98,7 +105,8 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
       } else if (r->type == kSpooled) {
         ++counts[r->flags & kExact ? "spools_exact" : "spools_inexact"],
             counts["spools_late"] += bool(r->flags & kLate);
-        if (r->flags & kExact) exact_spools[r->name >> 48] = r;
+        reads_exact = r->flags & kExact || (mode != "worker" && listed_as_exact.contains({r->name >> 48, r->len}));
+        if (reads_exact) exact_spools[r->name >> 48] = r, ++counts["spools_judged_exact"];
         tenures[r->id].spooled = std::max(tenures[r->id].spooled, r->aux);
       } else if (r->type == kSpoolEnd) {
         if (r->aux != 8) Find("spool_damaged", *r);
@@ -111,6 +119,7 @@ std::vector<Step> ApplicationHistory(const std::vector<Log>& logs, const std::st
         tenure->accepted = r->id;
       } else if (!commits || tenure->lost || r->flags & kFromSpool) {  // these need no commit
         tenure->committed.push_back({0, r});
+        if (reads_exact && r->flags & kFromSpool) from_exact_spools.insert(r);
       } else if (r->type == kCommitRefused) {
         std::erase_if(open, [](auto* x) { return x->type == kSend; }), ++counts["commits_refused"];
       } else if (r->type != kCommit) {
@@ -162,13 +171,15 @@ void Sent(Direction d, const Record& r) { messages[d][r.id] = {&r, ++association
 // A message may come again only to a later tenure: flagged, if that does not commit, or from a spool that warns of it.
 void Repeated(const Message& m, const Record& r, const Tenure& tenure, bool commits) {
   const bool spooled = r.flags & kFromSpool, spooled_before = m.received->flags & kFromSpool;
+  // No gateway knows what an instance has kept after the end of its lineage.
+  const bool exact = r.flags & kExact || (from_exact_spools.contains(&r) && !m.tenure->lost);
   if (r.name != m.received->name)
     Find("name_changed", r);
   else if (&tenure == m.tenure)
     Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r);
   else if (spooled && !spooled_before && tenure.process == m.tenure->process && (commits || m.tenure->lost))
     Find("in_duplicate_from_spool", r, "same process");
-  else if (spooled && !spooled_before && commits && r.flags & kExact)
+  else if (spooled && !spooled_before && commits && exact)
     Find("exact_spool_repeats_commit", r);
   else if (!(r.flags & kMaybeSeen) || (commits && !spooled))
     Find(spooled ? "in_duplicate_from_spool" : "in_duplicate", r, "flags " + std::to_string(r.flags));
@@ -387,6 +398,8 @@ int main(int, char** argv) {
   std::vector<Reign> reigns;
   std::ifstream lines(folder / "reigns.txt");
   for (Reign r; lines >> r.from >> r.to >> r.b;) reigns.push_back(r);
+  std::ifstream listed(folder / "exact.txt");
+  for (uint64_t lineage, count; listed >> lineage >> count;) listed_as_exact.insert({TagOfLineage(lineage), count});
 
   const Log wire(folder / "wire.rec");
   const bool commits = mode != "plain";

@@ -112,6 +112,9 @@ inline uint32_t Hash(const void* data, size_t size, uint32_t seed) {
   return h ^ h >> 32;
 }
 
+// The top 16 bits of a Record::name.
+inline uint16_t TagOfLineage(uint64_t lineage) { return Hash(&lineage, 8, 0) | 1; }
+
 // A message is its id, the time when it was due, and noise. Its hash covers the payload protocol identifier too.
 inline uint32_t Protocol(uint64_t id) { return 3 + id % 60; }
 inline std::string MakeMessage(uint64_t id, uint64_t due, size_t size) {

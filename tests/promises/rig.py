@@ -47,6 +47,7 @@ class Site:
         self.versions = dict.fromkeys(scenario.old, "old")
         self.networks = [net for net in NETWORKS if net != "second" or scenario.two_networks]
         self.procs, self.status, self.polls, self.deaths, self.starts = {}, {}, [], [], 0
+        self.exact_spools = set()
         self.boots = dict.fromkeys("abc" if scenario.spare else "ab", 0)
         self.cores = sorted(os.sched_getaffinity(0))
         self.frozen = set()
@@ -416,6 +417,9 @@ class Site:
             except (OSError, ValueError, http.client.HTTPException):
                 status = {}
             self.status[node] = status
+            self.exact_spools.update(
+                (s["id"], s["lineage"], s["messages"]) for s in status.get("spools", ()) if s["exact"]
+            )
             self.polls.append(
                 (began, now(), node, status.get("role"), status.get("epoch") or 0, bool(status.get("protected")))
             )

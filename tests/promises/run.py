@@ -9,6 +9,7 @@ import json
 import os
 import queue
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -123,6 +124,17 @@ def play(site, scenario, rng):
     site.reap()
     json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status), open(f"{site.dir}/watched.json", "w"))
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
+    write_exact_spools(site)
+
+
+def write_exact_spools(site):
+    """The lineage of each spool that a gateway has called exact, with each number of messages that it was seen to hold."""
+    seen = list(site.exact_spools)
+    logs = "".join(open(f"{site.dir}/{node}.log", errors="replace").read() for node in site.boots)
+    whole = dict(re.findall(r"spooled: Spool (\w+) of '\w+', with (\d+) messages", logs))  # A poll may come too late.
+    with open(f"{site.dir}/exact.txt", "w") as f:
+        for spool, lineage, messages in seen:
+            f.writelines(f"{int(lineage, 16)} {count}\n" for count in (messages, whole.get(spool, messages)))
 
 
 def write_reigns(folder, scenario):

@@ -11,4 +11,4 @@ Review: B38. Status: mended.
 
 **Cost.** A round trip to the standby for every 8 MiB.
 
-Attacked: by reading only. Nothing was found.
+Attacked: 10,000 checkpoints of 8 KiB on a real gateway, which was killed as a successor attached. That inherited them all.

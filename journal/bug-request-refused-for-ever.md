@@ -13,4 +13,4 @@ Review: B39. Status: mended.
 
 **Left.** Workers divide that grant evenly, so the one that has the stuck peer may have no room until that peer reads or ends.
 
-Attacked: by reading only. Nothing was found.
+Attacked: a real gateway with a stuck peer was reloaded to a `send_memory` below its backlog, restarted twice, and given a successor. Another peer got every send. The commit of many answers was only read.

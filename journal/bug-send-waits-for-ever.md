@@ -13,3 +13,4 @@ The library then answers `kNoAssociation`, and no longer counts that queue again
 **Cost.** One frame for each end. An older library ignores it, and an older gateway does not send it.
 
 Attacked: by reading whether an older gateway can send a `Confirmed` of zero, or an older library mistake one. Neither was found.
+With real processes, the gateway was killed before the peer's abort, just after it, and not at all. The send returned each time.

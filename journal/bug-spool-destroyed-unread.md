@@ -12,4 +12,4 @@ An error that lasts a minute counts as damage, so that a bad sector does not hid
 
 **Cost.** A bad sector delays its spool by a minute. The operator must remove `ID.damaged`.
 
-Attacked: by reading only. Nothing was found.
+Attacked: a real gateway with no descriptors for 2 s, and one that started with a directory in the file's place. Every message came afterwards. A file that is missing counts as damaged at once, and the reader is told so.

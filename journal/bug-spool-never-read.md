@@ -11,4 +11,4 @@ Review: B37. Status: mended.
 
 **Cost.** A copy that takes longer than that is read afterwards, flagged `late`, and may have earlier messages of the same streams.
 
-Attacked: by reading only. Nothing was found.
+Attacked: a real gateway's spool was read through its socket and two connections at once. It held. The wait of 30 s was only read.

@@ -89,7 +89,29 @@ def stop_in_a_loop_over_a_copy(client):
             client.finish(TIMEOUT_S)
 
 
-@pytest.mark.parametrize("stop", [stop_before_the_loop, stop_in_a_loop_over_a_copy])
+def stop_after_an_inner_loop(client):
+    batch = client.receive()
+    for _ in batch:
+        if sum(isinstance(each, hitless.Message) for each in batch):
+            break
+    client.finish(TIMEOUT_S)
+
+
+def break_off_a_loop_over_a_copy(client):
+    for _ in [each for each in client.receive() if isinstance(each, hitless.Message)]:
+        break
+    client.finish(TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    "stop",
+    [
+        stop_before_the_loop,
+        stop_in_a_loop_over_a_copy,
+        stop_after_an_inner_loop,
+        pytest.param(break_off_a_loop_over_a_copy, marks=pytest.mark.xfail(reason="bug-interrupted-receive.md")),
+    ],
+)
 def test_finish_leaves_a_batch_that_may_not_have_been_dealt_with(near, peer, attach, application, stop):
     peer.send(b"first")
     stop(application.client)

@@ -32,3 +32,4 @@ If it had, the messages must not come again; if not, they must. A standby's copy
 
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.
 Attacked again: since only the last owner is told `exact`, the rig excused a message that was missing from a successor's spool. It now takes the gateways' word for which spools are exact, and finds such a planted loss.
+No loss was found from leaving out a last commit. But a planted defect that leaves it out of every node's copy passed the node and pair tests and 1,000 seeds, so `OfAnEarlierPrimaryLeavesASpoolWith...` now guards that.

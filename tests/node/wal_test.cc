@@ -16,6 +16,24 @@ class WalOnDisk : public ::testing::Test {
     return pair.sacks > before;
   }
 
+  void ReceiveTwoMessages() {
+    tag = pair.Open(Side::kA).value();
+    pair.Bid(Side::kA, {1}, kMiB);
+    ASSERT_TRUE(IsSackedWithin(2s));
+  }
+  void CommitOneAndDie() {
+    const fuzz::SmallPair::Wal before = pair.wal(Side::kA);
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{{2}});  // The first delivery is the Up.
+    while (pair.wal(Side::kA) == before) pair.RunFor(1ms);
+    pair.Kill(Side::kA);
+  }
+  void SpoolAfterColdStart() {
+    pair.Start(Side::kB);
+    pair.RunFor(5s);
+    pair.Start(Side::kA);
+    pair.RunFor(1s);
+  }
+
   fuzz::SmallPair pair;
   uint32_t tag = 0;
   uint32_t tsn = 0;
@@ -74,18 +92,26 @@ TEST_F(WalOnDisk, OfTheLastPrimaryLeavesASpoolWithoutWhatItsLastCommitConsumed) 
   pair.Form();
   pair.Kill(Side::kB);
   pair.RunFor(1s);
-  tag = pair.Open(Side::kA).value();
-  pair.Bid(Side::kA, {1}, kMiB);
-  ASSERT_TRUE(IsSackedWithin(2s));
-  const fuzz::SmallPair::Wal before = pair.wal(Side::kA);
-  pair.FromApplication(Side::kA, mailbox::frame::Consumed{{2}});  // The Up, and one message of two.
-  while (pair.wal(Side::kA) == before) pair.RunFor(1ms);
-  pair.Kill(Side::kA);
-  pair.Start(Side::kB);
-  pair.RunFor(5s);
-  pair.Start(Side::kA);
-  pair.RunFor(1s);
+  ReceiveTwoMessages();
+  CommitOneAndDie();
+  SpoolAfterColdStart();
   EXPECT_EQ(pair.spooled_messages, 1u);
+}
+
+// The successor may have gone on without that commit, and then owed the message again.
+TEST_F(WalOnDisk, OfAnEarlierPrimaryLeavesASpoolWithWhatItsLastCommitConsumed) {
+  pair.wal_always = true;
+  pair.Form();
+  ReceiveTwoMessages();
+  pair.paused = Side::kB;
+  CommitOneAndDie();
+  pair.paused.reset();
+  pair.RunFor(1s);
+  ASSERT_EQ(pair.node(Side::kB).status().reading.record->primary.side, Side::kB);
+  pair.Kill(Side::kB);
+  pair.wal(Side::kB).clear();
+  SpoolAfterColdStart();
+  EXPECT_EQ(pair.spooled_messages, 2u);
 }
 
 // Nothing tells a WAL that has lost its last moments from one that has not.

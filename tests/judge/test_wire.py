@@ -45,7 +45,16 @@ def test_an_init(run, origin):
 
 
 @pytest.mark.parametrize(
-    "but", [None, "nothing failed", "the address was in use", "the burst was over", "the gateway sent it"]
+    "but",
+    [
+        None,
+        "nothing failed",
+        "the fault came later",
+        "only the arbiter failed",
+        "the address was in use",
+        "the burst was over",
+        "the gateway sent it",
+    ],
 )
 def test_an_init_that_waited_in_the_peers_host_for_a_dead_address_is_older_than_the_association(run, but):
     capture, abort = run.capture, run.fault("abort")
@@ -60,6 +69,10 @@ def test_an_init_that_waited_in_the_peers_host_for_a_dead_address_is_older_than_
 
     if but != "nothing failed":
         outage = dict(do="cut-peers", target="standby", host="b", begin_ns=abort["begin_ns"], end_ns=int(opened) + MS)
+        outage |= {
+            "the fault came later": dict(begin_ns=int(opened) + MS, end_ns=int(opened) + 2 * MS),
+            "only the arbiter failed": dict(do="pause", target="arbiter", host="arbiter"),
+        }.get(but, {})
         run.manifest["faults"].append(abort | outage)
     for after_ms in {"the address was in use": [50], "the burst was over": range(100, 300, 50)}.get(but, []):
         send(after_ms, type=Chunk.HEARTBEAT_ACK, tag=echo["tag"])

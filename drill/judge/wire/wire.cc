@@ -199,7 +199,8 @@ class WireReader {
   // They come in one burst when the address answers, and are older than an association that has opened meanwhile.
   bool WasHeldBack(const Pause& pause, const Flow::Association& association) const {
     const auto explains = [&](const Fault& fault) {
-      return std::max(fault.begin, pause.begin) < std::min(fault.end, pause.end);
+      return fault.host != "arbiter" && std::max(fault.begin, pause.begin) < fault.end &&
+             fault.begin < association.opened;
     };
     return pause.begin < association.opened && association.opened < pause.end && time_ - pause.end < kBurst &&
            std::any_of(run_.faults.begin(), run_.faults.end(), explains);

@@ -310,6 +310,20 @@ void ReadWire(const Log& wire, const std::vector<Reign>& reigns) {
     }
 }
 
+// A run may linger after it has drained, for idle peers to learn what they have lost and to dial again. Whatever else
+// comes only then is too late.
+void CheckLingering(const Log& log, bool of_peer, uint64_t drained) {
+  for (const Record& r : log) {
+    if (r.time <= drained) continue;
+    const auto found = associations.find(r.conn);
+    if (found != associations.end() && found->second.dial && found->second.dial->time > drained) continue;
+    if (of_peer && r.type == kDown)
+      Find("down_seen_late_by_peer", r);
+    else if (r.type != kCommit && (r.type != kAccepted || Option("mode") == "plain"))  // twins commit each new Up
+      Find("came_after_the_drain", r, "type " + std::to_string(r.type));
+  }
+}
+
 void Account() {
   std::ranges::sort(names);
   for (size_t i = 1; i < names.size(); ++i)
@@ -443,6 +457,10 @@ int main(int, char** argv) {
       if (r.type == kReceive) Received(kOut, r);
   ReadWire(wire, reigns);
   Account();
+  if (uint64_t drained; std::ifstream(folder / "drained.txt") >> drained) {
+    for (const Log& log : peers) CheckLingering(log, true, drained);
+    for (const Log& log : applications) CheckLingering(log, false, drained);
+  }
 
   for (Direction d : {kIn, kOut}) counts[kNames[d] + "_sent"] = messages[d].size();
   for (auto& [name, n] : counts) printf("count %s %lu\n", name.c_str(), n);

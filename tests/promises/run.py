@@ -121,6 +121,9 @@ def play(site, scenario, rng):
         time.sleep(0.2)
         if (count := site.records()) != seen:
             seen, since = count, now()
+    if scenario.linger:
+        print(int(now() * 1e9), file=open(f"{site.dir}/drained.txt", "w"))
+        time.sleep(scenario.linger)
     site.reap()
     json.dump(dict(deaths=site.deaths, polls=site.polls, status=site.status), open(f"{site.dir}/watched.json", "w"))
     site.kill(sorted(site.procs, key=lambda name: name != "wire"))
@@ -208,6 +211,7 @@ def judge(name, scenario, folder):
     ]
     starts, counts, watched = [f["start"] - 0.05 for f in faults], {}, json.load(open(f"{folder}/watched.json"))
     at = lambda t: faults[max(0, bisect.bisect(starts, t) - 1)]
+    profile = lambda peer: scenario.profiles[(peer - 1) % len(scenario.profiles)]
     for f in faults:
         f.update(
             found=collections.Counter(f.get("wrong", {}).keys()),
@@ -222,6 +226,8 @@ def judge(name, scenario, folder):
             f = at(float(rest[1]))
             if what in RESTART and int(rest[2]) >> 16 == f.get("blocked", {}).get("peer"):
                 what = "ended_by_block"
+            if what == "down_seen_late_by_peer" and profile(int(rest[2]) >> 16) == "quick":
+                continue
             f["found"][what] += int(rest[0])
             f["examples"].setdefault(
                 what, f"at {float(rest[1]) - f['start']:+.3f} s, conn={rest[2]} {' '.join(rest[3:])}"
@@ -233,7 +239,7 @@ def judge(name, scenario, folder):
                 way in (None, what) and who in (None, peer)
                 for way, who in (g["exempt"] for g in (f, at(due)) if "exempt" in g)
             ):
-                key = f"{what}/{scenario.profiles[(peer - 1) % len(scenario.profiles)]}"
+                key = f"{what}/{profile(peer)}"
                 f["stalls"][key] = max(f["stalls"][key], ms)
     for when, process, code in watched["deaths"]:
         at(when)["found"][f"{process}_ended_by_itself_{code}"] += 1

@@ -40,6 +40,7 @@ class Scenario:
     disks_in_memory: bool = True  # False puts the disks' images under OUT, with the time that a real sync takes
     slow_disk: tuple = ()  # milliseconds for each sync, and MB/s
     quiet: float = 4  # the run has drained when nothing has moved for this long
+    linger: float = 0  # after that, until the next heartbeat tells an idle `quick` peer of a lost association
     whole_within: float = 90  # after a fault has been repaired
     big: bool = False  # it needs all the cores
 
@@ -393,7 +394,7 @@ SCENARIOS = {
         config=COLD,
         profiles=("quick", "tuned"),
         receive_buffer=SMALL,
-        quiet=35,  # an idle `quick` peer learns of a lost association by its next heartbeat
+        linger=35,
     ),
     "put-back-quiet": Scenario(
         [
@@ -421,7 +422,7 @@ SCENARIOS = {
         profiles=("quick", "tuned"),
         application="twins",
         receive_buffer=SMALL,
-        quiet=35,  # an idle `quick` peer learns of a lost association by its next heartbeat
+        linger=35,
     ),
     "last-copy": Scenario(
         [

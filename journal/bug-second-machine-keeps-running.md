@@ -13,4 +13,6 @@ before 53a763f made that the default. A frozen standby that woke after it had be
 **Test.** `SecondMachine.IsRefusedThoughThePrimaryKeepsRecordingItsWal` and `ReplacedStandby.ThatWakesChangesNothingAndStops`, which fail without the fix, and `make promises PROMISES=impostor`.
 All the tests of `tests/pair` were run once with `wal_always`. Five others failed, each only because it demands that the record is not written, or that there is no WAL.
 
-**Cost.** None.
+**Cost.** [A false `side_taken`](bug-false-side-taken.md) that needed `wal.always = false` can now come with either.
+
+Attacked: with 1,700 random histories of restarts, pauses, cuts and late swaps under equal timers. None gave a false `side_taken`, or ended a lineage whose primary ran and reached the arbiter. Unequal timers gave the case above.

@@ -124,6 +124,25 @@ TEST_F(Pair, PeersAnswerDoesNotStandForALaterTrouble) {
   EXPECT_TRUE(AWaitsForB());
 }
 
+// The standby loses power and comes back with only the arbiter in reach, so it cannot learn the primary's timers.
+TEST_F(Pair, KnownBugRestartedStandbyThatCannotHearASlowerPrimaryIsNotTakenForASecondMachine) {
+  world_.store = {.arbiter = 1};
+  a_ = std::make_unique<Machine>(world_, Side::kA);
+  b_ = std::make_unique<Machine>(world_, Side::kB);
+  a_->config.wal_always = b_->config.wal_always = true;
+  a_->config.suspect_after = 5s;
+  Run(20s);
+  ASSERT_EQ(RoleOf(b_), Role::kStandby);
+  b_->running = false;
+  Machine restarted(world_, Side::kB);
+  Machine nowhere(world_, Side::kA);
+  nowhere.running = false;
+  for (const Instant end = world_.now + 10s; world_.now < end; Run(1ms)) {
+    Turn(restarted, nowhere);
+    ASSERT_FALSE(restarted.membership.side_is_taken());
+  }
+}
+
 // A second machine with the same `node`, which shares nothing with the pair but the arbiter.
 class SecondMachine : public Pair, public testing::WithParamInterface<Side> {
  protected:

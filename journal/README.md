@@ -85,11 +85,14 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 
 - [exec-last-reads](bug-exec-last-reads.md): What a program had read, and not acted on, is lost with it.
 - [exposed-too-late](bug-exposed-too-late.md): An association whose idle path has failed is listed as exposed only after half a minute.
+- [false-side-taken](bug-false-side-taken.md): A restarted standby that cannot hear a slower primary takes itself for a second machine.
 - [forgotten-send-takes-a-tsn](bug-forgotten-send-takes-a-tsn.md): A send that an old WAL forgot can take a new send's TSN.
 - [fragmented-memory](bug-fragmented-memory.md): Fragmented memory can exceed the limits that are set.
 - [full-memory-costs-associations](bug-full-memory-costs-associations.md): With `receive_memory` full for long, usrsctp peers abort.
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone can cost the standby, and starved gateways lose associations.
+- [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL has split is in no spool.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
+- [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that times out during a change of roles stays with a primary that cannot hear it.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair says "protected" though its router refuses its routes, or BFD is not up.
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter gets the pair's key, and etcd's password may travel in clear.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalls for up to 11 s at the next.
@@ -102,13 +105,17 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [both-machines-die](bug-both-machines-die.md): By default, the death of both machines lost what was unread.
 - [closes-that-meet-a-dead-path](bug-closes-that-meet-a-dead-path.md): A peer aborts its graceful close when our answer takes a dead path, or waits.
 - [deposition-drops-sends](bug-deposition-drops-sends.md): A deposition dropped sends without a notice.
+- [dial-waits-for-old-association](bug-dial-waits-for-old-association.md): A lone primary could not redial a peer that had missed its ABORT.
 - [exec-descriptors](bug-exec-descriptors.md): The preloaded library confused descriptors.
 - [exec-lingering-wrapper](bug-exec-lingering-wrapper.md): A wrapper that outlived its program cost the unread messages.
+- [exec-orphan](bug-exec-orphan.md): `hitless exec` killed a daemon when an orphan of it failed.
 - [exec-planned-restart](bug-exec-planned-restart.md): A planned restart lost an answer, and writes at a shutdown went untold.
+- [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [failed-wal-eats-the-room](bug-failed-wal-eats-the-room.md): A failed WAL ate the room that was made for it.
 - [failsafe-mode-after-one-late-read](bug-failsafe-mode-after-one-late-read.md): One late read cost the pair its takeover.
 - [forgotten-verdicts](bug-forgotten-verdicts.md): A broken port was forgotten, and the pair said "protected".
 - [handshake-and-close](bug-handshake-and-close.md): Five wrong answers in the handshake and the close.
+- [interrupted-receive](bug-interrupted-receive.md): A signal during Python's `receive()` lost a batch.
 - [local-users](bug-local-users.md): A local user could harm the sidecar, announce the addresses, or be any application.
 - [mailbox-of-another-pair](bug-mailbox-of-another-pair.md): An application took another pair's mailbox.
 - [old-wal](bug-old-wal.md): After an old WAL, things vanished without a word.
@@ -120,8 +127,10 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [pause-spoils-round-trips](bug-pause-spoils-round-trips.md): A pause spoiled the peers' round trips, and a crash soon after took over 3 s.
 - [replaced-key-and-small-leaks](bug-replaced-key-and-small-leaks.md): A replaced key went on working, captures were readable, and multicast was answered.
 - [silent-peer-lives-on](bug-silent-peer-lives-on.md): A silent peer's association was still up after 30 minutes.
+- [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [spool-leaves-out-or-repeats](bug-spool-leaves-out-or-repeats.md): A spool left out messages or repeated them, and workers missed a loss.
 - [trials-of-a-bad-port](bug-trials-of-a-bad-port.md): The standby's trials caused the stalls behind a bad port.
+- [two-arbiters](bug-two-arbiters.md): "Protected" while the two machines asked different arbiters.
 - [veth-without-checksums](bug-veth-without-checksums.md): A Linux peer behind a veth cannot connect over IP.
 
 ### Mended
@@ -139,13 +148,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [exec-false-random](bug-exec-false-random.md): The test of freeDiameterd changed the program.
 - [exec-instant-replay](bug-exec-instant-replay.md): A replayed answer came too fast for freeDiameterd.
 - [exec-last-writes](bug-exec-last-writes.md): `hitless exec` dropped writes that `send` had accepted.
-- [exec-orphan](bug-exec-orphan.md): `hitless exec` killed a daemon when an orphan of it failed.
 - [exec-port-taken-for-protocol](bug-exec-port-taken-for-protocol.md): A peer's port was taken for a protocol.
 - [exec-relay-repeats](bug-exec-relay-repeats.md): A relay under `hitless exec` forwarded messages twice.
 - [exec-slow-death](bug-exec-slow-death.md): A program that was slow to die lost its associations.
 - [exec-twins-leftovers](bug-exec-twins-leftovers.md): A twin under `hitless exec` met the leftovers of an earlier turn.
 - [exec-unread-of-ended](bug-exec-unread-of-ended.md): `hitless exec` discarded the messages of an association that had ended.
-- [exec-write-before-handshake](bug-exec-write-before-handshake.md): A write before the handshake could die with the machine.
 - [failsafe-mode-with-a-wal](bug-failsafe-mode-with-a-wal.md): With `wal.always`, failsafe mode did not work.
 - [fence-refused-by-debians-kernel](bug-fence-refused-by-debians-kernel.md): The fence did not load on Debian 12's kernel.
 - [fence-that-was-not-there](bug-fence-that-was-not-there.md): A fence that faced the wrong way, was passed by, or was gone.
@@ -158,10 +165,10 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [hook-misses-a-short-role](bug-hook-misses-a-short-role.md): The role hook missed a short role.
 - [init-chose-plain-multihoming](bug-init-chose-plain-multihoming.md): `hitless init` chose plain multihoming without a word.
 - [interface-made-anew](bug-interface-made-anew.md): An interface that was made anew was never used again.
-- [interrupted-receive](bug-interrupted-receive.md): A signal during Python's `receive()` lost a batch.
 - [large-inheritance](bug-large-inheritance.md): With many checkpoints no instance could attach.
 - [late-init-in-the-judge](bug-late-init-in-the-judge.md): The judge took a late INIT for a restart.
 - [lineage-ended-without-a-knock](bug-lineage-ended-without-a-knock.md): A follower ended the lineage of a live primary.
+- [long-drain-hid-lateness](bug-long-drain-hid-lateness.md): The rig's longer drain let late messages and notices pass.
 - [one-application-ends-the-lineage](bug-one-application-ends-the-lineage.md): Nine bytes from any application ended every association.
 - [one-peer-condemns-the-wal](bug-one-peer-condemns-the-wal.md): One peer's false SACK ended every association.
 - [primary-outlived-by-its-predecessor](bug-primary-outlived-by-its-predecessor.md): A live primary was taken for restarted, on its dead predecessor's word.
@@ -176,11 +183,11 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [sack-lost-in-a-hung-standby](bug-sack-lost-in-a-hung-standby.md): A SACK that went through a hung standby was never repeated.
 - [second-machine-keeps-running](bug-second-machine-keeps-running.md): A second machine with a live node's name no longer stopped.
 - [send-waits-for-ever](bug-send-waits-for-ever.md): A send that waited for room never returned.
-- [small-faults-of-the-host](bug-small-faults-of-the-host.md): `clean`, the hooks, a full log pipe and a false `unfit`.
 - [spool-destroyed-unread](bug-spool-destroyed-unread.md): A spool was deleted unread.
 - [spool-never-read](bug-spool-never-read.md): A spool could never be read.
 - [standby-that-could-not-serve](bug-standby-that-could-not-serve.md): "Protected" though the standby had other settings.
 - [standby-with-its-own-verdict](bug-standby-with-its-own-verdict.md): The standby said "protected" when the primary did not.
+- [starved-packet-thread](bug-starved-packet-thread.md): Our real-time threads starved the thread that sends.
 - [steering-that-could-not-change](bug-steering-that-could-not-change.md): Adoption could not be turned on or off in a running pair.
 - [stop-and-then-a-power-cut](bug-stop-and-then-a-power-cut.md): With memory alone, an orderly stop and one power cut lost what was unread.
 - [stop-loses-the-last-copy](bug-stop-loses-the-last-copy.md): An orderly stop lost the last copy.
@@ -188,7 +195,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [successor-reveals-what-no-disk-has](bug-successor-reveals-what-no-disk-has.md): With `wal.always`, a successor acknowledged messages that no disk had.
 - [survivor-without-a-disk](bug-survivor-without-a-disk.md): "Protected" though the survivor could not write a WAL.
 - [timers-that-differ](bug-timers-that-differ.md): A pair whose timers differed stopped all traffic.
-- [two-arbiters](bug-two-arbiters.md): "Protected" while the two machines asked different arbiters.
 - [unfinished-messages-lock-memory](bug-unfinished-messages-lock-memory.md): Unfinished large messages locked the receive memory for ever.
 - [waking-primary-dials](bug-waking-primary-dials.md): A lone primary that woke restarted its successor's associations.
 - [wal-tickets-run-out](bug-wal-tickets-run-out.md): The WAL confirmed nothing after its 16,777,216th segment.

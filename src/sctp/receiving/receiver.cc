@@ -115,7 +115,8 @@ bool Receiver::DelaysSack() {
 
 // The probation needs to see at once what the peer makes of each SACK.
 bool Receiver::BrakesSack() {
-  braking_ = brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received) && !hole_watch_.on_probation();
+  braking_ =
+      brake_ && sack_due_ && context_.now < brake_->NextSackAt(tcb_.inbound.received) && !hole_watch_.on_probation();
   return braking_;
 }
 

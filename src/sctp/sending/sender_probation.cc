@@ -25,10 +25,7 @@ void Sender::AskPosition(Bundler& bundler) {
   if (tcb_.has_said_goodbye() || !paths_.IsConfirmed(path)) return;
   if (!std::exchange(question_due_, false) && deadline() != kNever) return;
 
-  const wire::Data duplicate{.tsn = Question(),
-                             .unordered = true,
-                             .immediate = true,
-                             .payload = AsBytes("?")};
+  const wire::Data duplicate{.tsn = Question(), .unordered = true, .immediate = true, .payload = AsBytes("?")};
   duplicate.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kData,
                               wire::Padded(wire::Data::kHeaderSize + duplicate.payload.size())));
   destination.data_from = path.local;
@@ -43,11 +40,12 @@ Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
   }
   if (cumulative.next() != horizon || (!sack && tcb_.state < State::kShutdownReceived)) return std::nullopt;
 
-  // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be late.
+  // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be
+  // late.
   const bool answers = sack && std::ranges::count(sack->duplicates, Question()) > 0;
   const bool enough = ++vague_answers_ >= kMostQuestions;
-  // A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2). The
-  // SACK that reports them can be lost by itself, any number of times. So no new TSN is used on that word.
+  // A peer that is shutting down may answer with nothing but SHUTDOWN, unless it has gaps to report (RFC 9260, 9.2).
+  // The SACK that reports them can be lost by itself, any number of times. So no new TSN is used on that word.
   if (sack ? answers || enough : !has_unsent()) {
     context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
     return std::nullopt;

@@ -53,7 +53,7 @@ class Core {
   void HangUp(Instant now, size_t endpoint, const std::string& reason);
   void FollowLineages(Instant now);
   bool HasEnded(const Lineage& lineage) const;
-  frame::LineageVoucher SuccessorOf(const Lineage& lineage) const;
+  void Keep(const frame::LineageVoucher& voucher);
   void MoveOn(Instant now, const Lineage& lineage);
   void StepDown(Instant now);
   void CheckInvariants() const;

@@ -39,9 +39,13 @@ void Link::OnRole(const frame::Role& role) {
   refusal_.clear();
 }
 
-void Link::ReportLineageEnded(const frame::LineageVoucher& successor) {
-  if (std::exchange(end_reported_in_, generation_) != generation_)
-    AppendRecord(output_, frame::LineageEnded{role_.term, successor});
+void Link::ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers) {
+  if (std::exchange(end_reported_in_, generation_) == generation_) return;
+  const size_t before = output_.size();
+  for (const frame::LineageVoucher& voucher : vouchers) {
+    if (voucher.ShowsEndOf(role_.lineage)) AppendRecord(output_, frame::LineageEnded{role_.term, voucher});
+  }
+  if (output_.size() == before) AppendRecord(output_, frame::LineageEnded{role_.term});
 }
 
 Instant Link::Flush(Instant now, mailbox::InstanceId instance) {

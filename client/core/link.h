@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/record_stream.h"
 #include "core/convert.h"
 #include "core/transport.h"
@@ -34,8 +36,8 @@ class Link {
   const std::string& refusal() const { return refusal_; }
   bool has_answered() const { return role_.term != 0; }  // on this connection
 
-  // Tells the node, once in a term, that the lineage which it serves has ended.
-  void ReportLineageEnded(const frame::LineageVoucher& successor);
+  // Tells the node, once in a term, that the lineage which it serves has ended, and offers each voucher that shows it.
+  void ReportLineageEnded(const std::deque<frame::LineageVoucher>& vouchers);
 
   Bytes& output() { return output_; }
   // Dials, writes, pings, and gives up on silence. Returns the next deadline.

@@ -34,6 +34,11 @@ struct Position {
     const Share share = ShareOf(worker);
     return share.is_workers() ? seats[share.seat].instance : owner;
   }
+  std::vector<WorkerId> workers() const {
+    std::vector<WorkerId> all;
+    for (const Seat& seat : seats) all.push_back(seat.worker);
+    return all;
+  }
   RequestNumber LastRequestOf(Share share) const {
     return share.is_workers() ? seats[share.seat].last_request : last_request;
   }

@@ -180,6 +180,9 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
                      HasForgotten(position, attach);
   if (ahead) {
     OnDispute(connection, "later state than this node holds", Proves(attach, connection.application, share));
+    // What other workers are offered would catch up with it, and it could then resume past deliveries that it never
+    // had.
+    if (share.is_workers() && !saw_later_state_) Regroup(connection.application, position.workers());
   } else if (attach.worker != WorkerId{}) {
     OnWorkerAttach(connection, attach);
   } else if (position.owner == attach.instance) {

@@ -24,8 +24,7 @@ void Server::AdmitWorker(Connection& connection, frame::Attach attach) {
   const auto position = [&]() -> const Position& { return service_->store.PositionOf(application); };
   if (!position().ShareOf(attach.worker).is_workers()) {
     if (position().seats.size() == kMaxWorkers) return;
-    std::vector<WorkerId> workers;
-    for (const Seat& seat : position().seats) workers.push_back(seat.worker);
+    std::vector<WorkerId> workers = position().workers();
     workers.push_back(attach.worker);
     worker_timeout_.OnJoined(connection.last_heard, attach.worker);
     Regroup(application, std::move(workers));

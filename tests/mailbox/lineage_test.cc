@@ -131,6 +131,29 @@ TEST_F(Lineages, NodeThatServesAnEndedLineageIsToldSoOnceItIsTheOnlyOne) {
   EXPECT_THAT(application->Receive(), IsEmpty());
 }
 
+// The ended lineage comes back after the pair's key has been changed, on a machine that has one of the two.
+class LineagesAndKeys : public Lineages {
+ protected:
+  bool IsFoundOutWithOnly(sctp::Secret key) {
+    Begin();
+    ColdStart();
+    Run();
+    b().server.SetKeys({kNewKey});
+    Run(1s);
+    a().server.SetKeys({key});
+    machines[0].silent = false;
+    machines[1].silent = true;
+    Run(1s);
+    return a().server.saw_later_state();
+  }
+
+  static constexpr sctp::Secret kOldKey{1}, kNewKey{2};
+};
+
+TEST_F(LineagesAndKeys, EndedLineageIsFoundOutUnderTheNewKey) { EXPECT_TRUE(IsFoundOutWithOnly(kNewKey)); }
+
+TEST_F(LineagesAndKeys, EndedLineageIsFoundOutUnderTheOldKey) { EXPECT_TRUE(IsFoundOutWithOnly(kOldKey)); }
+
 TEST_F(Lineages, AnotherClusterTakesOverOnlyOnceOursIsSilent) {
   Begin();
   b().Serve(now, {.cluster_id = 2, .first_epoch = {1}}, {1});

@@ -64,6 +64,16 @@ static bool HasBid(ByteView frames) {
   return false;
 }
 
+static Bytes WithoutVouchers(ByteView frames) {
+  Bytes stripped;
+  while (const std::optional<RawRecord> record = TakeRecord(frames)) {
+    frame::FromLibrary frame = DecodeRecord<frame::FromLibrary>(*record).value();
+    if (auto* const attach = std::get_if<frame::Attach>(&frame)) attach->voucher = {};
+    std::visit([&](const auto& each) { AppendRecord(stripped, each); }, frame);
+  }
+  return stripped;
+}
+
 void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   if (machine.silent) return;
   Wire& wire = wires_[endpoint];
@@ -78,6 +88,7 @@ void Application::Carry(Instant now, size_t endpoint, Machine& machine) {
   }
   if (!wire.connection) return;
   const ConnectionId id = *wire.connection;
+  if (!keeps_vouchers) wire.unsent = WithoutVouchers(wire.unsent);
   if (strands_next_bid && HasBid(wire.unsent)) {
     strands_next_bid = false;
     stranded = {id, std::move(wire.unsent)};

@@ -59,6 +59,7 @@ class Application : client::Transport {
  public:
   client::Core core;
   bool silent = false;
+  bool keeps_vouchers = true;          // An older library does not.
   std::array<size_t, 2> routes{0, 1};  // the machine that each endpoint leads to
   // The library gives up the connection on which it has written its next bid. The network keeps that bid.
   bool strands_next_bid = false;

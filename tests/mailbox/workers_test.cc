@@ -120,6 +120,25 @@ TEST_F(Workers, OneThatHasSeenMoreOfItsOwnSeatShowsTheStateToBeStale) {
   EXPECT_TRUE(b().server.saw_later_state());
 }
 
+// The other worker's offers catch up with what this one has received, but the numbers now mean other deliveries.
+TEST_F(Workers, OneThatHasSeenMoreAndHasNoProofDoesNotResumeLater) {
+  Staff(2, 2);
+  Application& witness = *workers.front().application;
+  witness.keeps_vouchers = false;
+  const AssociationId id = FirstOf(workers.front());
+  const Bytes earlier(a().replicated().begin(), a().replicated().end());
+  for (int count = 0; count < 2; ++count) a().replica->Arrive(id, "forgotten");
+  Run();
+  ASSERT_EQ(witness.Receive().size(), 2);
+  machines[0].silent = true;
+  b().Serve(now, kFirst, {2}, earlier);
+  Run(100ms);
+  ASSERT_FALSE(b().replica->associations.SendingOf(id));
+  b().Serve(now, kFirst, {3}, b().replicated());
+  Run(500ms);
+  EXPECT_THAT(witness.Drain(), Contains(::testing::HasSubstr("inbound? sends?")));
+}
+
 TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
   Staff(1, 1);
   for (int count = 0; count < 500; ++count) a().replica->Arrive(ids.front(), "one");

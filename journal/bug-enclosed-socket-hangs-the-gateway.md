@@ -7,10 +7,13 @@ A single gateway, or a lone primary, would have stopped for as long as the appli
 
 **Cause.** A read that has no room for enclosed descriptors releases them, and so does closing the connection. Whoever releases a socket last waits for it. Only [the sidecar](bug-local-users.md) had been mended.
 
-**Fix.** `GuardedSocket` reads with room for them, and closes them, and the connection, under the sidecar's timer (`Impatience`). A connection that encloses anything ends.
+**Fix.** `GuardedSocket` peeks before it reads. A connection that encloses anything is not read, but closed under the sidecar's timer (`Impatience`).
 
 **Test.** `ConnectionsTest.LocalApplicationsLingeringSocketsDoNotHangTheLoop`.
 
-**Cost.** Five more system calls to close a Unix connection. A hostile connection still costs the loop two waits of 0.2 ms, and the work of releasing what it has enclosed.
+**Cost.** A system call and a copy more for each read of a Unix connection (not measured), and five calls more to close one. A hostile connection still costs the loop a wait of 0.2 ms, and the work of releasing what it has enclosed.
 
 **Not taken.** `SO_PASSRIGHTS` would refuse descriptors in one line, but needs Linux 6.16.
+
+Attacked: the first fix broke. It received the descriptors and closed them, and to close a file of FUSE waits for its server, in spite of signals. So the primary hung again, which it had not done for such a file before.
+`ConnectionsTest.LocalApplicationsEnclosedFileIsNeverClosedByTheLoop`.

@@ -16,3 +16,4 @@ Review: B22. Status: partly mended.
 
 Attacked: it broke. The reason was looked up only after the swap, so an application that spoke to the primary again just before that was never counted: 13 switchovers in 20 s.
 The reason is now noted when the primary asks, for peers too. `RogueApplication.IsNotForgivenForComingBackDuringTheSwitchover`.
+That mend was attacked by reading only, and nothing was found.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <sys/mman.h>
 #include <sys/un.h>
 
 #include "lingering.h"
@@ -307,6 +308,21 @@ TEST_F(ConnectionsTest, LocalApplicationsLingeringSocketsDoNotHangTheLoop) {
   const Instant began = Now();
   EXPECT_TRUE(RunUntil([&] { return gateway.closed.has_value(); }));
   EXPECT_LT(Now() - began, Lingering::kWait / 2);
+}
+
+// A FUSE server can make close() wait for ever. Any close() drops its process's locks on that file, and so shows here.
+TEST_F(ConnectionsTest, LocalApplicationsEnclosedFileIsNeverClosedByTheLoop) {
+  Config config = ConfigOf(Side::kA);
+  End gateway(config, loop_, log_, /*io_threads=*/0);
+  const FileDescriptor application = ConnectLocally(config);
+  ASSERT_TRUE(RunUntil([&] { return gateway.opened.has_value(); }));
+  const FileDescriptor file(memfd_create("enclosed", 0));
+  struct flock lock = {.l_type = F_WRLCK};
+  ASSERT_EQ(fcntl(file.get(), F_SETLK, &lock), 0);
+  Enclose(application, file);
+  EXPECT_TRUE(RunUntil([&] { return gateway.closed.has_value(); }));
+  ASSERT_EQ(fcntl(file.get(), F_OFD_GETLK, &lock), 0);
+  EXPECT_EQ(lock.l_type, F_WRLCK);
 }
 
 TEST_F(ConnectionsTest, KnownBugLocalUserCannotChooseItsApplicationByDefault) {

@@ -6,6 +6,19 @@
 
 namespace hitless::host {
 
+inline void Enclose(const FileDescriptor& connection, const FileDescriptor& enclosed) {
+  char byte = 1;
+  iovec part{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  cmsghdr* const rights = CMSG_FIRSTHDR(&message);
+  rights->cmsg_len = CMSG_LEN(sizeof(int));
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  *reinterpret_cast<int*>(CMSG_DATA(rights)) = enclosed.get();
+  EXPECT_EQ(sendmsg(connection.get(), &message, MSG_NOSIGNAL), 1);
+}
+
 // Makes sockets whose last close waits, and gives them away.
 class Lingering {
  public:
@@ -37,19 +50,6 @@ class Lingering {
     const linger wait{1, static_cast<int>(kWait / 1s)};
     EXPECT_EQ(setsockopt(stuck.get(), SOL_SOCKET, SO_LINGER, &wait, sizeof wait), 0);
     return stuck;
-  }
-
-  static void Enclose(const FileDescriptor& connection, const FileDescriptor& enclosed) {
-    char byte = 1;
-    iovec part{&byte, 1};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-    msghdr message{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-    cmsghdr* const rights = CMSG_FIRSTHDR(&message);
-    rights->cmsg_len = CMSG_LEN(sizeof(int));
-    rights->cmsg_level = SOL_SOCKET;
-    rights->cmsg_type = SCM_RIGHTS;
-    *reinterpret_cast<int*>(CMSG_DATA(rights)) = enclosed.get();
-    EXPECT_EQ(sendmsg(connection.get(), &message, MSG_NOSIGNAL), 1);
   }
 
   FileDescriptor deaf_{socket(AF_INET, SOCK_STREAM, 0)};

@@ -35,3 +35,5 @@ We chose the stall over the wrong answer.
 
 Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).
 The erasure was reached in 831 of 2,800 seeds that we biased towards it, and none failed. The ordinary seeds hardly reach it.
+
+Attacked again: erasing only a failed WAL held on two nodes in lockstep, for a disk that hangs, one that is slow and then full, and twenty hiccups before both machines die. No real disk was tried.

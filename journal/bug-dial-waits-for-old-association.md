@@ -15,3 +15,5 @@ and otherwise its ABORT waited at the barrier, which needs the standby or the ar
 **What remains.** The dial waits for the peer's next packet: about 30 s for an idle one with default timers. One that sends no heartbeats, or whose association a WAL has forgotten,
 may wait until the standby or the arbiter is back. To repeat the ABORT unasked needs the peer's tag in the tombstone, which is a change of format, and was not tried.
 Expected to fail: `PeerWithOurOldAssociation.KnownBugIsDialledThoughItSendsNothing`.
+
+Attacked: held. In 600 random histories of resets, cuts, pauses and crashes on two nodes in lockstep, no association lived on after an ABORT. That a later lineage has another tag was only read.

@@ -15,3 +15,5 @@ Review: none. Status: mended.
 Attacked: it broke. Each hold looked at all of the program's threads, or lasted 20 ms if one of them never slept. A server with a thread for each of 1,000 associations had not resumed after 30 s, against 1.3 s without the hold.
 Once the holds of a succession add up to 250 ms, the rest now last 1 ms, and that server takes 1.4 s. So the later links of a large freeDiameterd have only the 1 ms.
 `test_a_program_that_is_never_idle_does_not_wait_the_longest_for_every_replayed_answer` shows it.
+
+Attacked again: the 250 ms were only read, and their test run again. Nothing was found.

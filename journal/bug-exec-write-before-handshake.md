@@ -19,3 +19,5 @@ A non-blocking `SCTP_SENDALL` waited for the handshake of a dead peer. It no lon
 **What remains.** A non-blocking write that finds its association connecting, and reaches the sidecar only after the `Up` has been committed, has no receipt. If the machine dies within the next round trip, the stream goes on without it.
 `test_a_write_that_the_handshake_overtakes_does_not_die_with_the_machine` holds a write between those two moments, and is expected to fail.
 Left to try: offer a receipt with every write, and give it up if the association is still connecting afterwards.
+
+Attacked again: a blocking `SCTP_SENDALL` during a handshake came in order, and after a kill no stream began without it, in three runs each. The rest was only read.

@@ -21,3 +21,5 @@ An application that catches an exception in the middle of a batch and receives a
 Attacked: signals at random instants, 2,000 restarts for each of three loops. It broke: 154, 203 and 335 of about 63,000 messages were lost, because `finish()` committed a batch whose loop had not begun,
 or had only made a copy. With the rule above none was. `test_finish_leaves_a_batch_that_may_not_have_been_dealt_with` shows it.
 Attacked again: an inner loop over the same batch passed for the end of the outer one, and a message was lost. Only the outermost counts now (`stop_after_an_inner_loop`). The open case was found too.
+
+Attacked: in 100,000 random interleavings of loops over one batch, that rule never committed what the earlier one had left. Nothing new was tried with signals.

@@ -18,3 +18,5 @@ With adoption and long timers, each switchover left the pair unprotected for 2.4
 Attacked: a role hook that was already hanging when the stop came still held up the exit for 10 s. Its limit now shrinks: `test_hook_that_is_already_hanging_*`.
 
 **Still open.** A steering hook that hangs held up the exit for 18 s: the other case of that test. We left it, because a hook that is only slow needs its time to release the addresses.
+
+Attacked again: the shrinking limit was only read, and its test run again. It also kills a hook that is merely slow, if the exit finds it over a second old.

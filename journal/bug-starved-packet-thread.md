@@ -28,3 +28,5 @@ Each run below is 40 s of rolling restarts on five cores, on a host that was its
 **Cost.** A loop whose packet threads are overloaded now spends time on sending. The highest rate was not measured again.
 
 **Not tried.** Real time for the packet threads: under heavy load they never sleep, and the kernel could throttle them and the loop alike.
+
+Attacked: held. A million numbered packets, with the threads stopped for 40 ms at a time, came once and in order, and none left after the fence. Five drills, idle and up to 20,000 messages/s, logged no false hang. A lasting overload was only read.

@@ -17,3 +17,5 @@ Attacked: the test of `drain` failed once, and its log ended with the standby fa
 
 Attacked again: `drain` approved stopping the standby of a primary with a dead disk, if anything else was wrong too, and the traffic stopped. The status lists no flaws then. It now has `disk_unfit`, which `drain` heeds:
 `test_drain_sees_the_primarys_disk_behind_another_trouble`. The first test also failed whenever the arbiter or the standby stood still as `drain` ran, which then rightly gave that reason. It now asks again, and still allows no wrong approval.
+
+Attacked: `disk_unfit` was only read, and its tests run again. Nothing was found. The test no longer shows that `drain` switches over at the first asking.

@@ -16,6 +16,6 @@ Review: B53. Status: mended.
 Attacked: the test of `drain` failed once, and its log ended with the standby falling silent. So does that of any test, as its end kills the standby first; the log now marks that moment. 186 more runs passed, half of them eight at a time on two cores.
 
 Attacked again: `drain` approved stopping the standby of a primary with a dead disk, if anything else was wrong too, and the traffic stopped. The status lists no flaws then. It now has `disk_unfit`, which `drain` heeds:
-`test_drain_sees_the_primarys_disk_behind_another_trouble`. The first test also failed whenever the arbiter or the standby stood still as `drain` ran, which then rightly gave that reason. It now asks again, and still allows no wrong approval.
+`test_drain_sees_the_primarys_disk_behind_another_trouble`. The first test also fails if the arbiter or the standby stands still for over half a second as `drain` runs, which then rightly gives that reason. Asking again made it looser, so we undid that: it needs its cores.
 
-Attacked: `disk_unfit` was only read, and its tests run again. Nothing was found. The test no longer shows that `drain` switches over at the first asking.
+Attacked: `disk_unfit` was only read, and its tests run again. Nothing was found.

@@ -139,6 +139,22 @@ TEST_F(Workers, OneThatHasSeenMoreAndHasNoProofDoesNotResumeLater) {
   EXPECT_THAT(witness.Drain(), Contains(::testing::HasSubstr("inbound? sends?")));
 }
 
+TEST_F(Workers, KnownBugOneWithoutProofDoesNotVoidAnothersProof) {
+  Staff(2, 2);
+  for (auto& worker : workers) {
+    for (int count = 0; count < 10; ++count) worker.application->Send(FirstOf(worker), "busy");
+  }
+  Run();
+  workers.front().application->keeps_vouchers = false;
+  const Bytes earlier(a().replicated().begin(), a().replicated().end());
+  for (auto& worker : workers) worker.application->Send(FirstOf(worker), "forgotten");
+  Run();
+  machines[0].silent = true;
+  b().Serve(now, kFirst, {2}, earlier);
+  Run(500ms);
+  EXPECT_TRUE(b().server.saw_later_state());
+}
+
 TEST_F(Workers, CommitMayNameItsAssociationOnceForEachEvent) {
   Staff(1, 1);
   for (int count = 0; count < 500; ++count) a().replica->Arrive(ids.front(), "one");

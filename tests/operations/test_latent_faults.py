@@ -14,11 +14,6 @@ def _await_verdict(gateways, words):
         eventually(lambda: words in json.loads(gateway.get("/health")[1]).get("why_unprotected", ""), 20)
 
 
-def _await_refusal(gateway, words):
-    """`drain` must refuse each time. But on a crowded machine a late answer can be the reason that it gives."""
-    eventually(lambda: words in gateway.ask("drain", expect=1)["error"], 20)
-
-
 def test_a_full_etcd_leaves_the_pair_unprotected_until_it_has_room(folder):
     host = Host(folder)
     try:
@@ -55,14 +50,14 @@ def test_drain_does_not_leave_the_traffic_to_a_machine_whose_disk_has_failed(sit
     state = site.b.config.with_name("state")
     shutil.move(state, site.folder / "away")
     _await_verdict((site.a, site.b), "the standby's disk")
-    _await_refusal(site.a, "the standby's disk")
+    assert "the standby's disk" in site.a.ask("drain", expect=1)["error"]
     shutil.move(site.folder / "away", state)
     await_protection(site.a, site.b)
 
     site.a.host.shell(f"prlimit --pid {site.a.process.pid} --fsize=1:unlimited")
     _await_verdict((site.a, site.b), "the primary's disk")
-    _await_refusal(site.b, "the primary's disk")
-    eventually(lambda: site.a.ask("drain", expect=None).get("switched_over"), 20)
+    assert "the primary's disk" in site.b.ask("drain", expect=1)["error"]
+    assert site.a.ask("drain")["switched_over"]
 
 
 def test_drain_sees_the_primarys_disk_behind_another_trouble(site):
@@ -70,4 +65,4 @@ def test_drain_sees_the_primarys_disk_behind_another_trouble(site):
     _await_verdict((site.a, site.b), "the primary's disk")
     site.b.host.shell(f"ip route add blackhole {OFFICE}")
     _await_verdict((site.a,), "the standby cannot reach the arbiter")
-    _await_refusal(site.b, "the primary's disk")
+    eventually(lambda: "the primary's disk" in site.b.ask("drain", expect=1)["error"], 20)

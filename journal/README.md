@@ -92,6 +92,7 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [load-costs-the-standby](bug-load-costs-the-standby.md): Load alone can cost the standby, and starved gateways lose associations.
 - [message-split-by-old-wal](bug-message-split-by-old-wal.md): A message whose fragments an old WAL has split is in no spool.
 - [old-epoch-overtaken](bug-old-epoch-overtaken.md): After a switchover, the new epoch's packets overtook the old one's.
+- [peer-never-resends](bug-peer-never-resends.md): An association carried nothing inbound for 40 s, and nobody was told.
 - [peer-stays-with-a-deaf-primary](bug-peer-stays-with-a-deaf-primary.md): A peer that times out during a change of roles stays with a primary that cannot hear it.
 - [routes-taken-on-trust](bug-routes-taken-on-trust.md): A routed pair says "protected" though its router refuses its routes, or BFD is not up.
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter gets the pair's key, and etcd's password may travel in clear.

@@ -13,3 +13,5 @@ We [cannot see a hole that nothing follows](forgotten-holes.md). Our SHUTDOWN wo
 **What is left to try.** Adoption, with which the dialled address answers within a moment. Nothing else was tried: the estimate is the peer's.
 
 **Test.** `test_promises_are_kept[cuts-twins-1]`, which is not run, since it takes minutes.
+
+It has also shown with adoption: in `at-once-always`, an association that had needed four INITs while both machines were down stalled for 6.5 s at the next power cut.

@@ -183,7 +183,18 @@ Instant Node::Turn(Instant now) {
   if (stopping() && Depart()) deadline = now;
   SpeakToMateAndArbiter();
   CountUnprotectedTime();
-  return std::min({deadline, load_deadline, context_.mate.deadline(), context_.membership.deadline()});
+  return std::min({deadline, load_deadline, SetTick(), context_.mate.deadline(), context_.membership.deadline()});
+}
+
+// A node cannot tell a pause from the sleep that it asked for. So while it times its disk, it sleeps for only a small
+// part of what the disk may take, or its own pause could cost it the WAL. Returns when it must look at the time again.
+Instant Node::SetTick() {
+  constexpr int kTicksPerSlowWal = 8;
+  const pair::Config& config = context_.config.pair;
+  Duration tick = config.heartbeat_interval;
+  if (wal() && wal()->awaits_sync()) tick = std::min(tick, config.slow_wal / kTicksPerSlowWal);
+  context_.watch.SetTick(tick);
+  return context_.watch.now() + tick;
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.

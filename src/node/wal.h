@@ -32,6 +32,7 @@ class Wal {
   uint64_t id() const { return name_.id; }
   pair::WalProgress progress() const;
   WalState state() const;
+  bool awaits_sync() const { return !failed_at_ && !follower_->feed().unacknowledged().empty(); }
   // Once it has been whole, it stays so through any failure of the disk, because output waits for it.
   bool has_all_revealed() const { return has_all_revealed_; }
   size_t longest_segment() const { return longest_segment_; }  // as of a sync

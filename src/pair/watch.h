@@ -18,6 +18,9 @@ class Watch {
   // The node looks at the time at least every `tick`.
   Watch(Instant now, Duration tick) : now_(now), awake_(now.time_since_epoch()), longest_step_(2 * tick) {}
 
+  // From now on at least every `tick`. So at most two of those in a pause are taken for time awake.
+  void SetTick(Duration tick) { longest_step_ = 2 * tick; }
+
   void Advance(Instant now) {
     if (now <= now_) return;
     awake_ += std::min(now - now_, longest_step_);

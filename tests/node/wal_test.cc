@@ -39,6 +39,45 @@ class WalOnDisk : public ::testing::Test {
   uint32_t tsn = 0;
 };
 
+// A heartbeat's interval is longer than the disk may take, and the lone primary would go on without a bad disk.
+class WalWithRareHeartbeats : public WalOnDisk {
+ protected:
+  WalWithRareHeartbeats() {
+    pair.configure = [](pair::Config& config) {
+      config.heartbeat_interval = 100ms;
+      config.suspect_after = 300ms;
+      config.wal_optional = true;
+      config.slow_wal = 80ms;
+    };
+    pair.Form();
+    pair.RunFor(1s);
+    tag = pair.Open(Side::kA).value();
+    pair.Kill(Side::kB);
+    EXPECT_TRUE(IsSackedWithin(10s));
+    pair.on_event = [this](std::string_view event) { given_up |= event == "wal_given_up"; };
+  }
+
+  bool given_up = false;
+};
+
+TEST_F(WalWithRareHeartbeats, IsNotErasedForAPauseOfItsOwnMachine) {
+  constexpr Duration kPause = 4s;
+  ASSERT_FALSE(pair.wal(Side::kA).empty());
+  pair.sync_takes = kPause + 10ms;  // The thread that syncs is paused too.
+  IsSackedWithin(1ms);
+  pair.sync_takes = 0s;
+  pair.PauseBoth(kPause);
+  pair.RunFor(50ms);
+  EXPECT_FALSE(given_up);
+  EXPECT_FALSE(pair.wal(Side::kA).empty());
+}
+
+TEST_F(WalWithRareHeartbeats, IsGivenUpWhenTheDiskHangs) {
+  pair.disk_hangs = true;
+  EXPECT_TRUE(IsSackedWithin(120ms));
+  EXPECT_TRUE(given_up);
+}
+
 // Segment numbers only grow, also over restarts. The rated load uses one every few seconds.
 TEST_F(WalOnDisk, ConfirmsWhateverNumberItsSegmentsHaveReached) {
   pair.wal(Side::kA)[uint64_t{1} << 48] = {};  // An empty segment, as a standby leaves one.

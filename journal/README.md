@@ -98,7 +98,6 @@ Each file says how a bug showed, its cause, the fix and its cost, and the test. 
 - [secrets-travel-too-far](bug-secrets-travel-too-far.md): The arbiter gets the pair's key, and etcd's password may travel in clear.
 - [slow-handshake-spoils-round-trips](bug-slow-handshake-spoils-round-trips.md): An association whose handshake met one fault stalls for up to 11 s at the next.
 - [spare-claims-in-vain](bug-spare-claims-in-vain.md): A spare can claim a side that it will not serve.
-- [two-seeds-of-timers](bug-two-seeds-of-timers.md): With unusual timers and several faults, a last copy left the disk, and a pair stayed unprotected.
 - [unconfirmed-survivor](bug-unconfirmed-survivor.md): An association whose peer has not confirmed the survivor's address is aborted.
 - [worker-without-proof](bug-worker-without-proof.md): A worker without proof can void another's proof of an old WAL.
 - [wrong-node-wins](bug-wrong-node-wins.md): A machine that has lost its mate and its peers can keep the role.

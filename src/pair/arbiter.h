@@ -60,6 +60,7 @@ class Arbiter {
   // What the arbiter says, while that does not continue what we have seen: it was wiped, replaced or restored.
   const std::optional<Reading>& after_reset() const { return after_reset_; }
   Duration stray_unchanged_for() const { return after_reset_ ? watch_.AwakeSince(stray_changed_at_) : 0s; }
+  Instant reset_seen_at() const { return reset_seen_at_; }  // when it first said just that
   bool refuses_writes() const { return failed_trials_ >= kTrialsToFail; }
   bool lost() const { return unreachable_since_ || after_reset_ || refuses_writes(); }
   const char* WhyLost() const;  // null if it is not
@@ -104,6 +105,7 @@ class Arbiter {
   bool unconfirmed_ = false;
   std::optional<Reading> after_reset_;
   AwakeTime stray_changed_at_ = kLongAgoAwake;
+  Instant reset_seen_at_ = kLongAgo;  // the same moment
   std::vector<Record> unsettled_;
   AwakeTime accepted_at_ = kLongAgoAwake;
   AwakeTime changed_at_ = kLongAgoAwake;  // by more than a knock

@@ -74,8 +74,10 @@ std::optional<std::string> PrimaryRules::RequestSwitchover() {
   return std::nullopt;
 }
 
+// Anything older may be its word on an earlier reset, after which it had a store again, and may have taken over.
 bool PrimaryRules::MateSeesSameReset() const {
-  return context_.mate.alive() && context_.mate.node_status().arbiter_was_reset &&
+  return context_.mate.alive() && context_.mate.HasAnsweredSince(context_.arbiter.reset_seen_at()) &&
+         context_.mate.node_status().arbiter_was_reset &&
          context_.mate.node_status().reading == context_.arbiter.reading();
 }
 

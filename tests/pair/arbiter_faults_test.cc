@@ -216,6 +216,41 @@ TEST(Arbiter, StaysResetWhileTheMateTellsOfWritesToAnotherStore) {
   }
 }
 
+// The primary restores the record, and before it hears that this has worked, the store is lost again.
+class ArbiterResetTwice : public Pair {
+ protected:
+  ArbiterResetTwice() {
+    a_->swaps_reach_arbiter = false;
+    world_.store = {.arbiter = 2};
+    while (a_->delayed.empty() || a_->delayed.back().expected.arbiter != 2) Run(1ms);
+    world_.Apply(a_->delayed.back());
+    a_->arbiter.OnReply({a_->delayed.back().id});
+    a_->swaps_reach_arbiter = true;
+  }
+};
+
+TEST_F(ArbiterResetTwice, IsNotRestoredOnWhatTheStandbySaidBeforeItTookOver) {
+  a_->running = false;
+  Run(2s);
+  ASSERT_EQ(RoleOf(b_), Role::kPrimary);
+
+  world_.store = {.arbiter = 3};
+  a_->heard = b_->heard = false;
+  a_->running = true;
+  Run(2s);
+  EXPECT_EQ(world_.store.record, std::nullopt);
+  EXPECT_TRUE(RoleOf(a_) != Role::kPrimary || AWaitsForB()) << "two primaries serve one lineage";
+}
+
+// The standby's last answer from the second store may arrive after it has agreed to restore the third.
+TEST_F(ArbiterResetTwice, GetsALaterRecordThanTheLostStoreMayHaveHad) {
+  const Reading lost = std::exchange(world_.store, {.arbiter = 3});
+  b_->reaches_arbiter = false;
+  for (const Instant end = world_.now + 1s; !world_.store.record && world_.now < end;) Run(1ms);
+  ASSERT_TRUE(world_.store.record);
+  EXPECT_GT(world_.store.record->sequence, lost.record->sequence);
+}
+
 // As `etcdctl put` does with what `etcdctl get` printed.
 TEST_F(Pair, RecordThatWasWrittenAgainUnchangedCanStillBeSwapped) {
   ++world_.store.revision;

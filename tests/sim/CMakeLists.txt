@@ -40,8 +40,3 @@ add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)
 endforeach()
-# Open, and not traced: journal/bug-two-seeds-of-timers.md. A change to the product can give a seed another run.
-foreach(seed 910004614 910004873)
-  add_test(NAME sim.known_bug_of_timers_${seed} COMMAND hitless-sim --class timers --seed ${seed})
-  set_tests_properties(sim.known_bug_of_timers_${seed} PROPERTIES WILL_FAIL ON)
-endforeach()

@@ -20,7 +20,7 @@
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
-inline constexpr uint32_t kChannelVersion = 0x48580003;
+inline constexpr uint32_t kChannelVersion = 0x48580004;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
@@ -87,6 +87,7 @@ struct ReceiptSlot {
     kFree,
     kOffered,
     kWithdrawn,  // by the sender, before the sidecar had taken it; the sidecar frees the slot
+    kWaived,     // likewise, but the write stands: the Up of its association is yet to be committed, and will carry it
     kTaken,
     kAnswered,  // plus an errno, if the write has failed; the sender frees the slot
   };

@@ -136,6 +136,11 @@ Result Write(const Handle& handle, Outbound& header, std::span<const iovec> buff
   return sent < 0 ? sent : Result{header.size};
 }
 
+bool IsConnecting(const sctp_sndrcvinfo& info) {
+  const AssociationSlot& slot = TheCommons().SlotOf(info.sinfo_assoc_id);
+  return (info.sinfo_flags & SCTP_SENDALL) == 0 && slot.id == info.sinfo_assoc_id && slot.connecting;
+}
+
 // A slot for the sidecar's answer to one write.
 class AwaitedReceipt {
  public:
@@ -155,11 +160,15 @@ class AwaitedReceipt {
   uint32_t number() const { return number_; }  // zero if there was none left
 
   // Returns an errno, or zero. No signal ends the wait, since the caller could not be told whether it has sent.
-  int Await(const Handle& handle) {
+  int Await(const Handle& handle, const sctp_sndrcvinfo& info) {
     constexpr timespec kLookAround{0, 10'000'000};
     for (bool first = true;; first = false) {
       const uint32_t state = slot().state;
       if (state >= ReceiptSlot::kAnswered) return static_cast<int>(state - ReceiptSlot::kAnswered);
+      // This look comes after the write, so the sidecar finds that in the socket when the handshake ends.
+      if (IsConnecting(info) && slot().Move(ReceiptSlot::kOffered, ReceiptSlot::kWaived)) {
+        return Leave(TheCommons().muted ? ECONNRESET : 0);
+      }
       if (handle.slot().full && slot().Move(ReceiptSlot::kOffered, ReceiptSlot::kWithdrawn)) return Leave(EAGAIN);
       if (!first && IsSidecarGone(handle)) return Leave(ENETDOWN);
       slot().Await(state, kLookAround);
@@ -182,7 +191,7 @@ class AwaitedReceipt {
   uint32_t number_ = 0;
 };
 
-// Returns once the pair has accepted the write, or it has failed.
+// Returns once the pair has accepted the write, or it has failed, or it is sure to be committed with the Up.
 Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
   for (;;) {
     // The kernel does the waiting for room, so O_NONBLOCK, SO_SNDTIMEO, signals and cancellation act as they should.
@@ -194,7 +203,7 @@ Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iove
     if ((header.receipt = receipt.number()) == 0) return -ENOBUFS;
     const Result written = Write(handle, header, buffers, flags);
     if (written < 0) return written;
-    const int error = receipt.Await(handle);
+    const int error = receipt.Await(handle, header.info);
     if (error == 0 && handle.slot().full && handle.IsCurrent()) Plug(handle.descriptor, RawSend);  // for poll
     if (error != EAGAIN) return error == 0 ? written : -error;
     if (!handle.IsCurrent()) return -EBADF;
@@ -202,7 +211,7 @@ Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iove
 }
 
 // The sidecar mutes the program before it takes the last writes, so a write that finds it unmuted afterwards is taken.
-Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags, bool connecting) {
+Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> buffers, int flags) {
   const Commons& commons = TheCommons();
   if (commons.muted) return -ECONNRESET;
   if (const sctp_sndrcvinfo& info = header.info; (info.sinfo_flags & kEndings) != 0) {
@@ -210,7 +219,7 @@ Result Transmit(const Handle& handle, Outbound& header, std::span<const iovec> b
     // It must pass a full socket, since it is how a program gets rid of the peer that has filled it.
     return Ask(handle, {Call::kEnd, info.sinfo_flags, info.sinfo_assoc_id}).result();
   }
-  if (!commons.writes_behind && !connecting) return WriteThrough(handle, header, buffers, flags);
+  if (!commons.writes_behind) return WriteThrough(handle, header, buffers, flags);
   const Result written = Write(handle, header, buffers, flags);
   return written >= 0 && commons.muted ? -ECONNRESET : written;
 }
@@ -244,7 +253,7 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   if (const Result wrong = Check(handle, info, size)) return wrong;
   if (directions.has_lifetime) info.sinfo_flags |= SCTP_PR_SCTP_TTL;
   if (!handle.slot().one_to_many) info.sinfo_flags &= ~SCTP_SENDALL;
-  if ((info.sinfo_flags & SCTP_SENDALL) != 0) return Transmit(handle, header, buffers, flags, /*connecting=*/false);
+  if ((info.sinfo_flags & SCTP_SENDALL) != 0) return Transmit(handle, header, buffers, flags);
 
   const Answer aim = Aim(handle, directions, info.sinfo_flags);
   if (aim.reply.error != 0) return aim.result();
@@ -258,7 +267,7 @@ Result Submit(const Handle& handle, const msghdr& message, int flags) {
   if (!ends && association.connecting) {
     if (const Result failed = AwaitConnection(handle, aim.reply.value, flags)) return failed;
   }
-  const Result written = Transmit(handle, header, buffers, flags, association.connecting);
+  const Result written = Transmit(handle, header, buffers, flags);
   if (written >= 0 && ends) association.closing = true;
   return written;
 }

@@ -36,7 +36,7 @@ Transcript Transcript::Restore(ByteView saved) {
 
 Bytes Transcript::Save() const {
   Bytes saved;
-  if (overflowed_ || !steps_.empty() || parting_ != Parting{}) Encoder{saved}(*this);
+  if (overflowed_ || !steps_.empty() || parting_ != Parting{} || lacks_writes_) Encoder{saved}(*this);
   return saved;
 }
 

@@ -55,15 +55,18 @@ class Transcript {
   bool Observe(Protocol protocol, Party from, ByteView payload, uint32_t payload_protocol, uint16_t stream);
 
   void Part(Parting parting) { parting_ = parting; }
+  void SetLacksWrites(bool lacks) { lacks_writes_ = lacks; }
 
   const Parting& parting() const { return parting_; }
   Protocol protocol() const { return protocol_; }
   const std::vector<Step>& steps() const { return steps_; }
   // The steps have outgrown a checkpoint, so nothing can be replayed until the session begins again.
   bool overflowed() const { return overflowed_; }
+  // `send` has accepted writes that the gateway has had no room for, so no other program may go on with the stream.
+  bool lacks_writes() const { return lacks_writes_; }
 
   static void Fields(auto& self, auto&& visit) {
-    visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_));
+    visit(self.protocol_, self.overflowed_, self.steps_, Appended(self.parting_), Appended(self.lacks_writes_));
   }
 
  private:
@@ -77,6 +80,7 @@ class Transcript {
   bool overflowed_ = false;
   std::vector<Step> steps_;
   Parting parting_;
+  bool lacks_writes_ = false;
 };
 
 }  // namespace hitless::exec

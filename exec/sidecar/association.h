@@ -33,6 +33,7 @@ struct Write {
   Bytes payload;
   std::shared_ptr<Receipt> receipt;    // null if its send has returned already
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
+  bool early = false;                  // its send has returned during the handshake
 
   void Fail(int error) const {
     if (receipt) receipt->Fail(error);

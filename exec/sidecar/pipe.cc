@@ -26,8 +26,9 @@ bool TakeReceipt(Commons& commons, const Room& room, const mmsghdr& record, std:
   if (record.msg_len < sizeof header || header.version != kChannelVersion || header.receipt == 0) return true;
   ReceiptSlot& slot = commons.receipts[header.receipt % commons.receipts.size()];
   if (slot.Move(ReceiptSlot::kOffered, ReceiptSlot::kTaken)) receipt = std::make_shared<Receipt>(slot);
+  if (receipt || slot.Move(ReceiptSlot::kWaived, ReceiptSlot::kFree)) return true;
   slot.Move(ReceiptSlot::kWithdrawn, ReceiptSlot::kFree);
-  return receipt != nullptr;
+  return false;
 }
 
 std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {

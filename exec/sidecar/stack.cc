@@ -270,12 +270,7 @@ void Stack::RouteToAll(Socket& socket, const Write& write) {
     Congest(*each);
     return write.Fail(EAGAIN);
   }
-  for (const auto& [id, each] : std::map(socket.associations)) {
-    Write copy = write;
-    // The sender must not wait for a handshake, which a dead peer would draw out for minutes.
-    if (each->state == Association::State::kConnecting && each->ordered) copy.receipt.reset();
-    OnWrite(socket, *each, std::move(copy));
-  }
+  for (const auto& [id, each] : std::map(socket.associations)) OnWrite(socket, *each, write);
 }
 
 // A program that goes on writing cannot hold us here: this is more than its socket holds.
@@ -306,6 +301,10 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
   } else {
     ++counters_.messages_written;
     association.last_used = now_;
+    // The sender must not wait for a handshake, which a dead peer would draw out for minutes.
+    const bool may_wait = !association.ordered && (flags & SCTP_SENDALL) != 0;
+    if (association.state == Association::State::kConnecting && !may_wait) write.receipt.reset();
+    write.early = !write.receipt && !settings_.write_behind;
     const Protocol protocol = ProtocolOf(association, write.payload, write.info);
     write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();

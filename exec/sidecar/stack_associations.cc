@@ -91,6 +91,7 @@ void Stack::OnUp(const client::Up& up, uint64_t sequence, bool inherited) {
   Consume(*association, sequence);
   const Parting parting = association->transcript.parting();
   association->dues.ending = parting.ending;  // The predecessor may have gone before it had asked for that.
+  if (association->transcript.lacks_writes()) association->dues.ending = Ending::kAbort;
   if (parting.closed) return Abandon(*association, parting.ending);
   if (association->is_ending()) uplink_->Note(*association);
   if (inherited && !association->is_ending()) awaited_.insert(association.get());
@@ -302,7 +303,7 @@ void Stack::Replace(Association& old, Association& successor, sctp_sac_state ann
     }
   }
   // The program's first writes must be in the commit that consumes the Up.
-  if (was_connecting && successor.socket && socket->style == Socket::Style::kOneToOne) Drain(*socket);
+  if (was_connecting && successor.socket) Drain(*socket);
   successor.dues.ending = std::max(successor.dues.ending, earlier.ending);
   if (!socket) Abandon(successor, earlier.ending);
   uplink_->Note(successor);

@@ -253,7 +253,6 @@ def test_no_stream_begins_without_a_write_that_was_made_before_the_handshake(run
     assert peer.got(peer.accept()) == []
 
 
-@pytest.mark.xfail(reason="A write that has found its association connecting asks for no receipt.")
 def test_a_write_that_the_handshake_overtakes_does_not_die_with_the_machine(run, peer, port, lab, tmp_path):
     command = ["cc", "-w", "-rdynamic", f'-DPEER="{PEER}"', "-o", tmp_path / "client", "-x", "c", "-"]
     subprocess.run(command, input=OVERTAKEN, text=True, check=True)
@@ -273,6 +272,34 @@ def test_a_write_that_the_handshake_overtakes_does_not_die_with_the_machine(run,
     first.kill()
     run("ours = sctp(); ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
     assert peer.await_last(b"the end") == [b"up", *[bytes(40000)] * len(first.said("sent")), b"the end"]
+
+
+def test_no_stream_goes_on_without_first_writes_that_the_gateway_had_no_room_for(run, peer, port, lab):
+    text = """
+ours = sctp()
+ours.setblocking(False)
+try:
+    for _ in range(8):
+        ours.sendto(bytes(1 << 20), PEER)
+        say("sent")
+except BlockingIOError:
+    pass
+say("done")
+time.sleep(100)
+"""
+    peer.listen(port)
+    lab.processes["p"].send_signal(signal.SIGSTOP)
+    try:
+        first = run(text)
+        first.await_saying("done")
+    finally:
+        lab.processes["p"].send_signal(signal.SIGCONT)
+    time.sleep(0.5)  # The peer does not read.
+    first.kill()
+    run("ours = sctp(); ours.connect(PEER); ours.send(b'the end'); time.sleep(100)")
+    peer.await_last(b"the end")
+    got = peer.got(peer.accept())
+    assert b"the end" not in got or len(got) == len(first.said("sent")) + 1
 
 
 @pytest.mark.parametrize("dies", [False, True])

@@ -1,17 +1,31 @@
 # What a program had read, and not acted on, is lost with it
 
-Review: B47. Status: open.
+Review: B47. Status: partly mended.
 
-**A program that is killed** loses the messages that it held. Two runs can make the same socket calls, one having charged an account for its last message and the other not. The sidecar must treat both alike,
-so it either loses the message in one or repeats it in the other. To give the last read again would also kill each successor with the message that killed the first. It was not built.
+**How it showed.** A planned restart lost a request that an event loop had put by for more than 30 ms, the answers that a Diameter relay waited for, and the end of an answer to a stuck peer, whose stream then went on.
 
-**A planned restart** cannot see a request that an event loop has put by, for a database or for the far side of a Diameter relay: such a program makes the same calls as one that is idle.
-`--rest-for` gives it time, but a relay that is given no answers cannot use that.
+**Cause.** Silence counted as done, a program was given nothing more after SIGTERM, and a `send` that failed at the handover was the program's affair.
 
-**An answer to a peer that is stuck** is cut short by a planned restart once the gateway holds two send buffers for it. The `send` fails, and the successor counts the read. The program's answer has no bound,
-and the gateway's memory and the restart's time have one.
+**Fix.** The sidecar counts reads against writes, and Diameter's requests against its answers. While any are open the program keeps all of `--finish-within`. In the first half of that a program with open
+Diameter requests is given answers, with whatever lies before them. An association that is still full at the end is shut down behind what was accepted. The program is not told, since it might close the socket and discard its successor's messages.
 
-Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
+**Tests.** `test_a_planned_restart_gives_an_event_loop_its_time_...`, `..._gives_a_diameter_relay_the_answers_...`, `..._ends_the_association_of_a_stuck_peer_...`. `exec_relays` now allows no lost answer at a restart.
 
-**Tests,** expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`,
-`test_a_planned_restart_loses_no_answer_to_a_peer_that_is_stuck`.
+**Cost.** The restart of a program that does not answer everything takes 1 s and not 30 ms, and 1.5 s with a stuck peer. That peer loses its association, and the answers to what the successor still reads from it.
+
+**Not taken.** To signal the program first and wait for its exit would pass its goodbyes to the peers. To pass answers ahead of requests would break the order of a stream.
+To keep the whole answer for a stuck peer needs unbounded memory or time.
+
+**What remains, and why.** In each case two programs make the same socket calls, so the sidecar must treat them alike. It loses the message in one, or repeats it in the other.
+
+| case | the one | the other |
+| --- | --- | --- |
+| It is killed, or crashes, after a read. | has charged an account for the message | was about to |
+| Its machine dies after a read. | likewise; and a read that the pair has not heard of yet is repeated | |
+| A planned restart's time is up, and a read has had no answer. | has logged a message that needs none | would answer in a minute |
+| It has written as much as it has read, and is silent. | is done | has sent something unasked, or half an answer, and would go on after `--rest-for` |
+
+To give the last read again would also kill each successor with the message that killed the first. Only a commit mends these, and [the library](../docs/writing-an-application.md) has one.
+A relay whose links carry requests both ways may never run dry, and then still loses the answers that are open when half its time is up.
+
+Expected to fail: `test_what_a_program_had_just_read_when_it_was_killed_is_not_lost`, `test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by`.

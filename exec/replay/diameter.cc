@@ -37,6 +37,12 @@ Move ClassifyDiameter(ByteView message) {
           .procedure = command};
 }
 
+Errand ErrandOf(Protocol protocol, ByteView message) {
+  const bool whole = message.size() >= kDiameterHeaderSize && NumberAt(message, 1, 3) == message.size();
+  if (protocol != Protocol::kDiameter || !whole || message[0] != 1) return Errand::kOpaque;
+  return (message[4] & kRequestBit) != 0 ? Errand::kRequest : Errand::kAnswer;
+}
+
 void ReaddressDiameter(ByteView request, Bytes& answer) {
   if (std::min(request.size(), answer.size()) < kDiameterHeaderSize) return;
   std::copy(request.begin() + kIdentifiersAt, request.begin() + kDiameterHeaderSize, answer.begin() + kIdentifiersAt);

@@ -41,6 +41,9 @@ struct Move {
 // on the protocol's well-known port.
 Protocol Recognize(ByteView message, uint32_t payload_protocol, uint16_t one_port, uint16_t other_port);
 Move Classify(Protocol protocol, ByteView message);
+// What any message is for. Only Diameter tells that of all its messages.
+enum class Errand : uint8_t { kOpaque, kRequest, kAnswer };
+Errand ErrandOf(Protocol protocol, ByteView message);
 // Makes the answer to an earlier request fit a new one.
 void Readdress(Protocol protocol, ByteView request, Bytes& answer);
 

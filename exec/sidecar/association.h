@@ -33,7 +33,8 @@ struct Write {
   Bytes payload;
   std::shared_ptr<Receipt> receipt;    // null if its send has returned already
   Protocol opening = Protocol::kNone;  // whose opening exchange it is part of
-  bool early = false;                  // its send has returned during the handshake
+  Errand errand = Errand::kOpaque;
+  bool early = false;  // its send has returned during the handshake
 
   void Fail(int error) const {
     if (receipt) receipt->Fail(error);
@@ -113,6 +114,7 @@ struct Association : std::enable_shared_from_this<Association> {
   Transcript transcript;  // It has seen the reads, and those writes that have been committed.
   std::optional<Replay> replay;
   bool failed_replay = false;  // so it is being aborted
+  bool cut_off = false;  // at a handover its peer has left no room for the program's writes, so it is being shut down
 };
 
 using AssociationRef = std::shared_ptr<Association>;

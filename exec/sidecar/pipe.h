@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <functional>
+#include <ranges>
 
 #include "sidecar/association.h"
 
@@ -59,6 +60,7 @@ class Pipe {
 
   int descriptor() const { return ours_.get(); }
   const std::deque<Record>& records() const { return records_; }
+  auto unwritten() const { return records_ | std::views::drop(written_); }
   bool has_unread() const { return written_ != 0; }
 
  private:

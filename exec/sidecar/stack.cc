@@ -99,8 +99,8 @@ void Stack::BackUp(Socket& socket) {
 bool Stack::IsBackedUp(const Socket& socket) {
   return std::ranges::any_of(socket.associations, [&](const auto& entry) {
     Dues& dues = entry.second->dues;
-    dues.congested =
-        dues.congested && phase_ < Phase::kSettling && !uplink_->client().HasRoom(entry.second->up.association);
+    dues.congested = dues.congested && !entry.second->cut_off && phase_ < Phase::kSettling &&
+                     !uplink_->client().HasRoom(entry.second->up.association);
     return dues.congested || dues.charge >= kMostBackedUp;
   });
 }
@@ -169,14 +169,16 @@ void Stack::Give(Socket& socket, Record record) {
 void Stack::FeedPipes() {
   for (Socket* const socket : feedable_) {
     if (phase_ == Phase::kDraining || phase_ == Phase::kSettling) return;
-    if (held_.contains(socket)) continue;
-    const bool full = !socket->pipe.Feed();
-    if (socket->pipe.has_unread()) unread_.insert(socket);
-    if (full == std::exchange(socket->awaits_room, full)) continue;
-    poller_.Watch(socket->pipe.descriptor(), Poller::Source::kPipe, socket->index,
-                  Pipe::kEvents | (full ? +EPOLLOUT : 0));
+    if (!held_.contains(socket)) Feed(*socket);
   }
   feedable_.clear();
+}
+
+void Stack::Feed(Socket& socket) {
+  const bool full = !socket.pipe.Feed();
+  if (socket.pipe.has_unread()) unread_.insert(&socket);
+  if (full == std::exchange(socket.awaits_room, full)) return;
+  poller_.Watch(socket.pipe.descriptor(), Poller::Source::kPipe, socket.index, Pipe::kEvents | (full ? +EPOLLOUT : 0));
 }
 
 void Stack::SettleReads(Socket& socket) {
@@ -194,9 +196,10 @@ void Stack::OnRead(Record& record) {
     counters_.reads_maybe_repeated += record.maybe_seen && predecessor_vanished_ ? 1 : 0;
     last_reads_.Add(last_activity_ = now_);
     const sctp_sndrcvinfo& info = record.header.info;
-    association.dues.transcript_changed |=
-        association.transcript.Observe(ProtocolOf(association, record.payload, info), Party::kPeer, record.payload,
-                                       ntohl(info.sinfo_ppid), info.sinfo_stream);
+    const Protocol protocol = ProtocolOf(association, record.payload, info);
+    if (is_owner()) uplink_->unanswered().OnRead(ErrandOf(protocol, record.payload));
+    association.dues.transcript_changed |= association.transcript.Observe(protocol, Party::kPeer, record.payload,
+                                                                          ntohl(info.sinfo_ppid), info.sinfo_stream);
   }
   Consume(association, record.sequence);
   if (--association.records != 0) return;
@@ -266,7 +269,7 @@ void Stack::Route(Socket& socket, Write write) {
 // It cannot be taken back from one association alone, so a sender that waits is refused unless all have room.
 void Stack::RouteToAll(Socket& socket, const Write& write) {
   for (const auto& [id, each] : socket.associations) {
-    if (!write.receipt || uplink_->client().HasRoom(each->up.association)) continue;
+    if (!write.receipt || each->cut_off || uplink_->client().HasRoom(each->up.association)) continue;
     Congest(*each);
     return write.Fail(EAGAIN);
   }
@@ -295,7 +298,7 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     dues.ending = (flags & SCTP_ABORT) != 0 ? Ending::kAbort : std::max(dues.ending, Ending::kShutdown);
   } else if (Replayed(association, write)) {
     return;
-  } else if (association.down || association.failed_replay ||
+  } else if (association.down || association.failed_replay || association.cut_off ||
              write.info.sinfo_stream >= association.up.outbound_streams) {
     return FailWrite(association, write, /*sent=*/false);
   } else {
@@ -306,6 +309,7 @@ void Stack::OnWrite(Socket& socket, Association& association, Write write) {
     if (association.state == Association::State::kConnecting && !may_wait) write.receipt.reset();
     write.early = !write.receipt && !settings_.write_behind;
     const Protocol protocol = ProtocolOf(association, write.payload, write.info);
+    write.errand = ErrandOf(protocol, write.payload);
     write.opening = Classify(protocol, write.payload).kind == Move::Kind::kOther ? Protocol::kNone : protocol;
     dues.charge += dues.writes.emplace_back(std::move(write)).charge();
     if (dues.charge >= kMostBackedUp) BackUp(socket);

@@ -34,7 +34,7 @@ class Stack {
     kWaiting,    // another instance owns the mailbox, or no gateway has answered yet
     kReplaying,  // data waits until the program has taken up what it inherits
     kServing,
-    kDraining,  // the program gets nothing more, and may finish what it has
+    kDraining,  // the program gets nothing more but answers, and may finish what it has
     kSettling,  // its last reads and writes are on their way to the gateway
     kLeft,
   };
@@ -83,6 +83,7 @@ class Stack {
   void Give(Socket& socket, Record record);
   void Deliver(Association& association, client::Event& event);
   void FeedPipes();
+  void Feed(Socket& socket);
   void SettleReads(Socket& socket);
   void OnRead(Record& record);
   void GiveUp(Association& association, size_t message_size);
@@ -134,6 +135,8 @@ class Stack {
   void NoteClaimed(const Socket& socket);
   void Pause();
   uint32_t CountThreadsAtWork();
+  void PassAnswers();
+  void CutOffCongested();
   Instant StepDraining();
   Instant StepSettling();
   void BeginReplay(Association& association);
@@ -193,6 +196,7 @@ class Stack {
   Instant patience_ends_ = kNever;  // with a backlog while kDraining, and with slow peers while kSettling
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
   Instant last_activity_ = now_;                       // the program's last read or write
+  bool overtime_ = false;  // kDraining has been prolonged, since a stuck peer has used up its time
   Instant quiet_ends_ = kNever;
   Will will_;
   bool predecessor_vanished_ = false;

@@ -195,15 +195,68 @@ void Stack::Pause() {
   }
 }
 
+// A relay cannot finish its requests without their answers, and its successor would drop those. Whatever lies before an
+// answer on its association goes with it, to keep the order.
+void Stack::PassAnswers() {
+  const auto is_answer = [&](const Association& association, ByteView payload, const sctp_sndrcvinfo& info) {
+    return ErrandOf(ProtocolOf(association, payload, info), payload) == Errand::kAnswer;
+  };
+  std::vector<AssociationRef> answering;
+  for (const auto& [id, association] : associations_) {
+    if (!association->waiting.empty() && !association->is_replaying()) answering.push_back(association);
+  }
+  for (const AssociationRef& association : answering) {
+    const auto newest_first = association->waiting | std::views::reverse;
+    const auto last = std::ranges::find_if(newest_first, [&](const client::Event& event) {
+      const auto* const message = event.As<client::Message>();
+      return message && is_answer(*association, message->payload, {.sinfo_ppid = htonl(message->payload_protocol)});
+    });
+    for (auto count = newest_first.end() - last; count > 0 && association->state == Association::State::kOpen;
+         --count) {
+      client::Event event = std::move(association->waiting.front());
+      association->waiting.pop_front();
+      Deliver(*association, event);
+    }
+  }
+  for (const std::unique_ptr<Socket>& socket : sockets_) {
+    if (socket && std::ranges::any_of(socket->pipe.unwritten(), [&](const Record& record) {
+          return record.is_message() && is_answer(*record.association, record.payload, record.header.info);
+        })) {
+      Feed(*socket);
+    }
+  }
+}
+
+// The rest of an answer has nowhere to wait, so the peer gets what was accepted and then the end, and no stream with a
+// hole. The program is not told: it might close its socket, and with that discard what is its successor's.
+void Stack::CutOffCongested() {
+  for (const auto& [id, association] : associations_) {
+    if (!association->dues.congested || !association->is_up() || uplink_->client().HasRoom(id)) continue;
+    if (std::exchange(association->cut_off, true)) continue;
+    Log("{} port {} leaves no room for what the program has to write. Shutting the association down.",
+        association->peers.front().ToString(), association->up.peer_port);
+    association->dues.ending = std::max(association->dues.ending, Ending::kShutdown);
+    uplink_->Note(*association);
+    last_activity_ = now_;
+  }
+}
+
 // A backlog is not withheld at once: a program that has polled it may be about to block in a receive. But a send that
 // waits for a slow peer needs the reserve, which a backlog would use up. Writes behind have that for their last commit.
 Instant Stack::StepDraining() {
   const bool sender_waits = !settings_.write_behind && !backed_up_.empty();
+  const Unanswered& unanswered = uplink_->unanswered();
+  if (!commons_.paused && unanswered.has_requests()) PassAnswers();
+  if (commons_.paused && sender_waits && counters_.messages_read != 0 && (now_ >= phase_deadline_ || overtime_)) {
+    CutOffCongested();
+    if (!std::exchange(overtime_, true)) phase_deadline_ = now_ + settings_.finish_within / 2;
+  }
   if (!commons_.paused && (sender_waits || now_ >= patience_ends_)) {
     Pause();
     if (!settings_.write_behind) uplink_->client().OpenReserve();
     last_activity_ = now_;
-  } else if (!sender_waits && HasProgramRested(settings_.rest_for) && CountThreadsAtWork() == 0) {
+  } else if (!sender_waits && !unanswered.has_any() && HasProgramRested(settings_.rest_for) &&
+             CountThreadsAtWork() == 0) {
     BeginSettling(/*cut_short=*/false);
   } else if (now_ >= phase_deadline_) {
     BeginSettling(/*cut_short=*/true);

@@ -153,6 +153,7 @@ bool Uplink::Submit(const Batch& batch, const Will& will) {
     const size_t receipts_before = commit.receipts.size();
     for (size_t count = share.writes; count > 0; --count, dues.writes.pop_front()) {
       dues.charge -= dues.writes.front().charge();
+      unanswered_.OnWritten(dues.writes.front().errand);
       if (dues.writes.front().receipt) commit.receipts.push_back(dues.writes.front().receipt);
     }
     // A socket that polls writable must take the next write. But one full association does not fill a one-to-many one.
@@ -241,6 +242,7 @@ void Uplink::WriteOff() {
     for (const Write& write : std::exchange(association->dues, {}).writes) write.Fail(ECONNRESET);
   }
   committed_will_.reset();
+  unanswered_ = {};
   urgent_ = has_answers_ = false;
 }
 

@@ -6,6 +6,7 @@
 #include "hitless/client.h"
 #include "sidecar/association.h"
 #include "sidecar/counters.h"
+#include "sidecar/unanswered.h"
 
 namespace hitless::exec {
 
@@ -30,6 +31,7 @@ class Uplink {
       : client_(std::move(client)), counters_(counters), on_congested_(std::move(on_congested)) {}
 
   client::Client& client() { return *client_; }
+  Unanswered& unanswered() { return unanswered_; }  // A write counts once it is committed.
 
   void Note(Association& association);  // its dues have grown
   void NoteAnswer() { has_answers_ = true; }
@@ -77,6 +79,7 @@ class Uplink {
   std::unique_ptr<client::Client> client_;
   Counters& counters_;
   std::function<void(Association&)> on_congested_;
+  Unanswered unanswered_;
   std::vector<AssociationRef> listed_;
   std::set<AssociationRef> full_;
   bool urgent_ = false;

@@ -139,12 +139,8 @@ class Relay:
                 yield f"Messages came twice on the way {way}."
             if self.protocol == "m3ua" and report[way] != sorted(report[way]):
                 yield f"Messages came out of order on the way {way}."
-        # A Diameter relay drops an answer to a request that it has not relayed itself. That state is its own affair.
-        ours = (
-            lost["there"]
-            if self.protocol == "diameter" and program_died is not None
-            else [*lost["there"], *lost["back"]]
-        )
+        # A Diameter relay drops an answer to a request that one which died had relayed. That state is its own affair.
+        ours = lost["there"] if self.protocol == "diameter" and program_died else [*lost["there"], *lost["back"]]
         print(f"  {self.application}: lost {len(lost['there'])} there and {len(lost['back'])} back; {counted} counted")
         if len(ours) > (counted if program_died else 0):
             yield f"{len(ours)} messages were lost, and {counted} were counted as in doubt."

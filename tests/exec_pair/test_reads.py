@@ -289,22 +289,83 @@ def test_what_a_program_had_just_read_when_it_was_killed_is_not_lost(run, peer, 
     assert answers_after(run, peer, port, "time.sleep(100)", Program.crash) == [b"request"]
 
 
-@pytest.mark.xfail(reason="An event loop that waits for a database, or for the answer to what it relayed, looks idle.")
+@pytest.mark.xfail(
+    reason="A request that waits for longer than a restart may take looks like one that needs no answer."
+)
 def test_a_planned_restart_loses_no_request_that_an_event_loop_has_put_by(run, peer, port):
     assert answers_after(run, peer, port, "select.select([ours], [], [], 100)", Program.stop) == [b"request"]
 
 
-@pytest.mark.xfail(reason="The gateway takes two send buffers at most, and the answer has nowhere else to wait.")
-def test_a_planned_restart_loses_no_answer_to_a_peer_that_is_stuck(run, peer, port):
-    text = (ECHO % "").replace("ours.send(message)", "[ours.send(message.ljust(100000)) for _ in range(30)]")
+def test_a_planned_restart_gives_an_event_loop_its_time_for_a_request_that_it_has_put_by(run, peer, port):
+    first = run(ECHO % "select.select([ours, sys.stdin], [], [])", "--finish-within", 20)
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    first.terminate()
+    time.sleep(0.5)
+    assert first.poll() is None
+    first.tell()
+    first.wait(TIMEOUT_S)
+    assert peer.await_messages(1) == [b"request"]
+
+
+def diameter(flags, number):
+    return struct.pack("!5I", 1 << 24 | 20, flags << 24 | 272, 4, number, number)
+
+
+def test_a_planned_restart_gives_a_diameter_relay_the_answers_to_what_it_has_relayed(run, new_peer, port):
+    text = """
+doors, relayed = (listening(), listening(PORT + 1)), set()
+client, server = (door.accept()[0] for door in doors)
+while True:
+    for ours in select.select([client, server], [], [])[0]:
+        message = ours.recv(100)
+        if ours is client:
+            relayed.add(message[12:])
+            server.send(message)
+        elif message[12:] in relayed:
+            client.send(message)
+"""
+    client, server, options = new_peer(), new_peer(), ["--replay", "diameter", "--finish-within", 20]
+    first = run(text, *options)
+    near, far = client.connect(port), server.connect(port + 1)
+    client.send(near, diameter(0xC0, 1))
+    server.await_messages(1)
+    first.terminate()
+    time.sleep(0.3)
+    client.send(near, diameter(0xC0, 2))
+    server.send(far, diameter(0x40, 1))
+    first.wait(TIMEOUT_S)
+    assert server.got() == [diameter(0xC0, 1)]
+    run(text, *options)
+    server.await_messages(2)
+    server.send(far, diameter(0x40, 2))
+    assert client.await_last(diameter(0x40, 2)) == [diameter(0x40, 1), diameter(0x40, 2)]
+
+
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_SEQPACKET"])
+def test_a_planned_restart_ends_the_association_of_a_stuck_peer_whose_answer_it_cuts(run, peer, port, kind):
+    text = f"""
+door = listening(kind=socket.{kind})
+ours = door if door.type == socket.SOCK_SEQPACKET else door.accept()[0]
+while True:
+    message, sender = ours.recvfrom(100)
+    say("read", message.decode())
+    for number in range(30 if message == b"request" else 0):
+        ours.sendto((b"%d" % number).ljust(100000), sender)
+        say("sent")
+"""
     first = run(text, "--finish-within", 0.3)
     association = peer.connect(port)
     peer.send(association, b"request")
-    first.await_saying("read")
+    peer.send(association, b"unread")
+    first.await_saying("sent", 10)
     first.stop()
-    run(ECHO % "")
-    peer.send(association, b"the end")
-    assert len(peer.await_last(b"the end")[:-1]) == 30
+    second = run(text)
+    assert second.await_saying("read")[0] == "unread"
+    (down,) = eventually(lambda: peer.of(hitless.Down))
+    assert down.reason == hitless.CloseReason.SHUTDOWN
+    got = [int(each) for each in peer.got()]
+    assert len(got) >= 10 and got == list(range(len(got)))
 
 
 @pytest.mark.parametrize("forward", ["far.connect(PEER); far.send(message)", "far.sendto(message, PEER)"])

@@ -1,7 +1,7 @@
 // Compares the peers' logs, the application's and the capture. It knows nothing of the faults: run.py decides what is
 // excused.
-//   check DIR mode=plain|twin|worker  prints  "count NAME N", "finding NAME N TIME CONN DETAIL" and "stall DIRECTION
-//   PEER TIME MS" check DIR dump=CONN  prints every record of one association instead
+//   check DIR mode=plain|twin|worker|socket  prints  "count NAME N", "finding NAME N TIME CONN DETAIL" and "stall
+//   DIRECTION PEER TIME MS" check DIR dump=CONN  prints every record of one association instead
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
@@ -299,7 +299,8 @@ void ReadWire(const Log& wire, const std::vector<Reign>& reigns) {
         if (chunk.flags & kFirst) {
           const auto found = messages[d].find(chunk.id);
           m = found == messages[d].end() ? nullptr : &found->second, acked = true;
-          if (!m && d == kOut) Find("out_phantom_on_wire", {.time = a.established, .id = chunk.id, .conn = conn});
+          if (!m && d == kOut && memcmp(&chunk.id, kAspUpAck.data(), 8))
+            Find("out_phantom_on_wire", {.time = a.established, .id = chunk.id, .conn = conn});
           if (m && m->on_wire) Find(kNames[d] + "_sent_under_two_tsns", *m->sent);
           if (m) m->on_wire = true;
         }
@@ -322,6 +323,75 @@ void CheckLingering(const Log& log, bool of_peer, uint64_t drained) {
     else if (r.type != kCommit && (r.type != kAccepted || Option("mode") == "plain"))  // twins commit each new Up
       Find("came_after_the_drain", r, "type " + std::to_string(r.type));
   }
+}
+
+// One life of a socket program after another. Such a program has no commit, so it is held to what docs/exec.md
+// promises.
+void FollowSocketProgram(std::vector<Log> lives, const std::vector<Log>& peers) {
+  const auto first_opening = [](const Log& life) {
+    const auto found = std::ranges::find(life, kOpening, &Record::type);
+    return found == life.end() ? 0 : found->time;
+  };
+  std::erase_if(lives, [&](const Log& life) { return !first_opening(life); });  // a twin that never had its turn
+  std::ranges::sort(lives, {}, first_opening);
+  counts["tenures"] = lives.size();
+  std::unordered_set<uint64_t> at_peer;
+  std::unordered_map<uint32_t, int> opened;
+  for (const Log& log : peers)
+    for (const Record& r : log) {
+      if (r.type == kReceive) at_peer.insert(r.id);
+      if (r.type == kOpening && opened[r.conn]++) Find("opening_answered_twice", r);
+    }
+  for (auto& [conn, a] : associations) a.app_up = a.peer_up, a.app_down = a.peer_down;  // only the peers tell of these
+
+  std::unordered_map<uint64_t, std::string> not_again;  // what has been read, with the finding if it comes again
+  std::vector<const Record*> being_read;
+  for (const Log& life : lives) {
+    const uint64_t ending = &life == &lives.back() ? kStopped : life.begin()->aux, ended = life.end()[-1].time;
+    ++counts[ending == kStopped ? "lives_stopped" : ending == kCrashed ? "lives_crashed" : "lives_vanished"];
+    uint64_t last_effect = 0;  // when it began its last send that a peer got
+    std::unordered_set<uint64_t> answered, read_here;
+    for (const Record& r : life) {
+      if (r.type != kSend) continue;
+      if (at_peer.contains(r.id)) last_effect = r.time;
+      if (r.flags == kSendRefused && !at_peer.contains(r.id)) continue;
+      answered.insert(r.name);
+      Sent(kOut, r);
+      // The notice of a failure may be one of the things that a program leaves unread, or is killed over.
+      const Record* const down = associations[r.conn].peer_down;
+      Message& m = messages[kOut][r.id];
+      m.accepted = r.flags == kSendAccepted;
+      m.abandoned = &life != &lives.back() && (!m.accepted || (down && std::max(down->time, r.time) + 2e9 > ended));
+    }
+    opened.clear();
+    for (const Record& r : life) {
+      if (r.type == kOpening && opened[r.conn]++) Find("opening_replayed_twice", r);
+      if (r.type == kReading && ending != kStopped) being_read.push_back(&r);
+      if (r.type == kSendFailed && messages[kOut].contains(r.id)) {
+        static const Tenure any;
+        messages[kOut][r.id].listed = &any, ++counts["out_listed"];
+      }
+      if (r.type != kReceive) continue;
+      if (!opened[r.conn]) Find("opening_not_replayed", r);
+      if (!read_here.insert(r.id).second) {
+        Find("in_duplicate", r);
+      } else if (!not_again.contains(r.id)) {
+        Received(kIn, r);
+      } else if (not_again[r.id].empty()) {
+        ++counts["in_repeated_to_successor"];
+      } else {
+        Find(not_again[r.id], r);
+      }
+      not_again[r.id] = ending != kVanished    ? "successor_read_again"
+                        : r.time < last_effect ? "successor_read_after_effect"
+                                               : "";
+      if (answered.contains(r.id) || associations[r.conn].peer_down) continue;
+      ending == kStopped ? Find("successor_lacks_unanswered", r) : void(++counts["in_unanswered_when_killed"]);
+    }
+  }
+  for (const Record* r : being_read)
+    if (const auto found = messages[kIn].find(r->id); found != messages[kIn].end() && !found->second.received)
+      found->second.received = r, ++counts["in_being_read_when_killed"];
 }
 
 void Account() {
@@ -417,7 +487,8 @@ int main(int, char** argv) {
 
   const Log wire(folder / "wire.rec");
   const bool commits = mode != "plain";
-  const std::vector<Step> history = ApplicationHistory(applications, mode, wire);
+  const std::vector<Step> history =
+      mode == "socket" ? std::vector<Step>() : ApplicationHistory(applications, mode, wire);
   for (const Log& log : peers)
     for (const Record& r : log) {
       Association& a = associations[r.conn];
@@ -426,6 +497,7 @@ int main(int, char** argv) {
       if (r.type == kUp) a.peer_up = &r;
       if (r.type == kDown) a.peer_down = &r;
     }
+  if (mode == "socket") FollowSocketProgram(applications, peers);
   for (const auto [r, tenure] : history) {
     Association& a = associations[r->conn];
     const bool may_repeat = !commits && r->flags & kMaybeSeen;

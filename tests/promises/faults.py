@@ -225,6 +225,19 @@ class Faults:
         self.lasts(length)
         self.site.start(name)
 
+    def end_program(self, how, length="0.02-0.3"):
+        """A program under `hitless exec`: a planned restart, its own crash, or the death of its sidecar."""
+        said = lambda name: open(f"{self.site.dir}/{name}.log").read().rpartition("== started")[2]
+        names = self.site.applications()
+        name = next((name for name in names if "is the owner" in said(name)), names[0])
+        self.site.kill([name], dict(stop=signal.SIGTERM, crash=signal.SIGUSR1, kill=signal.SIGKILL)[how])
+        self.lasts(length)
+        self.site.start(name)
+
+    def caught_up(self):
+        """Each answer takes the program a round trip, so a backlog would be laid on the next fault."""
+        self.site.wait(lambda: self.held() < 0.05, 10)
+
     def pause_application(self, length="0.03-0.6"):
         self.pause(self.rng.choice(self.site.applications()), length)
 

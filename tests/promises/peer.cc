@@ -1,6 +1,6 @@
 // A peer switch on libusrsctp: open-loop Poisson traffic over many associations, which it dials again when they end.
 //   peer log= control= number= associations= churners= rate= profile= seed= [raw=1] [multihomed=1 | two_networks=1]
-//   [size=] [unordered=] [listens=1]
+//   [size=] [unordered=] [listens=1] [opens=1]
 #include <arpa/inet.h>
 #include <sched.h>
 #include <usrsctp.h>
@@ -19,7 +19,7 @@ struct Pending {
 struct Slot {
   struct socket* socket = nullptr;
   uint32_t conn = 0;
-  bool churns = false, accepted = false, up = false, closing = false;
+  bool churns = false, accepted = false, up = false, closing = false, opening = false;
   int gateway = 0;
   uint64_t dial_at = 0, close_at = 0;
   std::deque<Pending> queue;
@@ -120,6 +120,13 @@ void Read(Slot& slot) {
       out->Add({.conn = slot.conn, .type = kUp});
       slot.up = true;
       if (slot.churns) slot.close_at = Now() + DrawGap(1.5);
+      sctp_sndinfo first{.snd_ppid = htonl(kM3ua)};
+      if ((slot.opening = Number("opens")))
+        usrsctp_sendv(slot.socket, kAspUp.data(), kAspUp.size(), nullptr, 0, &first, sizeof first, SCTP_SENDV_SNDINFO,
+                      0);
+    } else if (slot.partial.empty() && std::string_view(buffer, n) == kAspUpAck) {
+      out->Add({.conn = slot.conn, .type = kOpening});
+      slot.opening = false;
     } else if (slot.partial.append(buffer, n); flags & MSG_EOR) {
       out->Add(Describe(kReceive, slot.conn, info.rcv_sid | (info.rcv_flags & SCTP_UNORDERED ? kUnordered : 0),
                         ntohl(info.rcv_ppid), slot.partial.data(), slot.partial.size()));
@@ -205,7 +212,7 @@ int main(int, char** argv) {
     for (Slot& slot : slots) {
       if (!slot.socket && !slot.accepted && now >= slot.dial_at && (control.load || !slot.churns)) Dial(slot);
       if (slot.socket && control.peer_deaf != number && usrsctp_get_events(slot.socket) & SCTP_EVENT_READ) Read(slot);
-      if (!slot.up) continue;
+      if (!slot.up || slot.opening) continue;
       Write(slot);
       // The peer closes even churning ports, and the application odd ones.
       if (slot.churns && slot.conn % 2 == 0 && !slot.closing && now > slot.close_at && slot.queue.empty())

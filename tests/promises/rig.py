@@ -204,7 +204,7 @@ class Site:
                 self.entering(name, host) + list(map(str, command)), stdout=log, stderr=log
             )
 
-    def tool(self, name, host, program, log=None, **options):
+    def tool(self, name, host, program, log=None, under=(), **options):
         options = dict(
             log=f"{self.dir}/{log or name}.rec",
             control=f"{self.dir}/control",
@@ -216,7 +216,9 @@ class Site:
         program = (
             f"old/{program}" if name in self.s.old else program
         )  # it is not compiled again when its library changes
-        self.spawn(name, host, "env", library, f"{self.tools}/{program}", *(f"{k}={v}" for k, v in options.items()))
+        self.spawn(
+            name, host, "env", library, *under, f"{self.tools}/{program}", *(f"{k}={v}" for k, v in options.items())
+        )
 
     def start(self, name):
         if name == "arbiter" and self.s.etcd:
@@ -277,12 +279,17 @@ class Site:
             self.starts += 1
             host = name.removeprefix("twin-") if name in ("twin-a", "twin-b") else "app"
             ends = {n: f"{self.dir}/run-{n}/application.sock" if n == host else f"10.3.0.{HOSTS[n]}" for n in "ab"}
+            key = f"{self.dir}/config/application/check.key"
+            sidecar = [self.hitless(name), "exec", "-a", "check", "-g", ",".join(ends.values()), "--key-file", key]
+            sidecar += ["--replay", "m3ua", "--"]  # The other messages bear any payload protocol.
             self.tool(
                 name,
                 host,
-                "app",
+                "socket_app" if self.s.sockets else "app",
                 log=f"{name}-{self.starts}",
-                key=f"{self.dir}/config/application/check.key",
+                under=sidecar if self.s.sockets else (),
+                style=self.s.sockets,
+                key=key,
                 rate=self.s.rate / (3 if self.s.mode == "worker" else 1),
                 seed=self.seed * 1000 + self.starts,
                 mode=self.s.mode,
@@ -359,7 +366,11 @@ class Site:
             ]  # our etcd has no users
             lines = [line for line in lines if self.s.fallback or not line.startswith("fallback")]
             lines.insert(lines.index("[arbiter]\n") + 1, f"poll_ms = {self.s.poll_ms}\n")
-            permit = f'[[permit]]\napplication = "check"\ntransport = "{self.s.transport}"\n' if self.s.connects else ""
+            permit = (
+                f'[[permit]]\napplication = "check"\ntransport = "{self.s.transport}"\n'
+                if self.s.connects or self.s.sockets
+                else ""
+            )
             wal = "[wal]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in self.s.wal.items())
             other = '[[application]]\nname = "other"\nkey_file = "other.key"\n' * self.s.other_application
             sh(f"umask 077; echo {'7' * 64} > {self.dir}/config/{node}/other.key")
@@ -397,6 +408,7 @@ class Site:
                 raw=int(self.s.transport == "ip"),
                 multihomed=int(bool(self.s.multihomed)),
                 two_networks=int(self.s.two_networks),
+                opens=int(bool(self.s.sockets)),
                 listens=int(bool(self.s.connects)),
             )
         if not self.wait(self.whole, 30):

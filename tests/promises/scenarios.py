@@ -17,6 +17,7 @@ class Scenario:
     size: int = 0  # 0 is a mix from 16 B to 64 KB; -1 has a few of up to 1 MiB too
     unordered: float = 0.02  # this share of the messages
     application: str = "plain"  # on a third machine; "twins" on the gateways; "remote twins"; three "workers"
+    sockets: str = ""  # it is a program under `hitless exec`, with "threads" or a "loop"
     receive_buffer: int = 0  # the library's; a small one leaves a backlog with the gateway
     connects: float = 0  # associations that a plain application opens in a second
     transport: str = "udp"
@@ -46,7 +47,7 @@ class Scenario:
 
     @property
     def mode(self):
-        return {"plain": "plain", "workers": "worker"}.get(self.application, "twin")
+        return "socket" if self.sockets else {"plain": "plain", "workers": "worker"}.get(self.application, "twin")
 
 
 def either(*faults):
@@ -70,6 +71,13 @@ ENDS = [
 ]
 SINGLE = CRASHES + PAUSES + CABLES + PLANNED + ARBITER + ENDS
 CORE = either("kill *", "power *", "pause *", "freeze *", "flap *") + ["switchover"]
+PROGRAM = [f"end_program {how}; caught_up" for how in ("stop", "stop", "crash", "kill")]
+UNDER_PROGRAM = either("kill *", "power *", "pause *") + [
+    "switchover",
+    "peer_aborts",
+    "paused_peer end_program stop; caught_up",
+]
+CONGESTED = [f"deaf_peer {fault}" for fault in (*PROGRAM[1:], "power primary")]
 SLOW = ("tuned", "carrier", "quick", "stock")
 
 COLD = "[failover]\ncold_start_after_ms = 3000"
@@ -170,6 +178,15 @@ SCENARIOS = {
         + either("power *", "power *", "cut * all", "during_switchover power *")
         + ["kill_application", "pause_application"] * 2,
         application="twins",
+        gap=(0.8, 1.2),
+    ),
+    "exec": Scenario(PROGRAM + UNDER_PROGRAM + CONGESTED, sockets="threads", rate=6000, gap=(0.8, 1.2)),
+    "exec-loop": Scenario(PROGRAM + UNDER_PROGRAM, sockets="loop", rate=4000, gap=(0.8, 1.2)),
+    "exec-twins": Scenario(
+        PROGRAM + either("power *", "power *", "kill *") + ["switchover"],
+        sockets="threads",
+        application="twins",
+        rate=6000,
         gap=(0.8, 1.2),
     ),
     "half-dead": Scenario(
@@ -852,6 +869,9 @@ SETS = {
         "plain": ["seconds=60"],
         "shadowing": ["seconds=30"],
         "twins": ["seconds=50"],
+        "exec": ["seconds=60"],
+        "exec-loop": ["seconds=40"],
+        "exec-twins": ["seconds=30"],
         "workers": ["seconds=25"],
         "cuts": ["seconds=30"],
         "operator": [],

@@ -105,8 +105,19 @@ bool IsHostile(const hitless_event& e) {
   return true;
 }
 
+// The events that the checker does not read go to the text log, where a fault's `tells` looks for them.
+void PrintNotice(const hitless_event& e) {
+  constexpr int kWalResumed = 14;  // An earlier version's header lacks it.
+  const char* notice = nullptr;
+  if (e.type == HITLESS_REACHABILITY) notice = e.flags & HITLESS_REACHABLE ? "in reach" : "out of reach";
+  if (e.type == HITLESS_PATH_CHANGED) notice = e.flags & HITLESS_PATH_UP ? "path up" : "path down";
+  if (int(e.type) == kWalResumed) notice = "wal resumed";
+  if (notice) printf("%.3f %s %lu\n", Now() / 1e9, notice, e.association), fflush(stdout);
+}
+
 void Handle(const hitless_event& e) {
   if (IsHostile(e)) return;
+  PrintNotice(e);
   Record r{.conn = conns[e.association], .flags = uint8_t(e.flags)};
   if (worker && e.sequence && e.association) progress[e.association] = e.sequence;
   switch (e.type) {

@@ -1,8 +1,11 @@
 """The faults. Each is struck by one call, which returns when it has been repaired."""
+import base64
 import contextlib
 import ctypes
+import itertools
 import json
 import math
+import mmap
 import os
 import re
 import resource
@@ -12,7 +15,7 @@ import subprocess
 import sys
 from time import sleep
 
-from rig import HOSTILE, HOSTS, now, sh
+from rig import FROM_SPOOL, HOSTILE, HOSTS, RECEIVE, UP, now, read_records, sh
 
 
 class Faults:
@@ -473,6 +476,7 @@ class Faults:
             "protected": site.protected,
             "whole": site.whole,
             "leads": lambda: site.status[node].get("role") == "primary",
+            "follows": lambda: site.status[node].get("role") == "standby",
             "wal": lambda: site.status[node].get("wal") == "complete",
             "spool": lambda: site.status[node].get("spools"),
         }[what]
@@ -496,12 +500,17 @@ class Faults:
                 text += log.read()
                 sleep(0.0001)
 
-    def swap(self):
-        """Returns as soon as the arbiter begins to write a record, which is before it answers."""
-        stamp = lambda: [e.stat().st_mtime_ns for e in os.scandir(self.site.state("arbiter"))]
-        before, limit = stamp(), now() + 3
-        while stamp() == before and now() < limit:
-            pass
+    def admission(self):
+        """Returns as soon as the arbiter writes a record with a standby, which is before it answers.
+
+        Any write will not do, since the arbiter also writes for each trial and each renewal."""
+        with open(f"{self.site.state('arbiter')}/arbiter.sqlite-wal", "rb") as f:
+            log = mmap.mmap(f.fileno(), 0, access=mmap.ACCESS_READ)
+        sequence, limit = max(map(int, re.findall(rb'"sequence":(\d+),', log))), now() + 10
+        while log.find(b'"sequence":%d,"standby":{' % sequence) < 0:
+            sequence += log.find(b'"sequence":%d,"standby":null' % sequence) >= 0
+            if now() > limit:
+                return self.entry.setdefault("never", []).append("admission")
 
     def inside(self, node, *words):
         """An operator's command on that machine."""
@@ -529,6 +538,10 @@ class Faults:
             text += '[[listener]]\nport = 2906\napplication = "check"\n[peer.first]\naddresses = ["10.1.1.1", "10.1.1.2"]\n[group.default]\nstreams = 16\ndscp = 24\n'
         elif change == "less":
             text = text[: text.index("[[listener]]\nport = 2906")]
+        elif change == "fixed":  # only a restart can change it; "less" takes it out again
+            text += "[kernel]\nfence = false\n"
+        elif change in ("own-key", "pairs-key"):
+            text = re.sub(r'"(pair|other).key"', '"other.key"' if change == "own-key" else '"pair.key"', text)
         elif change == "add-key":
             print("5" * 64, file=open(f"{folder}/spare.key", "w"))
             os.chmod(f"{folder}/spare.key", 0o600)
@@ -568,9 +581,10 @@ class Faults:
             self.wrong("not_protected_after_repair", self.why_unprotected())
 
     def if_protected(self, *then):
-        """A pair that says so must survive this as one failure."""
-        self.entry["protected_before_second"] = self.site.protected()
-        if self.site.protected():
+        """A pair that says so must survive this as one failure, even if only one of its nodes can be asked."""
+        answers = {bool(status.get("protected")) for status in list(self.site.status.values()) if status}
+        self.entry["protected_before_second"] = self.site.protected() or answers == {True}
+        if self.entry["protected_before_second"]:
             self.then(*then)
 
     def expect(self, what):
@@ -723,7 +737,146 @@ class Faults:
         self.entry["blocked"]["until"] = now()
         self.hitless(node, "0", "unblock", "--peer", f"10.1.1.{self.entry['blocked']['peer']}")
 
+    # What operators and applications are told.
+
+    def output(self, node, *words):
+        return self.site.command(node, *words).communicate()[0]
+
+    def says(self, *words):
+        """The last command's answer has these words."""
+        if " ".join(words) not in self.entry["said"][-1]:
+            self.wrong("command_did_not_say", f"{' '.join(words)}: {self.entry['said'][-1]}")
+
+    def since_mark(self, name):
+        with open(f"{self.site.dir}/{name}.log") as log:
+            log.seek(self.marks.get(name, 0))
+            return log.read()
+
+    def tells(self, times, *words):
+        """Within 5 s the application has had this notice so often, since the fault began or the last `mark`."""
+        count = lambda: self.since_mark("app").count(" ".join(words))
+        if not self.site.wait(lambda: count() == int(times), 5):
+            self.wrong("notice_wrong", f"{' '.join(words)}: {count()} times, not {times}")
+
+    def paths(self, state):
+        """Within 30 s the application has been told, once for each association, that a path is "up" or "down"."""
+        told = lambda: re.findall(rf"path {state} (\d+)", self.since_mark("app"))
+        if not self.site.wait(lambda: len(told()) == len(set(told())) == self.site.s.associations, 30):
+            self.wrong("notice_wrong", f"path {state}: {len(told())} times, for {len(set(told()))} associations")
+
+    def lose_address(self):
+        """Multihomed peers lose their first address, until `unspoil`."""
+        self.site.rules("ip daddr 10.1.1.0/24 drop", "ip saddr 10.1.1.0/24 drop")
+
+    def trust_exposed(self):
+        """Only a peer with an association that is listed as exposed now may stall in this fault."""
+        listed = json.loads(self.output(self.nodes["primary"], "associations", "--exposed", "--json"))
+        self.entry["exposed"] = sorted({int(each["peer"].split(".")[-1]) for each in listed})
+        if len(self.entry["exposed"]) == self.site.s.peers:
+            self.wrong("all_are_exposed", "so this fault shows nothing")
+
+    def history(self, node):
+        """Asked from the application's machine, with that node's file, it ends with the last epoch that was seen."""
+        site = self.site
+        words = site.hitless(node), "history", "--json", "--config", f"{site.dir}/config/{node}/hitless.toml"
+        said = subprocess.run([*site.entering("app", "app"), *words], capture_output=True, text=True).stdout
+        if max(map(int, re.findall(r'"epoch": ?(\d+)', said)), default=0) != site.epoch():
+            self.wrong("history_wrong", said[-300:])
+
+    def export(self):
+        """Exports both machines' spools, twice. `exported` compares that with what the application then reads."""
+        first, second = ([self.output(node, "spool", "export") for node in "ab"] for _ in range(2))
+        if first != second:
+            self.wrong("export_changed_the_spool")
+        lines = map(json.loads, "".join(first).splitlines())
+        payloads = (base64.b64decode(line["payload"]) for line in lines if line["type"] == "message")
+        self.exported_ids = {int.from_bytes(payload[:8], "little") for payload in payloads}
+
+    def exported(self):
+        self.until("whole")
+        records = read_records(f"{self.site.dir}/app-{self.site.starts}.rec")
+        read = {r[1] for r in records if r[8] == RECEIVE and r[7] & FROM_SPOOL and r[0] / 1e9 > self.entry["start"]}
+        self.entry["exported"] = len(self.exported_ids)
+        if not read or read - self.exported_ids:
+            self.wrong("export_lacks_message", f"{len(read - self.exported_ids)} of {len(read)}")
+
+    def hooks(self, node):
+        """The role hook has heard of each role that this gateway was seen in, in order, and without a gap."""
+        site = self.site
+        calls = lambda: [line.split() for line in open(f"{site.dir}/roles-{node}")]
+        seen = [role for role, _ in itertools.groupby(p[3] for p in list(site.polls) if p[2] == node and p[3])]
+
+        def has_all():
+            heard = iter(new for new, _ in calls())
+            return all(role in heard for role in seen) and calls()[-1][0] == seen[-1]
+
+        if not site.wait(has_all, 60) or any(a[0] != b[1] for a, b in itertools.pairwise(calls())):
+            self.wrong("role_hook_wrong", f"{calls()}, for {seen}")
+
+    def roll(self, status, restarts):
+        """`fleet roll` must exit so, after asking for so many restarts. If it is to fail, its command does."""
+        site, asked = self.site, f"{self.site.dir}/asked"
+        os.makedirs(asked)
+        run = f"touch {asked}/{{node}}; exit {int(status != '0')}"
+        roll = ["fleet", "roll", "--endpoints", "http://10.3.0.9:2379", "--settle", "1", "--run", run]
+        site.spawn("roll", "app", site.hitless("app"), *roll)
+        process, done = site.procs.pop("roll"), []
+        while site.wait(lambda: process.poll() is not None or os.listdir(asked), 130) and os.listdir(asked):
+            done.append(os.listdir(asked)[0])
+            os.remove(f"{asked}/{done[-1]}")
+            if status == "0":
+                self.term(done[-1])
+                self.start(done[-1])
+        os.rmdir(asked)
+        if (process.poll(), done) != (int(status), [self.nodes["standby"], self.nodes["primary"]][: int(restarts)]):
+            self.wrong("roll_wrong", f"{process.poll()}, after {done}")
+
+    def dialled(self, *then):
+        """The peer that the gateway dials has a new association within 10 s of this step."""
+        log = f"{self.site.dir}/dialled.rec"
+        ups = lambda: sum(r[8] == UP and r[0] / 1e9 > since for r in read_records(log)) if os.path.exists(log) else 0
+        since = now()
+        self.then(*then)
+        if not self.site.wait(ups, 10):
+            self.wrong("not_dialled_again", " ".join(then))
+
+    def listen_for_dial(self):
+        """Starts or restarts that peer. It has the hostile peer's address, so it is in no other record."""
+        site, name = self.site, f"peer{HOSTILE}"
+        if "dialled" in site.procs:
+            site.kill(["dialled"])
+            os.remove(f"{site.dir}/dialled.rec")
+        else:
+            site.make_peer_host(HOSTILE)
+        files = f"log={site.dir}/dialled.rec", f"control={site.dir}/no-load"
+        site.spawn("dialled", name, f"{site.tools}/peer", *files, f"number={HOSTILE}", "profile=tuned", "listens=1")
+
     # Those who should not be there.
+
+    def stranger(self, name, side):
+        """A third machine runs that side of a pair with this name and its own keys, but with our mate and arbiter."""
+        site, folder = self.site, f"{self.site.dir}/stranger"
+        ours = HOSTS[site.mate(side)]
+        hosts = (HOSTS["c"], ours) if side == "a" else (ours, HOSTS["c"])
+        link, management = (",".join(f"10.{network}.0.{host}" for host in hosts) for network in (2, 3))
+        sh(
+            f"""rm -rf {folder}; {site.hitless("c")} init {name} --out {folder} --service 10.1.0.3/16,10.1.0.4/16 --interface peers0 \
+            --link {link} --management {management} --arbiter 10.3.0.9:7413 --application check
+            sed -i '1i state_dir = "{site.state("c")}"\\nrun_dir = "{site.dir}/run-c"' {folder}/{side}/hitless.toml"""
+        )
+        site.make_host("c")
+        site.spawn("stranger", "c", site.hitless("c"), "run", "--config", f"{folder}/{side}/hitless.toml")
+
+    def stranger_leaves(self):
+        site = self.site
+        site.kill(["stranger"])
+        sh("".join(f"ip link del c-{net}\n" for net in site.networks) + f"ip netns del prm-c; rm -rf {site.state('c')}")
+
+    def unmoved(self, alone=None):
+        """The primary has the epoch that it had, and with "alone" it hears no mate."""
+        status = self.site.status[self.nodes["primary"]]
+        if status.get("epoch") != self.entry["epoch"] or (alone and any(status["mate_heard"].values())):
+            self.wrong("stranger_was_heeded", json.dumps(status)[:600])
 
     def impostor(self, node):
         """A third machine is started under that node's name, and with its service address. It must stop by itself."""

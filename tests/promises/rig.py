@@ -23,13 +23,20 @@ import time
 KNOBS = "load app_deaf app_slow_us peer_deaf burst_count burst_bytes abort_count plant tenures clock_a clock_b connects burst_size".split()
 NETWORKS = {"peers": 1, "link": 2, "mgmt": 3, "second": 4}
 SIGNALING = ("peers", "second")
-HOSTILE = 200  # as in common.h
 HOSTS = {"a": 1, "b": 2, "c": 3, "arbiter": 9, "app": 10}
+HOSTILE = 200  # as in common.h
+RECORD, RECEIVE, UP, FROM_SPOOL = struct.Struct("3Q3IH2BQ"), 2, 4, 128  # likewise
 now = time.monotonic
 
 
 def sh(script):
     subprocess.run(["bash", "-ec", script], check=True, stdout=subprocess.DEVNULL)
+
+
+def read_records(path):
+    with open(path, "rb") as f:
+        header = f.read(RECORD.size).ljust(RECORD.size, b"\0")  # Its writer may have only just made it.
+        return RECORD.iter_unpack(f.read(RECORD.unpack(header)[1] * RECORD.size))
 
 
 class UnixConnection(http.client.HTTPConnection):

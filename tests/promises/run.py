@@ -11,19 +11,17 @@ import queue
 import random
 import re
 import shutil
-import struct
 import subprocess
 import sys
 import time
 
 sys.dont_write_bytecode = True
 from faults import Faults
-from rig import Site, now, sh
+from rig import RECORD, UP, Site, now, read_records, sh
 from scenarios import SCENARIOS, SETS
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 STALL_LIMIT_MS = 3000
-RECORD, UP = struct.Struct("3Q3IH2BQ"), 4  # as in common.h
 # No promise forbids these.
 HARMLESS = {
     "ended_by_block",
@@ -181,9 +179,7 @@ def disagreements(polls):
 
 def admissions(folder, peer, since, until):
     """How many associations that peer saw come up meanwhile."""
-    with open(f"{folder}/peer{peer}.rec", "rb") as f:
-        records = RECORD.iter_unpack(f.read(RECORD.unpack(f.read(RECORD.size))[1] * RECORD.size))
-    return sum(r[8] == UP and since < r[0] / 1e9 < until for r in records)
+    return sum(r[8] == UP and since < r[0] / 1e9 < until for r in read_records(f"{folder}/peer{peer}.rec"))
 
 
 def forge_wire(path):
@@ -235,7 +231,7 @@ def judge(name, scenario, folder):
         else:
             peer, due, ms = int(rest[0]), float(rest[1]), int(rest[2])
             f = at(due + min(ms / 1000, 0.1))
-            if not any(
+            if peer not in f.get("exposed", ()) and not any(
                 way in (None, what) and who in (None, peer)
                 for way, who in (g["exempt"] for g in (f, at(due)) if "exempt" in g)
             ):

@@ -138,9 +138,11 @@ RELOAD = [
         ("drop-key", "wait 0.1"),
     )
 ]
+# Only a restart mends these. Until then the pair is rightly unprotected, or one node cannot be asked.
+LASTING = ("inside * rm -r $STATE", "inside * rm -r $RUN", "descriptors * none")
 SLIPS = either(
     *(
-        f"{slip}; wait 3; if_protected power primary; until whole - 5; term *; start *"
+        f"{slip}; wait 3; if_protected power primary; {'wait 5' if slip in LASTING else 'until whole - 5'}; term *; start *"
         for slip in (
             "inside * ip link set peers0 down; wait 1; inside * ip link set peers0 up",
             "inside * ip address flush dev peers0",
@@ -458,7 +460,7 @@ SCENARIOS = {
     ),
     "admitted": Scenario(
         [
-            f"double; backlog 20; crash standby; until wal primary; mark; start standby; logs standby catching-up; swap; stop primary; logs standby takeover; wait 0.001-0.03; {f}; read"
+            f"double; backlog 20; crash standby; until wal primary; mark; start standby; logs standby catching-up; admission; stop primary; logs standby takeover; wait 0.001-0.03; {f}; read"
             for f in (
                 "off standby; cont primary; wait 4; on standby",
                 "crash standby; cont primary; wait 0.3; start standby",
@@ -687,7 +689,7 @@ SCENARIOS = {
             for how, then in (
                 ("full", "disk primary emptied; wait 1; on standby"),
                 ("frozen", "disk primary thawed; on standby"),
-                ("broken", "on standby; until protected; power primary"),
+                ("broken", "on standby; until follows standby; wait 1; expect unprotected; power primary"),
                 ("full", "on standby; until protected; disk primary emptied"),
                 ("broken", "power primary; on standby"),
                 ("full", "kill primary; wait 1; disk primary emptied; on standby"),
@@ -836,6 +838,105 @@ SCENARIOS = {
         + [f"lose_network {which} 1-3" for which in ("first", "second")],
         seconds=120,
         two_networks=True,
+    ),
+    "strangers": Scenario(
+        [
+            f"stranger {name} standby; wait 3; unmoved; expect protected; off standby; wait 3; unmoved alone; expect unprotected; on standby; stranger_leaves"
+            for name in ("site", "other")
+        ]
+        + ["stranger site primary; wait 2; power primary; until protected; stranger_leaves"],
+        seconds=0,
+    ),
+    "exposed": Scenario(
+        [f"wait 3; trust_exposed; {f}" for f in either("power * 5", "kill * keep 5") + ["switchover"]],
+        seconds=0,
+        steering="plain",
+        profiles=("asconf", "stock", "asconf", "rfc"),
+        churners=0,
+        quiet=10,
+    ),
+    "dials": Scenario(
+        [
+            "dialled listen_for_dial",
+            "dialled hitless primary 0 reset --peer 10.1.1.200",
+            "switchover; dialled listen_for_dial",
+            "off primary; dialled listen_for_dial; on primary",
+            "hitless primary 0 block --peer 10.1.1.200; power primary; dialled hitless standby 0 unblock --peer 10.1.1.200",
+            "double; crash standby; wait 0.5; kill primary empty; start standby; dialled listen_for_dial; destroys",
+        ],
+        seconds=0,
+        config=f'{COLD}\n[[dial]]\naddresses = ["10.1.1.200"]\nport = 2905\ntransport = "udp"\napplication = "check"',
+        quiet=6,
+    ),
+    "notices": Scenario(
+        [
+            "power primary; wait 2.5; tells 0 reach; tells 0 wal resumed",
+            "may_stall; sever app mgmt; wait 5; tells 1 out of reach; tells 0 in reach; mend app mgmt; tells 1 in reach",
+            "lose_address; paths down; unspoil; paths up",
+            "lose_address; paths down; switchover; unspoil; paths up",
+            "double; off standby; until wal primary; power primary 0.2; tells 1 wal resumed; on standby",
+        ],
+        seconds=0,
+        multihomed="planes",
+        associations=24,
+        rate=2000,
+        churners=0,
+        config="[group.default]\nheartbeat_interval_ms = 500\nrto_max_ms = 1000",
+    ),
+    "refusals": Scenario(
+        either(
+            "configure * more; configure * fixed; hitless * 1 reload; says kernel.fence; wait 1; expect protected; configure * less",
+            "configure * own-key; hitless * 1 reload; configure * pairs-key; wait 1; expect protected; power primary",
+        ),
+        seconds=0,
+    ),
+    "export": Scenario(
+        [
+            f"backlog 10 2000; {ALONE}; off primary; history standby; on standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
+            "backlog 10 2000; double; stop standby; wait 0.3; off primary; cont standby; until leads standby; on primary; until spool primary; wait 1; export; read; exported",
+            "switchover 2; double; crash primary standby; history primary; start primary standby",
+        ],
+        seconds=0,
+        config=COLD,
+        receive_buffer=SMALL,
+        quiet=6,
+    ),
+    "role-hook": Scenario(
+        ["switchover 3", "pause primary 0.3", "cut primary all both 1", "switchover", "hooks a; hooks b"],
+        seconds=0,
+        process='on_role_change = ["sh", "-c", "echo $0 $1 >> roles-$3; [ $0 != primary ] || sleep 4"]',
+    ),
+    "roll": Scenario(
+        ["roll 0 2", "roll 1 1", "off standby; wait 1; roll 1 0; on standby", "roll 0 2"], seconds=0, etcd=True
+    ),
+    "no-arbiter-disk": Scenario(
+        [
+            f"{excuse}; crash arbiter; wait 2.5; disk primary full; wait 1.5; {then}; start arbiter; wait 1.5; read"
+            for excuse, then in (
+                ("may_stall", "disk primary emptied"),
+                ("may_stall; deafen", "disk primary emptied; wait 2; power standby"),
+                ("double; deafen", "disk primary emptied; wait 0.1-2; power primary"),
+                ("double; deafen", "kill primary; disk primary emptied"),
+                (
+                    "double; deafen",
+                    "disk primary emptied; off standby; until wal primary; wait 1; power primary; on standby",
+                ),
+            )
+        ],
+        seconds=0,
+        config=COLD,
+        profiles=PATIENT,
+        churners=0,
+        quiet=10,
+    ),
+    "large-little-memory": Scenario(
+        [f"may_stall; {f}" for f in ("wait 3", "power primary", "switchover 2", "kill primary")],
+        seconds=0,
+        size=-1,
+        rate=2000,
+        associations=80,
+        config="[limits]\nreceive_memory = 4000000",
+        quiet=10,
     ),
     # These need --old. The first rolls forward and back, and has every kind of fault while the versions differ.
     "upgrade": Scenario(

@@ -20,20 +20,21 @@ On five busy cores and a shared disk the p99 was 398 ms against 96. No run lost 
 The WAL took 556 MB in those 30 s, which is **1.6 TB a day**, before the file system's own writes. That is about one drive write a day on a disk of 1.92 TB. Each pair also writes to its arbiter once a second, so
 we now advise etcd to keep ten minutes of history. A single gateway writes a WAL too, and stops while its disk is bad.
 
-**A bug that the default brought.** While the arbiter was away, a bad disk stopped a pair that had its standby, because only a swap can strike the WAL from the record. Now the primary erases a WAL that has failed, and
-goes on once the erasure is durable. A WAL that it needs meanwhile has the next id, and cannot be resumed until a swap has named it. `WalWithoutArbiter.*` and a mutant show it. The model does not have this step.
+**Without the arbiter** no swap can strike a bad WAL from the record, and at first such a disk stopped a pair that had its standby. Now the primary erases a WAL that fails or is slow, and goes on once the erasure
+is durable. It rests as it would with the arbiter, and for as long as the disk's trials are slow. Then it writes the WAL again, under the same id and from a later position. The record's id names nothing in between,
+as it does before any WAL is first written, so the new one can be resumed and no swap is needed. A swap that voids a WAL may land late, so a void WAL that has a successor stays until that is whole.
 
-**And one that this brought.** At first a slow WAL was erased too. One sync of 500 ms then left the pair without a WAL for the whole outage, and when both machines died a minute later, all was lost.
-The erasure had not even shortened that stall, because it waits for the same disk. `WalWithoutArbiter.OutlastsAHiccupOfItsDisk` and a mutant show it.
+`WalWithoutArbiter.*`, two mutants, the simulator's class `outage` and `model.safe_through_revocations` show it. The ordinary seeds hardly reached an erasure, and two in three of `outage` do.
+A slow disk holds up traffic for `wal.slow_ms` and up to two syncs, each time that it is given up. As with the arbiter, one slow sync costs the WAL for half a second and a new snapshot.
 
-**Still open.** A WAL that has failed is not tried again beside the standby until the arbiter is back: `WalWithoutArbiter.KnownBugThatWasFullForAMomentIsWrittenAgain`. It could be, under the next id,
-but it would have to be revocable in turn, also while a swap that names it may land.
+**What failed.** The first version gave the next WAL the next id, which only a swap could name. So it wrote none beside the standby until the arbiter was back, and if both machines died meanwhile, all was lost.
+For that reason it could not erase a slow WAL either.
 
-A disk that is slow, hangs, or cannot erase still holds up that pair until the arbiter is back. `WalWithoutArbiter.KnownBugThatIsSlowCostsOneSync` and `KnownBugThatHangsStopsNothing` show it.
-Letting the standby remember that the WAL is stale is not safe. If the standby is then dead or unheard, the restarted primary finds the same disk and the same record as when both machines die at once, and there it must resume.
-We chose the stall over the wrong answer.
+**Still open.** A disk that hangs, or cannot erase, holds up that pair until it or the arbiter is back: `WalWithoutArbiter.KnownBugThatHangsStopsNothing`. No fix keeps resumption too. Take two histories. In one, the
+primary's disk hangs, the pair goes on, and later both machines die. In the other, both die at the moment of the hang. The primary comes back alone, and finds the same disk and the same record in each.
+It must resume in the second (`OutlastsAHiccupOfItsDisk`), and would serve a stale state in the first. A note in the standby's memory or on its disk changes nothing, as the standby is not there to ask.
+
+The stall could be bought off by never resuming without the mate's word. Every pair whose machines both die would then lose its associations unless both came back. To mark the WAL so only once the arbiter
+is lost would not help a disk that fails with the arbiter, as on a shared network. We chose the stall.
 
 Attacked: the drills ran with every sync held up for 300 ms in each 2.3 s. None lost a message. `held-down` exceeded its limit of 2 s in 2 of 11 runs, with 2.5 and 2.7 s ([why](bug-peer-stays-with-a-deaf-primary.md)).
-The erasure was reached in 831 of 2,800 seeds that we biased towards it, and none failed. The ordinary seeds hardly reach it.
-
-Attacked again: erasing only a failed WAL held on two nodes in lockstep, for a disk that hangs, one that is slow and then full, and twenty hiccups before both machines die. No real disk was tried.

@@ -23,8 +23,7 @@ void DiskTrial::Step(size_t held) {
 
 void DiskTrial::OnTried(std::optional<std::string_view> failure) {
   trying_ = false;
-  const bool slow = context_.watch.AwakeSince(tried_at_) > context_.config.pair.slow_wal;
-  slow_trials_ = slow ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
+  slow_trials_ = is_overdue() ? std::min(slow_trials_ + 1, kSlowTrialsToFail) : 0;
   if (!failure && slow_trials_ == kSlowTrialsToFail) failure = "its syncs take longer than wal.slow_ms";
   passed_ = !failure;
   if (std::exchange(failure_reported_, !passed_) || passed_) return;

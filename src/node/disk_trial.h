@@ -17,8 +17,11 @@ class DiskTrial {
   void OnWalFailed() { passed_ = false; }
 
   bool fails() const;
+  bool is_slow() const { return slow_trials_ > 0 || (trying_ && is_overdue()); }
 
  private:
+  bool is_overdue() const { return context_.watch.AwakeSince(tried_at_) > context_.config.pair.slow_wal; }
+
   Context& context_;
   bool trying_ = false;
   bool passed_ = false;

@@ -211,6 +211,7 @@ pair::Progress Node::GatherProgress() const {
   // Even the first batch may be applied only in part, if a fact in it does not fit.
   progress.fed = standby() && (standby()->fed() || (replica_->associations.founded() && !replica_->whole));
   progress.whole = replica_->whole;
+  progress.disk_is_slow = self_test_.disk().is_slow();
   progress.testimony = self_test_.testimony();
   progress.proven_stale = server_.saw_later_state() || (primary() && primary()->engine().condemned());
   return progress;

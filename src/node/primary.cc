@@ -73,6 +73,7 @@ Primary::Primary(Context& context, Replica& replica, Standby::Legacy legacy,
   }
   // Before any input, so that the WAL hears as live facts all that the first output reveals.
   if (wal_after || rules().wal()) StartWal(term_.wal.id, wal_after.value_or(replication::Position{}));
+  if (wal_after) wal_->OnRecovered();
   if (wal_ && legacy.unreplicated) wal_->RestateFirst(*std::move(legacy.unreplicated));
   if (wal_ && legacy.unsaved) wal_->RestateFirst(*std::move(legacy.unsaved));
   if (term_.reason == pair::Reason::kTakeover) {
@@ -264,20 +265,12 @@ void Primary::PassBarrier() {
 
 void Primary::MatchFollowersToRules() {
   const std::optional<uint64_t> wanted = rules().wal();
-  if (wal_ && wal_->id() != wanted) {
-    context_.counters.wal_give_ups += rules().wal_given_up();
-    wal_.reset();
-    Wal::Erase(context_);
-  }
-  if (!rules().wal_revoked()) {
-    erasure_.reset();
-  } else if (!erasure_) {
-    erasure_ = {.ticket = ++context_.wal_tickets};
-    context_.environment.SyncWalRemovals(erasure_->ticket);
-  }
+  if (wal_ && wal_->id() != wanted) StopWal(wanted.has_value());
   const bool was_gated = std::exchange(gated_on_mate_, rules().gating_mate().has_value());
   if (wanted && !wal_) {
-    StartWal(*wanted, {});
+    // It must reach as far as the record says. A position is left out, so that it cannot seem to continue the erased
+    // one.
+    StartWal(*wanted, erasure_ && erasure_->id == wanted ? erasure_->end.next() : replication::Position{});
     if (was_gated) wal_->RestateFirst(unreplicated());
   }
   if (!gated_on_mate_ || (mate_ && mate_->follower().has_snapshot())) unsent_.reset();
@@ -296,12 +289,21 @@ void Primary::StartWal(uint64_t id, replication::Position after) {
   wal_.emplace(context_, log_, replication::WalName{id, term_.lineage, term_.epoch}, after);
 }
 
+// A swap that voids the WAL may land late, when that has become the only second copy. Its successor then replaces it.
+void Primary::StopWal(bool has_successor) {
+  context_.counters.wal_give_ups += rules().wal_given_up();
+  if (!has_successor) Wal::Erase(context_);
+  if (is_named(wal_->id())) {
+    erasure_ = {.id = wal_->id(), .end = wal_->follower().feed().sealed(), .ticket = ++context_.wal_tickets};
+    context_.environment.SyncWalRemovals(erasure_->ticket);
+  }
+  wal_.reset();
+}
+
 void Primary::OnWalSynced(uint64_t ticket) {
   if (erasure_ && erasure_->ticket == ticket) erasure_->durable = true;
   if (wal_) wal_->OnSynced(ticket);
 }
-
-bool Primary::erasing_wal() const { return rules().wal_revoked() && !(erasure_ && erasure_->durable); }
 
 LogIndex Primary::Committed() const {
   if (erasing_wal()) return {};

@@ -64,6 +64,8 @@ class Primary final : private sctp::PacketSink {
  private:
   // Of a WAL that has been revoked.
   struct Erasure {
+    uint64_t id = 0;
+    replication::Position end;
     uint64_t ticket = 0;
     bool durable = false;
   };
@@ -86,7 +88,9 @@ class Primary final : private sctp::PacketSink {
   void Dismiss(ConnectionId id, std::string reason);
   void PassBarrier();
   void MatchFollowersToRules();
-  bool erasing_wal() const;
+  void StopWal(bool has_successor);
+  bool is_named(uint64_t wal) const { return context_.arbiter.record()->wal.id == wal; }
+  bool erasing_wal() const { return erasure_ && is_named(erasure_->id) && !erasure_->durable; }
   void StartWal(uint64_t id, replication::Position after);
   replication::LogIndex Committed() const;
   // Returns whether any output left.

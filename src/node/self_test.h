@@ -30,6 +30,7 @@ class SelfTest {
   void OnHostFaults(HostFaults faults) { host_ = faults; }
   const AssociationNeeds& needs() const { return needs_; }
   DiskTrial& disk() { return disk_; }
+  const DiskTrial& disk() const { return disk_; }
 
   pair::Testimony testimony() const;
   pair::Fitness fitness() const;

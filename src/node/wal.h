@@ -18,6 +18,8 @@ class Wal {
   // For a node that may have to begin a WAL in a hurry.
   static void Prepare(Context& context) { context.environment.PrepareWal(context.next_segment); }
 
+  // The state is what its earlier segments hold.
+  void OnRecovered() { has_all_revealed_ = true; }
   void RestateFirst(Unreplicated unreplicated) { follower_->RestateFirst(std::move(unreplicated)); }
   void PauseSnapshot(AwakeTime until) { follower_->PauseSnapshot(until); }
   // For when there is no live traffic that its snapshot could delay.
@@ -54,7 +56,7 @@ class Wal {
   Context& context_;
   Log& log_;
   replication::WalName name_;
-  bool has_all_revealed_;
+  bool has_all_revealed_ = false;
   size_t longest_segment_ = 0;
   std::optional<Follower> follower_;
   replication::Position durable_;

@@ -8,7 +8,7 @@ void PrimaryRules::Step(const Progress& progress) {
   detour_.Step(progress.follower, gating_mate().has_value());
   gating_.Step(progress.follower);
   has_standby() ? witnesses_.Step(mate_in_doubt(), progress.testimony) : witnesses_.Dismiss();
-  wal_.Step(progress.wal, has_standby(), mate_in_doubt());
+  wal_.Step(progress, has_standby(), mate_in_doubt());
   if (!mate_in_doubt() && !wal_.to_be_struck() && !progress.erasing_wal) unhindered_at_ = context_.watch.awake();
   const bool overdue = switchover_asked_at_ && context_.watch.AwakeSince(*switchover_asked_at_) > kSwitchoverTimeout;
   if (!has_standby() || overdue) switchover_asked_at_.reset();
@@ -22,7 +22,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   if (gating_mate() && !mate_in_doubt() && (gating_.admitted() || progress.follower->holds_released)) {
     desired.standby = Member{Other(context_.config.side), *gating_mate()};
   }
-  if (switchover_asked_at_ && desired.standby && !wal_.to_be_struck() && !wal_.revoked()) {
+  if (switchover_asked_at_ && desired.standby && !wal_.to_be_struck() && !progress.erasing_wal) {
     return {.epoch = record().epoch.next(),
             .lineage = record().lineage,
             .primary = *desired.standby,
@@ -36,7 +36,7 @@ Record PrimaryRules::Desired(const Progress& progress) const {
   const bool relieved = desired.standby && !gating_.admitted() && !wal_.always();
   // The swap that drops the standby must leave the WAL, which may then be the only second copy.
   const bool struck = wal_.to_be_struck() && wal_.CanSpare(desired.standby.has_value());
-  if (relieved || struck || wal_.revoked()) desired.wal = {wal_.next_id()};
+  if (relieved || struck || progress.erasing_wal) desired.wal = {wal_.next_id()};
   vacancy_.Amend(desired);
   return desired;
 }

@@ -43,6 +43,7 @@ struct Progress {
   std::optional<FollowerProgress> follower;  // of a primary
   std::optional<WalProgress> wal;            // of a primary
   bool erasing_wal = false;                  // of a primary: its revoked WAL may still be on the disk
+  bool disk_is_slow = false;                 // at its latest trial
   bool linked = false;                       // the log's connection to the mate works both ways
   bool whole = false;                        // of a follower: it has had the whole snapshot
   bool fed = false;                          // of a follower: it has applied facts of the present epoch

@@ -14,35 +14,40 @@ constexpr Duration kForgetsDiskAfter = 60s;
 
 }  // namespace
 
-void WalDuty::Step(const std::optional<WalProgress>& wal, bool has_standby, bool mate_in_doubt) {
+void WalDuty::Step(const Progress& progress, bool has_standby, bool mate_in_doubt) {
   if (named_id() != id_) OnVoided();
-  if (revoked() && (!has_standby || !CanSpare(has_standby))) revocation_ = Revocation::kWithNextWal;
+  // Without the arbiter a try that fails holds up output for two syncs, so none is made while they are known to be
+  // slow.
+  if (revoked_ && (progress.erasing_wal || progress.disk_is_slow))
+    rests_until_ = std::max(rests_until_, context_.watch.awake() + Doubled(0s));
   // A WAL that was needed during a rest is named, so it goes on when a standby returns.
-  if (Wanted(has_standby)) rests_until_ = kLongAgoAwake;
+  if (Wanted(has_standby)) {
+    rests_until_ = kLongAgoAwake;
+    revoked_ = false;
+  }
   begun_ |= always() && !given_up();
-  const Disk before = std::exchange(disk_, Judge(wal, has_standby));
-  // A slow disk would hold up the erasure as long as the write, and one hiccup would cost the WAL for the whole outage.
-  if (to_be_struck() && wal->failed && has_standby && !mate_in_doubt && context_.arbiter.lost()) Revoke();
+  const Disk before = std::exchange(disk_, Judge(progress.wal, has_standby));
+  if (to_be_struck() && has_standby && !mate_in_doubt && context_.arbiter.lost()) {
+    revoked_ = true;
+    GiveUp();
+  }
   if (disk_ != Disk::kAwaited || before == Disk::kAwaited) return;
   context_.log.Write(
       Severity::kAlarm, "wal_awaited",
       "The disk is full, failing or too slow, and there is no standby. Traffic waits for one or the other.");
 }
 
-void WalDuty::Revoke() {
-  revocation_ = Revocation::kWithoutWal;
-  disk_ = Disk::kGood;
-  context_.log.Write(Severity::kAlarm, "wal_given_up",
-                     "The disk is full or failing. Erasing the WAL, to go on until the arbiter is back.");
+void WalDuty::OnVoided() {
+  id_ = named_id();
+  next_id_ = context_.random.Next();
+  begun_ = revoked_ = false;
+  if (to_be_struck()) GiveUp();
 }
 
-void WalDuty::OnVoided() {
-  revocation_ = Revocation::kNone;
-  id_ = named_id();
+void WalDuty::GiveUp() {
+  disk_ = Disk::kGood;
   begun_ = false;
-  next_id_ = context_.random.Next();
-  if (disk_ != Disk::kToBeStruck) return;
-  if (context_.watch.AwakeSince(std::exchange(struck_at_, context_.watch.awake())) > rest_ + kForgetsDiskAfter)
+  if (context_.watch.AwakeSince(std::exchange(given_up_at_, context_.watch.awake())) > rest_ + kForgetsDiskAfter)
     rest_ = 0s;
   rest_ = Doubled(rest_);
   rests_until_ = context_.watch.awake() + rest_;
@@ -53,15 +58,14 @@ void WalDuty::OnVoided() {
 
 WalDuty::Disk WalDuty::Judge(const std::optional<WalProgress>& wal, bool has_standby) {
   const Duration limit = context_.config.slow_wal;
-  const bool current = wal && wal->durable.id == (revoked() ? next_id_ : id_);
+  const bool current = wal && wal->durable.id == id_;
   const bool bad = current && (wal->failed || wal->delay > limit);
   const bool lags = lag_.Note(context_.watch.awake(), current && wal->delay > limit / kLaggingFraction, limit);
-  if ((bad || (lags && has_standby)) && CanSpare(has_standby) && !revoked()) return Disk::kToBeStruck;
+  if ((bad || (lags && has_standby)) && CanSpare(has_standby)) return Disk::kToBeStruck;
   return bad ? Disk::kAwaited : Disk::kGood;
 }
 
 std::optional<uint64_t> WalDuty::Wanted(bool has_standby) const {
-  if (revoked()) return revocation_ == Revocation::kWithNextWal ? std::optional(next_id_) : std::nullopt;
   const bool needed = always() || begun_ || (!context_.config.single && !has_standby);
   const bool resting = CanSpare(has_standby) && given_up();
   if (!needed || resting) return std::nullopt;

@@ -11,23 +11,23 @@ namespace hitless::pair {
 // Whether a primary writes a WAL, and under which id. A bad disk that it can do without is struck from the record,
 // as a bad standby is, and tried again later.
 //
-// While the arbiter is away a WAL that has failed is *revoked* instead. It is erased, and output waits until that is
-// durable, so that no restart can resume from it. Any WAL that is needed meanwhile has the next id, which the next swap
-// will name.
+// While the arbiter is away the WAL is *revoked* instead. It is erased, and output waits until that is durable, so that
+// no restart can resume from it. The record's id then names nothing, as it does before a WAL is first written. So the
+// next try has the same id, and can be resumed though the arbiter has never heard of it.
 class WalDuty {
  public:
   explicit WalDuty(const Context& context) : context_(context) {}
 
-  void Step(const std::optional<WalProgress>& wal, bool has_standby, bool mate_in_doubt);
+  void Step(const Progress& progress, bool has_standby, bool mate_in_doubt);
   bool Insist() { return !std::exchange(indispensable_, true); }
 
   bool always() const { return context_.config.wal_always || indispensable_ || mate_relies_on_it(); }
   // The WAL to write, and that output waits for.
   std::optional<uint64_t> Wanted(bool has_standby) const;
   bool to_be_struck() const { return disk_ == Disk::kToBeStruck; }
-  bool revoked() const { return revocation_ != Revocation::kNone; }
+  bool revoked() const { return revoked_; }
   // And not yet to be tried again.
-  bool given_up() const { return revocation_ == Revocation::kWithoutWal || context_.watch.awake() < rests_until_; }
+  bool given_up() const { return context_.watch.awake() < rests_until_; }
   bool CanSpare(bool has_standby) const {
     return !indispensable_ &&
            ((has_standby && !mate_relies_on_it()) || (context_.config.wal_optional && !context_.config.single));
@@ -37,10 +37,9 @@ class WalDuty {
 
  private:
   enum class Disk { kGood, kToBeStruck, kAwaited };
-  enum class Revocation { kNone, kWithoutWal, kWithNextWal };
 
   void OnVoided();
-  void Revoke();
+  void GiveUp();
   Disk Judge(const std::optional<WalProgress>& wal, bool has_standby);
   // One that is stopping leaves as soon as it hears that the WAL is whole.
   bool mate_relies_on_it() const { return context_.mate.node_status().stopping; }
@@ -50,11 +49,11 @@ class WalDuty {
   uint64_t id_ = named_id();
   uint64_t next_id_ = context_.random.Next();
   Disk disk_ = Disk::kGood;
-  Revocation revocation_ = Revocation::kNone;
+  bool revoked_ = false;  // until it is void, or wanted again
   Lag lag_{context_.watch.awake()};
   bool indispensable_ = false;
-  bool begun_ = false;  // Once it has been wanted beside a standby, the WAL is written until it is void.
-  AwakeTime struck_at_ = context_.watch.awake();
+  bool begun_ = false;  // Once it has been wanted beside a standby, the WAL is written until it is void or revoked.
+  AwakeTime given_up_at_ = context_.watch.awake();
   Duration rest_{};
   AwakeTime rests_until_ = kLongAgoAwake;
 };

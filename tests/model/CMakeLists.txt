@@ -83,4 +83,9 @@ model_test(catches_a_renewal_that_ends_failsafe_mode 4 0 0 RENEWAL_ENDS_FAILSAFE
 set_tests_properties(model.safe_through_renewals model.catches_a_renewal_that_ends_failsafe_mode
                      PROPERTIES ENVIRONMENT RENEWALS=1)
 
+model_test(safe_through_revocations 4 1 0)
+model_test(catches_output_before_an_erasure 3 1 0 OUTPUT_BEFORE_ERASURE)
+set_tests_properties(model.safe_through_revocations model.catches_output_before_an_erasure
+                     PROPERTIES ENVIRONMENT REVOCATIONS=1)
+
 add_test(NAME model.rules_are_asserted COMMAND ${HITLESS_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/rules.py)

@@ -274,10 +274,16 @@ TEST_F(WalWithoutArbiter, ThatIsFullStopsNothingAndIsBackWithTheArbiter) {
   EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed);
 }
 
-TEST_F(WalWithoutArbiter, KnownBugThatIsSlowCostsOneSync) {
+TEST_F(WalWithoutArbiter, ThatIsSlowCostsOneSync) {
   pair.sync_takes = 1s;
   ASSERT_TRUE(IsSackedWithin(1500ms));
   EXPECT_TRUE(IsSackedWithin(50ms));
+}
+
+TEST_F(WalWithoutArbiter, IsNotTriedAgainWhileItsDiskStaysSlow) {
+  pair.sync_takes = 1s;
+  ASSERT_TRUE(IsSackedWithin(1500ms));
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(IsSackedWithin(50ms)) << round;
 }
 
 TEST_F(WalWithoutArbiter, OutlastsAHiccupOfItsDisk) {
@@ -289,11 +295,19 @@ TEST_F(WalWithoutArbiter, OutlastsAHiccupOfItsDisk) {
   EXPECT_EQ(ReasonAfterRestart(), pair::Reason::kResumed) << pair.spooled_bytes << " bytes are spooled";
 }
 
-TEST_F(WalWithoutArbiter, KnownBugThatWasFullForAMomentIsWrittenAgain) {
+TEST_F(WalWithoutArbiter, ThatWasFullForAMomentIsWrittenAgain) {
   FillDiskForAMoment();
   pair.RunFor(60s);
   pair.Kill(Side::kB);
   EXPECT_TRUE(ReasonAfterRestart() == pair::Reason::kResumed || pair.spooled_bytes > 0);
+}
+
+TEST_F(WalWithoutArbiter, IsResumedWithAllThatCameBetweenItsFailures) {
+  for (int failure = 0; failure < 3; ++failure, pair.RunFor(3s)) FillDiskForAMoment();
+  const size_t held = pair.node(Side::kA).copies().front()->associations.inbound_bytes();
+  pair.Kill(Side::kB);
+  ASSERT_EQ(ReasonAfterRestart(), pair::Reason::kResumed);
+  EXPECT_EQ(pair.node(Side::kA).copies().front()->associations.inbound_bytes(), held);
 }
 
 TEST_F(WalWithoutArbiter, ThatWasGivenUpIsNotResumed) {

@@ -13,6 +13,9 @@ class Faults {
   void Inject();
   // Leaves the primary alone, stops it, and restarts it on a WAL that lacks its last moments. It lets time pass.
   void RollBack();
+  // Takes the arbiter from a protected pair, and hampers the primary's disk meanwhile. It lets time pass, and requires
+  // that the WAL comes back with the disk, unless another fault comes first.
+  void HamperDiskInOutage();
   // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
   void HoldUpLog();
   // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way
@@ -72,6 +75,7 @@ class Faults {
   std::vector<Fault> repertoire_;
   size_t unmended_ = 0;
   bool storming_ = false;
+  Instant disk_mended_at_;
   std::array<Disk::Files, kMachines> backups_;  // by Place
 };
 

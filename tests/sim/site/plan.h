@@ -25,6 +25,7 @@ enum class Class : uint8_t {
   kSwarm,     // drawn as kRaces, kRejoin or kRollback, with many faults of a few kinds; only on request
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request
   kStops,     // drawn as one of several others, with SIGTERM to either node or both among the faults; only on request
+  kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
 };
 
 // All that a seed decides before its run begins.
@@ -58,6 +59,7 @@ struct Plan {
   bool half_cuts = false;
   bool races = false;
   bool stops = false;
+  bool outages = false;
   std::optional<size_t> kinds_of_fault;  // at most
   std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered
 };

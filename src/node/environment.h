@@ -58,7 +58,7 @@ class Environment : public EventLog, public Random {
   // Node::OnWalSynced(ticket) follows once every removal before this is durable. If one has failed, nothing follows.
   virtual void SyncWalRemovals(uint64_t ticket) = 0;
   // Writes and syncs a little beside the WAL, and looks whether the WAL could grow to `room` bytes in all.
-  // Node::OnDiskTried follows, unless the disk hangs.
+  // Node::OnDiskTried follows, unless the disk hangs. So does OnDiskMeasured, if the free room is known.
   virtual void TryDisk(size_t room) = 0;
 
   // For the machine's spool::Shelf, which carries out orders in turn. Node::OnSpoolReport follows each.

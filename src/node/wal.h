@@ -46,6 +46,7 @@ class Wal {
     replication::LogIndex whole_at;
   };
 
+  bool MayRetry() const;
   void StartOver(replication::Position after);
   void BeginSegment();
   void Write(const replication::WalBatch& batch);
@@ -71,6 +72,7 @@ class Wal {
   bool mending_ = false;       // from the retry after a failure until it is whole again
   std::optional<Replacement> replacement_;
   std::optional<AwakeTime> failed_at_;
+  size_t room_at_retry_ = 0;
   AwakeTime sized_at_ = kLongAgoAwake;
   size_t size_then_ = 0;
   bool draining_ = false;

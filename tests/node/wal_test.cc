@@ -105,7 +105,7 @@ TEST_F(WalOnDisk, MendsWhenRoomIsMadeALittleAtATime) {
   EXPECT_TRUE(IsSackedWithin(1s));
 }
 
-TEST_F(WalOnDisk, KnownBugThatWasNeverWholeMendsWhenRoomIsMadeALittleAtATime) {
+TEST_F(WalOnDisk, ThatWasNeverWholeMendsWhenRoomIsMadeALittleAtATime) {
   pair.Form();
   tag = pair.Open(Side::kA).value();
   while (tsn < 200) pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));

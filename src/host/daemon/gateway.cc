@@ -191,7 +191,9 @@ void Gateway::AskArbiter(const pair::ArbiterRequest& request) {
 void Gateway::AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) { wal_.Append(segment, bytes, ticket); }
 
 void Gateway::RunDiskTrial(size_t room) {
-  loop_.Post([this, result = host::TryDisk(state_dir_, room)] {
+  const absl::Status result = host::TryDisk(state_dir_, room);
+  loop_.Post([this, result, free = FreeRoom(state_dir_)] {
+    node_.OnDiskMeasured(free);
     const std::string why(result.message());
     node_.OnDiskTried(result.ok() ? std::nullopt : std::optional(why));
   });

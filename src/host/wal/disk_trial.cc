@@ -21,11 +21,17 @@ absl::Status SyncOneBlock(const std::filesystem::path& path) {
 
 }  // namespace
 
+size_t FreeRoom(const std::filesystem::path& folder) {
+  std::error_code error;
+  const uintmax_t available = std::filesystem::space(folder, error).available;
+  return error ? SIZE_MAX : available;
+}
+
 absl::Status TryDisk(const std::filesystem::path& folder, size_t room) {
   if (absl::Status written = SyncOneBlock(folder / "trial"); !written.ok()) return written;
+  size_t available = FreeRoom(folder);
+  if (available >= room) return absl::OkStatus();
   std::error_code error;
-  uintmax_t available = std::filesystem::space(folder, error).available;
-  if (error || available >= room) return absl::OkStatus();
   for (const uint64_t segment : ListSegments(folder).value_or(std::set<uint64_t>{})) {
     const uintmax_t size = std::filesystem::file_size(SegmentPath(folder, segment), error);
     if (!error) available += size;

@@ -10,4 +10,7 @@ namespace hitless::host {
 // It blocks for as long as the disk takes.
 absl::Status TryDisk(const std::filesystem::path& folder, size_t room);
 
+// The most, if it is not known.
+size_t FreeRoom(const std::filesystem::path& folder);
+
 }  // namespace hitless::host

@@ -403,7 +403,10 @@ void Gateway::PrepareWal(uint64_t segment) {
 void Gateway::TryDisk(size_t) {
   run_.After(machine_.disk.DrawLatency(), [this] {
     const auto failure = machine_.disk.full() ? std::optional("No space left on device") : std::nullopt;
-    Post(Source::kDisk, [this, failure] { node_->OnDiskTried(failure); });
+    Post(Source::kDisk, [this, failure] {
+      node_->OnDiskMeasured(failure ? 0 : SIZE_MAX);
+      node_->OnDiskTried(failure);
+    });
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "core/session.h"
 #include "core/spool_source.h"
+#include "mailbox/fragment_joiner.h"
 
 namespace hitless::client {
 
@@ -55,6 +56,9 @@ class SpoolReader {
   bool IsReleaseRecorded() const;
   Status Readiness() const;
   SpoolSource* NextInOrder();
+  bool Join(const mailbox::SpoolBlock& fragments);
+  const mailbox::SpooledMessage* MessageOf(const SpoolSource& source) const;
+  void Pass(SpoolSource& source);
   SendName NameOfSend(const sctp::Send& send) const;
   bool IsNew(const SpoolSource& source) const;
   Event Take(SpoolSource& source);
@@ -70,6 +74,7 @@ class SpoolReader {
   Instant held_up_since_ = kNever;  // by a machine whose copy is not on offer yet
   Lineage lineage_;
   std::vector<SpoolSource> sources_;
+  mailbox::FragmentJoiner joiner_;  // What it has begun is not released.
   // The id and tags of the last Up. A partial copy may know the id alone, from a send that came back.
   std::pair<AssociationId, uint64_t> introduced_;
   bool exact_ = false;

@@ -47,6 +47,7 @@ bool SpoolSource::HasItem() {
 SpoolSource::Key SpoolSource::key() const {
   const uint64_t tags = association().tags();
   if (!checkpoint().empty()) return {tags, Kind::kCheckpoint, 0};
+  if (fragments()) return {tags, Kind::kMessage, fragments()->fragments.front().tsn.value};
   if (message()) return {tags, Kind::kMessage, message()->tsns.first.value};
   return {tags, Kind::kSend, send().number.value};
 }

@@ -43,7 +43,8 @@ bool ExportSpool(spool::Folder& folder, spool::SpoolId id, SpoolExporter& export
       continue;
     }
     const size_t messages = block->messages.size();
-    for (size_t item = block->number == index.cursor.block ? index.cursor.item : 0; item < block->size(); ++item) {
+    for (size_t item = block->number == index.cursor.block ? index.cursor.item : 0;
+         item < messages + block->sends.size(); ++item) {
       item < messages ? exporter.Add(block->association, block->messages[item])
                       : exporter.Add(block->association, block->sends[item - messages]);
     }

@@ -349,6 +349,7 @@ struct SpoolBlocks {
   static void Fields(auto& self, auto&& visit) {
     visit(self.handle, self.blocks, self.next, self.damaged);
     for (auto& block : self.blocks) visit(Appended(block.checkpoint));
+    for (auto& block : self.blocks) visit(Appended(block.fragments));
   }
 };
 

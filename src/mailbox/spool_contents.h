@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "mailbox/names.h"
+#include "sctp/state/reassembly_queue.h"
 #include "sctp/types/user.h"
 
 // A spool is what one copy of an ended lineage held for one application. It is a summary and then numbered blocks, the
@@ -32,6 +33,14 @@ struct SpooledMessage {
   static void Fields(auto& self, auto&& visit) { visit(self.tsns, self.offered, self.message); }
 };
 
+// A WAL that was put back can leave a message's fragments in two copies, so that neither has it whole.
+struct SpooledFragment {
+  sctp::Tsn tsn;
+  sctp::HeldChunk chunk;
+
+  static void Fields(auto& self, auto&& visit) { visit(self.tsn, self.chunk); }
+};
+
 // Some of what one association left. Associations come in the order of their tags. Each one's checkpoint is first, then
 // its messages in the order of their TSNs, and then its sends. That is the same order in every copy, so spools can be
 // merged as they are read.
@@ -42,8 +51,11 @@ struct SpoolBlock {
   std::vector<sctp::Send> sends;
   // A block that has one has nothing else. It came later than the rest, so a file or a frame appends it.
   Bytes checkpoint;
+  // The same holds for these. They are consecutive and of one message, and their block has its place among the
+  // messages.
+  std::vector<SpooledFragment> fragments;
 
-  size_t size() const { return checkpoint.empty() ? messages.size() + sends.size() : 1; }
+  size_t size() const { return checkpoint.empty() && fragments.empty() ? messages.size() + sends.size() : 1; }
   static void Fields(auto& self, auto&& visit) { visit(self.number, self.association, self.messages, self.sends); }
 };
 

@@ -77,8 +77,14 @@ void Extract::TakeDeliveries(const mailbox::Mailbox& mailbox) {
 void Extract::TakeAssociation(const sctp::Tcb& tcb) {
   Remnant& remnant = remnants_[tcb.id];
   remnant.info = copy_.associations->InfoOf(tcb.id);
+  std::map<sctp::Tsn, sctp::Tsn> whole;  // the first TSN, by the last
   for (const sctp::Extent extent : sctp::StrandedMessages(tcb)) {
+    whole[extent.last] = extent.first;
     remnant.messages.push_back({extent, &assembled_.emplace_back(tcb.held.MessageAt(extent)), /*offered=*/false});
+  }
+  for (const auto& held : tcb.held.chunks()) {
+    const auto next = whole.lower_bound(held.first);
+    if (!copy_.exact && (next == whole.end() || held.first < next->second)) remnant.fragments.push_back(&held);
   }
   const auto& sends = tcb.outbound.sends();
   for (size_t index = 0; index < sends.size(); ++index) remnant.sends.push_back(&sends[index].send);
@@ -103,13 +109,36 @@ void Extract::Sort(Remnant& remnant) {
 
 void Extract::Cut(const Remnant& remnant) {
   if (!remnant.checkpoint.empty()) slices_.push_back({&remnant});
-  for (std::span<const Message> rest = remnant.messages; !rest.empty();) {
-    slices_.push_back({&remnant, TakeSome(rest, [](const Message& one) { return one.message->payload.size(); }), {}});
+  std::span<const Message> messages = remnant.messages;
+  for (Fragments rest = remnant.fragments; !rest.empty();) {
+    const auto is_later = [&](const Message& one) { return one.tsns.first > rest.front()->first; };
+    const auto later = std::ranges::find_if(messages, is_later);
+    CutMessages(remnant, {messages.begin(), later});
+    messages = {later, messages.end()};
+    slices_.push_back({.of = &remnant, .fragments = TakeRun(rest)});
   }
+  CutMessages(remnant, messages);
   for (std::span<const sctp::Send* const> rest = remnant.sends; !rest.empty();) {
     slices_.push_back(
         {&remnant, {}, TakeSome(rest, [](const sctp::Send* one) { return one->message.payload.size(); })});
   }
+}
+
+void Extract::CutMessages(const Remnant& remnant, std::span<const Message> messages) {
+  while (!messages.empty()) {
+    slices_.push_back({&remnant, TakeSome(messages, [](const Message& one) { return one.message->payload.size(); })});
+  }
+}
+
+// Takes consecutive ones of one message off the front, up to about a block's worth.
+Extract::Fragments Extract::TakeRun(Fragments& fragments) {
+  Fragments rest = fragments;
+  const Fragments some = TakeSome(rest, [](const auto* one) { return one->second.payload.size(); });
+  const auto last = std::ranges::adjacent_find(some, [](const auto* one, const auto* next) {
+    return one->second.ending || next->second.beginning || next->first != one->first.next();
+  });
+  const size_t count = last == some.end() ? some.size() : last - some.begin() + 1;
+  return std::exchange(fragments, fragments.subspan(count)).first(count);
 }
 
 mailbox::SpoolCount Extract::CountIn(uint32_t block) const {
@@ -122,6 +151,7 @@ mailbox::SpoolBlock Extract::Block(uint32_t number) const {
   mailbox::SpoolBlock block{.number = number, .association = slice.of->info};
   for (const Message& one : slice.messages) block.messages.push_back({one.tsns, one.offered, *one.message});
   for (const sctp::Send* send : slice.sends) block.sends.push_back(*send);
+  for (const auto* held : slice.fragments) block.fragments.push_back({held->first, held->second});
   if (block.size() == 0) Append(block.checkpoint, slice.of->checkpoint);
   return block;
 }

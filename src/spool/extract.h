@@ -26,7 +26,8 @@ struct Copy {
 
 // What a copy holds for one application, laid out as a spool: every message that is whole and not committed, whether or
 // not its turn had come, and every send that is neither confirmed nor committed as failed. A commit that may
-// not have been replicated does not count. It copies no payload.
+// not have been replicated does not count. Another copy may have the rest of a message, so one that is not exact
+// also has its fragments. It copies no payload.
 class Extract {
  public:
   Extract(Copy copy, const std::string& application);
@@ -44,23 +45,28 @@ class Extract {
     const sctp::Message* message;
     bool offered;
   };
+  using Fragments = std::span<const sctp::ReassemblyQueue::Chunks::value_type* const>;
   struct Remnant {
     sctp::AssociationInfo info;
     ByteView checkpoint;
     std::vector<Message> messages;
     std::vector<const sctp::Send*> sends;
+    std::vector<const sctp::ReassemblyQueue::Chunks::value_type*> fragments;  // of no whole message
   };
-  // With neither messages nor sends, it stands for the checkpoint.
+  // With none of the three, it stands for the checkpoint.
   struct Slice {
     const Remnant* of;
     std::span<const Message> messages;
     std::span<const sctp::Send* const> sends;
+    Fragments fragments;
   };
 
   void TakeDeliveries(const mailbox::Mailbox& mailbox);
   void TakeAssociation(const sctp::Tcb& tcb);
   static void Sort(Remnant& remnant);
   void Cut(const Remnant& remnant);
+  void CutMessages(const Remnant& remnant, std::span<const Message> messages);
+  static Fragments TakeRun(Fragments& fragments);
 
   Copy copy_;
   mailbox::SpoolSummary summary_;

@@ -69,7 +69,8 @@ std::optional<Frame> ReadFrame(Folder& folder, SpoolId id, uint64_t offset) {
   if (frame.label.version != Label::kVersion) return std::nullopt;
   if (kind == Kind::kBlock) frame.content.emplace<mailbox::SpoolBlock>();
   std::visit(decoder, frame.content);
-  if (auto* const block = std::get_if<mailbox::SpoolBlock>(&frame.content)) decoder(Appended(block->checkpoint));
+  if (auto* const block = std::get_if<mailbox::SpoolBlock>(&frame.content))
+    decoder(Appended(block->checkpoint), Appended(block->fragments));
   return decoder.ok() ? std::optional(std::move(frame)) : std::nullopt;
 }
 
@@ -103,7 +104,7 @@ void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolSummary& su
 }
 
 void AppendFrame(Bytes& out, const Label& label, const mailbox::SpoolBlock& block) {
-  AppendChecked(out, label.id, label, Kind::kBlock, block, block.checkpoint);
+  AppendChecked(out, label.id, label, Kind::kBlock, block, block.checkpoint, block.fragments);
 }
 
 Index ReadIndex(Folder& folder, SpoolId id) {

@@ -21,6 +21,7 @@ size_t SizeOf(const mailbox::SpoolBlock& block) {
   size_t size = sctp::Charge(block.checkpoint.size());
   for (const mailbox::SpooledMessage& one : block.messages) size += sctp::Charge(one.message.payload.size());
   for (const sctp::Send& one : block.sends) size += sctp::Charge(one.message.payload.size());
+  for (const mailbox::SpooledFragment& one : block.fragments) size += sctp::Charge(one.chunk.payload.size());
   return size;
 }
 

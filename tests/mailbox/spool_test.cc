@@ -248,6 +248,93 @@ TEST_F(TwoSpools, OneThatTurnsUpLaterIsFlaggedAndRepeatsNothing) {
   EXPECT_THAT(Read(), ElementsAre("up 1", "one"));
 }
 
+// As a WAL that was put back leaves them.
+class SplitSpools : public Spools {
+ protected:
+  struct Part {
+    uint64_t ahead = 0;  // of the cumulative TSN
+    std::string text;
+    bool beginning = false;
+    bool ending = false;
+  };
+
+  Bytes CopyWith(const std::vector<Part>& parts) {
+    Bytes copy = a().replica->log;
+    const sctp::Tsn cumulative = a().replica->associations.table().Find(id)->inbound.received.cumulative();
+    for (const Part& part : parts) {
+      const sctp::HeldChunk chunk{.payload = Payload(AsBytes(part.text)),
+                                  .ssn = {5},
+                                  .unordered = true,
+                                  .beginning = part.beginning,
+                                  .ending = part.ending};
+      AppendRecord(copy, sctp::Fact{sctp::ChunkHeld{id, cumulative + part.ahead, chunk}});
+    }
+    return copy;
+  }
+  void SpoolBoth(const std::vector<Part>& of_a, const std::vector<Part>& of_b) {
+    const Bytes first = CopyWith(of_a), second = CopyWith(of_b);
+    Lose();
+    b().to_come = {kFirst};
+    Run(frame::kRoleInterval);
+    ComeBack(first, /*exact=*/false);
+    b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+    b().to_come = {};
+    Run(600ms);
+    application->Receive();
+  }
+};
+
+TEST_F(SplitSpools, FragmentsAreJoinedInTheirTurn) {
+  SpoolBoth({{2, "before", true, true}, {3, "a", true}, {4, "b"}, {6, "d", false, true}, {7, "after", true, true}},
+            {{4, "b"}, {5, "c"}});
+  EXPECT_THAT(Read(), ElementsAre("up 1", "before", "abcd", "after"));
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+TEST_F(SplitSpools, MessageThatOneHasWholeComesOnce) {
+  SpoolBoth({{2, "a", true}}, {{2, "a", true}, {3, "b", false, true}});
+  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
+}
+
+TEST_F(SplitSpools, FragmentsThatMakeNoMessageAreReleasedUnseen) {
+  SpoolBoth({{2, "a", true}, {6, "x", true}}, {{4, "c", false, true}});
+  EXPECT_THAT(Read(), IsEmpty());
+  EXPECT_EQ(status, Status::kEndOfSpool);
+  Release();
+  EXPECT_THAT(a().folder.files, IsEmpty());
+  EXPECT_THAT(b().folder.files, IsEmpty());
+}
+
+TEST_F(SplitSpools, KnownBugFragmentsAreJoinedWithASpoolThatComesLate) {
+  const Bytes first = CopyWith({{2, "a", true}}), second = CopyWith({{3, "b", false, true}});
+  Lose();
+  ComeBack(first, /*exact=*/false);
+  application->Receive();
+  Read();
+  Release();
+  b().Spool(now, kFirst, {1}, second, /*exact=*/false);
+  Run(600ms);
+  application->Receive();
+  EXPECT_THAT(Read(), ElementsAre("up 1", "ab"));
+}
+
+// The message takes more than one answer, so the reader has only its beginning when it releases the one before.
+TEST_F(SplitSpools, FragmentsAreNotReleasedBeforeTheirMessage) {
+  constexpr uint64_t kParts = 900;
+  std::vector<Part> most{{2, "before", true, true}};
+  for (uint64_t part = 0; part < kParts; ++part) most.push_back({3 + part, std::string(1000, 'x'), part == 0});
+  SpoolBoth(most, {{3 + kParts, "!", false, true}});
+  std::vector<client::Event> events;
+  for (; events.empty(); Run(1ms)) application->core.ReadSpool(events, SIZE_MAX);
+  ASSERT_THAT(events, SizeIs(2));
+  Release();
+  Succeed();
+  application->Receive();
+  EXPECT_TRUE(Read().at(1) == std::string(kParts * 1000, 'x') + "!");
+}
+
 TEST_F(Spools, CursorOutlastsBothTheGatewayAndTheReader) {
   const Bytes wal = Strand({"released", "read", "unread"});
   Lose();

@@ -5,8 +5,8 @@ namespace {
 
 // The successor needs us while it takes up its role: we relay for it, and it gates on us.
 constexpr Duration kLingerAfterSwitchover = 200ms;
-// In units of suspect_after: more than all the handicaps of pair::Witnesses together.
-constexpr int kLongestHandicap = 16;
+// In units of suspect_after, with some to spare.
+constexpr int kLongestHandicap = pair::Witnesses::LongestHandicap() + 3;
 
 }  // namespace
 

@@ -1,22 +1,6 @@
 #include "pair/witnesses.h"
 
 namespace hitless::pair {
-namespace {
-
-// In units of Settings::suspect_after, from when a node first wants to act. The better the evidence that the fault is
-// this machine's, the longer it waits. Each step leaves room for a plea to reach the mate and be acted on.
-constexpr int kPleadAfter = 1;
-// There may be no application, or it may be about to connect.
-constexpr int kHandicapWithoutApplication = 2;
-// The peers can be asked only while the lease lasts, and just then one may restart or lose the probe.
-constexpr int kHandicapWithoutPeers = 5;
-// An application that was answering has the whole wait in which to answer again.
-constexpr int kHandicapForLostApplication = 8;
-static_assert(kPleadAfter < kHandicapWithoutApplication);
-static_assert(kPleadAfter + kHandicapWithoutApplication < kHandicapWithoutPeers);
-static_assert(kPleadAfter + kHandicapWithoutPeers < kHandicapForLostApplication);
-
-}  // namespace
 
 void Witnesses::Step(bool accusing, const Testimony& testimony) {
   watching_ = true;

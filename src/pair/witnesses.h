@@ -24,6 +24,9 @@ class Witnesses {
   void Step(bool accusing, const Testimony& testimony);
   void Dismiss();
 
+  // In units of Settings::suspect_after.
+  static constexpr int LongestHandicap() { return kHandicapWithoutPeers + kHandicapForLostApplication; }
+
   bool allow_acting() const;
   // A primary that drops a mate it is in touch with may have just gone deaf, so it needs the arbiter's answer even
   // then.
@@ -38,6 +41,19 @@ class Witnesses {
   Instant deadline() const;
 
  private:
+  // In units of Settings::suspect_after, from when a node first wants to act. The better the evidence that the fault is
+  // this machine's, the longer it waits. Each step leaves room for a plea to reach the mate and be acted on.
+  static constexpr int kPleadAfter = 1;
+  // There may be no application, or it may be about to connect.
+  static constexpr int kHandicapWithoutApplication = 2;
+  // The peers can be asked only while the lease lasts, and just then one may restart or lose the probe.
+  static constexpr int kHandicapWithoutPeers = 5;
+  // An application that was answering has the whole wait in which to answer again.
+  static constexpr int kHandicapForLostApplication = 8;
+  static_assert(kPleadAfter < kHandicapWithoutApplication);
+  static_assert(kPleadAfter + kHandicapWithoutApplication < kHandicapWithoutPeers);
+  static_assert(kPleadAfter + kHandicapWithoutPeers < kHandicapForLostApplication);
+
   enum class Doubt { kNone, kNoLink, kSilence };
 
   Doubt FindDoubt() const;

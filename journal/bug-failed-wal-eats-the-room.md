@@ -2,20 +2,23 @@
 
 Review: B14. Status: partly mended.
 
-**How it showed.** A lone primary with 20 MB of state had a full disk. 180 MB were freed in steps of 15, and twelve useless segments took it all.
+**How it showed.** A lone primary with 20 MB of state had a full disk. 180 MB were freed in steps of 15, and twelve useless segments took it all. And where spools had left less room than `wal.slack`,
+the WAL filled it, and then had none for the segment that would have replaced it.
 
-**Cause.** Each retry began a new segment, and failed ones were removed only once a later one was whole.
+**Cause.** Each retry began a new segment, and failed ones were removed only once a later one was whole. The WAL knew nothing of the free room.
 
-**Fix.** A retry that fails before it is whole is removed at once, if the WAL has been whole before. No output has relied on it.
+**Fix.** A retry that fails before it is whole is removed at once, if the WAL has been whole before. No output has relied on it. Otherwise it stays, and the next waits until the disk's trial
+finds over twice the room that the last had, or twice the state. The slack is at most a quarter of the free room.
 
-**Test.** `WalOnDisk.MendsWhenRoomIsMadeALittleAtATime`.
+**Tests.** `WalOnDisk.MendsWhenRoomIsMadeALittleAtATime`, `ThatWasNeverWholeMends*` and `KeepsWithinTheLittleRoomThatSpoolsHaveLeft`.
 
-**Cost.** None that we know of.
+**Cost.** A WAL that has never been whole is retried up to a second later, and may wait for twice the room that it needs. Room that is reserved for root does not count. A single gateway makes no trials, and has neither rule.
 
-**Still open.** A WAL that has never been whole still eats the room (`WalOnDisk.KnownBugThatWasNeverWhole*`). Our first fix removed those retries too, and the simulator then found a message whose only copy on a disk was in one.
+**What failed.** We removed the retries of a WAL that was never whole too, and the simulator found a message whose only copy on a disk was in one. Then we let a retry begin with no room, as that seemed harmless.
+It took each bit of room before a trial had seen it.
 
-Nothing limits spools, so they can fill the disk. A lone primary then confirms no owner, and only an owner can read and release a spool. Traffic stops, and nothing is lost. The way out is
-`hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugSpoolThatFillsTheDiskCanBeRead` shows it. We tried no fix. Refusing to write a spool would risk its messages.
-A reserve that is freed when the WAL fails would have to hold `wal.slack` and twice the state, for as long as the spool is read.
+**Still open.** Nothing limits spools. If they leave no room for about three times the state, a lone primary confirms no owner, and only an owner can read and release a spool. Traffic stops, and nothing is lost. The way out is
+`hitless spool export` and `remove`, or the mate's return. `WalOnDisk.KnownBugSpoolThatFillsTheDiskCanBeRead` shows it. Refusing to write a spool would risk its messages.
+A reserve that is freed when the WAL fails would have to hold twice the state, for as long as the spool is read.
 
 Attacked: only read. To let a twin read a spool unconfirmed would let both twins read it, so that was not built.

@@ -116,6 +116,23 @@ TEST_F(WalOnDisk, ThatWasNeverWholeMendsWhenRoomIsMadeALittleAtATime) {
   EXPECT_TRUE(IsSackedWithin(1s));
 }
 
+TEST_F(WalOnDisk, KeepsWithinTheLittleRoomThatSpoolsHaveLeft) {
+  pair.wal_slack = 64 * kMiB;
+  pair.disk_size = kMiB;
+  pair.Form();
+  tag = pair.Open(Side::kA).value();
+  pair.Kill(Side::kB);
+  pair.Bid(Side::kA, {1}, 16 * kMiB);
+  pair.RunFor(1s);
+  while (tsn < 3000) {
+    pair.FromPeer(Side::kA, tag, fuzz::DataChunk(++tsn, sim::kUnordered | fuzz::kWholeMessage, 1000));
+    pair.RunFor(24ms);
+    pair.FromApplication(Side::kA, mailbox::frame::Consumed{{tsn}});
+  }
+  EXPECT_TRUE(IsSackedWithin(1s));
+  EXPECT_EQ(pair.node(Side::kA).counters().wal_failures, 0u);
+}
+
 // Only the mailbox's owner can read a spool, and so free its room.
 TEST_F(WalOnDisk, KnownBugSpoolThatFillsTheDiskCanBeRead) {
   pair.Form();

@@ -23,6 +23,7 @@ enum class Class : uint8_t {
   kWorkers,   // drawn as kSingle or kNoisy, with workers for an application; only on request
   kCrews,     // drawn as kMultiple or kRaces, with workers; only on request
   kSwarm,     // drawn as kRaces, kRejoin or kRollback, with many faults of a few kinds; only on request
+  kMedley,    // a swarm, with any timers, spares, stops and workers
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request
   kStops,     // drawn as one of several others, with SIGTERM to either node or both among the faults; only on request
   kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
@@ -58,6 +59,7 @@ struct Plan {
   bool rejoins = false;
   bool half_cuts = false;
   bool races = false;
+  bool medley = false;  // The kinds of fault are about equally likely.
   bool stops = false;
   bool outages = false;
   std::optional<size_t> kinds_of_fault;  // at most

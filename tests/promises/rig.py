@@ -227,6 +227,11 @@ class Site:
             name, host, "env", library, *under, f"{self.tools}/{program}", *(f"{k}={v}" for k, v in options.items())
         )
 
+    def slowed(self, disk):
+        return (
+            ["env", f"LD_PRELOAD={self.tools}/disk", f"DISK_MS={disk[0]}", f"DISK_MB_PER_S={disk[1]}"] if disk else []
+        )
+
     def start(self, name):
         if name == "arbiter" and self.s.etcd:
             self.spawn(
@@ -245,6 +250,7 @@ class Site:
             self.spawn(
                 name,
                 name,
+                *self.slowed(self.s.slow_arbiter),
                 self.hitless(name),
                 "arbiter",
                 "--listen",
@@ -265,13 +271,7 @@ class Site:
                     f"CLOCK_CONTROL={self.dir}/control",
                     f"CLOCK_NODE={name}",
                 ]
-            if self.s.slow_disk:
-                prefix += [
-                    "env",
-                    f"LD_PRELOAD={self.tools}/disk",
-                    f"DISK_MS={self.s.slow_disk[0]}",
-                    f"DISK_MB_PER_S={self.s.slow_disk[1]}",
-                ]
+            prefix += self.slowed(self.s.slow_disk)
             if name in self.s.monotonic:
                 prefix += [
                     "unshare",

@@ -40,6 +40,7 @@ class Scenario:
     disk_mb: int = 2000
     disks_in_memory: bool = True  # False puts the disks' images under OUT, with the time that a real sync takes
     slow_disk: tuple = ()  # milliseconds for each sync, and MB/s
+    slow_arbiter: tuple = ()  # likewise
     quiet: float = 4  # the run has drained when nothing has moved for this long
     linger: float = 0  # after that, until the next heartbeat tells an idle `quick` peer of a lost association
     whole_within: float = 90  # after a fault has been repaired
@@ -468,6 +469,7 @@ SCENARIOS = {
             )
         ],
         seconds=80,
+        slow_arbiter=(15, 1000),  # so that the primary is stopped before it has the answer
         config=COLD,
         receive_buffer=SMALL,
         quiet=6,
@@ -690,7 +692,7 @@ SCENARIOS = {
                 ("full", "disk primary emptied; wait 1; on standby"),
                 ("frozen", "disk primary thawed; on standby"),
                 ("broken", "on standby; until follows standby; wait 1; expect unprotected; power primary"),
-                ("full", "on standby; until protected; disk primary emptied"),
+                ("full", "on standby; until follows standby; wait 1; disk primary emptied"),
                 ("broken", "power primary; on standby"),
                 ("full", "kill primary; wait 1; disk primary emptied; on standby"),
                 ("full", "power primary; on standby; wait 5; disk primary emptied"),

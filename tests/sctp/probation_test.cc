@@ -209,6 +209,22 @@ TEST_F(OnProbation, PeerThatForgetsAHoleIsMadeToResendAndIsNotBlamedForIt) {
   EXPECT_FALSE(condemned());
 }
 
+// The outage has backed the peer's timer off, and that runs only while our gap blocks are hidden.
+TEST_F(OnProbation, KnownBugPeerThatForgetsAHoleIsMadeToResendThoughItsTimerHasBackedOff) {
+  constexpr Duration kPeersTimeout = 4s, kStep = 100ms;
+  ResumeWithSendsProven();
+  uint32_t next = 5;
+  bool timer_runs = false;
+  Duration ran{};
+  for (Duration waited{}; waited < 20s && ran < kPeersTimeout; waited += kStep) {
+    peer.Send(peer.Data(next++, "x"));
+    if (const Lines sacks = peer.Take(kSack); !sacks.empty()) timer_runs = sacks.back() == "SACK 0";
+    gateway.Advance(kStep);
+    ran = timer_runs ? ran + kStep : Duration{};
+  }
+  EXPECT_GE(ran, kPeersTimeout);
+}
+
 TEST_F(OnProbation, SlowPeerThatDiscardsOurSacksCondemnsTheWalAllTheSame) {
   ResumeWithSendsProven();
   peer.Send(peer.Data(5, "x"));

@@ -24,7 +24,7 @@ we now advise etcd to keep ten minutes of history. A single gateway writes a WAL
 is durable. It rests as it would with the arbiter, and for as long as the disk's trials are slow. Then it writes the WAL again, under the same id and from a later position. The record's id names nothing in between,
 as it does before any WAL is first written, so the new one can be resumed and no swap is needed. A swap that voids a WAL may land late, so a void WAL that has a successor stays until that is whole.
 
-`WalWithoutArbiter.*`, two mutants, the simulator's class `outage` and `model.safe_through_revocations` show it. The ordinary seeds hardly reached an erasure, and two in three of `outage` do.
+`WalWithoutArbiter.*`, `WalBesideItsStandby.ThatALateSwapVoids*`, three mutants, the rig's `no-arbiter-both`, the simulator's class `outage` and `model.safe_through_revocations` show it. The ordinary seeds hardly reached an erasure, and two in three of `outage` do.
 A slow disk holds up traffic for `wal.slow_ms` and up to two syncs, each time that it is given up. As with the arbiter, one slow sync costs the WAL for half a second and a new snapshot.
 
 **What failed.** The first version gave the next WAL the next id, which only a swap could name. So it wrote none beside the standby until the arbiter was back, and if both machines died meanwhile, all was lost.

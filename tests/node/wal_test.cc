@@ -261,6 +261,26 @@ TEST_F(WalBesideItsStandby, IsSoonBackAfterEachOfManyHiccupsThatAreFarApart) {
   }
 }
 
+TEST_F(WalBesideItsStandby, ThatALateSwapVoidsStaysUntilTheNextIsWhole) {
+  const auto named_wal = [&] { return pair.node(Side::kA).status().reading.record->wal.id; };
+  const uint64_t before = named_wal();
+  pair.arbiter_is_mute = pair.disk_full = true;
+  ASSERT_TRUE(IsSackedWithin(2s));
+  pair.disk_full = false;
+  pair.RunFor(5s);
+  ASSERT_EQ(pair.node(Side::kA).status().wal, WalState::kComplete);
+
+  pair.arbiter_is_mute = false;
+  pair.disk_stalls = Side::kA;
+  for (int turn = 0; turn < 1000 && named_wal() == before; ++turn) pair.RunFor(1ms);
+  ASSERT_NE(named_wal(), before);
+  pair.Kill(Side::kA);
+  pair.Kill(Side::kB);
+  pair.Start(Side::kA);
+  pair.RunFor(20s);
+  EXPECT_EQ(pair.spooled_messages, 2u);
+}
+
 // No swap can strike the WAL from the record.
 class WalWithoutArbiter : public WalBesideItsStandby {
  protected:

@@ -931,6 +931,18 @@ SCENARIOS = {
         churners=0,
         quiet=10,
     ),
+    "no-arbiter-both": Scenario(
+        [
+            f"double; deafen; crash arbiter; wait 2.5; disk primary {bad}; wait 1.5; disk primary {good}; wait 5; "
+            "off primary standby; start arbiter; on primary; on standby; read"
+            for bad, good in (("full", "emptied"), ("frozen", "thawed"))
+        ],
+        seconds=0,
+        config=COLD,
+        profiles=PATIENT,
+        churners=0,
+        quiet=10,
+    ),
     "large-little-memory": Scenario(
         [f"may_stall; {f}" for f in ("wait 3", "power primary", "switchover 2", "kill primary")],
         seconds=0,

@@ -15,4 +15,4 @@ Wider damage to the last write still looks torn. It is then [a WAL that has lost
 
 **Rejected.** Revealing a batch only once a later one vouches for it would find any damage, but every message would wait for two syncs.
 
-Attacked: only read, and run in new seeds of the simulator.
+Attacked: every bit of a node's WAL was flipped in turn, with and without prepared zeros after it. None left a shorter WAL that passed for sound (`FlippedBit.*`).

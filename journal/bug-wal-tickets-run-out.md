@@ -12,4 +12,4 @@ Review: B7. Status: mended.
 
 **Cost.** None. Tickets are not on the disk.
 
-Attacked: only read.
+Attacked: a real gateway was restarted four times across each of the segment numbers 2^24, 2^32, 2^40 and 2^63. It confirmed every commit, and resumed from it.

@@ -66,6 +66,31 @@ TEST_F(FailedWrite, CrashDuringTheRetryResumesFromBeforeTheFailure) {
   }
 }
 
+// The last batch has nothing after it to vouch for it, and a prepared segment ends in zeros.
+TEST(FlippedBit, AnywhereInARealWalIsNeverTakenForItsEnd) {
+  fuzz::SmallPair pair;
+  pair.wal_always = true;
+  pair.Form();
+  pair.Converse(Side::kA);
+  for (const size_t zeros : {0, 64}) {
+    fuzz::SmallPair::Wal wal = pair.wal(Side::kA);
+    Bytes& last = wal.rbegin()->second;
+    last.resize(last.size() + zeros);
+    const pair::WalMark end = Recover(wal).remains.mark;
+    for (auto& [segment, bytes] : wal) {
+      for (size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+        bytes[bit / 8] ^= 1 << bit % 8;
+        Silence log;
+        Recovery recovery(log);
+        for (const auto& [number, read] : wal) recovery.Read(number, read);
+        for (const Recovery::Found& found : recovery.Finish())
+          ASSERT_TRUE(!found.remains.sound || found.remains.mark == end) << segment << ", bit " << bit;
+        bytes[bit / 8] ^= 1 << bit % 8;
+      }
+    }
+  }
+}
+
 // Power fails again before the first resumption's segment has replaced the earlier one.
 TEST(SecondResumption, KeepsTheProbationOfAnAssociationThatBeganToCloseMeanwhile) {
   fuzz::SmallPair pair;

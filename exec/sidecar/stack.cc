@@ -143,7 +143,7 @@ void Stack::Deliver(Association& association, client::Event& event) {
         AddressChange(*socket, association, address, path->up ? SCTP_ADDR_AVAILABLE : SCTP_ADDR_UNREACHABLE);
     record.sequence = event.sequence;
     Give(*socket, std::move(record));
-  } else if (message && !socket->discards && !association.failed_replay) {
+  } else if (message && !socket->discards) {
     if (association.replay) association.replay->OnArriving(message->payload);
     Letter letter{std::move(message->payload), message->payload_protocol, message->stream};
     Record record = MessageRecord(*socket, association, std::move(letter), message->unordered);

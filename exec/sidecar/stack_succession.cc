@@ -160,13 +160,13 @@ Instant Stack::ReleaseHeld() {
   return kNever;
 }
 
-// The peer will open a new association, and begin again.
+// The peer will open a new association, and begin again. The program may still make something of the messages.
 void Stack::FailReplay(Association& association, std::string_view why) {
   ++counters_.replays_failed;
   association.replay.reset();
   association.deadline = kNever;
   awaited_.erase(&association);
-  if (association.down) return Pump(association);  // The program may still make something of its messages.
+  if (association.down) return Pump(association);
   Log("The program {}. Aborting the association with {} port {}.", why, association.peers.front().ToString(),
       association.up.peer_port);
   association.failed_replay = true;

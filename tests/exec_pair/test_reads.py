@@ -107,6 +107,17 @@ time.sleep(100)
     assert second.await_saying("read", 2) == [ASP_UP.hex(), b"data".hex()]
 
 
+def test_the_messages_of_an_association_whose_replay_fails_are_still_read(run, peer, port):
+    first = run(ECHO % f"message = {ASP_UP_ACK}", "--replay", "m3ua")
+    association = peer.connect(port)
+    peer.send(association, ASP_UP)
+    peer.await_messages(1)
+    first.stop()
+    peer.send(association, b"data")
+    second = run(ECHO % "continue", "--replay", "m3ua", "--claim-within", 1)
+    assert second.await_saying("read", 2) == [ASP_UP.hex(), b"data".hex()]
+
+
 def test_a_replayed_answer_does_not_come_in_the_instant_of_its_request(run, peer, port):
     """freeDiameterd moves the queue for the answer just after it has asked, and ends if the two collide."""
     text = f"""

@@ -17,8 +17,8 @@ APPLICATIONS = 32
 TIMEOUT_S = 20
 
 
-def eventually(condition):
-    deadline = time.monotonic() + TIMEOUT_S
+def eventually(condition, timeout_s=TIMEOUT_S):
+    deadline = time.monotonic() + timeout_s
     while not (result := condition()):
         assert time.monotonic() < deadline, "it did not happen in time"
         time.sleep(0.01)

@@ -1,15 +1,16 @@
 # `hitless exec` killed a daemon when an orphan of it failed
 
-Review: B49. Status: partly mended.
+Review: B49. Status: mended.
 
-**How it showed.** A program in the background ran `(sleep 0.1; false) &`, and was killed.
+**How it showed.** A program in the background ran `(sleep 0.1; false) &`, and was killed. So was one beside which its start script had left a process that failed.
 
 **Cause.** Once the first process had gone, any child's status was the program's.
 
-**Fix.** Only those count that the first process, or one of those, has left behind. Also, alarms and real-time signals are passed on, a write that races with `sctp_peeloff` follows its association,
+**Fix.** Only those count that the first process, or one of those, has left behind. And while a process lives that has made a socket call, only such processes and their ancestors count.
+Until then nothing tells the daemon from its neighbour, and a failure must end the start. Also, alarms and real-time signals are passed on, a write that races with `sctp_peeloff` follows its association,
 and one after a failed replay is notified. The last two have no test.
 
-**Tests.** `test_a_daemon_outlives_an_orphan_that_fails_and_its_own_failure_is_the_end`, `test_alarms_and_real_time_signals_are_passed_on`. **Cost.** None.
+**Tests.** `test_a_daemon_outlives_an_orphan_that_fails_and_its_own_failure_is_the_end`, `test_a_daemon_outlives_a_failing_process_that_was_started_beside_it`,
+`test_the_failure_of_a_master_is_the_end_though_its_worker_has_the_sockets`, `test_alarms_and_real_time_signals_are_passed_on`. **Cost.** A look into `/proc` at each process's first call.
 
-Attacked: a daemon that forks four times still ends with its own status. But a process that a start script has left beside the daemon counts as the program too, and its failure still kills the daemon. The associations wait for a successor.
-That is open: `test_a_daemon_outlives_a_failing_process_that_was_started_beside_it` is expected to fail. No fix was tried. To go by who holds the sockets would miss a master that crashes and leaves its workers.
+Attacked: a daemon that forks four times still ends with its own status. The process beside it was found so.

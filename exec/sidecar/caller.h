@@ -29,6 +29,7 @@ struct Visit {
   Bytes argument;
   Descriptor enclosure;
   Caller caller;
+  pid_t process = 0;
 };
 
 }  // namespace hitless::exec

@@ -20,12 +20,14 @@ std::string RandomText() {
 
 Descriptor Spare() { return Descriptor(open("/dev/null", O_RDONLY | O_CLOEXEC)); }
 
-uid_t UserOf(const Descriptor& connection) {
+ucred WhoIs(const Descriptor& connection) {
   ucred caller{.uid = static_cast<uid_t>(-1)};
   socklen_t size = sizeof caller;
   getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &caller, &size);
-  return caller.uid;
+  return caller;
 }
+
+uid_t UserOf(const Descriptor& connection) { return WhoIs(connection).uid; }
 
 void CloseWithoutWaiting(Descriptor connection) {
   const host::Impatience impatience;
@@ -107,7 +109,8 @@ bool Door::Hear(Descriptor& connection) {
     CloseWithoutWaiting(std::move(connection));
     return true;
   }
-  users_.insert(UserOf(connection));
+  const ucred caller = WhoIs(connection);
+  users_.insert(caller.uid);
   iovec pieces[] = {{&request, sizeof request}, {argument.data(), argument.size()}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
   Enclosure enclosure;
@@ -122,7 +125,8 @@ bool Door::Hear(Descriptor& connection) {
   handler_({request,
             {argument.begin(), argument.begin() + (size - sizeof request)},
             std::move(enclosed),
-            Caller(std::move(connection))});
+            Caller(std::move(connection)),
+            caller.pid});
   return true;
 }
 

@@ -161,7 +161,10 @@ int Run(Settings settings) {
     commons = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, commons_file.get(), 0);
   }
   std::optional<Stack> stack;
-  Door door(poller, [&](Visit visit) { stack->OnVisit(std::move(visit)); });
+  Door door(poller, [&](Visit visit) {
+    program.NoteCaller(visit.process);
+    stack->OnVisit(std::move(visit));
+  });
   if (commons == MAP_FAILED || !door.is_open()) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
   if (!settings.counters_file.empty() && !Publish({}, settings.gateway.application, false, settings.counters_file)) {
     return Fail(fmt::format("Cannot write {}.", settings.counters_file));

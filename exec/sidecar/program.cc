@@ -18,6 +18,7 @@ namespace {
 struct ThreadStatus {
   char state = 'X';
   bool exiting = true;
+  pid_t parent = 0;
 };
 
 // proc(5). Threads and processes may end at any moment, and then count as dead.
@@ -27,10 +28,12 @@ ThreadStatus StatusOf(const std::filesystem::path& thread) {
   std::getline(std::ifstream(thread / "stat"), stat);
   const size_t name_end = stat.rfind(") ");
   char state = 0;
+  pid_t parent = 0;
   unsigned flags = 0;
-  if (name_end == std::string::npos || sscanf(&stat[name_end], ") %c %*d %*d %*d %*d %*d %u", &state, &flags) != 2)
+  if (name_end == std::string::npos ||
+      sscanf(&stat[name_end], ") %c %d %*d %*d %*d %*d %u", &state, &parent, &flags) != 3)
     return {};
-  return {state, (flags & kExiting) != 0};
+  return {state, (flags & kExiting) != 0, parent};
 }
 
 std::set<pid_t> ChildrenOf(const std::filesystem::path& thread) {
@@ -147,11 +150,29 @@ bool Program::IsDying() const {
   return waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid != 0;
 }
 
+bool Program::HasEnded(pid_t process) { return StatusOf(fmt::format("/proc/{}", process)).exiting; }
+
+void Program::NoteCaller(pid_t process) {
+  if (callers_.size() >= prune_at_) {
+    std::erase_if(callers_, [](pid_t each) { return kill(each, 0) != 0 && errno == ESRCH; });
+    prune_at_ = 2 * callers_.size() + 64;
+  }
+  while (process > 0 && process != getpid() && callers_.insert(process).second) {
+    process = StatusOf(fmt::format("/proc/{}", process)).parent;
+  }
+}
+
+// Neither it nor any child of it has had to do with the sockets, and some other process that has is still there.
+bool Program::IsBystander(pid_t process) const {
+  return !callers_.contains(process) && !std::ranges::all_of(callers_, HasEnded);
+}
+
 void Program::Reap() {
   int how = 0;
   pid_t child = 0;
   while ((child = waitpid(-1, &how, WNOHANG)) > 0) {
     if (child != first_ && heirs_.erase(child) == 0) continue;
+    if (child != first_ && IsBystander(child)) continue;
     first_ = 0;
     if (!ended_) status_ = WIFSIGNALED(how) ? 128 + WTERMSIG(how) : WEXITSTATUS(how);
     ended_ = ended_ || status_ != 0;

@@ -22,10 +22,13 @@ class Program {
   // Deals with children that have ended, and passes on what is not a request to stop. Returns whether one came.
   bool OnSignals();
   void Signal(int number) const;
+  void NoteCaller(pid_t process);  // It has made a call on an SCTP socket.
   // Whether any of its threads runs, or waits for a core or a disk.
   bool IsBusy() const;
   // Whether one of its processes has begun to exit, and we have not heard of its end yet.
   bool IsDying() const;
+
+  static bool HasEnded(pid_t process);  // or has begun to
 
   bool has_ended() const { return ended_; }
   bool has_started() const { return started_; }
@@ -34,11 +37,14 @@ class Program {
 
  private:
   void Reap();
+  bool IsBystander(pid_t process) const;
 
   sigset_t inherited_mask_;
   Descriptor signals_;
-  pid_t first_ = 0;        // zero once it has ended
-  std::set<pid_t> heirs_;  // that it has left, or that those have; other orphans of the program do not count
+  pid_t first_ = 0;          // zero once it has ended
+  std::set<pid_t> heirs_;    // that it has left, or that those have; other orphans of the program do not count
+  std::set<pid_t> callers_;  // with their ancestors
+  size_t prune_at_ = 64;
   bool started_ = false;
   bool ended_ = false;
   int status_ = 0;

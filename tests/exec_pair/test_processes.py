@@ -3,9 +3,11 @@
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import hitless
 import pytest
+from lab import eventually
 
 VFORK = r"""
 #include <arpa/inet.h>
@@ -123,7 +125,6 @@ os._exit(3)
     assert daemon.wait(30) == 3
 
 
-@pytest.mark.xfail(reason="Nothing says which of the processes that the first has left behind is the daemon.")
 def test_a_daemon_outlives_a_failing_process_that_was_started_beside_it(run):
     daemon = run(
         """
@@ -142,8 +143,28 @@ time.sleep(100)
     )
     daemon.await_saying("ready")
     daemon.tell()
+    children = Path(f"/proc/{daemon.pid}/task/{daemon.pid}/children")
+    eventually(lambda: len(children.read_text().split()) <= 1)  # It has heard of the failure.
     with pytest.raises(subprocess.TimeoutExpired):
-        daemon.wait(20)
+        daemon.wait(2)
+
+
+def test_the_failure_of_a_master_is_the_end_though_its_worker_has_the_sockets(run):
+    daemon = run(
+        """
+if os.fork():
+    os._exit(0)
+if os.fork():
+    sys.stdin.readline()
+    os._exit(3)
+door = listening()
+say("ready")
+time.sleep(100)
+"""
+    )
+    daemon.await_saying("ready")
+    daemon.tell()
+    assert daemon.wait(30) == 3
 
 
 def test_alarms_and_real_time_signals_are_passed_on(run):

@@ -131,6 +131,7 @@ struct SocketSlot {
   std::atomic<bool> wants_rcvinfo;
   std::atomic<bool> wants_nxtinfo;
 
+  std::atomic<uint32_t> closers;           // calls of close that the sidecar has yet to hear of
   std::atomic<uint32_t> sleepers;          // threads that wait in a receive
   pthread_mutex_t reading;                 // robust, and shared between processes
   std::atomic<uint64_t> last_read;         // the serial of the last record that the program has had whole

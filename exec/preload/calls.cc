@@ -165,6 +165,7 @@ Result SetOption(const Handle& handle, int level, int name, const void* value, s
 
 // The sidecar sees the last descriptor go in any case. This tells it that no crash was the cause.
 Result Close(const Handle& handle) {
+  ++handle.slot().closers;
   const Result result = Checked(syscall(SYS_close, handle.descriptor));
   Ask(handle, {Call::kClosed});
   return result;

@@ -79,27 +79,64 @@ int Fail(std::string_view why) {
 // The one thread's loop. It ends when the program has, and the gateway has all that the program did.
 class Supervisor {
  public:
-  Supervisor(const Settings& settings, Poller& poller, Program& program, Door& door, Stack& stack)
-      : settings_(settings), poller_(poller), program_(program), door_(door), stack_(stack) {}
+  Supervisor(const Settings& settings, Poller& poller, Program& program, Commons& commons, int commons_file)
+      : settings_(settings), poller_(poller), program_(program), commons_(commons), commons_file_(commons_file) {}
+
+  // Returns why it cannot, or nothing.
+  std::string Attach() {
+    if (!door_.is_open()) return fmt::format("Cannot start: {}.", strerror(errno));
+    std::string error;
+    std::unique_ptr<client::Client> client = client::Client::Open(settings_.gateway, error);
+    if (!client) return error;
+    const Counters earlier = stack_ ? stack_->counters() : Counters{};
+    stack_.emplace(settings_, program_, poller_, std::move(client), commons_, commons_file_, earlier);
+    return {};
+  }
 
   void Run(const std::string& library) {
-    for (Instant due = Now(); stack_.phase() != Stack::Phase::kLeft || program_.is_running(); due = stack_.Turn()) {
+    for (Instant due = Now(); stack_->phase() != Stack::Phase::kLeft || program_.is_running(); due = stack_->Turn()) {
       Steer(library);
       if (Now() >= publish_at_) PublishCounters();
       for (const epoll_event& event : poller_.Wait(due)) Dispatch(event);
     }
     PublishCounters();
+    if (const std::string summary = Summary(stack_->counters()); !summary.empty()) Log("In all: {}.", summary);
   }
 
  private:
+  void OnVisit(Visit visit) {
+    program_.NoteCaller(visit.process);
+    if (visit.request.call != Call::kSocket) return stack_->OnVisit(std::move(visit));
+    NoteOrphans();
+    orphaned_ ? early_visits_.push_back(std::move(visit)) : stack_->OnVisit(std::move(visit));
+  }
+
+  // It is the end of a program, though its wrapper lives on. A twin may take over, or whatever that runs next.
+  void NoteOrphans() {
+    if (stopping_ || orphaned_ || !stack_->IsOrphaned()) return;
+    Log("The program's sockets have all gone with their processes. The associations wait for a successor.");
+    orphaned_ = true;
+    stack_->OnProgramEnded();
+  }
+
+  // Not before a socket is asked for, or we would keep the associations from a twin.
+  void Reattach() {
+    if (early_visits_.empty() || stack_->phase() != Stack::Phase::kLeft) return;
+    if (const std::string error = stopping_ ? "" : Attach(); !error.empty()) Log("{}", error);
+    orphaned_ = false;
+    for (Visit& visit : std::exchange(early_visits_, {})) stack_->OnVisit(std::move(visit));
+  }
+
   void Steer(const std::string& library) {
-    const bool wanted = !settings_.cold_standby || stack_.is_owner();
+    NoteOrphans();
+    Reattach();
+    const bool wanted = !settings_.cold_standby || stack_->is_owner();
     if (wanted && !stopping_ && !program_.has_started()) {
       program_.Start(settings_.program, library, door_.address(), door_.token());
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
-    if (program_.has_ended()) stack_.OnProgramEnded();
-    if (stack_.phase() == Stack::Phase::kLeft && std::exchange(owes_signal_, false)) {
+    if (program_.has_ended()) stack_->OnProgramEnded();
+    if (stack_->phase() == Stack::Phase::kLeft && std::exchange(owes_signal_, false)) {
       program_.Signal(SIGTERM);
       kill_at_ = std::min(kill_at_, Now() + settings_.stop_within);
     }
@@ -109,37 +146,41 @@ class Supervisor {
   // The program is told last, so that the peers see nothing of how it takes its leave.
   void Stop() {
     stopping_ = owes_signal_ = true;
-    stack_.HandOver();
+    stack_->HandOver();
   }
 
   void Dispatch(const epoll_event& event) {
     const uint32_t number = Poller::NumberOf(event);
     switch (Poller::SourceOf(event)) {
       case Poller::Source::kGateway:
-        return stack_.OnGateway();
+        return stack_->OnGateway();
       case Poller::Source::kPipe:
-        return stack_.OnPipe(number, event.events);
+        return stack_->OnPipe(number, event.events);
       case Poller::Source::kDoor:
         return door_.OnKnock();
       case Poller::Source::kCaller:
         return door_.OnRequest(static_cast<int>(number));
       case Poller::Source::kSignals:
         if (program_.OnSignals()) Stop();
-        if (program_.has_ended()) stack_.OnProgramEnded();
+        if (program_.has_ended()) stack_->OnProgramEnded();
     }
   }
 
   void PublishCounters() {
     publish_at_ = Now() + kPublishEvery;
     if (settings_.counters_file.empty()) return;
-    Publish(stack_.counters(), settings_.gateway.application, stack_.is_owner(), settings_.counters_file);
+    Publish(stack_->counters(), settings_.gateway.application, stack_->is_owner(), settings_.counters_file);
   }
 
   const Settings& settings_;
   Poller& poller_;
   Program& program_;
-  Door& door_;
-  Stack& stack_;
+  Commons& commons_;
+  int commons_file_;
+  Door door_{poller_, [this](Visit visit) { OnVisit(std::move(visit)); }};
+  std::optional<Stack> stack_;
+  bool orphaned_ = false;
+  std::vector<Visit> early_visits_;  // for the next stack
   bool stopping_ = false;
   bool owes_signal_ = false;
   Instant kill_at_ = kNever;
@@ -160,23 +201,14 @@ int Run(Settings settings) {
   if (ftruncate(commons_file.get(), sizeof(Commons)) == 0) {
     commons = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, commons_file.get(), 0);
   }
-  std::optional<Stack> stack;
-  Door door(poller, [&](Visit visit) {
-    program.NoteCaller(visit.process);
-    stack->OnVisit(std::move(visit));
-  });
-  if (commons == MAP_FAILED || !door.is_open()) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
+  if (commons == MAP_FAILED) return Fail(fmt::format("Cannot start: {}.", strerror(errno)));
   if (!settings.counters_file.empty() && !Publish({}, settings.gateway.application, false, settings.counters_file)) {
     return Fail(fmt::format("Cannot write {}.", settings.counters_file));
   }
-  std::string error;
-  std::unique_ptr<client::Client> client = client::Client::Open(settings.gateway, error);
-  if (!client) return Fail(error);
-  stack.emplace(settings, program, poller, std::move(client), *static_cast<Commons*>(commons), commons_file.get());
-
-  Supervisor(settings, poller, program, door, *stack).Run(*library);
+  Supervisor supervisor(settings, poller, program, *static_cast<Commons*>(commons), commons_file.get());
+  if (const std::string error = supervisor.Attach(); !error.empty()) return Fail(error);
+  supervisor.Run(*library);
   program.Signal(SIGKILL);  // what a crash has left of it
-  if (const std::string summary = Summary(stack->counters()); !summary.empty()) Log("In all: {}.", summary);
   return program.status();
 }
 

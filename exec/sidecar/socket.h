@@ -72,7 +72,8 @@ struct Socket {
   bool discards = false;     // shut down for reading
   // Set once its last descriptor is gone. Unless the program has said why, it may be dying.
   Instant dropped_at = kNever;
-  bool was_dying = false;      // the program, at the last look. It has the whole of its grace after that.
+  bool was_dying = false;  // the program, at the last look. It has the whole of its grace after that.
+  pid_t last_caller = 0;
   bool went_with_all = false;  // the program had no socket left then
 };
 

@@ -28,11 +28,24 @@ uint32_t LastReads::Count(Instant now) {
 }
 
 Stack::Stack(const Settings& settings, const Program& program, Poller& poller, std::unique_ptr<client::Client> client,
-             Commons& commons, int commons_file)
-    : settings_(settings), program_(program), poller_(poller), commons_(commons), commons_file_(commons_file) {
+             Commons& commons, int commons_file, const Counters& earlier)
+    : settings_(settings),
+      program_(program),
+      poller_(poller),
+      commons_(commons),
+      commons_file_(commons_file),
+      counters_(earlier) {
+  commons_.muted = commons_.paused = false;
   poller_.Watch(client->descriptor(), Poller::Source::kGateway);
   commons_.writes_behind = settings_.write_behind;
   uplink_.emplace(std::move(client), counters_, [this](Association& association) { Congest(association); });
+}
+
+Stack::~Stack() {
+  for (const std::unique_ptr<Socket>& socket : sockets_) {
+    if (!socket) continue;
+    for (const auto& [id, association] : socket->associations) commons_.SlotOf(id).id = 0;
+  }
 }
 
 void Stack::OnGateway() {
@@ -344,8 +357,20 @@ Protocol Stack::ProtocolOf(const Association& association, ByteView payload, con
   return Recognize(payload, identifier, association.up.local_port, association.up.peer_port);
 }
 
+bool Stack::IsOrphaned() const {
+  if (settings_.close_on_exit || !is_owner() || associations_.empty()) return false;
+  std::set<pid_t> callers;
+  for (const std::unique_ptr<Socket>& socket : sockets_) {
+    if (!socket) continue;
+    if (socket->dropped_at == kNever && !socket->pipe.IsHungUp()) return false;
+    if (socket->slot.closers != 0) return false;
+    callers.insert(socket->last_caller);
+  }
+  return !callers.empty() && std::ranges::all_of(callers, Program::HasEnded);
+}
+
 // Linux closes the sockets of a process that dies, and may tell its parent only seconds later. If all went together,
-// what lives on may be no more than a wrapper script, so their messages are a successor's.
+// their messages are a successor's.
 void Stack::CloseDropped() {
   std::optional<bool> dying;
   for (const std::unique_ptr<Socket>& socket : sockets_) {

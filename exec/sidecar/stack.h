@@ -40,7 +40,8 @@ class Stack {
   };
 
   Stack(const Settings& settings, const Program& program, Poller& poller, std::unique_ptr<client::Client> client,
-        Commons& commons, int commons_file);
+        Commons& commons, int commons_file, const Counters& earlier = {});
+  ~Stack();
 
   // Between two turns, at any time.
   void OnVisit(Visit visit);
@@ -52,6 +53,9 @@ class Stack {
   // Either leads to kLeft, with the associations up for a successor.
   void HandOver();
   void OnProgramEnded();
+
+  // All the sockets have gone with the processes that used them. What lives on may be no more than a wrapper script.
+  bool IsOrphaned() const;
 
   Phase phase() const { return phase_; }
   bool is_owner() const { return phase_ != Phase::kWaiting && phase_ != Phase::kLeft; }
@@ -153,8 +157,8 @@ class Stack {
   void ReleasePort(uint16_t port);
 
   // stack_calls.cc: the program's calls.
-  Socket* NewSocket(Caller& caller, int family, Socket::Style style, const Options& options, Descriptor& programs_end);
-  Socket* NewChild(Caller& caller, const Socket& parent, Socket::Style style, Descriptor& programs_end);
+  Socket* NewSocket(Visit& visit, int family, Socket::Style style, const Options& options, Descriptor& programs_end);
+  Socket* NewChild(Visit& visit, const Socket& parent, Socket::Style style, Descriptor& programs_end);
   void OnSocket(Visit& visit);
   int Bind(Socket& socket, const std::vector<Endpoint>& addresses, int change);
   int BindIfNeeded(Socket& socket);

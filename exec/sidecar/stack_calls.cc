@@ -43,6 +43,7 @@ void Stack::OnVisit(Visit visit) {
   }
   Socket* const socket = request.socket < sockets_.size() ? sockets_[request.socket].get() : nullptr;
   if (!socket || socket->slot.cookie != request.cookie) return caller.Finish(EBADF);
+  socket->last_caller = visit.process;
   switch (request.call) {
     case Call::kBind:
       return caller.Finish(Bind(*socket, Unpack(visit.argument), request.first));
@@ -78,7 +79,7 @@ void Stack::OnVisit(Visit visit) {
 }
 
 // On failure the caller has been told.
-Socket* Stack::NewSocket(Caller& caller, int family, Style style, const Options& options, Descriptor& programs_end) {
+Socket* Stack::NewSocket(Visit& visit, int family, Style style, const Options& options, Descriptor& programs_end) {
   if (free_slots_.empty() && sockets_.size() < Commons::kSlots) {
     free_slots_.push_back(sockets_.size());
     sockets_.emplace_back();
@@ -88,13 +89,14 @@ Socket* Stack::NewSocket(Caller& caller, int family, Style style, const Options&
   std::optional<Pipe> pipe;
   if (!free_slots_.empty()) pipe = Pipe::Open(commons_.sockets[free_slots_.back()], !plugged, programs_end);
   if (!pipe) {
-    caller.Finish(ENFILE);
+    visit.caller.Finish(ENFILE);
     return nullptr;
   }
   const uint32_t index = free_slots_.back();
   free_slots_.pop_back();
   sockets_[index].reset(new Socket{index, commons_.sockets[index], *std::move(pipe), family, style, options});
   Socket& socket = *sockets_[index];
+  socket.last_caller = visit.process;
   socket.plugged = plugged;
   socket.slot.idle = true;
   socket.Publish();
@@ -102,8 +104,8 @@ Socket* Stack::NewSocket(Caller& caller, int family, Style style, const Options&
   return &socket;
 }
 
-Socket* Stack::NewChild(Caller& caller, const Socket& parent, Style style, Descriptor& programs_end) {
-  Socket* const child = NewSocket(caller, parent.family, style, parent.options, programs_end);
+Socket* Stack::NewChild(Visit& visit, const Socket& parent, Style style, Descriptor& programs_end) {
+  Socket* const child = NewSocket(visit, parent.family, style, parent.options, programs_end);
   if (child) {
     child->bound = parent.bound;
     child->port = child->port_in_use = parent.port;
@@ -117,7 +119,7 @@ void Stack::OnSocket(Visit& visit) {
   if (type != SOCK_STREAM && type != SOCK_SEQPACKET) return visit.caller.Finish(EPROTONOSUPPORT);
   const Style style = type == SOCK_STREAM ? Style::kOneToOne : Style::kOneToMany;
   Descriptor programs_end;
-  const Socket* const socket = NewSocket(visit.caller, visit.request.first, style, {}, programs_end);
+  const Socket* const socket = NewSocket(visit, visit.request.first, style, {}, programs_end);
   if (socket) visit.caller.Give({.value = static_cast<int>(socket->index)}, {}, programs_end.get());
 }
 
@@ -226,7 +228,7 @@ void Stack::OnAccept(Socket& socket, Visit& visit) {
   if (socket.arrivals.size() <= 1) socket.pipe.Retract(visit.enclosure.get());
   if (socket.arrivals.empty()) return visit.caller.Finish(EAGAIN);
   Descriptor programs_end;
-  Socket* const child = NewChild(visit.caller, socket, Style::kOneToOne, programs_end);
+  Socket* const child = NewChild(visit, socket, Style::kOneToOne, programs_end);
   if (!child) return socket.pipe.Announce();
   const AssociationRef association = socket.arrivals.front();
   socket.arrivals.pop_front();
@@ -317,7 +319,7 @@ void Stack::OnPeelOff(Socket& socket, Visit& visit) {
   const auto found = socket.associations.find(visit.request.first);
   if (found == socket.associations.end()) return visit.caller.Finish(EINVAL);
   Descriptor programs_end;
-  Socket* const child = NewChild(visit.caller, socket, Style::kPeeledOff, programs_end);
+  Socket* const child = NewChild(visit, socket, Style::kPeeledOff, programs_end);
   if (!child) return;
   const AssociationRef association = socket.associations.extract(found).mapped();
   child->state = Socket::State::kConnected;
@@ -393,6 +395,7 @@ void Stack::OnOption(Socket& socket, Visit& visit) {
 }
 
 void Stack::OnClosed(Socket& socket, Visit& visit) {
+  --socket.slot.closers;
   if (!socket.pipe.IsHungUp() || phase_ == Phase::kSettling) return visit.caller.Finish();
   const linger lingering = socket.options.lingering;
   std::vector<AssociationRef> ending = Close(socket);

@@ -421,7 +421,9 @@ def outlive_a_child(run, peer, port, text):
     peer.client.await_acceptance(peer.send(peer.connect(port), b"unaccepted"))
     parent.tell()
     deadline = time.monotonic() + TIMEOUT_S / 3
-    eventually(lambda: peer.of(hitless.Down, association) or time.monotonic() > deadline)
+    left = lambda: "wait for a successor" in parent.log()
+    eventually(lambda: peer.of(hitless.Down, association) or left() or time.monotonic() > deadline)
+    time.sleep(0.5)
     parent.tell()
     parent.wait(TIMEOUT_S)
 
@@ -446,7 +448,59 @@ def test_what_a_servers_child_leaves_unread_goes_as_on_linux(run, peer, port):
     assert first_reads_of_a_successor(run, 1) == ["unaccepted"]
 
 
-@pytest.mark.xfail(reason="A wrapper that outlives its program looks like a program that is done with its sockets.")
 def test_the_associations_survive_a_wrapper_that_lingers(run, peer, port):
     outlive_a_child(run, peer, port, WRAPPER)
     assert peer.of(hitless.Down) == []
+
+
+def test_the_next_program_of_a_wrapper_inherits_the_associations(run, peer, port):
+    text = """
+while os.fork():
+    os.wait()
+ours = listening().accept()[0]
+ours.send(ours.recv(100))
+os._exit(1)
+"""
+    run(text)
+    messages = send_numbers(peer, peer.connect(port), 5)
+    assert peer.await_messages(5) == messages and peer.of(hitless.Down) == []
+
+
+def test_what_a_child_had_not_read_survives_though_its_parent_had_used_the_socket(run, peer, port):
+    parent = run(
+        """
+door = listening()
+ours = door.accept()[0]
+door.close()
+if os.fork() == 0:
+    sys.stdin.readline()
+    os._exit(1)
+select.select([ours], [], [])
+ours.close()
+say("closed")
+time.sleep(100)
+"""
+    )
+    peer.send(peer.connect(port), b"unread")
+    parent.await_saying("closed")
+    parent.tell()
+    eventually(lambda: peer.of(hitless.Down))
+    parent.stop()
+    assert first_reads_of_a_successor(run, 1) == ["unread"]
+
+
+def test_the_close_of_a_socket_that_a_daemon_has_inherited_ends_its_association(run, peer, port):
+    text = """
+for _ in range(20):
+    ours, parent = sctp(), os.getpid()
+    ours.connect(PEER)
+    if os.fork():
+        os._exit(0)
+    while os.getppid() == parent:
+        time.sleep(0.001)
+    ours.close()
+time.sleep(100)
+"""
+    peer.listen(port)
+    run(text)
+    eventually(lambda: len(peer.of(hitless.Down)) == 20)

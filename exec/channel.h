@@ -24,6 +24,9 @@ inline constexpr uint32_t kChannelVersion = 0x48580004;
 inline constexpr char kAddressVariable[] = "HITLESS_EXEC_ADDRESS";  // an abstract Unix address
 inline constexpr char kTokenVariable[] = "HITLESS_EXEC_TOKEN";      // anyone may connect to such an address
 
+// A path to another address, which only the sidecar's own user can follow. No stranger's calls queue there.
+inline constexpr char kPathVariable[] = "HITLESS_EXEC_PATH";
+
 inline constexpr size_t kMaxMessage = 1 << 20;
 // A record holds this much of its message. The rest of a longer one comes with it, in a memory file.
 inline constexpr size_t kMaxInline = 32 << 10;

@@ -18,6 +18,7 @@ std::atomic<Commons*> commons;
 struct Sidecar {
   sockaddr_un address{.sun_family = AF_UNIX};
   socklen_t address_size = 0;  // zero if there is none
+  sockaddr_un path{.sun_family = AF_UNIX};
   Token token{};
 };
 
@@ -31,6 +32,8 @@ const Sidecar& TheSidecar() {
       return found;
     std::memcpy(found.address.sun_path + 1, name, strlen(name));
     found.address_size = offsetof(sockaddr_un, sun_path) + 1 + strlen(name);
+    if (const char* const path = getenv(kPathVariable))
+      strncpy(found.path.sun_path, path, sizeof found.path.sun_path - 1);
     std::memcpy(found.token.data(), token, sizeof(Token));
     return found;
   }();
@@ -58,11 +61,24 @@ bool Attach() {
 
 bool IsListed(int descriptor) { return static_cast<size_t>(descriptor) < kMaxDescriptors; }
 
-Result Reach(int connection) {
-  const Sidecar& sidecar = TheSidecar();
+Result Knock(const sockaddr_un& address, socklen_t size, Owned& connection) {
+  connection = Owned();
+  connection = Owned(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (connection.get() < 0) return -errno;
   Result result = -EINTR;
-  while (result == -EINTR) result = Checked(syscall(SYS_connect, connection, &sidecar.address, sidecar.address_size));
-  return result;
+  while (result == -EINTR) result = Checked(syscall(SYS_connect, connection.get(), &address, size));
+  return result < 0 ? -ENETDOWN : 0;
+}
+
+// The path is of no use to a program that has changed its user or its root, and may be a stranger's under another
+// /proc.
+Result Reach(Owned& connection) {
+  const Sidecar& sidecar = TheSidecar();
+  if (sidecar.path.sun_path[0] != 0 && Knock(sidecar.path, sizeof sidecar.path, connection) == 0 &&
+      OptionOf<ucred>(connection.get(), SO_PEERCRED).uid == geteuid()) {
+    return 0;
+  }
+  return Knock(sidecar.address, sidecar.address_size, connection);
 }
 
 Result Hear(int connection, const Handle& handle, const Question& question, msghdr& message) {
@@ -124,8 +140,8 @@ void NoteIfOurs(int descriptor) {
 Answer Ask(const Handle& handle, const Question& question) {
   const auto fail = [](Result error) { return Answer{{.error = static_cast<int>(-error)}}; };
   if (question.argument.size() > kMaxArgument) return fail(-EINVAL);
-  const Owned connection(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
-  if (connection.get() < 0) return fail(-errno);
+  Owned connection;
+  if (const Result failed = Reach(connection)) return fail(failed);
   Owned reserved(question.brings_socket ? syscall(SYS_fcntl, connection.get(), F_DUPFD_CLOEXEC, 0) : -1);
   if (question.brings_socket && reserved.get() < 0) return fail(-errno);
 
@@ -136,7 +152,6 @@ Answer Ask(const Handle& handle, const Question& question) {
   msghdr asked{.msg_iov = out, .msg_iovlen = 2};
   Enclosure enclosure;
   enclosure.Enclose(asked, question.enclosure);
-  if (Reach(connection.get()) < 0) return fail(-ENETDOWN);
   if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
 
   Answer answer;

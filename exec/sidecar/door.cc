@@ -51,7 +51,31 @@ Door::Door(Poller& poller, Handler handler)
       listen(listener_.get(), SOMAXCONN) != 0) {
     listener_ = Descriptor();
   }
-  poller_.Watch(listener_.get(), Poller::Source::kDoor);
+  poller_.Watch(listener_.get(), Poller::Source::kDoor, listener_.get());
+  OpenPrivately();
+}
+
+// Without a folder to begin in, the abstract address must do.
+void Door::OpenPrivately() {
+  for (std::string folder : {"/dev/shm/hitless-XXXXXX", "/tmp/hitless-XXXXXX"}) {
+    if (private_name_ || !mkdtemp(folder.data())) continue;
+    sockaddr_un address{.sun_family = AF_UNIX};
+    (folder + "/door").copy(address.sun_path, sizeof address.sun_path - 1);
+    private_listener_ = Descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    if (bind(private_listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0 &&
+        listen(private_listener_.get(), SOMAXCONN) == 0) {
+      private_name_ = Descriptor(open(address.sun_path, O_PATH | O_CLOEXEC));
+      poller_.Watch(private_listener_.get(), Poller::Source::kDoor, private_listener_.get());
+    }
+    unlink(address.sun_path);
+    rmdir(folder.c_str());
+  }
+}
+
+std::map<std::string, std::string> Door::environment() const {
+  return {{kAddressVariable, address_},
+          {kTokenVariable, token_},
+          {kPathVariable, private_name_ ? fmt::format("/proc/{}/fd/{}", getpid(), private_name_.get()) : ""}};
 }
 
 Door::~Door() {
@@ -59,11 +83,11 @@ Door::~Door() {
   for (auto& [number, silent] : silent_) CloseWithoutWaiting(std::move(silent.connection));
 }
 
-void Door::OnKnock() {
-  Descriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+void Door::OnKnock(int listener) {
+  Descriptor connection(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
   if (!connection && errno == EMFILE) {
     spare_ = Descriptor();
-    Descriptor unlucky(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    Descriptor unlucky(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
     users_.contains(UserOf(unlucky)) ? Caller(std::move(unlucky)).Finish(ENFILE)
                                      : CloseWithoutWaiting(std::move(unlucky));
     spare_ = Spare();

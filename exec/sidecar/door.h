@@ -18,10 +18,9 @@ class Door {
   ~Door();
 
   bool is_open() const { return static_cast<bool>(listener_); }
-  const std::string& address() const { return address_; }
-  const std::string& token() const { return token_; }
+  std::map<std::string, std::string> environment() const;  // by which the library finds it
 
-  void OnKnock();
+  void OnKnock(int listener);
   void OnRequest(int connection);
 
  private:
@@ -31,6 +30,7 @@ class Door {
     uint64_t number = 0;  // in the order of arrival
   };
 
+  void OpenPrivately();
   bool Hear(Descriptor& connection);
   void MakeRoom();
 
@@ -39,7 +39,9 @@ class Door {
   std::string address_;
   std::string token_;
   Descriptor listener_;
-  Descriptor spare_;  // so that a caller can be told when we are out of descriptors
+  Descriptor private_listener_;
+  Descriptor private_name_;  // It is in no folder, so only /proc leads there.
+  Descriptor spare_;         // so that a caller can be told when we are out of descriptors
   std::map<int, Silent> silent_;
   uint64_t arrivals_ = 0;
   std::set<uid_t> users_{geteuid()};  // ours, and those who have shown the token

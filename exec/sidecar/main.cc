@@ -132,7 +132,7 @@ class Supervisor {
     Reattach();
     const bool wanted = !settings_.cold_standby || stack_->is_owner();
     if (wanted && !stopping_ && !program_.has_started()) {
-      program_.Start(settings_.program, library, door_.address(), door_.token());
+      program_.Start(settings_.program, library, door_.environment());
     }
     if (!wanted && !stopping_ && program_.is_running()) Stop();
     if (program_.has_ended()) stack_->OnProgramEnded();
@@ -157,7 +157,7 @@ class Supervisor {
       case Poller::Source::kPipe:
         return stack_->OnPipe(number, event.events);
       case Poller::Source::kDoor:
-        return door_.OnKnock();
+        return door_.OnKnock(static_cast<int>(number));
       case Poller::Source::kCaller:
         return door_.OnRequest(static_cast<int>(number));
       case Poller::Source::kSignals:

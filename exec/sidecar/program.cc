@@ -10,8 +10,6 @@
 #include <fstream>
 #include <iterator>
 
-#include "channel.h"
-
 namespace hitless::exec {
 namespace {
 
@@ -74,8 +72,8 @@ Program::Program() {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
 
-void Program::Start(const std::vector<std::string>& command, const std::string& library, const std::string& address,
-                    const std::string& token) {
+void Program::Start(const std::vector<std::string>& command, const std::string& library,
+                    const std::map<std::string, std::string>& environment) {
   std::vector<char*> words;
   for (const std::string& word : command) words.push_back(const_cast<char*>(word.c_str()));
   words.push_back(nullptr);
@@ -88,8 +86,7 @@ void Program::Start(const std::vector<std::string>& command, const std::string& 
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent) _exit(126);
     sigprocmask(SIG_SETMASK, &inherited_mask_, nullptr);
     setenv("LD_PRELOAD", (others ? others + (":" + library) : library).c_str(), 1);
-    setenv(kAddressVariable, address.c_str(), 1);
-    setenv(kTokenVariable, token.c_str(), 1);
+    for (const auto& [name, value] : environment) setenv(name.c_str(), value.c_str(), 1);
     execvp(words[0], words.data());
     const int error = errno;
     Log("Cannot run {}: {}.", words[0], strerror(error));

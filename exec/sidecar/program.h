@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -16,8 +17,8 @@ class Program {
   // Must come before any thread is started. From now on signals arrive on descriptor().
   Program();
 
-  void Start(const std::vector<std::string>& command, const std::string& library, const std::string& address,
-             const std::string& token);
+  void Start(const std::vector<std::string>& command, const std::string& library,
+             const std::map<std::string, std::string>& environment);
   int descriptor() const { return signals_.get(); }
   // Deals with children that have ended, and passes on what is not a request to stop. Returns whether one came.
   bool OnSignals();

@@ -100,7 +100,34 @@ while True:
 """
 
 
-@pytest.mark.xfail(run=False, reason="calls queue behind a stranger's; how long depends on the machine's cores")
+def connected_sockets(process):
+    own = set()
+    with contextlib.suppress(FileNotFoundError):
+        own = {os.readlink(each) for each in Path(f"/proc/{process}/fd").iterdir() if int(each.name) > 2}
+    rows = [row.split() for row in Path("/proc/net/unix").read_text().splitlines()]
+    return [row for row in rows if f"socket:[{row[6]}]" in own and row[5] == "03"]
+
+
+_OUT_OF_REACH = pytest.mark.xfail(reason="Only the abstract address is left to a program that has changed its root.")
+
+
+@pytest.mark.parametrize("root", ["/", pytest.param("/usr", marks=_OUT_OF_REACH)])
+def test_the_programs_calls_do_not_queue_behind_a_strangers(run, root):
+    """The sidecar takes one call from each of its addresses in turn."""
+    sidecar = run(sys.executable, "-c", _PROGRAM.replace("print(", f"os.chroot({root!r}); print(", 1))
+    sidecar.address = b"\0" + sidecar.stdout.readline().strip()
+    sidecar.send_signal(signal.SIGSTOP)
+    with contextlib.ExitStack() as stack:
+        stack.callback(sidecar.send_signal, signal.SIGCONT)
+        with pytest.raises(BlockingIOError):
+            while True:  # until its queue is full
+                with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK) as caller:
+                    caller.connect(sidecar.address)
+        program = int(Path(f"/proc/{sidecar.pid}/task/{sidecar.pid}/children").read_text())
+        sidecar.tell("")
+        eventually(lambda: connected_sockets(program), timeout_s=5)
+
+
 def test_a_flood_of_strangers_does_not_delay_the_programs_calls(sidecar):
     floods = [subprocess.Popen([sys.executable, "-c", _FLOOD, sidecar.address[1:]]) for _ in range(3)]
     try:

@@ -16,7 +16,8 @@
 // What the preloaded library and the sidecar share. docs/exec.md has the picture.
 //
 // Each SCTP socket of the program is one end of a Unix SEQPACKET pair, so poll, epoll and fork need no imitation.
-// Messages travel over that pair as records. Every other call is a request, on a connection of its own. What a send or
+// The pair is the connection of the call that made the socket, so that needs no second descriptor.
+// Messages travel over it as records. Every other call is a request, on a connection of its own. What a send or
 // a receive must know lies in shared memory, and so does the receipt that a send waits for.
 namespace hitless::exec {
 
@@ -123,6 +124,7 @@ inline constexpr int kSocketBuffer = 212'992;  // Linux's default, which the plu
 
 struct SocketSlot {
   std::atomic<uint64_t> cookie;  // SO_COOKIE of the program's end; zero while the slot is free
+  ReceiptSlot ready;             // answered when the call that has made the socket is done
   std::atomic<int> error;        // SO_ERROR
   std::atomic<bool> one_to_many;
   std::atomic<bool> accepting;     // a one-to-one socket that listens
@@ -181,16 +183,16 @@ struct Commons {
 // Addresses in an argument are packed, as in RFC 6458, 9.1.
 enum class Call : uint32_t {
   kAttach,     // returns the descriptor of the Commons
-  kSocket,     // family, type; returns a descriptor and its slot
+  kSocket,     // family, type; returns its slot
   kBind,       // addresses; SCTP_BINDX_ADD_ADDR, SCTP_BINDX_REM_ADDR, or zero for bind itself
   kListen,     // backlog
-  kAccept,     // returns a descriptor, its slot and the peer's address
+  kAccept,     // returns a slot and the peer's address
   kConnect,    // addresses; second, whether the thread is at work. Returns the association, which is still connecting
   kResolve,    // an sctp_initmsg and addresses; whether to connect if need be, and as above. Returns the association
   kAwaitTurn,  // answered once it is known whether a connect is given an inherited association
   kAwait,      // association; answered once it is connected, or has failed
   kEnd,        // the flags of a send with SCTP_EOF or SCTP_ABORT, and its association
-  kPeelOff,    // association, with the socket's own descriptor; returns a descriptor and its slot
+  kPeelOff,    // association, with the socket's own descriptor; returns a slot
   kName,       // whether the peer's; returns an address
   kShutdown,   // how
   kClosed,     // a descriptor of the socket has just been closed
@@ -217,25 +219,26 @@ struct Reply {
   bool needs_plug = false;  // kConnect and kResolve, after an attempt that failed
 };
 
-// Room for one descriptor beside a record, a request or a reply.
+// Room for two descriptors beside a record, a request or a reply.
 struct Enclosure {
-  alignas(cmsghdr) char space[CMSG_SPACE(sizeof(int))] = {};
+  alignas(cmsghdr) char space[CMSG_SPACE(2 * sizeof(int))] = {};
 
   void Expect(msghdr& message) {
     message.msg_control = space;
     message.msg_controllen = sizeof space;
   }
-  void Enclose(msghdr& message, int descriptor) {
-    if (descriptor < 0) return;
+  void Enclose(msghdr& message, int first, int second = -1) {
+    if (first < 0) return;
     Expect(message);
-    *CMSG_FIRSTHDR(&message) = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&message)), &descriptor, sizeof descriptor);
+    const int descriptors[] = {first, second};
+    *CMSG_FIRSTHDR(&message) = {CMSG_LEN((second < 0 ? 1 : 2) * sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(CMSG_FIRSTHDR(&message)), descriptors, sizeof descriptors);
   }
-  static int Of(const msghdr& message) {
+  static int Of(const msghdr& message, size_t which = 0) {
     int descriptor = -1;
     const cmsghdr* const header = CMSG_FIRSTHDR(&message);
-    if (header && header->cmsg_len >= CMSG_LEN(sizeof descriptor)) {
-      std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
+    if (header && header->cmsg_len >= CMSG_LEN((which + 1) * sizeof descriptor)) {
+      std::memcpy(&descriptor, CMSG_DATA(header) + which * sizeof descriptor, sizeof descriptor);
     }
     return descriptor;
   }

@@ -6,11 +6,11 @@ Review: B48. Status: partly mended.
 
 **Cause.** A wait went on by number, the child overwrote the parent's table, and the new socket found no descriptor.
 
-**Fix.** The cookie is checked after each wait, and looked up again if it differs from the table's. `accept` and `sctp_peeloff` reserve a descriptor before they ask.
+**Fix.** The cookie is checked after each wait, and looked up again if it differs from the table's. The connection on which `socket`, `accept` or `sctp_peeloff` asks the sidecar becomes the new socket, so they need no second descriptor.
 
 **Tests.** `tests/exec_pair/test_processes.py`. **Cost.** A system call after each wait.
 
-**What remains.** The waiting call fails with `EBADF`, where Linux goes on with the old socket. A copy of the descriptor would allow that, but would leak into every `fork`.
-`accept` needs two free descriptors, and loses nothing without: `test_the_last_free_descriptor_can_be_accepted_into` is expected to fail.
+**What remains.** The waiting call fails with `EBADF`, where Linux goes on with the old socket. A copy of the descriptor would allow that, but would leak into every `fork`: `test_a_receive_that_waits_outlasts_the_close_of_its_socket` is expected to fail.
+A process's first `socket` needs a second descriptor, for the shared memory.
 
 Attacked: by reading. A send that had waited for its handshake went on by number too, and now checks the cookie. That has no test. A send that waited on a full socket, or for a handshake, was then run while its number was reused: nothing reached the wrong peer.

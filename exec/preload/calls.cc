@@ -91,7 +91,8 @@ void PlugIfAsked(const Handle& handle, const Reply& reply) {
 
 Result OpenSocket(int family, int type) {
   constexpr int kFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-  return TakeSocket(Ask({}, {Call::kSocket, family, type & ~kFlags}), type & kFlags);
+  return TakeSocket(Ask({}, {.call = Call::kSocket, .first = family, .second = type & ~kFlags, .brings_socket = true}),
+                    type & kFlags);
 }
 
 Result Bind(const Handle& handle, const sockaddr* address, socklen_t size) {

@@ -1,6 +1,7 @@
 #include "preload/handles.h"
 
 #include <dirent.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/un.h>
 
@@ -48,15 +49,16 @@ T OptionOf(int descriptor, int name) {
   return value;
 }
 
-bool Attach() {
-  if (commons) return true;
+Result Attach() {
+  if (commons) return 0;
   const Answer answer = Ask({}, {Call::kAttach});
+  if (answer.reply.error != 0) return answer.result();
   void* const mapped = mmap(nullptr, sizeof(Commons), PROT_READ | PROT_WRITE, MAP_SHARED, answer.enclosure.get(), 0);
-  if (mapped == MAP_FAILED) return false;
+  if (mapped == MAP_FAILED) return -EMFILE;
   madvise(mapped, sizeof(Commons), MADV_DONTDUMP);
   Commons* none = nullptr;
   if (!commons.compare_exchange_strong(none, static_cast<Commons*>(mapped))) munmap(mapped, sizeof(Commons));
-  return true;
+  return 0;
 }
 
 bool IsListed(int descriptor) { return static_cast<size_t>(descriptor) < kMaxDescriptors; }
@@ -110,6 +112,12 @@ Commons& TheCommons() { return *commons; }
 SocketSlot& Handle::slot() const { return TheCommons().sockets[index]; }
 bool Handle::IsCurrent() const { return OptionOf<uint64_t>(descriptor, SO_COOKIE) == cookie; }
 
+bool Handle::IsHungUp() const {
+  pollfd watch{descriptor};
+  const timespec at_once{};
+  return syscall(SYS_ppoll, &watch, 1, &at_once, nullptr, 0) > 0 && (watch.revents & POLLHUP) != 0 && IsCurrent();
+}
+
 std::optional<Handle> Find(int descriptor) {
   const uint32_t listed = IsListed(descriptor) ? slot_of[descriptor].load(std::memory_order_acquire) : 0;
   if (listed == 0) return std::nullopt;
@@ -130,7 +138,7 @@ void NoteCopy(int from, int to) {
 
 void NoteIfOurs(int descriptor) {
   const bool alike = OptionOf<int>(descriptor, SO_TYPE) == SOCK_SEQPACKET;
-  if (!alike || !IsListed(descriptor) || !HasSidecar() || !Attach()) return;
+  if (!alike || !IsListed(descriptor) || !HasSidecar() || Attach() != 0) return;
   const auto cookie = OptionOf<uint64_t>(descriptor, SO_COOKIE);
   for (uint32_t index = 0; index < TheCommons().sockets_used; ++index) {
     if (TheCommons().sockets[index].cookie == cookie) slot_of[descriptor] = index + 1;
@@ -140,10 +148,10 @@ void NoteIfOurs(int descriptor) {
 Answer Ask(const Handle& handle, const Question& question) {
   const auto fail = [](Result error) { return Answer{{.error = static_cast<int>(-error)}}; };
   if (question.argument.size() > kMaxArgument) return fail(-EINVAL);
+  if (const Result failed = question.brings_socket ? Attach() : 0) return fail(failed);
   Owned connection;
   if (const Result failed = Reach(connection)) return fail(failed);
-  Owned reserved(question.brings_socket ? syscall(SYS_fcntl, connection.get(), F_DUPFD_CLOEXEC, 0) : -1);
-  if (question.brings_socket && reserved.get() < 0) return fail(-errno);
+  if (question.brings_socket && !IsListed(connection.get())) return fail(-EMFILE);
 
   Request request{kChannelVersion, TheSidecar().token, question.call,  handle.index,
                   handle.cookie,   question.first,     question.second};
@@ -151,33 +159,29 @@ Answer Ask(const Handle& handle, const Question& question) {
                  {const_cast<std::byte*>(question.argument.data()), question.argument.size()}};
   msghdr asked{.msg_iov = out, .msg_iovlen = 2};
   Enclosure enclosure;
-  enclosure.Enclose(asked, question.enclosure);
+  enclosure.Enclose(asked, question.brings_socket ? connection.get() : -1, question.enclosure);
   if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
 
   Answer answer;
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};
   msghdr heard{.msg_iov = in, .msg_iovlen = 2};
   enclosure.Expect(heard);
-  if (question.brings_socket) {  // It is given up at the last moment, since another thread could take it.
-    msghdr nowhere{};
-    while (RawReceive(connection.get(), &nowhere, MSG_PEEK) == -EINTR) {
-    }
-    reserved = Owned();
-  }
   const Result size = Hear(connection.get(), handle, question, heard);
   if (size < static_cast<Result>(sizeof(Reply))) return fail(size < 0 ? size : -ENETDOWN);
   answer.size = size - sizeof(Reply);
-  answer.enclosure = Owned(Enclosure::Of(heard));
+  answer.enclosure = question.brings_socket ? std::move(connection) : Owned(Enclosure::Of(heard));
   return answer;
 }
 
 Result TakeSocket(Answer answer, int flags) {
   if (answer.reply.error != 0) return answer.result();
-  if (!IsListed(answer.enclosure.get()) || !Attach()) return -EMFILE;
-  // The connection to the sidecar had the lowest free descriptor, which is the one that the program must get.
-  Owned lower(syscall(SYS_fcntl, answer.enclosure.get(), F_DUPFD_CLOEXEC, 0));
-  if (lower.get() >= 0 && lower.get() < answer.enclosure.get()) answer.enclosure = std::move(lower);
   const int descriptor = answer.enclosure.Release();
+  const Handle handle{descriptor, static_cast<uint32_t>(answer.reply.value), OptionOf<uint64_t>(descriptor, SO_COOKIE)};
+  // The reply had to come before the socket's first records, which must be there when the call returns.
+  ReceiptSlot& ready = handle.slot().ready;
+  while (ready.state == ReceiptSlot::kFree && handle.slot().cookie == handle.cookie && !handle.IsHungUp()) {
+    ready.Await(ReceiptSlot::kFree, {0, 10'000'000});
+  }
   if ((flags & SOCK_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   if ((flags & SOCK_NONBLOCK) != 0) syscall(SYS_fcntl, descriptor, F_SETFL, O_NONBLOCK);
   slot_of[descriptor] = answer.reply.value + 1;

@@ -17,6 +17,7 @@ struct Handle {
   SocketSlot& slot() const;
   // Another thread may close the descriptor during a wait, and its number may be reused.
   bool IsCurrent() const;
+  bool IsHungUp() const;  // by the sidecar
 };
 
 bool HasSidecar();
@@ -34,7 +35,7 @@ struct Question {
   std::span<const std::byte> argument;
   std::span<std::byte> room;  // for the answer's bytes
   int enclosure = -1;
-  bool brings_socket = false;  // which must not be lost for want of a descriptor
+  bool brings_socket = false;  // Then the connection itself is enclosed first, and becomes that socket.
   bool interruptible = false;  // it waits for the peer, so signals, cancellation and SO_SNDTIMEO apply
 };
 

@@ -1,4 +1,3 @@
-#include <poll.h>
 #include <sys/mman.h>
 
 #include <csignal>
@@ -170,18 +169,12 @@ class AwaitedReceipt {
         return Leave(TheCommons().muted ? ECONNRESET : 0);
       }
       if (handle.slot().full && slot().Move(ReceiptSlot::kOffered, ReceiptSlot::kWithdrawn)) return Leave(EAGAIN);
-      if (!first && IsSidecarGone(handle)) return Leave(ENETDOWN);
+      if (!first && handle.IsHungUp()) return Leave(ENETDOWN);
       slot().Await(state, kLookAround);
     }
   }
 
  private:
-  static bool IsSidecarGone(const Handle& handle) {
-    pollfd watch{handle.descriptor};
-    const timespec at_once{};
-    return syscall(SYS_ppoll, &watch, 1, &at_once, nullptr, 0) > 0 && (watch.revents & POLLHUP) != 0 &&
-           handle.IsCurrent();
-  }
   ReceiptSlot& slot() const { return TheCommons().receipts[number_]; }
   int Leave(int error) {
     number_ = 0;

@@ -10,13 +10,15 @@ class Caller {
  public:
   explicit Caller(Descriptor connection) : connection_(std::move(connection)) {}
 
-  void Give(Reply reply, ByteView bytes = {}, int descriptor = -1) {
+  void Give(Reply reply, ByteView bytes = {}, int descriptor = -1) { GiveAndKeep(reply, bytes, descriptor); }
+  // Returns the connection.
+  Descriptor GiveAndKeep(Reply reply, ByteView bytes = {}, int descriptor = -1) {
     iovec pieces[] = {{&reply, sizeof reply}, {const_cast<uint8_t*>(bytes.data()), bytes.size()}};
     msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
     Enclosure enclosure;
     enclosure.Enclose(message, descriptor);
     sendmsg(connection_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    connection_ = Descriptor();
+    return std::exchange(connection_, {});
   }
   void Finish(int error = 0) { Give({.error = error}); }
 
@@ -27,6 +29,7 @@ class Caller {
 struct Visit {
   Request request;
   Bytes argument;
+  Descriptor programs_end;  // of the connection, if that is to become a socket
   Descriptor enclosure;
   Caller caller;
   pid_t process = 0;

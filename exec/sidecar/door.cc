@@ -141,13 +141,14 @@ bool Door::Hear(Descriptor& connection) {
   enclosure.Expect(message);
   const ssize_t size = recvmsg(connection.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (size < 0) return true;
-  Descriptor enclosed(Enclosure::Of(message));
+  Descriptor programs_end(Enclosure::Of(message)), enclosed(Enclosure::Of(message, 1));
   if (request.version != kChannelVersion) {
     Log("The preloaded library is of another version. Restart the program, to finish the upgrade.");
     return true;
   }
   handler_({request,
             {argument.begin(), argument.begin() + (size - sizeof request)},
+            std::move(programs_end),
             std::move(enclosed),
             Caller(std::move(connection)),
             caller.pid});

@@ -13,6 +13,11 @@ void Discard(int programs_end) {
   }
 }
 
+void SizeBuffer(int end) {
+  const int half = kSocketBuffer / 2;  // The kernel doubles it.
+  setsockopt(end, SOL_SOCKET, SO_SNDBUF, &half, sizeof half);
+}
+
 struct Room {
   Outbound header;
   std::array<uint8_t, kMaxInline> bytes;
@@ -46,17 +51,14 @@ std::optional<Write> Unwrap(const Room& room, const mmsghdr& record) {
 
 }  // namespace
 
-std::optional<Pipe> Pipe::Open(SocketSlot& slot, bool writable, Descriptor& programs_end) {
-  int ends[2];
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) return std::nullopt;
-  Pipe pipe(slot, Descriptor(ends[0]));
-  programs_end = Descriptor(ends[1]);
-  const int half = kSocketBuffer / 2;  // The kernel doubles it.
-  for (const int end : ends) setsockopt(end, SOL_SOCKET, SO_SNDBUF, &half, sizeof half);
+Pipe::Pipe(SocketSlot& slot, Descriptor ours) : slot_(&slot), ours_(std::move(ours)) { SizeBuffer(ours_.get()); }
+
+bool Pipe::Prepare(SocketSlot& slot, bool writable, int programs_end) {
+  SizeBuffer(programs_end);
   uint64_t cookie = 0;
   socklen_t size = sizeof cookie;
-  if (getsockopt(ends[1], SOL_SOCKET, SO_COOKIE, &cookie, &size) != 0) return std::nullopt;
-  if (!writable && !Plug(ends[1], sendmsg)) return std::nullopt;
+  if (getsockopt(programs_end, SOL_SOCKET, SO_COOKIE, &cookie, &size) != 0) return false;
+  if (!writable && !Plug(programs_end, sendmsg)) return false;
 
   std::construct_at(&slot);
   pthread_mutexattr_t attributes;
@@ -65,7 +67,7 @@ std::optional<Pipe> Pipe::Open(SocketSlot& slot, bool writable, Descriptor& prog
   pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
   pthread_mutex_init(&slot.reading, &attributes);
   slot.cookie = cookie;
-  return pipe;
+  return true;
 }
 
 bool Pipe::Feed() {

@@ -35,8 +35,9 @@ class Pipe {
   static constexpr uint32_t kEvents = EPOLLIN | EPOLLRDHUP | EPOLLET;
   enum class Reading { kDrained, kMore, kGarbled };
 
-  // The program's end is plugged, unless `writable`. Returns nothing, with errno set, on failure.
-  static std::optional<Pipe> Open(SocketSlot& slot, bool writable, Descriptor& programs_end);
+  // Makes the slot that end's, and plugs it unless `writable`. Returns whether it could.
+  static bool Prepare(SocketSlot& slot, bool writable, int programs_end);
+  Pipe(SocketSlot& slot, Descriptor ours);
 
   void Push(Record record) { records_.push_back(std::move(record)); }
   // Returns whether all is written. Otherwise call it again once the descriptor is writable.
@@ -64,7 +65,6 @@ class Pipe {
   bool has_unread() const { return written_ != 0; }
 
  private:
-  Pipe(SocketSlot& slot, Descriptor ours) : slot_(&slot), ours_(std::move(ours)) {}
   bool Transmit(Record& record);
 
   SocketSlot* slot_;

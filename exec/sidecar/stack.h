@@ -157,8 +157,8 @@ class Stack {
   void ReleasePort(uint16_t port);
 
   // stack_calls.cc: the program's calls.
-  Socket* NewSocket(Visit& visit, int family, Socket::Style style, const Options& options, Descriptor& programs_end);
-  Socket* NewChild(Visit& visit, const Socket& parent, Socket::Style style, Descriptor& programs_end);
+  Socket* NewSocket(Visit& visit, int family, Socket::Style style, const Options& options, ByteView answer);
+  Socket* NewChild(Visit& visit, const Socket& parent, Socket::Style style, ByteView answer);
   void OnSocket(Visit& visit);
   int Bind(Socket& socket, const std::vector<Endpoint>& addresses, int change);
   int BindIfNeeded(Socket& socket);

@@ -78,23 +78,25 @@ void Stack::OnVisit(Visit visit) {
   }
 }
 
-// On failure the caller has been told.
-Socket* Stack::NewSocket(Visit& visit, int family, Style style, const Options& options, Descriptor& programs_end) {
+// The caller is answered in any case. On success it still waits until the slot is ready.
+Socket* Stack::NewSocket(Visit& visit, int family, Style style, const Options& options, ByteView answer) {
   if (free_slots_.empty() && sockets_.size() < Commons::kSlots) {
     free_slots_.push_back(sockets_.size());
     sockets_.emplace_back();
     commons_.sockets_used = sockets_.size();
   }
   const bool plugged = style == Style::kOneToOne;
-  std::optional<Pipe> pipe;
-  if (!free_slots_.empty()) pipe = Pipe::Open(commons_.sockets[free_slots_.back()], !plugged, programs_end);
-  if (!pipe) {
+  // If we are short of descriptors, the last of those that were enclosed is missing.
+  const bool whole = visit.request.call == Call::kSocket || visit.enclosure;
+  if (!whole || free_slots_.empty() ||
+      !Pipe::Prepare(commons_.sockets[free_slots_.back()], !plugged, visit.programs_end.get())) {
     visit.caller.Finish(ENFILE);
     return nullptr;
   }
   const uint32_t index = free_slots_.back();
   free_slots_.pop_back();
-  sockets_[index].reset(new Socket{index, commons_.sockets[index], *std::move(pipe), family, style, options});
+  Pipe pipe(commons_.sockets[index], visit.caller.GiveAndKeep({.value = static_cast<int>(index)}, answer));
+  sockets_[index].reset(new Socket{index, commons_.sockets[index], std::move(pipe), family, style, options});
   Socket& socket = *sockets_[index];
   socket.last_caller = visit.process;
   socket.plugged = plugged;
@@ -104,8 +106,8 @@ Socket* Stack::NewSocket(Visit& visit, int family, Style style, const Options& o
   return &socket;
 }
 
-Socket* Stack::NewChild(Visit& visit, const Socket& parent, Style style, Descriptor& programs_end) {
-  Socket* const child = NewSocket(visit, parent.family, style, parent.options, programs_end);
+Socket* Stack::NewChild(Visit& visit, const Socket& parent, Style style, ByteView answer) {
+  Socket* const child = NewSocket(visit, parent.family, style, parent.options, answer);
   if (child) {
     child->bound = parent.bound;
     child->port = child->port_in_use = parent.port;
@@ -118,9 +120,8 @@ void Stack::OnSocket(Visit& visit) {
   const int type = visit.request.second;
   if (type != SOCK_STREAM && type != SOCK_SEQPACKET) return visit.caller.Finish(EPROTONOSUPPORT);
   const Style style = type == SOCK_STREAM ? Style::kOneToOne : Style::kOneToMany;
-  Descriptor programs_end;
-  const Socket* const socket = NewSocket(visit, visit.request.first, style, {}, programs_end);
-  if (socket) visit.caller.Give({.value = static_cast<int>(socket->index)}, {}, programs_end.get());
+  const Socket* const socket = NewSocket(visit, visit.request.first, style, {}, {});
+  if (socket) socket->slot.ready.Answer(0);
 }
 
 // RFC 6458, 3.1.2 and 9.1. The addresses are only remembered: the program's machine need not have the pair's.
@@ -227,17 +228,16 @@ void Stack::StopListening(Socket& socket) {
 void Stack::OnAccept(Socket& socket, Visit& visit) {
   if (socket.arrivals.size() <= 1) socket.pipe.Retract(visit.enclosure.get());
   if (socket.arrivals.empty()) return visit.caller.Finish(EAGAIN);
-  Descriptor programs_end;
-  Socket* const child = NewChild(visit, socket, Style::kOneToOne, programs_end);
-  if (!child) return socket.pipe.Announce();
   const AssociationRef association = socket.arrivals.front();
+  const SocketAddress peer = socket.Name(association->peers.front(), association->up.peer_port);
+  Socket* const child = NewChild(visit, socket, Style::kOneToOne, ViewOf(peer));
+  if (!child) return socket.pipe.Announce();
   socket.arrivals.pop_front();
   Attach(*association, *child);
   Open(*association, SCTP_COMM_UP);
   Drain(*child);  // of its plug
   FeedPipes();
-  const SocketAddress peer = child->Name(association->peers.front(), association->up.peer_port);
-  visit.caller.Give({.value = static_cast<int>(child->index)}, ViewOf(peer), programs_end.get());
+  child->slot.ready.Answer(0);
 }
 
 Reply Stack::Connect(Socket& socket, const std::vector<Endpoint>& peer, const sctp_initmsg& init, bool for_work) {
@@ -318,8 +318,7 @@ void Stack::OnPeelOff(Socket& socket, Visit& visit) {
   Drain(socket);
   const auto found = socket.associations.find(visit.request.first);
   if (found == socket.associations.end()) return visit.caller.Finish(EINVAL);
-  Descriptor programs_end;
-  Socket* const child = NewChild(visit, socket, Style::kPeeledOff, programs_end);
+  Socket* const child = NewChild(visit, socket, Style::kPeeledOff, {});
   if (!child) return;
   const AssociationRef association = socket.associations.extract(found).mapped();
   child->state = Socket::State::kConnected;
@@ -333,7 +332,7 @@ void Stack::OnPeelOff(Socket& socket, Visit& visit) {
   for (Record& record : records) (is_its(record) ? *child : socket).pipe.Push(std::move(record));
   feedable_.insert({&socket, child});
   FeedPipes();
-  visit.caller.Give({.value = static_cast<int>(child->index)}, {}, programs_end.get());
+  child->slot.ready.Answer(0);
 }
 
 void Stack::OnName(const Socket& socket, Visit& visit) const {

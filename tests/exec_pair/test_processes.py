@@ -28,7 +28,7 @@ import resource
 door = listening()
 sys.stdin.readline()
 limits, kept = resource.getrlimit(resource.RLIMIT_NOFILE), []
-resource.setrlimit(resource.RLIMIT_NOFILE, (door.fileno() + 2, limits[1]))
+resource.setrlimit(resource.RLIMIT_NOFILE, (door.fileno() + 1 + %d, limits[1]))
 try:
     kept.append(door.accept()[0])
 except OSError:
@@ -76,6 +76,29 @@ time.sleep(100)
     assert peer.await_messages(1) == [b"of the second"]
 
 
+@pytest.mark.xfail(reason="It waits by number, and a copy of the descriptor would leak into every fork.")
+def test_a_receive_that_waits_outlasts_the_close_of_its_socket(run, peer, port):
+    program = run(
+        """
+def read():
+    try:
+        say("read", os.read(ours, 100).decode())
+    except OSError:
+        say("read nothing")
+ours = listening().accept()[0].detach()
+threading.Thread(target=read).start()
+time.sleep(0.2)
+os.close(ours)
+say("closed")
+time.sleep(100)
+"""
+    )
+    association = peer.connect(port)
+    program.await_saying("closed")
+    peer.send(association, b"late")
+    assert program.await_saying("read") == ["late"]
+
+
 def test_a_child_of_vfork_does_not_confuse_its_parents_descriptors(run, peer, port, tmp_path):
     subprocess.run(["cc", "-w", "-o", tmp_path / "server", "-x", "c", "-"], input=VFORK, text=True, check=True)
     run(tmp_path / "server")
@@ -84,21 +107,21 @@ def test_a_child_of_vfork_does_not_confuse_its_parents_descriptors(run, peer, po
     assert peer.await_messages(1) == [b"first"]
 
 
-def accept_with_one_descriptor_free(run, peer, port):
-    program = run(SHORT_OF_DESCRIPTORS)
+def accept_with_descriptors_free(run, peer, port, count):
+    program = run(SHORT_OF_DESCRIPTORS % count)
     peer.send(peer.connect(port), b"hello")
     program.tell()
     return program.await_saying("accepted")
 
 
-def test_an_accept_that_lacks_a_descriptor_loses_no_association(run, peer, port):
-    accept_with_one_descriptor_free(run, peer, port)
+@pytest.mark.parametrize("count", [0, 1])
+def test_an_accept_that_lacks_a_descriptor_loses_no_association(run, peer, port, count):
+    accept_with_descriptors_free(run, peer, port, count)
     assert peer.await_messages(1) == [b"hello"]
 
 
-@pytest.mark.xfail(reason="The call to the sidecar needs a descriptor of its own.")
 def test_the_last_free_descriptor_can_be_accepted_into(run, peer, port):
-    assert accept_with_one_descriptor_free(run, peer, port) == ["1"]
+    assert accept_with_descriptors_free(run, peer, port, 1) == ["1"]
 
 
 def test_a_daemon_outlives_an_orphan_that_fails_and_its_own_failure_is_the_end(run, peer, port):

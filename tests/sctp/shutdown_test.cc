@@ -43,9 +43,11 @@ TEST_P(Closing, OursEndsForAPeerWhoseSourceAddressWeCannotReach) {
 
 class ClosingGaps : public ::testing::Test, protected GatewayAndPeer {};
 
-TEST_F(ClosingGaps, KnownBugSuccessorEndsOursForAPeerWhoseSourceAddressItCannotReach) {
+TEST_F(ClosingGaps, SuccessorEndsOursForAPeerWhoseSourceAddressItCannotReach) {
   peer.other_addresses = {kPeerSecond};
   Connect();
+  gateway.Advance(1s);
+  peer.AnswerEveryHeartbeat();  // Or our SHUTDOWN could not have gone to the second address either.
   gateway.engine().Shutdown(id);
   gateway.Flush();
   gateway.HandOver();

@@ -26,8 +26,13 @@ Outcome Closer::OnShutdownAck(const Route& reply_route, Bundler& bundler) {
     bundler.AddChunk(route, wire::ChunkType::kShutdownComplete);
   };
   complete(reply_route);
-  // We may be unable to reach the peer's source address, and will then know no other to answer its repeats at.
-  if (const Route best = paths_.RouteOf(paths_.Best()); best.remote != reply_route.remote) complete(best);
+  // We may be unable to reach the peer's source address, and will then know no other to answer its repeats at. A
+  // successor does not know which of the others works.
+  for (const Path& path : paths_.all()) {
+    const Route route = paths_.RouteOf(path);
+    const bool leads_elsewhere = route.remote != reply_route.remote && &path == paths_.BestTo(path.destination);
+    if (leads_elsewhere && paths_.IsUsable(path) && paths_.IsConfirmed(path)) complete(route);
+  }
   return Ending{CloseReason::kShutdown};
 }
 

@@ -16,6 +16,10 @@ struct Context {
       : config(std::move(settings)), environment(world), watch(now, config.pair.heartbeat_interval) {}
   Context(const Context&) = delete;
 
+  // Whether a packet that is read now may have waited through a long pause. That is behind us once we have read the
+  // answer to a probe that left after the pause.
+  bool ReadsWhatWaited() const { return watch.has_just_woken() && reachability.proven_at() < watch.pause_ended_at(); }
+
   Config config;
   Environment& environment;
   Counters counters;

@@ -3,6 +3,7 @@
 #include "node/primary.h"
 #include "node/recovery.h"
 #include "node/standby.h"
+#include "sctp/standby.h"
 
 namespace hitless::node {
 
@@ -45,6 +46,10 @@ void Node::OnPackets(Instant now, std::span<const sctp::Datagram> datagrams) {
     self_test_.OnPacket(replica_->associations, datagram);
     if (primary()) primary()->OnPacket(datagram);
     if (standby()) standby()->OnPacket(datagram);
+    if (Joining* const joining = std::get_if<Joining>(&work_); joining && sctp::IsLoneHeartbeat(datagram)) {
+      joining->heartbeats.DropBefore(context_.watch.awake() - Standby::kLatestAnswer);
+      joining->heartbeats.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
+    }
   }
 }
 

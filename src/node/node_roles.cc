@@ -103,7 +103,10 @@ void Node::BeginCatchingUp() {
   kept_.Keep(std::exchange(replica_, std::make_unique<Replica>()));
   ShedExcessCopies();
   if (kept_.empty()) EraseWal();  // Nothing could be read from it.
+  Joining* const joining = std::get_if<Joining>(&work_);
+  PacketQueue heartbeats = joining ? std::move(joining->heartbeats) : PacketQueue{};
   work_ = std::make_unique<Standby>(context_, *replica_, std::nullopt, kept_.copies());
+  standby()->SetMissed(std::move(heartbeats));
 }
 
 // Reuse moves payloads from copy to copy, so any of them may have the only second copy of a message.

@@ -103,6 +103,8 @@ mailbox::Service Primary::service() {
 void Primary::OnPacket(const sctp::Datagram& datagram) {
   const bool answered = context_.steering.shadows() && sctp::IsLoneHeartbeat(datagram) &&
                         !IsOwn(datagram.route.local) && MateServes() && !IsMateCutOff();
+  // The peer would take the pause for the round trip, and be as slow to resend whatever it loses next.
+  if (!answered && context_.ReadsWhatWaited() && sctp::IsLoneHeartbeat(datagram)) return;
   Receive(datagram, answered ? sctp::Arrival::kAnsweredByStandby : sctp::Arrival::kDirect);
 }
 

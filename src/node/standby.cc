@@ -56,9 +56,7 @@ void Standby::OnPacket(const sctp::Datagram& datagram) {
   }
   // It may have waited here for seconds. The peer would take that for the round trip, return to this path, and be as
   // slow to resend whatever it then loses on it. Without an answer it only asks again, or resends and takes no sample.
-  // What has waited is behind us once we have read the answer to a probe that left after the pause.
-  const pair::Watch& watch = context_.watch;
-  if (watch.has_just_woken() && context_.reachability.proven_at() < watch.pause_ended_at() &&
+  if (context_.ReadsWhatWaited() &&
       (sctp::IsLoneHeartbeat(datagram) || sctp::HasNewData(replica_.associations, datagram)))
     return;
   if (evidence == sctp::Evidence::kPeer && ShouldDriveAway(datagram)) return;
@@ -96,7 +94,7 @@ Duration Standby::Take(const sctp::Datagram& datagram, bool kept) {
   if (!kept) Keep(datagram);
   const bool shadowing = context_.steering.shadows();
   if (!linked()) {
-    if (!shadowing && sctp::HasNewData(replica_.associations, datagram)) {
+    if (!shadowing && (sctp::HasNewData(replica_.associations, datagram) || sctp::IsLoneHeartbeat(datagram))) {
       KeepAsMissed(datagram);
       owes_missed_ = true;
     }
@@ -149,11 +147,18 @@ bool Standby::RelayMissed() {
   if (!owes_missed_ || !linked() || context_.membership.role() != pair::Role::kStandby) return false;
   for (int count = 0; count < kMissedPerTurn && !missed_.empty(); ++count, missed_.Pop()) {
     const sctp::Datagram datagram{missed_.front().route, missed_.front().packet};
-    if (!sctp::HasNewData(replica_.associations, datagram)) continue;
+    const bool is_young = missed_.front().arrived_at >= context_.watch.awake() - kLatestAnswer;
+    if (!sctp::HasNewData(replica_.associations, datagram) && !(is_young && ConfirmsUs(datagram))) continue;
     if (!context_.link.Offer(session_->connection, link::Relay{.datagram = datagram, .late = true})) return false;
     ++context_.counters.packets_relayed;
   }
   return owes_missed_ = !missed_.empty();
+}
+
+// The peer's first heartbeat to our address. It sends no DATA here before one has been answered (RFC 9260, 5.4).
+bool Standby::ConfirmsUs(const sctp::Datagram& datagram) const {
+  const sctp::Tcb* const tcb = sctp::AddresseeOf(replica_.associations, datagram);
+  return tcb && !tcb->steering.HasReached(context_.config.pair.side) && sctp::IsLoneHeartbeat(datagram);
 }
 
 bool Standby::linked() const {

@@ -35,6 +35,10 @@ class Standby {
   std::vector<Offender> offenders() const { return shares_.offenders(); }
   const std::optional<Session>& session() const { return session_; }
 
+  // Of a node that has just joined: the heartbeats that came before. A peer takes their wait for the round trip, and
+  // resends nothing that is younger than three times that.
+  static constexpr Duration kLatestAnswer = 200ms;
+  void SetMissed(PacketQueue heartbeats) { missed_ = std::move(heartbeats); }
   // Of a former primary: what its successor had not confirmed. Until that feeds us, we may have the only copy.
   void SetUnreplicated(Unreplicated unreplicated) { unreplicated_ = std::move(unreplicated); }
   // True once, when a WAL that this node wrote earlier is no longer needed. The primary has fed us, and we are whole.
@@ -70,6 +74,7 @@ class Standby {
   void KeepAsMissed(const sctp::Datagram& datagram) {
     missed_.Push(context_.watch.awake(), datagram, sctp::Arrival::kReplayed);
   }
+  bool ConfirmsUs(const sctp::Datagram& datagram) const;
   // From a packet's arrival until we have its facts, or from those until the primary has sent their output.
   Duration UsualLag() const;
   // Returns whether there is more to send at once.

@@ -1,4 +1,4 @@
-// Stalls of which the pair is the cause, and which are still open.
+// Stalls of which the pair is the cause.
 
 #include <gtest/gtest.h>
 
@@ -28,7 +28,7 @@ class Stalls : public ::testing::Test {
 };
 
 // journal/bug-pause-spoils-round-trips.md
-TEST_F(Stalls, KnownBugWokenPrimaryLeavesUnansweredAHeartbeatThatMayHaveWaited) {
+TEST_F(Stalls, WokenPrimaryLeavesUnansweredAHeartbeatThatMayHaveWaited) {
   pair.Form();
   const uint32_t tag = pair.Open(Side::kA).value();
   pair.RunFor(100ms);
@@ -59,7 +59,7 @@ TEST_F(Stalls, KnownBugSendsThatWaitedOnlyForThePeerLeaveWithoutAnotherCommit) {
 }
 
 // journal/bug-unconfirmed-survivor.md
-TEST_F(Stalls, KnownBugHeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
+TEST_F(Stalls, HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered) {
   pair.Form();
   pair.Kill(Side::kB);
   pair.RunFor(1s);

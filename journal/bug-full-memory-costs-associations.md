@@ -1,16 +1,25 @@
 # With `receive_memory` full for long, usrsctp peers abort
 
-Review: B70. Status: open.
+Review: B70. Status: partly mended.
 
-**How it shows.** Under a limit of 16 MB, an application that did not read for 27 s cost 357 of about 416 associations, the first after 6.8 s. No acknowledged message was lost.
-It happens with an application that reads too, if the queue for [loans](bug-unfinished-messages-lock-memory.md) is long. With a limit of 1 MiB, 1% loss and 120 messages of 1 MB, the peer aborted over 20 of 100 associations, the first after some 25 s. With 46 on 33 it aborted none.
+**How it showed.** Under a limit of 16 MB, an application that did not read for 27 s cost 376 of about 416 associations, the first after 8.6 s (`little-memory`). No acknowledged message was lost.
+It happens with an application that reads too, if the queue for [loans](bug-unfinished-messages-lock-memory.md) is long. With a limit of 1 MiB, 1% loss and 120 messages of 1 MB, the peer aborted over 20 of 100 associations.
 
-**Cause.** usrsctp aborts after ten timeouts of one chunk, however promptly each window probe is answered, although RFC 9260, 6.1 says that it should not. With short timers that is about a second. Only taking the probe prevents it, and we never renege,
-so each association costs a packet for every few timeouts. Any bound on memory is then a bound on time.
+**Cause.** A SACK that acknowledges nothing new does not clear usrsctp's error count, although RFC 9260, 6.1 says that it should. So it aborts after ten timeouts of one probe, and we took a whole packet at every fourth.
+Besides, earlier windows were honoured until the reserve was reached, so the probes had little room.
 
-**The attempt that failed.** Earlier windows are now honoured only for an eighth of the reserve, which leaves three eighths for probes alone ([the rules](../docs/sctp.md#when-memory-is-short)). The first abort moved to 8.6 s, and 372 associations were lost all the same.
-A power cut after 6 s without reading cost 24.
+**Fix.** While a window is closed for want of memory:
+- Each refused probe gets [a COOKIE ACK](bug-peer-never-resends.md), which does clear the count.
+- A lone probe is taken at its 24th send, and nothing with it. Where we may be missing every second copy, it is taken at the 12th that we see.
+- Earlier windows are void after 250 ms.
 
-**What is left to try.** Taking one chunk of a probe, and not its packet. Beyond that only the disk could hold the probes. Size `receive_memory` for the longest stop of the application.
+**Tests.** `RealUsrsctp.PeersOutlastHalfAMinuteWithoutMemory`, in which all 400 associations were lost before. `little-memory` now passes.
 
-**Tests.** `ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode` and `WaitingForALoan.KnownBugProbesAreStillTakenThoughTheQueueIsLong`.
+**Cost.** A packet for each refused probe. A stack that counts answered probes as errors, and ignores the COOKIE ACK, gives up at its own limit as soon as memory is short, where it used to last until the reserve was spent.
+
+**Still open.** usrsctp also aborts after 30 sends of one chunk, whatever it is told, and sends its next probe as soon as one is acknowledged. So each association costs a chunk in 24 timeouts, which is 2.9 s with carrier timers.
+Any bound on memory is then a bound on time, for any endpoint. A peer with several chunks outstanding still gets a packet in at every fourth probe, since Linux does not take our SACK for a sign of life then.
+Only the disk could hold more. Size `receive_memory` for the longest stop of the application.
+`ReassemblyMemory.KnownBugProbesAreStillTakenWhenAStoppedApplicationHasFilledTheNode` and `WaitingForALoan.KnownBugProbesAreStillTakenThoughTheQueueIsLong` show it.
+
+**Attempts that failed.** Keeping three eighths of the reserve for probes moved the first abort from 6.8 to 8.6 s. Taking every 12th probe, however many copies we saw, still lost all 400 associations of the test.

@@ -8,7 +8,7 @@ Review: new, found by `make promises`; akin to B73. Status: open.
 at a timeout it resends only what is older than three times that, whatever RTO.Max says. In the longest stall that we read, the peer sent no DATA for 9.5 s, though it had our SACKs and the answers to its heartbeats.
 
 In one run the peer resent five of its last seven chunks, and never the other two, while it was closing. They had been sent to a machine that was cut off, and were never acknowledged.
-We [cannot see a hole that nothing follows](forgotten-holes.md). Our SHUTDOWN would have given up and told the application, but each takeover began its count anew.
+That part [is mended](bug-peer-never-resends.md).
 
 **What is left to try.** Adoption, with which the dialled address answers within a moment. Nothing else was tried: the estimate is the peer's.
 

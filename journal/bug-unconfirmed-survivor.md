@@ -1,12 +1,22 @@
 # An association whose peer has not confirmed the survivor's address is aborted
 
-Review: B71 (its second half), and what B64 leaves. Status: open.
+Review: B71 (its second half), and what B64 leaves. Status: partly mended.
 
-**How it shows.** Plain multihoming, and a peer without ASCONF. An association opens while the standby is down, and the primary dies just after the standby is back. In two runs of such a drill, two of 60 associations were aborted by their peers each time.
+**How it shows.** Plain multihoming, and a peer without ASCONF. An association opens while the standby is down, and the primary dies just after the standby is back. In such a drill, one or two of 60 associations are aborted by their peers.
 
-**Cause.** In the capture, the peer's one heartbeat to the standby's address came a few milliseconds before the standby served. A peer sends DATA and SHUTDOWN only to addresses that its own heartbeat has confirmed (RFC 9260, 5.4).
-usrsctp did not ask again before it had used up its retransmissions on the dead address. The survivor's DATA and heartbeats reached it all the while, and changed nothing.
+**Cause.** A peer sends DATA and SHUTDOWN only to addresses that its own heartbeat has confirmed (RFC 9260, 5.4), and usrsctp asks about once a second. It can use up its retransmissions on the dead address before it asks again.
 
-**What is left to try.** Only the peer's heartbeat can confirm an address, so the remedy is adoption, which `hitless init` now chooses. The pair could also answer the heartbeats that a node heard while it was catching up.
+**Fix.**
+- A successor sends three COOKIE ACKs, 0.4 s apart, to a peer that has never written to it. Each [clears usrsctp's error count](bug-peer-never-resends.md), so the peer lasts until its next heartbeat.
+- A node that has just started keeps the peers' first heartbeats for 0.2 s, and has them answered once it is the standby.
 
-**Tests.** `Stalls.KnownBugHeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`. `test_drill_passes[unconfirmed-survivor-2]` shows the abort only if a handshake falls in that moment, so it is not run.
+**Tests.** `RealUsrsctp.PeerThatHasNotReachedTheSurvivorIsGivenTimeTo` and `Stalls.HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`.
+
+**Cost.** Three packets for each such association at a takeover.
+
+**Still open: a peer that closes in that second.** The drill still failed with three seeds of four, as it did before. In the four aborts that we read, the peer's last heartbeat had come 59 ms or more before the standby served. Its process needs about 26 ms for that.
+Three of the peers were closing, and the fourth fits that. A closing usrsctp sends no more heartbeats, so it never confirms the address, and it [aborts after five times RTO.Max](bug-closes-that-meet-a-dead-path.md) whatever it is sent.
+A plain endpoint whose second address had been down would fare the same. The remedy is adoption, which `hitless init` chooses.
+`test_drill_passes[unconfirmed-survivor-2]` shows it, but only by chance, so it is not run.
+
+**Considered, and not built.** A SHUTDOWN ACK unasked would end such a close. But we never hear the SHUTDOWN, so established peers would get it too, and may take it for a protocol violation.

@@ -42,7 +42,7 @@ before the peer's timer had fired. On a busy association the same mistake could 
 A peer that discards our SACKs may resend only a newer one, which kept the gap blocks hidden from the probation for good (`rollback`, 1 seed in 5,000). On probation they are therefore hidden for one period only.
 
 **What is left.** The one association of those 18 that we traced had forgotten its *last* chunks. We cannot see a hole
-that nothing follows. The peer's next message reveals it; in the drill there was none.
+that nothing follows, but [a COOKIE ACK now cures it unseen](bug-peer-never-resends.md).
 
 ## A wait that only looked like one: late answers to heartbeats
 

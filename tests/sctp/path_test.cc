@@ -110,6 +110,7 @@ TEST_F(Stranded, PeerThatIsSilentAfterItsCookieEchoGetsTheCookieAckByEveryPath) 
   gateway.Advance(1500ms);
   EXPECT_EQ(SourcesOfCookieAcks(), std::set({kSideA, kSideB}));
   peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(kCookieAck).size(), 1u) << "as for any peer that sends heartbeats and no DATA";
   gateway.Advance(5s);
   EXPECT_TRUE(SourcesOfCookieAcks().empty());
 }

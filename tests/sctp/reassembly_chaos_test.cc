@@ -147,14 +147,14 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReassemblyChaos, ::testing::Range(0, 8));
 
 class WaitingForALoan : public ManySenders {};
 
-// usrsctp aborts after ten timeouts of one chunk; see journal/bug-full-memory-costs-associations.md.
+// usrsctp aborts after 30 sends of one chunk; see journal/bug-full-memory-costs-associations.md.
 TEST_F(WaitingForALoan, KnownBugProbesAreStillTakenThoughTheQueueIsLong) {
   gateway.config.receive_memory = kMiB;
   loss = 20;
   for (int count = 0; count < 60; ++count) AddSender(0);
   while (!Finished()) {
     Round();
-    ASSERT_LE(most_timeouts, 10);
+    ASSERT_LT(most_timeouts, 30);
   }
 }
 

@@ -22,7 +22,7 @@ TEST_F(Takeover, SurvivorSacksUnpromptedAndRepeatsItself) {
   EXPECT_EQ(peer.Take(), Lines{"SACK 1 3-3"});
   EXPECT_EQ(peer.taken[0].route.local, kSideB);
   gateway.Advance(1500ms);
-  EXPECT_EQ(peer.Take(), Lines(2, "SACK 1 3-3"));
+  EXPECT_EQ(peer.Take(), (Lines{"SACK 1 3-3", "COOKIE-ACK", "COOKIE-ACK", "SACK 1 3-3", "COOKIE-ACK"}));
   peer.Send(peer.Data(2, "x"));
   gateway.Advance(20s);
   EXPECT_EQ(peer.Take(), Lines{"SACK 3"});
@@ -37,6 +37,7 @@ TEST_F(Takeover, PeerThatMayNeverHaveHadItsCookieAckGetsOneUntilItShowsOtherwise
   EXPECT_EQ(peer.Take(kCookieAck), Lines{"COOKIE-ACK"});
   peer.route.local = kSideB;
   peer.Send(peer.Heartbeat());
+  EXPECT_EQ(peer.Take(), (Lines{"HEARTBEAT-ACK", "COOKIE-ACK"}));
   gateway.Advance(1500ms);
   EXPECT_EQ(peer.Take(kCookieAck), Lines{});
 }

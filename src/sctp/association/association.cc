@@ -26,6 +26,7 @@ void Association::Resume(Wakening wakening) {
   repeats_left_ = is_quiet ? 2 : 3;
   repeat_at_ = kLongAgo;
   if (context_.startup.missed_no_packets) sender_.InheritWindow();
+  if (!context_.startup.missed_no_packets) reassurance_.BeginRepeats(context_);
   // These SACKs would be half of the packets of a takeover.
   if (in_backlog && takes_data() && context_.YieldsToBacklog()) receiver_.PostponeSack();
 }
@@ -51,6 +52,11 @@ void Association::Probe(Side from) {
 // discards the chunk (RFC 9260, 5.2.5).
 bool Association::MayLackCookieAck(Side from) const {
   return !tcb_.steering.HasReached(from) && HasCarriedNothing(tcb_);
+}
+
+// The chunk must lead its packet (RFC 9260, 5.1).
+void Association::Reassure() {
+  Bundler(context_, tcb_).AddChunk(paths_.RouteOf(receiver_.reply_path()), wire::ChunkType::kCookieAck);
 }
 
 void Association::FlushReceiver(Bundler& bundler) {
@@ -89,6 +95,8 @@ Outcome Association::FlushWithUpkeep() {
     if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
   }
   if (!paths_.peer_unreachable()) {
+    const bool has_refused = receiver_.PollRefusal();
+    if (reassurance_.Poll(context_, tcb_) || has_refused) Reassure();
     // Control chunks precede DATA (RFC 9260, 6.10), and Set-Primary precedes the SACK that may release new DATA.
     Bundler bundler(context_, tcb_);
     if (resuming && takes_data() && MayLackCookieAck(context_.config.side)) {
@@ -113,8 +121,8 @@ Instant Association::deadline() const {
 }
 
 Instant Association::UpkeepDeadline() const {
-  return std::min({closer_.deadline(), repeat_at_, steers() ? steerer_.deadline() : kNever,
-                   sends_heartbeats() ? heartbeats_.deadline() : kNever});
+  return std::min({closer_.deadline(), reassurance_.deadline(context_), repeat_at_,
+                   steers() ? steerer_.deadline() : kNever, sends_heartbeats() ? heartbeats_.deadline() : kNever});
 }
 
 }  // namespace hitless::sctp

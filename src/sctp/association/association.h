@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sctp/association/closer.h"
+#include "sctp/association/reassurance.h"
 #include "sctp/multihoming/heartbeats.h"
 #include "sctp/multihoming/steerer.h"
 #include "sctp/receiving/inbound_probation.h"
@@ -99,6 +100,7 @@ class Association {
   void RepeatResumption();
   void ExpireTimers();
   bool MayLackCookieAck(Side from) const;
+  void Reassure();
   void FlushReceiver(Bundler& bundler);
   bool takes_data() const { return tcb_.state <= State::kShutdownSent; }
   // After our SHUTDOWN ACK the peer may have forgotten us, and would abort anything but that chunk.
@@ -122,11 +124,12 @@ class Association {
   Sender sender_;
   Heartbeats heartbeats_;
   Steerer steerer_;
-  Closer closer_;
+  [[no_unique_address]] Closer closer_;  // The next three fit in its padding.
+  Reassurance reassurance_;
+  uint8_t repeats_left_ = 0;
+  bool peer_repeats_ = false;                    // DATA, since our SHUTDOWN
   std::unique_ptr<InboundProbation> probation_;  // until its verdict
   Instant repeat_at_ = kNever;
-  uint8_t repeats_left_ = 0;
-  bool peer_repeats_ = false;  // DATA, since our SHUTDOWN
 };
 
 }  // namespace hitless::sctp

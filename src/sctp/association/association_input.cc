@@ -144,6 +144,7 @@ void Association::OnHeartbeat(const wire::Chunk& chunk, Reading& reading) {
   }
   reading.replies.AddChunk(reading.incoming.route, ChunkType::kHeartbeatAck, chunk.value());
   sender_.OnPeerHeartbeat();
+  if (reading.incoming.chunks.has_just_one()) reassurance_.OnHeartbeat(receiver_.last_data_at(), context_.now);
   Path* const path = paths_.Find(reading.incoming.route.local, reading.incoming.route.remote);
   if (path && path->errors > 0) paths_.Suspect(*path, Path::Suspicion::kWorthAsking);
 }

@@ -73,6 +73,7 @@ bool Association::CanSkipFlush() { return IsSteady() && sender_.has_sent_all() &
 
 Outcome Association::FlushSteady() {
   if (Outcome outcome = receiver_.TakeKeptProbe()) return outcome;
+  if (receiver_.PollRefusal()) Reassure();
   Bundler bundler(context_, tcb_);
   receiver_.Flush(bundler, sender_.has_unsent());
   more_to_send_ = sender_.Flush(bundler);

@@ -18,6 +18,7 @@ class ReplyPath {
     return came_.destination == source && came_.local < tcb.local_addresses.size() &&
            tcb.local_addresses[came_.local] == incoming.route.local && came_through_mate_ == incoming.through_mate();
   }
+  uint8_t came_to() const { return came_.local; }  // the index of our address
   const Path& Choose(const Paths& paths, Instant now) const;
   // The same, for a SACK that is about to be sent.
   const Path& Take(const Paths& paths, Instant now);

@@ -54,7 +54,10 @@ bool ReceiveWindow::IsClogged() const {
 uint32_t ReceiveWindow::Advertise() {
   if (NeedsLoan()) AskForLoan();
   advertised_ = IsShut() ? 0 : static_cast<uint32_t>(Room());
-  credit_ = std::max(credit_, advertised_);
+  credit_ends_at_ =
+      advertised_ == 0 && IsStarved() ? std::min(credit_ends_at_, context_.now + kCreditWhenStarved) : kNever;
+  credit_ = credit_ends_at_ <= context_.now ? 0 : std::max(credit_, advertised_);
+  if (advertised_ > 0) refused_ahead_ = 0;
   context_.narrow_windows -= std::exchange(narrow_, advertised_ < tcb_.group.receive_window / 2);
   context_.narrow_windows += narrow_;
   return static_cast<uint32_t>(std::min<size_t>(advertised_, context_.window_limit));
@@ -73,7 +76,25 @@ bool ReceiveWindow::SpendCredit(size_t size) {
   return true;
 }
 
-bool ReceiveWindow::Admit(Tsn tsn, size_t size) {
+// Of each refused packet, one chunk is the next in line. Now and then, that whole packet is let in. Without memory a
+// lone chunk waits longer, and nothing follows it in. Linux takes a SACK for a sign of life only if it is alone.
+bool ReceiveWindow::AdmitProbe(Tsn tsn, bool may_have_missed_a_copy) {
+  const auto ahead = static_cast<uint16_t>(tsn - tcb_.inbound.received.highest().next());
+  refused_ahead_ = std::max(refused_ahead_, ahead);
+  if (ahead > 0) return false;
+  const bool sparing = refused_ahead_ == 0 && IsStarved();
+  copies_ += sparing && !may_have_missed_a_copy ? 1 : 2;
+  if (copies_ < (sparing ? kCopiesWhenStarved : kCopiesPerProbe)) {
+    has_refused_ = IsStarved();
+    return false;
+  }
+  ++context_.counters.window_probes_accepted;
+  copies_ = 0;
+  credit_ = sparing ? 0 : static_cast<uint32_t>(tcb_.max_fragment_size());
+  return true;
+}
+
+bool ReceiveWindow::Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy) {
   const ReceivedTsns& received = tcb_.inbound.received;
   const bool fills_hole = tsn < received.highest();
   if (loan_ && loan_->Covers(size) && tsn == received.cumulative().next()) {
@@ -84,18 +105,14 @@ bool ReceiveWindow::Admit(Tsn tsn, size_t size) {
   const Level found = level();
   if (found == Level::kSpent) {
     credit_ = 0;  // To take what follows this chunk would make a hole.
+    has_refused_ = true;
     AskForLoan();
     return false;
   }
   const bool tight = found == Level::kTight;
   if (tight) credit_ = std::min(credit_, static_cast<uint32_t>(tcb_.max_fragment_size()));
-  if (credit_ == 0 && !fills_hole && (tight || Room() == 0)) {
-    // Of each refused packet, one chunk is the next in line. Now and then, that whole packet is let in.
-    if (tsn != received.highest().next() || ++refusals_ < kRefusalsPerProbe) return false;
-    ++context_.counters.window_probes_accepted;
-    refusals_ = 0;
-    credit_ = static_cast<uint32_t>(tcb_.max_fragment_size());
-  }
+  if (credit_ == 0 && !fills_hole && (tight || Room() == 0) && !AdmitProbe(tsn, may_have_missed_a_copy)) return false;
+  if (refused_ahead_ > 0 && !fills_hole) --refused_ahead_;
   if (loan_) loan_->OnPaidFor(size);
   credit_ = static_cast<uint32_t>(Remainder(credit_, size));
   return true;

@@ -20,7 +20,7 @@ class ReceiveWindow {
   bool DeservesUpdate() const;
 
   // Whether to take a chunk that is new.
-  bool Admit(Tsn tsn, size_t size);
+  bool Admit(Tsn tsn, size_t size, bool may_have_missed_a_copy);
   // The same for one that fills no hole, if the window that we advertised has room for it. It does nothing otherwise.
   bool SpendCredit(size_t size);
   // After the chunk that was admitted has been held or delivered.
@@ -33,11 +33,17 @@ class ReceiveWindow {
   }
   // The peer has filled all that we will ever hold with chunks that make no message, so reading cannot help.
   bool IsClogged() const;
+  // Whether a chunk has been refused for want of memory. The peer then needs Reassurance.
+  bool PollRefusal() { return std::exchange(has_refused_, false); }
 
  private:
   // However promptly we refuse a chunk, usrsctp may count each timeout towards Association.Max.Retrans, which is
   // usually 10 (RFC 9260, 16). While one machine is down, every second probe goes there and we never see it.
-  static constexpr uint8_t kRefusalsPerProbe = 4;
+  static constexpr uint8_t kCopiesPerProbe = 8;
+  // Reassurance clears that count. What remains is usrsctp's limit of 30 sends of one chunk.
+  static constexpr uint8_t kCopiesWhenStarved = 24;
+  // By then the peer knows that the window has closed, and what it sends is a probe.
+  static constexpr Duration kCreditWhenStarved = 250ms;
 
   using Level = ReceiveMemory::Level;
 
@@ -47,6 +53,9 @@ class ReceiveWindow {
   size_t Ceiling() const;
   Level level() const;
   bool IsShut() const { return !has_loan() && level() != Level::kOrdinary; }
+  // The window is closed for want of memory, and not because this association has filled it.
+  bool IsStarved() const { return IsShut() || (Room() == 0 && OwnRoom() > 0); }
+  bool AdmitProbe(Tsn tsn, bool may_have_missed_a_copy);
   bool NeedsLoan() const;
   void AskForLoan();
 
@@ -54,13 +63,16 @@ class ReceiveWindow {
   const Tcb& tcb_;
   std::unique_ptr<ReceiveMemory::Loan> loan_;
   uint32_t advertised_ = 0;
-  bool narrow_ = false;
   // What is left of the most generous window that we have advertised. The window itself can shrink faster than the
   // peer expects, through our own bookkeeping or when a large message completes, but we keep our word
   // until memory is tight.
   uint32_t credit_ = 0;
   // Starts high, because a predecessor's refusals are not known.
-  uint8_t refusals_ = kRefusalsPerProbe;
+  uint8_t copies_ = kCopiesWhenStarved;  // of the probe, that the peer may have sent
+  uint16_t refused_ahead_ = 0;           // how far the peer has sent beyond the next in line
+  bool narrow_ = false;
+  bool has_refused_ = false;
+  Instant credit_ends_at_ = kNever;
 };
 
 }  // namespace hitless::sctp

@@ -24,6 +24,7 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
   }
 
   const bool duplicate = received.Contains(tsn);
+  const uint8_t last_came_to = reply_path_.came_to();
   reply_path_.OnData(paths_, incoming, duplicate, context_.now);
   if (duplicate) {
     if (incoming.may_be_a_copy()) return std::nullopt;  // The peer sent it only once.
@@ -39,7 +40,10 @@ Outcome Receiver::OnData(const wire::Data& data, const Incoming& incoming, Bundl
     bundler.AddCause(paths_.RouteOf(reply_path()), wire::ChunkType::kError, wire::CauseCode::kInvalidStream, stream);
     return std::nullopt;
   }
-  return Take(tsn, data);
+  // A peer sends its copies to our addresses in turn.
+  const size_t addresses = tcb_.local_addresses.size();
+  const bool sees_all = addresses == 1 || (addresses == 2 && reply_path_.came_to() != last_came_to);
+  return Take(tsn, data, !sees_all);
 }
 
 bool Receiver::TakeIfNextMessage(const wire::Data& data) {
@@ -56,9 +60,9 @@ bool Receiver::TakeIfNextMessage(const wire::Data& data) {
   return true;
 }
 
-Outcome Receiver::Take(Tsn tsn, const wire::Data& data) {
+Outcome Receiver::Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy) {
   const ReceivedTsns& received = tcb_.inbound.received;
-  if (received.CanAdd(tsn) && window_.Admit(tsn, data.payload.size())) {
+  if (received.CanAdd(tsn) && window_.Admit(tsn, data.payload.size(), may_have_missed_a_copy)) {
     bytes_since_sack_ += data.payload.size();
     context_.work += work::kChunkTaken;
     if (Outcome outcome = Reassembler(context_, tcb_).Accept(tsn, data)) return outcome;
@@ -83,7 +87,7 @@ Outcome Receiver::TakeKeptProbe() {
   if (probe->data.tsn != Wrap(next)) return std::nullopt;
   sack_due_ = true;
   hole_watch_.OnOutOfOrder(next);
-  return Take(next, probe->data);
+  return Take(next, probe->data, /*may_have_missed_a_copy=*/false);
 }
 
 void Receiver::OnPacketEnd(Bundler& bundler) {

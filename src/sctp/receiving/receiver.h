@@ -45,6 +45,8 @@ class Receiver {
   const Path& reply_path() const { return reply_path_.Choose(paths_, context_.now); }
   void SetOnProbation(bool on_probation) { hole_watch_.SetOnProbation(on_probation); }
   bool holds_peer_back() const { return window_.closed(); }
+  Instant last_data_at() const { return delay_.last_packet_at(); }
+  bool PollRefusal() { return window_.PollRefusal(); }
   bool hides_gaps() const { return hole_watch_.hides_gaps(); }
   // Whether Flush would do nothing before the deadlines, if no DATA followed.
   bool CanSkipFlush();
@@ -61,7 +63,7 @@ class Receiver {
     Payload bytes;
   };
 
-  Outcome Take(Tsn tsn, const wire::Data& data);
+  Outcome Take(Tsn tsn, const wire::Data& data, bool may_have_missed_a_copy);
   void WriteSack(Bundler& bundler);
   bool IsSackRoutine() const;
   bool LetsPeerGoOn() const;  // without a SACK

@@ -30,6 +30,7 @@ class SackDelay {
     deadline_ = now + kDelay;
     postponed_ = true;
   }
+  Instant last_packet_at() const { return last_packet_at_; }
   bool postponed() const { return postponed_; }
   void OnSackSent() {
     deadline_ = kNever;

@@ -1,0 +1,1 @@
+hitless_unit_tests(sctp_usrsctp sctp_test_support usrsctp)

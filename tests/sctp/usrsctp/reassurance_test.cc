@@ -1,0 +1,175 @@
+// The engine against the real usrsctp, in the states in which that stalls or gives up.
+
+#include "real_peer.h"
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+bool Has(ByteView packet, wire::ChunkType type) { return wire::Packet::Parse(packet)->chunks.Find(type).has_value(); }
+
+class RealUsrsctp : public ::testing::Test {
+ protected:
+  static constexpr Duration kStep = 10ms;
+  static constexpr uint16_t kFirstPort = 6000;
+  static constexpr size_t kHosts = 8;
+  using Filter = std::function<bool(const Bytes&)>;
+
+  static Filter Only(wire::ChunkType type) {
+    return [type](const Bytes& packet) { return Has(packet, type); };
+  }
+  RealPeer& AddPeer() { return peers.emplace_back(static_cast<uint16_t>(kFirstPort + peers.size())); }
+  size_t received() const { return gateway.inbox().messages.size(); }
+  size_t open() const { return std::ranges::count_if(peers, &RealPeer::is_open); }
+
+  void Exchange() {
+    do {
+      for (size_t index = 0; index < peers.size(); ++index) {
+        if (peers[index].sent.empty()) continue;
+        const Route route{dialled, Ip("198.51.100." + std::to_string(1 + index % kHosts)), 9899, Transport::kUdp};
+        for (const Bytes& packet : std::exchange(peers[index].sent, {})) {
+          if (!loses_inbound || !loses_inbound(packet)) gateway.Receive(route, packet);
+        }
+      }
+      gateway.Flush();
+      for (const SentPacket& packet : std::exchange(gateway.sent, {})) {
+        if (loses_outbound && loses_outbound(packet.bytes)) continue;
+        peers.at(wire::CommonHeader::Read(packet.bytes).destination_port - kFirstPort).Receive(packet.bytes);
+      }
+    } while (std::ranges::any_of(peers, [](const RealPeer& peer) { return !peer.sent.empty(); }));
+  }
+
+  void Run(Duration duration) {
+    for (Exchange(); duration > 0s; duration -= kStep) {
+      RealPeer::PassTime(kStep);
+      gateway.Advance(kStep);
+      Exchange();
+    }
+  }
+
+  // The peer takes the whole handshake for a round trip, so its first timeouts find every chunk too young to resend.
+  // One race has made it miscount its running timers, so it starts no other. Its congestion window is full.
+  size_t MakePeerLoseItsTimer() {
+    RealPeer& peer = AddPeer();
+    loses_inbound = Only(kInit);
+    Run(200ms);
+    loses_inbound = Only(kData);
+    Run(100ms);
+    peer.Send(100);
+    peer.SendWhileItsTimerFires(3000);
+    for (int count = 0; count < 20; ++count) peer.Send(500);
+    Run(200ms);
+    loses_inbound = nullptr;
+    return 22;
+  }
+
+  // One timeout marks all chunks, and resends the first. A late answer then lengthens the round trip, and the next
+  // timeout leaves the others out of its count.
+  size_t MakePeerForgetItsLastChunks() {
+    RealPeer& peer = AddPeer();
+    Run(100ms);
+    Bytes answer;
+    loses_outbound = [&](const Bytes& packet) { return Has(packet, kHeartbeatAck) && !(answer = packet).empty(); };
+    while (answer.empty()) Run(kStep);
+    loses_outbound = nullptr;
+    Run(300ms);
+    for (int count = 0; count < 4; ++count) peer.Send(1000);
+    peer.sent.clear();
+    std::deque<Bytes> resent;
+    loses_inbound = [&](const Bytes& packet) { return Has(packet, kData) && !resent.emplace_back(packet).empty(); };
+    Run(RealPeer::kTimeout + kStep);
+    peer.Receive(answer);
+    Run(RealPeer::kTimeout);
+    loses_inbound = nullptr;
+    peer.sent = resent;
+    return 4;
+  }
+
+  Gateway gateway{ListeningConfig()};
+  IpAddress dialled = kSideA;
+  std::deque<RealPeer> peers;
+  Filter loses_inbound;
+  Filter loses_outbound;
+};
+
+TEST_F(RealUsrsctp, PeerThatHasLostItsTimerSendsAgain) {
+  const size_t messages = MakePeerLoseItsTimer();
+  Run(2500ms);
+  EXPECT_EQ(received(), messages);
+}
+
+TEST_F(RealUsrsctp, PeerThatHasForgottenItsLastChunksSendsThemAgain) {
+  const size_t messages = MakePeerForgetItsLastChunks();
+  Run(2500ms);
+  EXPECT_EQ(received(), messages);
+}
+
+// These two show that the states above are reached, and that nothing else gets the peer out of them.
+TEST_F(RealUsrsctp, LostTimerStaysLostWithoutACookieAck) {
+  MakePeerLoseItsTimer();
+  loses_outbound = Only(kCookieAck);
+  for (int second = 0; second < 60; ++second, Run(1s)) peers[0].Send(100);
+  EXPECT_EQ(received(), 0u);
+  EXPECT_EQ(open(), 1u);
+}
+
+TEST_F(RealUsrsctp, LastChunksStayForgottenWithoutACookieAck) {
+  const size_t messages = MakePeerForgetItsLastChunks();
+  loses_outbound = Only(kCookieAck);
+  Run(60s);
+  EXPECT_LT(received(), messages);
+  EXPECT_EQ(open(), 1u);
+}
+
+// The scenario `little-memory`, but all peers have carrier timers. They know of one path, so the gateway names no
+// other.
+TEST_F(RealUsrsctp, PeersOutlastHalfAMinuteWithoutMemory) {
+  gateway.config.receive_memory = 16'000'000;
+  gateway.config.addresses[1].clear();
+  for (int count = 0; count < 400; ++count) AddPeer();
+  Run(100ms);
+  gateway.StopReading();
+  size_t messages = 0;
+  for (int round = 0; round < 300; ++round, Run(100ms)) {
+    if (round >= 60) continue;
+    for (RealPeer& peer : peers) messages += peer.Send(400) + peer.Send(400);
+  }
+  EXPECT_EQ(open(), peers.size());
+  gateway.ResumeReading();
+  Run(3s);
+  EXPECT_EQ(received(), messages);
+}
+
+// It stands for one that goes on writing to the dead address, since it has not confirmed the other yet.
+TEST_F(RealUsrsctp, PeerThatHasNotReachedTheSurvivorIsGivenTimeTo) {
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  peer.Send(100);
+  Run(100ms);
+  gateway.HandOver({.has_predecessor = true});
+  loses_inbound = [](const Bytes&) { return true; };
+  peer.Send(100);
+  Run(2s);
+  dialled = kSideB;
+  loses_inbound = nullptr;
+  Run(200ms);
+  EXPECT_EQ(open(), 1u);
+  EXPECT_EQ(received(), 2u);
+}
+
+// Its T5-shutdown-guard (RFC 9260, 9.2) runs out. No endpoint that needs longer to finish sending could do better.
+TEST_F(RealUsrsctp, ClosingPeerAbortsAfterFiveTimeoutsThoughItHearsFromUs) {
+  RealPeer& peer = AddPeer();
+  Run(100ms);
+  loses_inbound = Only(kShutdown);
+  peer.Shutdown();
+  for (int count = 0; count < 5 * RealPeer::kTimeout / kStep - 1; ++count, Run(kStep)) {
+    gateway.Send(gateway.inbox().ups.at(0).id, Text("more"));
+  }
+  EXPECT_EQ(open(), 1u);
+  Run(2 * kStep);
+  EXPECT_EQ(open(), 0u);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -81,6 +81,7 @@ int main(int argc, const char** argv) {
     const size_t count = hitless_receive(client, 256, 0);
     for (size_t i = 0; i < count; ++i) Handle(client, hitless_event_at(client, i));
   }
+  hitless_commit(client, NULL, 0, NULL, 0, 1000, NULL); /* The last batch is dealt with. */
   hitless_finish(client, 1000);
   hitless_close(client);
   return 0;

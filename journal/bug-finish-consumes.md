@@ -5,7 +5,7 @@ Review: B32. Status: mended.
 
 **Cause.** `Finish` was a plain `Commit`, in every mode.
 
-**Fix.** It commits only with `auto_commit`. Otherwise it waits for the last ticket. The decision is in the core.
+**Fix.** It consumes nothing, and waits for the last ticket. At first it still committed with `auto_commit`.
 
 **Test.** `tests/mailbox/finish_test.cc`, and `test_finish_leaves_the_events_that_are_being_kept`.
 

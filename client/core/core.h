@@ -37,7 +37,6 @@ class Core {
   Result Close(Association association, bool abort);
   Result Order(const sctp::Order& order);
   Result Mark();
-  Result Finish();                         // the ticket to wait for
   Status Acceptance(Ticket ticket) const;  // kTimedOut while it is open
 
   Status ReadSpool(std::vector<Event>& events, size_t limit) { return spools_.Read(events, limit); }  // appends

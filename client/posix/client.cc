@@ -141,7 +141,7 @@ class ThreadedClient : public Client {
 
   Status Finish(Duration timeout) override {
     const auto deadline = After(timeout);
-    const Result last = Request(timeout, [&] { return core_.Finish(); });
+    const Result last = Mark(timeout);
     return last ? AwaitAcceptance(last.ticket, deadline - SteadyClock::now()) : last.status;
   }
 

@@ -1,5 +1,6 @@
 """No signal, exception or exit consumes what a Python application has not had."""
 
+import ctypes
 import signal
 import threading
 
@@ -64,11 +65,13 @@ def test_nothing_consumes_the_batch_of_an_interrupted_receive(near, peer, attach
 
 
 @pytest.mark.parametrize("broken_off", [False, True])
-def test_finish_consumes_a_batch_unless_its_loop_was_broken_off(near, peer, attach, application, broken_off):
+def test_a_polite_exit_neither_loses_nor_repeats(near, peer, attach, application, broken_off):
     peer.send(b"first")
     for _ in application.client.receive():
         if broken_off:
             break
+    else:
+        application.client.commit()
     application.client.finish(TIMEOUT_S)
     application.client.close()
     peer.send(b"second")
@@ -103,13 +106,21 @@ def break_off_a_loop_over_a_copy(client):
     client.finish(TIMEOUT_S)
 
 
+def stop_in_the_native_finish(client):
+    """It is that of C and C++."""
+    client.receive()
+    finish = hitless.native._function("finish", ctypes.c_int, ctypes.c_void_p, ctypes.c_int)
+    assert finish(client._handle, round(TIMEOUT_S * 1000)) == hitless.native.OK
+
+
 @pytest.mark.parametrize(
     "stop",
     [
         stop_before_the_loop,
         stop_in_a_loop_over_a_copy,
         stop_after_an_inner_loop,
-        pytest.param(break_off_a_loop_over_a_copy, marks=pytest.mark.xfail(reason="bug-interrupted-receive.md")),
+        break_off_a_loop_over_a_copy,
+        stop_in_the_native_finish,
     ],
 )
 def test_finish_leaves_a_batch_that_may_not_have_been_dealt_with(near, peer, attach, application, stop):

@@ -7,14 +7,15 @@ namespace {
 
 class Leaving : public Site {
  protected:
-  // An instance receives two messages, one at a time, waits for that ticket and exits. Returns what the next one gets.
-  Lines SuccessorOf(client::Options options, client::Result (client::Core::*last_call)()) {
+  // An instance receives two messages, one at a time, waits as Finish does and exits. Returns what the next one gets.
+  Lines SuccessorOf(client::Options options, bool commits) {
     const AssociationId id = a().replica->Open();
     for (const char* text : {"one", "two"}) a().replica->Arrive(id, text);
     Application& first = StartOwner(options);
     first.Receive(2);
     EXPECT_THAT(first.Receive(1), ElementsAre("two"));
-    const client::Result last = (first.core.*last_call)();
+    EXPECT_TRUE(!commits || first.core.Commit({}, std::nullopt));
+    const client::Result last = first.core.Mark();
     while (first.core.Acceptance(last.ticket) == client::Status::kTimedOut) Run(1ms);
     EXPECT_EQ(first.core.Acceptance(last.ticket), client::Status::kOk);
     Kill(first);
@@ -22,20 +23,20 @@ class Leaving : public Site {
   }
 };
 
-TEST_F(Leaving, FinishConsumesTheLastBatchWithAutoCommit) {
-  EXPECT_THAT(SuccessorOf({}, &client::Core::Finish), IsEmpty());
+TEST_F(Leaving, CommitConsumesTheLastBatchWithAutoCommit) {
+  EXPECT_THAT(SuccessorOf({}, /*commits=*/true), IsEmpty());
 }
 
 TEST_F(Leaving, FinishConsumesNothingWithout) {
-  EXPECT_THAT(SuccessorOf({.auto_commit = false}, &client::Core::Finish), ::testing::SizeIs(3));
+  EXPECT_THAT(SuccessorOf({.auto_commit = false}, /*commits=*/false), ::testing::SizeIs(3));
 }
 
 TEST_F(Leaving, FinishLeavesWhatAWorkerIsKeeping) {
-  EXPECT_THAT(SuccessorOf({.worker = true}, &client::Core::Finish), ::testing::SizeIs(3));
+  EXPECT_THAT(SuccessorOf({.worker = true}, /*commits=*/false), ::testing::SizeIs(3));
 }
 
 TEST_F(Leaving, MarkWaitsForWhatReceiveHasCommittedAndLeavesTheLastBatch) {
-  EXPECT_THAT(SuccessorOf({}, &client::Core::Mark), ElementsAre("two (seen?)"));
+  EXPECT_THAT(SuccessorOf({}, /*commits=*/false), ElementsAre("two (seen?)"));
 }
 
 }  // namespace

@@ -61,8 +61,8 @@ class Client {
   virtual Status AwaitAcceptance(Ticket ticket, std::chrono::nanoseconds timeout = kForever) = 0;
   // Consumes nothing. Its ticket is accepted once all earlier requests are, and all that Receive has committed.
   virtual Result Mark(std::chrono::nanoseconds timeout = {}) = 0;
-  // Waits until all earlier requests are accepted. With auto_commit it first commits the last batch, as the next
-  // Receive would have: if you have not dealt with all of that, wait for a Mark instead. Without, it consumes nothing.
+  // Waits for a Mark, and so consumes nothing, with auto_commit too: only the caller knows whether it has dealt with
+  // all of the last batch. If it has, it calls Commit first. If not, the next instance gets that batch.
   virtual Status Finish(std::chrono::nanoseconds timeout) = 0;
 
   // After Spooled. Replaces `events` by the spool's next ones, and returns kOk if there are any: for each association

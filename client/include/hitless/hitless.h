@@ -212,6 +212,7 @@ hitless_status hitless_hold_dial(hitless_client* client, const char* address, ui
                                  uint64_t* ticket);
 hitless_status hitless_await_acceptance(hitless_client* client, uint64_t ticket, int timeout_ms);
 hitless_status hitless_mark(hitless_client* client, int timeout_ms, uint64_t* ticket);
+/* Consumes nothing. Commit the last batch first, if all of it is dealt with. */
 hitless_status hitless_finish(hitless_client* client, int timeout_ms);
 
 /* Reads at most `limit` events of the spool, for hitless_event_at, and writes how many to `count`. They take the place

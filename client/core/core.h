@@ -68,6 +68,7 @@ class Core {
   Random& random_;
   mailbox::WorkerId worker_;
   Inbox inbox_;
+  EarlierSends earlier_{inbox_};
   PairChoice pair_;
   Outage outage_;
   std::vector<Link> links_;

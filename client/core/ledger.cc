@@ -98,13 +98,19 @@ void Ledger::OnEnded(AssociationId id) {
 void Ledger::Forget(AssociationId id, RequestNumber number) { entries_[id].unconfirmed.Remove(number); }
 
 void Ledger::OnSendFailed(const mailbox::SendFailed& failed) {
+  const auto& [number, context, message] = failed.send;
+  earlier_.OnSendFailed(failed.association, number);
   const auto found = entries_.find(failed.association);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  const RequestNumber number = failed.send.number;
   if (number <= entry.last_inherited) entry.last_failed = number;
 
-  entry.unconfirmed.Remove(number);
+  if (entry.unconfirmed.Remove(number)) {
+    earlier_.Add(failed.association, number,
+                 {failed.association.value, message.payload.view(), message.stream, message.payload_protocol,
+                  message.unordered, context},
+                 /*told=*/true);
+  }
   Recount(failed.association, entry);
   if (entry.state == State::kEnded && entry.unconfirmed.empty()) entries_.erase(found);
 }
@@ -143,17 +149,26 @@ void Ledger::Recount(AssociationId id, Entry& entry) {
   if (has_room && std::exchange(entry.refused, false)) inbox_.NoteWritable(id.value);
 }
 
-void Ledger::ReportAllFailed(bool with_downs) {
+void Ledger::OnDeposed() {
+  earlier_.OnDeposed();
+  for (auto& named : std::exchange(entries_, {})) {
+    named.second.unconfirmed.ForEach(
+        [&](RequestNumber number, const Outgoing& send) { earlier_.Add(named.first, number, send, /*told=*/false); });
+  }
+}
+
+void Ledger::ReportAllFailed() {
+  earlier_.ReturnAll();
   std::vector<AssociationId> ids;
   for (const auto& [id, entry] : entries_) ids.push_back(id);
   std::sort(ids.begin(), ids.end());
 
   for (const AssociationId id : ids) {
     Entry& entry = entries_[id];
-    std::exchange(entry.unconfirmed, {}).ForEach([&](const Outgoing& send) {
+    std::exchange(entry.unconfirmed, {}).ForEach([&](RequestNumber, const Outgoing& send) {
       inbox_.PushOwn({SendFailed{ToMessage(id, send), send.context, SendOutcome::kUnknown}});
     });
-    if (with_downs && IsUp(id)) {
+    if (IsUp(id)) {
       inbox_.PushOwn({Down{id.value, CloseReason::kGatewayFailed, /*inbound_may_be_missing=*/true,
                            /*sends_may_be_missing=*/entry.last_failed < entry.last_inherited}});
     }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "core/convert.h"
+#include "core/earlier_sends.h"
 #include "core/inbox.h"
 #include "core/peer_budgets.h"
 #include "core/unconfirmed_sends.h"
@@ -13,7 +14,7 @@ namespace hitless::client {
 // the back-pressure, and the failure notices if the gateway loses its state.
 class Ledger {
  public:
-  explicit Ledger(Inbox& inbox) : inbox_(inbox) {}
+  Ledger(Inbox& inbox, EarlierSends& earlier) : inbox_(inbox), earlier_(earlier) {}
 
   // Whether the association can be asked to send this. After kQueueFull the inbox hears when there is room.
   Status Admit(const Outgoing& outgoing);
@@ -35,7 +36,9 @@ class Ledger {
   void OnDown(const mailbox::Down& down);
 
   // Issues the notices for everything on record, and forgets it.
-  void ReportAllFailed(bool with_downs);
+  void ReportAllFailed();
+  // Passes its sends to the earlier ones, and forgets the rest.
+  void OnDeposed();
 
  private:
   enum class State : uint8_t {
@@ -70,6 +73,7 @@ class Ledger {
   void WakeRefused(PeerBudgets::Budget& budget);
 
   Inbox& inbox_;
+  EarlierSends& earlier_;
   absl::flat_hash_map<AssociationId, Entry> entries_;
   size_t queued_ = 0;
   uint32_t attachment_ = 1;

@@ -38,6 +38,8 @@ class SpoolReader {
   Status Release();
   bool exact() const { return exact_; }  // as far as the gateways know, whoever reads it
   Status release_status() const { return release_status_; }
+  // That send comes back in the event stream.
+  void LeaveOut(const Lineage& lineage, RequestNumber number, const SendFailed& send);
 
  private:
   enum class State { kIdle, kOpening, kVerifying, kOpen };

@@ -25,23 +25,24 @@ void UnconfirmedSends::RemoveThrough(RequestNumber through) {
   payloads_.pop_front(bytes);
 }
 
-void UnconfirmedSends::Remove(RequestNumber number) {
+bool UnconfirmedSends::Remove(RequestNumber number) {
   const auto header = std::ranges::lower_bound(headers_, number, {}, &Header::number);
-  if (header == headers_.end() || header->number != number || std::exchange(header->removed, true)) return;
+  if (header == headers_.end() || header->number != number || std::exchange(header->removed, true)) return false;
   charge_ -= sctp::Charge(header->size);
   if (empty()) RemoveThrough(headers_.back().number);
+  return true;
 }
 
-void UnconfirmedSends::ForEach(absl::FunctionRef<void(const Outgoing&)> visit) {
+void UnconfirmedSends::ForEach(absl::FunctionRef<void(RequestNumber, const Outgoing&)> visit) {
   ByteView rest(payloads_.begin(), payloads_.end());
   for (const Header& header : headers_) {
     const ByteView payload = std::exchange(rest, rest.subspan(header.size)).first(header.size);
     if (header.removed) continue;
-    visit({.payload = payload,
-           .stream = header.stream,
-           .payload_protocol = header.payload_protocol,
-           .unordered = header.unordered,
-           .context = header.context});
+    visit(header.number, {.payload = payload,
+                          .stream = header.stream,
+                          .payload_protocol = header.payload_protocol,
+                          .unordered = header.unordered,
+                          .context = header.context});
   }
 }
 

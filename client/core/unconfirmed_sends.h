@@ -14,9 +14,9 @@ class UnconfirmedSends {
  public:
   void Add(RequestNumber number, const Outgoing& outgoing);
   void RemoveThrough(RequestNumber through);
-  void Remove(RequestNumber number);
+  bool Remove(RequestNumber number);  // whether it was here
   // Leaves out the association.
-  void ForEach(absl::FunctionRef<void(const Outgoing&)> visit);
+  void ForEach(absl::FunctionRef<void(RequestNumber, const Outgoing&)> visit);
 
   size_t charge() const { return charge_; }  // in units of sctp::Charge
   bool empty() const { return charge_ == 0; }

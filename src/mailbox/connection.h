@@ -21,6 +21,7 @@ struct Connection {
   RequestDelay delay;
   int spool_requests = 0;  // not answered yet
   bool disputes = false;   // in this term, it says that it has seen more of the lineage than we hold, or its end
+  std::optional<frame::Inquiry> inquiry;  // not answered yet
 
   // At most one of these.
   std::optional<frame::Attach> candidacy;

@@ -202,7 +202,10 @@ void Mailbox::Enter(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
     associations_->ChargeUnread(WindowOf(content), delivery.charge());
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.insert(up.info.id); },
-               [&](const SendFailed&) { failed_send_bytes_ += delivery.charge(); },
+               [&](const SendFailed& failed) {
+                 failed_send_bytes_ += delivery.charge();
+                 ++failed_sends_[failed.association];
+               },
                [&](const Down& down) { closing_[down.info.id] = &down; }}(content);
   });
 }
@@ -220,7 +223,10 @@ void Mailbox::Leave(const Delivery& delivery) {
   delivery.Visit([&](const auto& content) {
     associations_->RefundUnread(WindowOf(content), delivery.charge());
     Overloaded{[](const auto&) {}, [&](const Up& up) { opening_.erase(up.info.id); },
-               [&](const SendFailed&) { failed_send_bytes_ -= delivery.charge(); },
+               [&](const SendFailed& failed) {
+                 failed_send_bytes_ -= delivery.charge();
+                 if (--failed_sends_[failed.association] == 0) failed_sends_.erase(failed.association);
+               },
                [&](const Down& down) { closing_.erase(down.info.id); }}(content);
   });
 }

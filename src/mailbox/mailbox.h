@@ -55,6 +55,7 @@ class Mailbox {
   const absl::btree_map<AssociationId, Bytes>& checkpoints() const { return checkpoints_; }
   Bytes CheckpointOf(AssociationId id) const;
   size_t failed_send_bytes() const { return failed_send_bytes_; }
+  bool HasFailedSendOf(AssociationId id) const { return failed_sends_.contains(id); }
 
   // As of its last commit, the application knows the live associations, less those opening, plus those closing.
   bool IsOpening(AssociationId id) const { return opening_.contains(id); }
@@ -86,6 +87,7 @@ class Mailbox {
   absl::btree_map<AssociationId, const Down*> closing_;
   std::vector<sctp::AssociationInfo> moved_downs_;
   size_t failed_send_bytes_ = 0;
+  absl::btree_map<AssociationId, size_t> failed_sends_;
 };
 
 }  // namespace hitless::mailbox

@@ -24,6 +24,7 @@ inline constexpr size_t kMaxCredit = 16 * kMiB;
 // A commit frees what it consumes in one step, so this bounds how long that can take.
 inline constexpr uint64_t kMaxUncommitted = 65536;
 
+inline constexpr size_t kMaxInquiry = 512;    // associations
 inline constexpr int kMaxSpoolRequests = 64;  // that are not answered yet
 
 inline constexpr Duration kPingInterval = 10ms;  // the shortest; a Role may ask for a longer one
@@ -207,8 +208,22 @@ struct Verify {
   static void Fields(auto& self, auto&& visit) { visit(self.number); }
 };
 
+struct SendsThrough {
+  AssociationId association;
+  RequestNumber through;
+  static void Fields(auto& self, auto&& visit) { visit(self.association, self.through); }
+};
+
+// Asks what has become of these accepted sends. Any instance may ask, if the Role says so.
+struct Inquiry {
+  static constexpr uint8_t kType = 29;
+  uint32_t term = 0;
+  std::vector<SendsThrough> sends;
+  static void Fields(auto& self, auto&& visit) { visit(self.term, self.sends); }
+};
+
 using FromLibrary = std::variant<Send, Commit, Consumed, Credit, Ping, Close, Order, Attach, Hello, OpenSpool,
-                                 ReadSpool, ReleaseSpool, LineageEnded, Verify>;
+                                 ReadSpool, ReleaseSpool, LineageEnded, Verify, Inquiry>;
 
 // From the gateway.
 
@@ -224,11 +239,12 @@ struct Role {
   Instant stamp = kLongAgo;  // by the gateway's clock; the library hands a new one back at once
   std::string pair;          // its name; an older gateway gives none
   Seal seal{};
+  bool answers_inquiries = false;
 
   LineageVoucher voucher() const { return {lineage, former, seal}; }
   static void Fields(auto& self, auto&& visit) {
     visit(self.term, self.serving, self.lineage, self.epoch, self.former, self.spools, Appended(self.ping_interval),
-          Appended(self.stamp), Appended(self.pair), Appended(self.seal));
+          Appended(self.stamp), Appended(self.pair), Appended(self.seal), Appended(self.answers_inquiries));
   }
 };
 
@@ -375,8 +391,18 @@ struct Verified {
   static void Fields(auto& self, auto&& visit) { visit(self.number, Appended(self.may_be_superseded)); }
 };
 
-using FromGateway = std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>,
-                                 Delivered<Down>, Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached,
-                                 Deposed, Refusal, SpoolOpened, SpoolBlocks, SpoolReleased, SpoolGone, Verified>;
+// Answers an Inquiry. Each of these sends is confirmed, or its SendFailed is committed.
+struct Settled {
+  static constexpr uint8_t kType = 61;
+  uint32_t term = 0;
+  uint64_t wal_resumption = 0;  // as in Attached
+  std::vector<SendsThrough> sends;
+  static void Fields(auto& self, auto&& visit) { visit(self.term, self.wal_resumption, self.sends); }
+};
+
+using FromGateway =
+    std::variant<Delivered<Received>, Confirmed, Accepted, Role, Delivered<Up>, Delivered<SendFailed>, Delivered<Down>,
+                 Delivered<Answered>, Delivered<PathChanged>, Inherited, Attached, Deposed, Refusal, SpoolOpened,
+                 SpoolBlocks, SpoolReleased, SpoolGone, Verified, Settled>;
 
 }  // namespace hitless::mailbox::frame

@@ -123,6 +123,12 @@ std::optional<Refusal> Server::Handle(Connection& connection, const RawRecord& r
                    if (attachment) attachment->OnVerify(verify);
                    return Outcome();
                  },
+                 [&](const frame::Inquiry& inquiry) -> Outcome {
+                   if (inquiry.sends.size() > frame::kMaxInquiry)
+                     return Refusal{Fault::kMalformed, "an inquiry is too long"};
+                   if (service_ && inquiry.term == term_) connection.inquiry = inquiry;
+                   return {};
+                 },
                  [&](const frame::OpenSpool& open) { return AskSpools(connection, open); },
                  [&](const frame::ReadSpool& read) { return AskSpools(connection, read); },
                  [&](const frame::ReleaseSpool& release) { return AskSpools(connection, release); },
@@ -367,6 +373,7 @@ void Server::ChangeTerm(Instant now) {
   for (const auto& [id, connection] : connections_) {
     connection->attachment.reset();
     connection->candidacy.reset();
+    connection->inquiry.reset();
     connection->disputes = false;
     Announce(*connection);
   }
@@ -379,7 +386,8 @@ void Server::Announce(const Connection& connection) {
                    .spools = spools_.List(connection.application),
                    .ping_interval = succession_.ping_interval(),
                    .stamp = std::max(asked_at_, connection.greeted_at),
-                   .pair = pair_};
+                   .pair = pair_,
+                   .answers_inquiries = true};
   if (service_)
     std::tie(role.lineage, role.epoch, role.former) = std::tie(service_->lineage, service_->epoch, service_->former);
   if (service_ && !keys_.empty()) role.seal = SealOf(role.voucher(), keys_.front(), pair_);
@@ -411,10 +419,27 @@ Instant Server::Flush(Instant now) {
     }
   }
   for (const auto& [id, connection] : connections_) {
+    if (connection->inquiry) AnswerInquiry(*connection);
     if (connection->candidacy) deadline = std::min(deadline, ConsiderCandidate(now, *connection));
     if (connection->attachment) deadline = std::min(deadline, connection->attachment->Flush(now));
   }
   return deadline;
+}
+
+// Once an association has ended, each of its sends that was not confirmed is a notice in the mailbox.
+void Server::AnswerInquiry(Connection& connection) {
+  const Mailbox* const mailbox = service_->store.Find(connection.application);
+  frame::Settled settled{term_, service_->associations.first_since_wal().value};
+  for (const auto& [id, through] : connection.inquiry->sends) {
+    const auto sending = service_->associations.SendingOf(id);
+    if (sending && sending->application == connection.application) {
+      settled.sends.push_back({id, std::min(through, sending->last_confirmed)});
+    } else if (!mailbox || !mailbox->HasFailedSendOf(id)) {
+      settled.sends.push_back({id, through});
+    }
+  }
+  connection.inquiry.reset();
+  outbox_.Send(connection.id, Encode(settled));
 }
 
 // Each commit frees what earlier ones have left. If none follows soon, an empty one does that.

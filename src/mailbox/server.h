@@ -83,6 +83,7 @@ class Server {
   void Regroup(const std::string& application, std::vector<WorkerId> workers);
   Instant DismissSilentWorkers(Instant now, const std::string& application, const Position& position);
   void Depose(Connection& connection);
+  void AnswerInquiry(Connection& connection);
   void Announce(const Connection& connection);
   void AnnounceToAll();
   void FreeReplicatedCommits();

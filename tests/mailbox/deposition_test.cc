@@ -84,6 +84,59 @@ TEST_F(Site, OwnerThatLearnsOfItsDepositionAfterATakeoverCannotTellWhatWasSent) 
   EXPECT_THAT(b().replica->Confirm(id), ElementsAre("letter"));
 }
 
+// An owner's send is accepted, and then its twin takes over.
+class DeposedWithASend : public Site {
+ protected:
+  DeposedWithASend() {
+    first.Drain();
+    EXPECT_EQ(first.Send(id, "letter"), Status::kOk);
+    Run();
+  }
+  void Depose() {
+    first.silent = true;
+    second = &StartOwner();
+    first.silent = false;
+    Run(100ms);
+    EXPECT_THAT(first.Drain(), ElementsAre("deposed"));
+  }
+  Lines AtTheLoss() {
+    Run(100ms);
+    ColdStart();
+    Run(1s);
+    return first.Drain();
+  }
+
+  AssociationId id = a().replica->Open();
+  Application& first = StartOwner();
+  Application* second = nullptr;
+};
+
+TEST_F(DeposedWithASend, GetsItBackIfTheLineageEnds) {
+  Depose();
+  EXPECT_THAT(AtTheLoss(), ElementsAre("unknown letter"));
+}
+
+TEST_F(DeposedWithASend, ForgetsItOnceThePeerHasIt) {
+  Depose();
+  ASSERT_THAT(a().replica->Confirm(id), ElementsAre("letter"));
+  EXPECT_THAT(AtTheLoss(), IsEmpty());
+}
+
+TEST_F(DeposedWithASend, GetsItBackIfTheDepositionTookItsNoticeAway) {
+  a().End(id);
+  Run();
+  Depose();
+  EXPECT_THAT(AtTheLoss(), ElementsAre("unknown letter"));
+}
+
+TEST_F(DeposedWithASend, ForgetsItOnceItsNoticeIsCommitted) {
+  Depose();
+  a().End(id);
+  Run();
+  second->Drain();
+  EXPECT_THAT(AtTheLoss(), IsEmpty());
+}
+
 // The WAL has all that this instance has received, but as offered to an earlier one.
 class WalThatHasForgottenTheOwner : public Site {
  protected:

@@ -128,8 +128,7 @@ TEST_F(LastCommits, WorkerBetweenGenerationsIsToldOfTheLossAndOfItsSends) {
   EXPECT_THAT(worker.Drain(), ElementsAre("deposed", "never sent dropped", "lost", "unknown accepted", "resumed ''"));
 }
 
-// journal/bug-deposition-drops-sends.md
-TEST_F(LastCommits, KnownBugSendOfAnEarlierGenerationComesBackAtTheLoss) {
+TEST_F(LastCommits, SendOfAnEarlierGenerationComesBackAtTheLoss) {
   Application& worker = StartOwner({.worker = true});
   worker.Drain();
   ASSERT_EQ(worker.Send(id, "accepted"), Status::kOk);

@@ -76,7 +76,8 @@ TEST(Compatibility, FramesFromALibraryNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {25, 16},
                                                                   {26, 20},
                                                                   {27, 4},
-                                                                  {28, 8}}));
+                                                                  {28, 8},
+                                                                  {29, 8}}));
 }
 
 TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
@@ -97,7 +98,8 @@ TEST(Compatibility, FramesFromAGatewayNeedNoMoreThanEarlierBuildsWrite) {
                                                                   {57, 21},
                                                                   {58, 20},
                                                                   {59, 12},
-                                                                  {60, 8}}));
+                                                                  {60, 8},
+                                                                  {61, 16}}));
 }
 
 }  // namespace

@@ -32,7 +32,13 @@ class Ledger : public Witness {
   void OnReachedPeer(Conversation conversation, const Arrival& arrival) override;
 
   // The application's side.
-  Letter WriteOutbound(client::Association association, Letter form);
+  using Process = size_t;
+  Process OnProcessStarted() {
+    living_.push_back(true);
+    return living_.size() - 1;
+  }
+  void OnProcessDied(Process process) { living_[process] = false; }
+  Letter WriteOutbound(Process writer, client::Association association, Letter form);
   void OnSeen(const client::Event& event);
   TransactionNumber next_transaction() const { return transactions_.size(); }
   TransactionNumber Propose(TransactionNumber parent, Instant owner_since, std::vector<client::Event> events,
@@ -50,8 +56,10 @@ class Ledger : public Witness {
   // One of those that follow Lost, which no commit covers.
   void OnLibraryNotice(const client::Event& event);
 
-  // By a death or a deposition. The library then keeps no record of that owner's accepted sends.
-  void OnOwnershipCutShort(Instant owner_since) { cut_short_.insert(owner_since); }
+  // That process has a notice which no commit will cover. If it is the writer, its library owes it no other.
+  void OnNoticeInHand(Process process, uint32_t letter) {
+    entries_[letter].in_writers_hand |= entries_[letter].writer == process;
+  }
   void OnSendAccepted(uint32_t letter) { OnReal(entries_[letter].transaction); }
   // A send that has come back after Deposed. If a `transaction` that had it proves real, it must still arrive or fail.
   void OnDropped(const client::Event& event, bool transaction);
@@ -98,6 +106,7 @@ class Ledger : public Witness {
     Instant written;
     Conversation conversation = 0;        // if inbound
     client::Association association = 0;  // if outbound
+    Process writer = 0;                   // likewise
     uint32_t previous = 0;                // in its stream's order
     TransactionNumber transaction = 0;    // that sent it
     bool seen = false;                    // by some instance: the message if inbound, its failure notice if outbound
@@ -108,6 +117,7 @@ class Ledger : public Witness {
     TransactionNumber skipped_in = 0;  // which consumed a later one of its stream
     bool committed = false;            // in a real transaction: the message if inbound, its failure notice if outbound
     bool failed_by_library = false;
+    bool in_writers_hand = false;
     bool dropped_unsent = false;
     Consumption consumed_in;  // as a message, or as a failure notice
     std::optional<client::MessageName> name;
@@ -157,7 +167,7 @@ class Ledger : public Witness {
   std::map<std::pair<uint64_t, uint16_t>, uint32_t> last_in_stream_;
   std::map<client::Association, TransactionNumber> checkpoints_;   // as real transactions of workers have left them
   std::set<std::pair<client::Association, uint64_t>> last_words_;  // with the sequence
-  std::set<Instant> cut_short_;
+  std::vector<bool> living_;                                       // by Process
   Custody custody_;
   std::map<client::MessageName, uint32_t> letters_by_name_;
   // The letter, by stream and then by the rank of the reading.

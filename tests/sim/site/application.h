@@ -70,6 +70,7 @@ class Application final : public Program, private Random {
   TransactionNumber Propose(std::span<const client::Outgoing> sends);
 
   Ledger& ledger_;
+  Ledger::Process process_ = ledger_.OnProcessStarted();
   Place place_;
   bool commits_;
   bool is_worker_;

@@ -1,0 +1,66 @@
+#include "core/earlier_sends.h"
+
+#include "core/convert.h"
+
+namespace hitless::client {
+namespace {
+
+constexpr Duration kInquiryInterval = 20ms;
+
+EarlierSends::Key EndOf(AssociationId id) { return {id, RequestNumber{UINT64_MAX}}; }
+
+}  // namespace
+
+void EarlierSends::Add(AssociationId id, RequestNumber number, const Outgoing& send, bool told) {
+  sends_[{id, number}] = {{ToMessage(id, send), send.context, SendOutcome::kUnknown}, told};
+}
+
+void EarlierSends::OnSendFailed(AssociationId id, RequestNumber number) {
+  if (const auto found = sends_.find({id, number}); found != sends_.end()) found->second.told = true;
+}
+
+void EarlierSends::OnDeposed() {
+  for (auto& [key, kept] : sends_) kept.told = false;
+}
+
+void EarlierSends::OnWalResumption(uint64_t number, bool vouched_for) {
+  if (std::exchange(wal_resumption_, number) != number && !vouched_for) ReturnAll();
+}
+
+void EarlierSends::Ask(Instant now, Link& primary) {
+  const std::pair<const Link*, uint64_t> asked(&primary, primary.generation());
+  if (sends_.empty() || !primary.role().answers_inquiries) return;
+  if (awaited_ == asked || now < asked_at_ + kInquiryInterval) return;
+  frame::Inquiry inquiry{primary.role().term};
+  auto next = sends_.upper_bound(EndOf(asked_through_));
+  if (next == sends_.end()) next = sends_.begin();
+  while (next != sends_.end() && inquiry.sends.size() < frame::kMaxInquiry) {
+    asked_through_ = next->first.first;
+    next = sends_.upper_bound(EndOf(asked_through_));
+    inquiry.sends.push_back({asked_through_, std::prev(next)->first.second});
+  }
+  if (next == sends_.end()) asked_through_ = {};
+  AppendRecord(primary.output(), inquiry);
+  awaited_ = asked;
+  asked_at_ = now;
+}
+
+// An owner learns of a resumption by its Attached, which also tells whether anything was forgotten.
+void EarlierSends::OnSettled(const Link& link, const frame::Settled& settled, bool is_owner) {
+  if (settled.term != link.role().term || awaited_ != std::pair(&link, link.generation())) return;
+  awaited_ = {};
+  if (!is_owner) OnWalResumption(settled.wal_resumption, /*vouched_for=*/false);
+  if (settled.wal_resumption != wal_resumption_) return;
+  for (const auto& [id, through] : settled.sends) {
+    sends_.erase(sends_.lower_bound({id, RequestNumber{}}), sends_.upper_bound({id, through}));
+  }
+}
+
+void EarlierSends::ReturnAll() {
+  for (auto& [key, kept] : std::exchange(sends_, {})) {
+    if (!kept.told) inbox_.PushOwn({std::move(kept.notice)});
+  }
+  awaited_ = {};
+}
+
+}  // namespace hitless::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "core/inbox.h"
+#include "core/link.h"
+
+namespace hitless::client {
+
+// This instance's accepted sends that are in no ledger any more, and whose end is not yet sure: those of its earlier
+// ownerships of the present lineage, and those whose SendFailed a deposition could still take back.
+//
+// Their associations may be another's now, so no confirmation comes unasked. The library asks the primary until each is
+// confirmed, or its notice is committed. So it keeps no more than the gateway does. If the lineage ends first, they
+// come back from here.
+class EarlierSends {
+ public:
+  using Key = std::pair<AssociationId, RequestNumber>;
+  struct Kept {
+    SendFailed notice;
+    bool told = false;  // the present ownership has been delivered its failure
+  };
+
+  explicit EarlierSends(Inbox& inbox) : inbox_(inbox) {}
+
+  void Add(AssociationId id, RequestNumber number, const Outgoing& send, bool told);
+  void OnSendFailed(AssociationId id, RequestNumber number);
+  void OnDeposed();
+  // Says which resumption from a WAL the primary stands on. One that has not been `vouched_for` by an owner that lived
+  // through it may have forgotten the sends, and given their numbers to others, so they come back.
+  void OnWalResumption(uint64_t number, bool vouched_for);
+
+  void Ask(Instant now, Link& primary);
+  void OnSettled(const Link& link, const frame::Settled& settled, bool is_owner);
+
+  // Issues a notice for each that has had none, and forgets them all.
+  void ReturnAll();
+  void Clear() { sends_.clear(); }
+  const absl::btree_map<Key, Kept>& sends() const { return sends_; }
+
+ private:
+  Inbox& inbox_;
+  absl::btree_map<Key, Kept> sends_;
+  uint64_t wal_resumption_ = 0;
+  AssociationId asked_through_;
+  Instant asked_at_ = kLongAgo;
+  std::pair<const Link*, uint64_t> awaited_;  // the link and its generation, while an answer is due
+};
+
+}  // namespace hitless::client

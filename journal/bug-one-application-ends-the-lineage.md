@@ -22,4 +22,4 @@ A voucher cannot name the owner's predecessor, because a liar can bid again unde
 Attacked: no voucher could be made to end a sound lineage, by reading. Two honest witnesses fared badly, and both are mended.
 The library kept only the first seal of a lineage, so it had no proof once the pair's key had been changed. It now keeps each seal, and offers all: `LineagesAndKeys.*`.
 A worker without proof kept its seat. Once the others' offers had caught up, it resumed past its own `Down`s, and was told nothing. Its word now begins a generation: `Workers.OneThatHasSeenMoreAndHasNoProofDoesNotResumeLater`.
-That has [a cost of its own](bug-worker-without-proof.md). Otherwise it held through 50 reconnections, 10 terms and 1,000 changes of the key.
+That had [a cost of its own](bug-worker-without-proof.md). Otherwise it held through 50 reconnections, 10 terms and 1,000 changes of the key.

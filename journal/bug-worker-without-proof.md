@@ -1,12 +1,13 @@
-# A worker without proof can void another's proof of an old WAL
+# A worker without proof voided another's proof of an old WAL
 
-Review: new, brought by [the fix of B18](bug-one-application-ends-the-lineage.md). Status: open.
+Review: new, brought by [the fix of B18](bug-one-application-ends-the-lineage.md). Status: mended.
 
-**How it shows.** A gateway of several applications resumes from an old WAL. A worker with the library of 1.0.0 attaches first, and then one that has a proof. The lineage does not end.
-Both workers are told that messages may be missing, and their associations end. By reading, other applications hear only `WalResumed`.
+**How it showed.** A gateway of several applications resumed from an old WAL. A worker with the library of 1.0.0 attached first, and then one that had a proof. The lineage did not end.
 
-**Cause.** The first worker's word begins a generation. That clears the seats, against whose counts the second one's proof is judged.
+**Cause.** The first worker's word begins a generation. That cleared the seats, against whose counts the second one's proof is judged. A new worker did the same.
 
-**A fix** would keep the counts of the cleared seats. It was not tried. The new generation stays, because without it the first worker lost messages and was told nothing.
+**Fix.** The server keeps the seats that a term's first new generation clears, and judges their holders by them.
 
-**Test,** expected to fail: `Workers.KnownBugOneWithoutProofDoesNotVoidAnothersProof`.
+**Test.** `Workers.OneWithoutProofDoesNotVoidAnothersProof`.
+
+**Cost.** At most 256 seats for each application. They are not replicated, so a takeover between the two workers' arrivals still voids the proof. That worker is then deposed, and its sends come back.

@@ -180,12 +180,12 @@ std::optional<Refusal> Server::OnAttach(Connection& connection, const frame::Att
   if (!service_ || attach.term != term_) return std::nullopt;  // A newer Role is on its way.
 
   const Position& position = service_->store.PositionOf(connection.application);
-  // A worker's requests are counted by its seat, which may be far behind the mailbox's count.
   const Share share = position.HolderOf(attach.worker) == attach.instance ? position.ShareOf(attach.worker) : Share{};
-  const bool ahead = attach.received > position.offered || attach.accepted > position.LastRequestOf(share) ||
-                     HasForgotten(position, attach);
+  const RequestNumber last_request = LastRequestOf(connection.application, attach);
+  const bool ahead =
+      attach.received > position.offered || attach.accepted > last_request || HasForgotten(position, attach);
   if (ahead) {
-    OnDispute(connection, "later state than this node holds", Proves(attach, connection.application, share));
+    OnDispute(connection, "later state than this node holds", Proves(attach, connection.application));
     // What other workers are offered would catch up with it, and it could then resume past deliveries that it never
     // had.
     if (share.is_workers() && !saw_later_state_) Regroup(connection.application, position.workers());
@@ -222,12 +222,24 @@ bool Server::Proves(const frame::LineageEnded& ended) const {
   return ended.successor.ShowsEndOf(service_->lineage) && std::ranges::any_of(keys_, has_sealed_it);
 }
 
+// A worker's requests are counted by its seat, which may be far behind the mailbox's count.
+RequestNumber Server::LastRequestOf(const std::string& application, const frame::Attach& attach) const {
+  const Position& position = service_->store.PositionOf(application);
+  const auto cleared = first_cleared_seats_.find(application);
+  for (const auto* seats :
+       {&position.seats, cleared == first_cleared_seats_.end() ? &position.seats : &cleared->second}) {
+    const auto seat = std::ranges::find(*seats, attach.instance, &Seat::instance);
+    if (seat != seats->end()) return seat->last_request;
+  }
+  return position.last_request;
+}
+
 // A voucher has passed the gate, so every sound copy of the mailbox has got as far.
-bool Server::Proves(const frame::Attach& attach, const std::string& application, Share share) const {
+bool Server::Proves(const frame::Attach& attach, const std::string& application) const {
   const Position& position = service_->store.PositionOf(application);
   const frame::MailboxVoucher& voucher = attach.voucher;
   const bool ahead = voucher.offered > position.offered || voucher.maybe_seen > position.maybe_seen ||
-                     voucher.accepted > position.LastRequestOf(share) || voucher.generation > position.generation;
+                     voucher.accepted > LastRequestOf(application, attach) || voucher.generation > position.generation;
   const sctp::Secret& secret = service_->associations.secret();
   return ahead && SealsMatch(voucher.seal, SealOf(voucher, secret, application, attach.instance, attach.worker));
 }
@@ -368,6 +380,7 @@ void Server::Withdraw(Instant now) {
 void Server::ChangeTerm(Instant now) {
   ++term_;
   disputers_.clear();
+  first_cleared_seats_.clear();
   saw_later_state_ = false;
   succession_.OnTermBegan(now);
   for (const auto& [id, connection] : connections_) {

@@ -139,7 +139,7 @@ TEST_F(Workers, OneThatHasSeenMoreAndHasNoProofDoesNotResumeLater) {
   EXPECT_THAT(witness.Drain(), Contains(::testing::HasSubstr("inbound? sends?")));
 }
 
-TEST_F(Workers, KnownBugOneWithoutProofDoesNotVoidAnothersProof) {
+TEST_F(Workers, OneWithoutProofDoesNotVoidAnothersProof) {
   Staff(2, 2);
   for (auto& worker : workers) {
     for (int count = 0; count < 10; ++count) worker.application->Send(FirstOf(worker), "busy");

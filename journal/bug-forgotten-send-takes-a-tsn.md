@@ -1,13 +1,20 @@
-# A send that an old WAL forgot can take a new send's TSN
+# A send that an old WAL forgot took a new send's TSN
 
-Review: B11. Status: open.
+Review: B11. Status: partly mended.
 
 **How it showed.** In 2 of 12,000 `rollback` seeds, with packets delayed by seconds, an accepted send was neither delivered nor reported.
 
 **Cause.** The WAL was put back, and forgot a send that was still in the network. That packet outlasted the restart, and reached the peer after it had answered our question.
-The peer then took the new send under the same TSN for a duplicate, and acknowledged it. The application has had `WalResumed`, but is not told of this send.
+The peer then took the new send under the same TSN for a duplicate, and acknowledged it.
 
-**Test.** `OnProbation.KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently`. The simulator drops such packets (`LoseDataOnItsWayToPeers`), so it no longer finds the bug. A fix should take that out.
+**Fix.** A quiet time, like TCP's. A resumed association uses no new TSN until its peer has answered a question that was asked 4 s or more after the resumption (`kLongestPacketLife`).
+It is also asked at once, so that most old WALs are found out as soon as before. A standby that takes over meanwhile counts the 4 s from when it began to follow.
 
-**Considered, and not built.** SCTP cannot skip a TSN. The peer's SACK may list the new send as a duplicate, but it does so too when the network duplicates a packet, and that SACK can be lost.
-The only sure cure is to send nothing new for a packet's longest life after each restart, as TCP's quiet time does. That would stall every honest restart too.
+**Test.** `OnProbation.ForgottenSendThatComesInTheQuietTimeTakesNoNewSendsTsn`. The simulator no longer drops such packets. It delays them by up to 3 s.
+
+**Cost.** After every resumption, honest or not, new sends on the resumed associations wait for 4 s. Applications whose peers want an answer sooner will see timeouts.
+An association that ends in that time says that sends may be missing. The pair can say that it is protected meanwhile.
+
+**Open: a packet that lives longer.** `OnProbation.KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently` shows it. Without a bound on a packet's life no fix is possible.
+Take a sound WAL, and a peer that gets the new send. Take an old one, and a peer that gets the forgotten send just before. If the SACKs of that moment are lost, the next is the same in both.
+A SACK that lists the new send as a duplicate is a hint, but a network that duplicates gives it too. To end an association on it would drop calls after honest restarts, and we did not build that.

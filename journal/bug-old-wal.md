@@ -13,7 +13,7 @@ A WAL that has lost its last second looks like one whose machine lost power a se
 | An association hung for good | One late DATA ended the inbound probation | Every hole is watched for 8,192 TSNs | `OnProbation.PacketsFromBefore*` |
 | The same, in 4 of 30,000 seeds after that fix | A late DATA beyond the hole became the chunk that we watched, and never came again | A later chunk that the peer does resend takes its place. At first it did so at once, and reordering then hid a true witness; now only after a whole burst | `OnProbation.LatePacketBeyond*` |
 
-The simulator no longer excuses a false `exact`, and no longer waits for old packets to be gone, but for the one case below. It excuses a forgotten message, send or flag only once the application has been told.
+The simulator no longer excuses a false `exact`, and no longer waits for old packets to be gone. It excuses a forgotten message, send or flag only once the application has been told.
 
 **Cost.** The commonest spool is no longer exact, so its messages are flagged, and a stale standby's copy is read with it. A lineage that was once resumed flags a few more deliveries after later takeovers.
 The first new send may wait one more round trip, or 16 for a peer that lists no duplicates. A closing peer that never SACKs is aborted if sends are waiting. A resumed association takes the slower path for its first 8,192 TSNs.
@@ -21,8 +21,7 @@ The first new send may wait one more round trip, or 16 for a peer that lists no 
 
 **What nobody can know.** The notice cannot say *what* is missing, and it comes after honest restarts too. A forgotten message that its peer sends again is still not flagged by itself.
 
-Nor can anybody know of a forgotten send that is still in the network. If it outlasts the whole restart, and reaches the peer after that has answered our question, its TSN is used twice, and one of the two messages
-is lost. 2 of 12,000 `rollback` seeds did that, with packets delayed by seconds, so the simulator now drops such DATA. [That bug](bug-forgotten-send-takes-a-tsn.md) is open.
+A forgotten send that is still in the network is [a bug of its own](bug-forgotten-send-takes-a-tsn.md).
 
 Attacked: each version resumed the other's WAL in turn, under either library. The Python package of c223497 failed on the new event with this library (`KeyError: 14`), and lost that batch of events.
 Now a program whose `hitless_options` is of the earlier size does not get it: `test_a_program_that_was_built_before_the_notice_does_not_get_it`.

@@ -32,7 +32,7 @@ holds a forgotten message under that TSN, it discards ours and acknowledges it, 
 that the network caused. So we send no new TSN until the peer has acknowledged all that the WAL knows to have been sent,
 and nothing beyond. If nothing is outstanding we send one byte under a TSN 16 million back, which any stack takes for a
 duplicate. The last acknowledged TSN would have been the obvious choice, but its payload is gone, and the judge rightly holds
-us to one content for each TSN. The cost is a round trip before the first new send.
+us to one content for each TSN. The cost is a round trip before the first new send, and [a quiet time](bug-forgotten-send-takes-a-tsn.md).
 
 **Its sends.** Nothing asks a peer which TSN it has reached, short of ending the association. But if the next TSN that we
 expect arrives, the WAL is right, since the peer would not send it if we had SACKed it. Showing that the WAL is wrong

@@ -50,6 +50,7 @@ class Standby {
     PacketQueue packets;
     std::optional<Session> session;
     uint64_t doubtful_after = 0;               // see sctp::Startup
+    Duration followed_for{};                   // since when no WAL has been resumed
     std::optional<Unreplicated> unreplicated;  // of a former primary that was never fed
     std::optional<Unreplicated> unsaved;       // of any other: what its predecessor's WAL may lack
   };
@@ -85,6 +86,7 @@ class Standby {
   Context& context_;
   Replica& replica_;
   const pair::Record term_;
+  const Instant began_ = context_.watch.now();
 
   std::optional<Session> session_;
   AwakeTime dialled_at_ = kLongAgoAwake;

@@ -58,7 +58,33 @@ TEST_F(OnProbation, SackFromBeforeTheFailureLetsNoNewSendOut) {
   EXPECT_TRUE(condemned());
 }
 
-// A forgotten send has outlived the restart in the network, and reaches the peer just before the new one.
+TEST_F(OnProbation, ForgottenSendThatComesInTheQuietTimeTakesNoNewSendsTsn) {
+  Resume({.quiet_time = kLongestPacketLife});
+  Send(1);
+  Answer(0);
+  gateway.Advance(kLongestPacketLife - 1ms);
+  EXPECT_EQ(peer.Take(kData), Lines{});
+  gateway.Advance(1ms);
+  Answer(0);  // A late copy of the first answer.
+  ASSERT_FALSE(peer.Take(kData).empty());
+  EXPECT_LT(LastData().tsn, peer.gateway_initial_tsn);
+  question = LastData().tsn;
+  Answer(1);
+  EXPECT_TRUE(condemned());
+}
+
+TEST_F(OnProbation, NewSendsLeaveOnceThePeerHasAnsweredAfterTheQuietTime) {
+  Resume({.quiet_time = kLongestPacketLife});
+  Send(1);
+  Answer(0);
+  gateway.Advance(kLongestPacketLife);
+  ASSERT_EQ(peer.Take(kData).size(), 1u);
+  question = LastData().tsn;
+  Answer(0);
+  EXPECT_EQ(peer.Take(kData), Lines{"DATA 1"});
+}
+
+// A forgotten send has outlived the quiet time in the network, and reaches the peer just before the new one.
 TEST_F(OnProbation, KnownBugSendWhoseTsnAForgottenOneHasTakenIsNotDroppedSilently) {
   ResumeWithSendsProven();
   Send(1);

@@ -63,6 +63,7 @@ struct Context {
 
   // If no peer is waiting to hear from us, whatever can wait lets the messages go first that piled up in the takeover.
   bool YieldsToBacklog() const { return startup.missed_no_packets && now < started + 30ms; }
+  Instant quiet_until() const { return started + startup.quiet_time; }
   CookieStamp stamp() const { return {epoch, now - started}; }
 
   void Send(const Route& route, ByteView sealed_packet, bool may_wait = false, uint8_t dscp = 0) {

@@ -162,6 +162,9 @@ void Sender::NoteSent(Tsn tsn, size_t size, const Path& path) {
 }
 
 void Sender::ExpireTimers() {
+  if (next_question_ == NextQuestion::kAfterQuietTime && context_.now >= context_.quiet_until()) {
+    next_question_ = NextQuestion::kNow;
+  }
   for (size_t index = 0; index < paths_.destinations().size(); ++index) {
     if (paths_.destinations()[index].retransmit_at <= context_.now) OnTimeout(index);
   }
@@ -193,6 +196,7 @@ void Sender::OnTimeout(size_t index) {
 
 Instant Sender::deadline() const {
   Instant deadline = early_.deadline();
+  if (next_question_ == NextQuestion::kAfterQuietTime) deadline = std::min(deadline, context_.quiet_until());
   for (const Destination& each : paths_.destinations()) deadline = std::min(deadline, each.retransmit_at);
   return deadline;
 }
@@ -214,7 +218,9 @@ void Sender::InheritWindow() {
 }
 
 void Sender::RepeatProbe() {
-  question_due_ = !timed_out_;
+  if (next_question_ != NextQuestion::kAfterQuietTime) {
+    next_question_ = timed_out_ ? NextQuestion::kAtTimeout : NextQuestion::kNow;
+  }
   if (position_unknown_ && !timed_out_) outstanding_.MarkLost();
 }
 

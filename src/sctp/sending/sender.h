@@ -57,6 +57,7 @@ class Sender {
 
  private:
   enum class Obstacle { kNone, kNothingToSend, kCongestion, kPeer, kBurst };
+  enum class NextQuestion : uint8_t { kAtTimeout, kNow, kAfterQuietTime };
 
   struct Timed {
     Tsn tsn;
@@ -100,7 +101,7 @@ class Sender {
   std::optional<Tsn> fast_recovery_until_;
   bool fast_retransmit_due_ = false;
   bool position_unknown_;
-  bool question_due_ = false;
+  NextQuestion next_question_ = NextQuestion::kAtTimeout;
   uint8_t vague_answers_ = 0;
   bool timed_out_ = false;  // since the peer last acknowledged anything new
   bool refused_ = false;    // the peer has answered what is in flight, but has no room for it

@@ -1,5 +1,6 @@
 // A WAL may have forgotten sends. The peer would take new ones under their TSNs for duplicates, and acknowledge
 // them. So the horizon stands still until the peer has shown that it has everything before it, and nothing more.
+// A forgotten send may still be on its way, so that counts only if the peer was asked after the quiet time.
 
 #include "sctp/sending/sender.h"
 
@@ -12,9 +13,10 @@ constexpr uint8_t kMostQuestions = 16;
 
 }  // namespace
 
-// Each epoch has its own, so that no answer to an earlier one passes.
+// Each epoch has its own, and another for its quiet time, so that no answer to an earlier one passes.
 wire::Tsn Sender::Question() const {
-  return {Wrap(outstanding_.horizon()).value - kQuestionBehind - context_.epoch.value % kQuestionBehind};
+  const uint32_t behind = context_.now < context_.quiet_until() ? 2 * kQuestionBehind : kQuestionBehind;
+  return {Wrap(outstanding_.horizon()).value - behind - context_.epoch.value % kQuestionBehind};
 }
 
 // Only DATA draws a SACK, and a duplicate draws one at once and is thrown away (RFC 9260, 6.2). It is timed like any
@@ -23,7 +25,8 @@ void Sender::AskPosition(Bundler& bundler) {
   const Path& path = paths_.Best();
   Destination& destination = paths_.DestinationOf(path);
   if (tcb_.has_said_goodbye() || !paths_.IsConfirmed(path)) return;
-  if (!std::exchange(question_due_, false) && deadline() != kNever) return;
+  if (next_question_ != NextQuestion::kNow && deadline() != kNever) return;
+  next_question_ = NextQuestion::kAtTimeout;
 
   const wire::Data duplicate{.tsn = Question(), .unordered = true, .immediate = true, .payload = AsBytes("?")};
   duplicate.Write(bundler.Add(paths_.RouteOf(path), wire::ChunkType::kData,
@@ -39,6 +42,11 @@ Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
     return context_.Accuse(tcb_, "has acknowledged sends that we do not remember");
   }
   if (cumulative.next() != horizon || (!sack && tcb_.state < State::kShutdownReceived)) return std::nullopt;
+  const bool may_use_new_tsn = has_unsent() || tcb_.state == State::kEstablished;
+  if (may_use_new_tsn && context_.now < context_.quiet_until()) {
+    next_question_ = NextQuestion::kAfterQuietTime;
+    return std::nullopt;
+  }
 
   // Any other SACK may be from before the failure. But not every stack lists duplicates, and so many cannot all be
   // late.
@@ -50,7 +58,7 @@ Outcome Sender::HearTestimony(Tsn cumulative, const wire::Sack* sack) {
     context_.recorder.Record(HorizonMoved{tcb_.id, horizon});
     return std::nullopt;
   }
-  question_due_ = true;
+  next_question_ = NextQuestion::kNow;
   if (!enough) return std::nullopt;
   constexpr std::string_view kWhy = "the peer does not show which TSNs it has";
   return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kProtocolViolation, AsBytes(kWhy)}};

@@ -4,6 +4,9 @@
 
 namespace hitless::sctp {
 
+// The longest that we take a packet to live. A router holds one for 3 s while it asks for the next hop's address.
+inline constexpr Duration kLongestPacketLife = 4s;
+
 // What an engine is told of how its node came to be primary. Times count from the engine's start.
 struct Startup {
   Duration dial_after{};   // no configured dial is made sooner
@@ -12,6 +15,8 @@ struct Startup {
   bool expects_leftovers = false;
   bool has_predecessor = false;  // in this lineage, whose cookies are good
   bool from_wal = false;
+  // For so long, DATA that a WAL has forgotten may still be in the network. No association on probation uses a new TSN.
+  Duration quiet_time{};
   // We get every packet that the peers have sent and that the store does not show: by shadowing, or from a predecessor
   // that lives. So we know where each peer stands, and no peer waits to hear from us.
   bool missed_no_packets = false;

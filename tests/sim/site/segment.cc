@@ -62,10 +62,7 @@ void Segment::FromMachine(Machine& machine, const sctp::Datagram& datagram) {
     return;
   if (first_loss_ > 0 && LosesFirst(Packet::Parse(datagram.packet).value_or(Packet{}))) return;
   fabric_.Carry({Wire::kPeers, machine.place, Place::kElsewhere},
-                [this, sent_at = run_.now(), peer = *found, from = route.local,
-                 bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {
-                  if (sent_at < data_lost_before_ && Packet::Parse(bytes).value_or(Packet{}).Has(ChunkType::kData))
-                    return;
+                [peer = *found, from = route.local, bytes = Bytes(datagram.packet.begin(), datagram.packet.end())] {
                   peer->OnPacket(from, bytes);
                 });
 }

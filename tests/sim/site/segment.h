@@ -25,8 +25,6 @@ class Segment {
   // The chance that DATA is lost the first time that it is sent. That makes gaps, but no long run of timeouts.
   void SetFirstLoss(unsigned percent) { first_loss_ = percent; }
 
-  void LoseDataOnItsWayToPeers() { data_lost_before_ = run_.now(); }
-
   // A cut of some of the ways between the machines and the peers. What it does not name, it cuts all of.
   struct Cut {
     std::optional<Side> side;
@@ -62,7 +60,6 @@ class Segment {
   std::list<Cut> cuts_;
   std::array<std::array<Neighbour, kMostNetworks>, 2> neighbours_;  // by Side
   unsigned first_loss_ = 0;
-  Instant data_lost_before_ = kLongAgo;
   std::map<uint32_t, PeerTsn> highest_tsn_;  // by tag
 };
 

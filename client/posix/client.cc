@@ -4,6 +4,8 @@
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <filesystem>
+#include <fstream>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -30,6 +32,19 @@ Instant Now() { return Instant(SteadyClock::now().time_since_epoch()); }
 SteadyClock::time_point After(Duration timeout) {
   constexpr Duration kCentury = 100 * 365 * 24h;  // kForever would overflow
   return SteadyClock::now() + std::min(timeout, kCentury);
+}
+
+// A key file that `hitless init` has written begins with a line that names its pair.
+Options WithPairOfKey(Options options) {
+  constexpr std::string_view kPrefix = "pair ";
+  std::string first;
+  std::error_code ignored;
+  // A pipe can be read only once.
+  if (options.pair.empty() && std::filesystem::is_regular_file(options.key_file, ignored)) {
+    std::getline(std::ifstream(options.key_file), first);
+  }
+  if (first.starts_with(kPrefix)) options.pair = first.substr(kPrefix.size());
+  return options;
 }
 
 class SystemRandom : public Random {
@@ -284,7 +299,7 @@ std::unique_ptr<Client> Client::Open(const Options& options, std::string& error)
   if (!sockets) return nullptr;
   Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!bell) return fail("there are too many open files");
-  return std::make_unique<ThreadedClient>(options, std::move(sockets), std::move(bell));
+  return std::make_unique<ThreadedClient>(WithPairOfKey(options), std::move(sockets), std::move(bell));
 }
 
 const char* Describe(Status status) {

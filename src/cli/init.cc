@@ -94,7 +94,9 @@ std::string EtcdUserScript(const std::string& pair) {
 }
 
 Files FilesFor(const InitOptions& options) {
-  Files shared = {{"pair.key", NewSecret()}, {options.application + ".key", NewSecret()}};
+  // The first line keeps the library to this pair, also on a Unix socket, where no key is asked for.
+  Files shared = {{"pair.key", NewSecret()},
+                  {options.application + ".key", "pair " + options.pair + "\n" + NewSecret()}};
   Files files = {{"application/" + options.application + ".key", shared[options.application + ".key"]}};
   if (options.etcd.empty()) {
     files["arbiter/" + options.pair + ".key"] = shared["pair.key"];

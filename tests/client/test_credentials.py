@@ -1,5 +1,8 @@
+import subprocess
+
 import hitless
 import pytest
+from rig import BIN
 
 
 def certificate(folder, name):
@@ -37,6 +40,16 @@ def test_a_gateway_whose_certificate_names_another_host_is_not_trusted(folder, f
 
 def test_a_client_with_a_key_does_not_settle_for_a_certificate(folder, near, attach):
     assert "verify failed" in attach(near.address, "other", key_file=folder / "app.key").next(hitless.Refused).reason
+
+
+@pytest.mark.parametrize("pair, outcome", [("near", hitless.Resumed), ("another", hitless.Refused)])
+def test_the_key_that_init_writes_keeps_an_application_to_its_pair(folder, near, attach, pair, outcome):
+    """A Unix socket asks for no key, and here it is the only endpoint that answers."""
+    init = [BIN / "hitless", "init", pair, "--out", "made", "--application", "app", "--arbiter", "10.2.0.9:7413"]
+    init += ["--service", "10.0.0.1/24,10.0.0.2/24", "--link", "10.1.0.1,10.1.0.2", "--management", "10.2.0.1,10.2.0.2"]
+    subprocess.run(init, cwd=folder, check=True, capture_output=True)
+    application = attach(near.socket, key_file=folder / "made/application/app.key")
+    assert isinstance(application.next((hitless.Resumed, hitless.Refused)), outcome)
 
 
 @pytest.mark.parametrize(

@@ -45,7 +45,8 @@ struct Options {
   // this a backlog of those starves the deliveries.
   size_t receive_buffer = 16 << 20;
   std::chrono::milliseconds silence_timeout{500};  // with a silent TCP endpoint, before it is dialled again
-  // The pair's name. An endpoint of any other is refused. If it is empty, the endpoints must agree among themselves.
+  // The pair's name. An endpoint of any other is refused. If it is empty, it is the pair that the key file names.
+  // If that names none, the endpoints must agree among themselves.
   std::string pair;
 };
 

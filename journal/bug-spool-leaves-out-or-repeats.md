@@ -28,7 +28,11 @@ If it had, the messages must not come again; if not, they must. A standby's copy
 `AwaitAcceptance` says `kStateLost` for it, and the name tells the repeat.
 
 **Open: a spool repeats what the other twin, or another worker, has kept.** That one committed what its library held after the lineage had ended, so no gateway knows of it. The messages are flagged and have their names.
-`KnownBugKeepsNothingThatTheSpoolRepeats` shows it. To refuse the commit would lose them if no spool survives. The instances could tell the new primary what they keep, but the reader cannot wait for one that sleeps, so we did not build that.
+`KnownBugKeepsNothingThatTheSpoolRepeats` shows it. No fix is possible while a commit returns before it is accepted. Take an owner that is cut off with its primary, commits a message and lives on, and one that dies just before that commit.
+The reader of the spool and both gateways receive the same in both cases, for as long as the cut lasts. In the second the message must be given, and to wait for a dead instance is never to give it.
+The owner cannot refuse either: it receives the same as one whose gateway is only paused. `MakesTheSpoolInexactThoughNoMachineHearsIt` is the first history.
+An owner that is within reach could tell the reader what it has kept. We did not build that, because it would turn the repeat into a loss: that commit's checkpoint is only in a process which is now the twin, and which must throw its state away at the next `Resumed`.
+An application that acts only on accepted commits has no repeat, since `AwaitAcceptance` says `kStateLost` for this one.
 
 Attacked: a last owner that no machine hears, and a machine that fails during a release. Both broke it, and are in the table.
 Attacked again: since only the last owner is told `exact`, the rig excused a message that was missing from a successor's spool. It now takes the gateways' word for which spools are exact, and finds such a planted loss.

@@ -169,13 +169,17 @@ TEST_P(PeerNetworkTest, LivePacketDoesNotQueueBehindInits) {
 }
 
 TEST_P(PeerNetworkTest, LagsForAsLongAsAPacketStaysUnsent) {
+  const auto lags = [&](Instant now) {
+    a_.WatchBacklog(now);
+    return a_.Lags(now);
+  };
   const Instant start = Now();
   a_.Send({a_to_b_, Bytes(16)}, 0);
-  EXPECT_FALSE(a_.Lags(start));
-  EXPECT_FALSE(a_.Lags(start + 5ms));
-  EXPECT_TRUE(a_.Lags(start + 20ms));
+  EXPECT_FALSE(lags(start));
+  EXPECT_FALSE(lags(start + 5ms));
+  EXPECT_TRUE(lags(start + 20ms));
   while (!Flushed()) continue;
-  EXPECT_FALSE(a_.Lags(start + 25ms));
+  EXPECT_FALSE(lags(start + 25ms));
 }
 
 TEST_P(PeerNetworkTest, HangsWhileAPeersQueueIsNotServedAndNoLonger) {
@@ -219,7 +223,7 @@ TEST_F(StarvedPacketThread, LoopSendsWhatLagsAndStillSeesAHang) {
   ASSERT_EQ(network.Open(ConfigOf(Side::kA)), absl::OkStatus());
   const FrozenThread frozen("packets");
   const auto backlog_after_turn = [&](Instant now) {
-    network.Lags(now);
+    network.WatchBacklog(now);
     while (network.sender().Flush(now) == now) continue;
     return network.sender().backlog();
   };

@@ -109,6 +109,7 @@ Instant Gateway::Turn() {
 Instant Gateway::RunNode(Instant now) {
   if (node_.exit()) return now;
   FollowHost(now);
+  peers_.WatchBacklog(now);
   node_.OnHostLoad(MeasureLoad(now));
   node_.SetClockOrigin(std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch());
   const Instant deadline = node_.Turn(now);

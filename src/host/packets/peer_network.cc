@@ -150,15 +150,12 @@ bool PeerNetwork::ReadForLoop(ReceiveSpace& space) {
   return more;
 }
 
-bool PeerNetwork::Lags(Instant now) {
-  constexpr Duration kLag = 10ms;
+void PeerNetwork::WatchBacklog(Instant now) {
   if (sender_.packets_queued() >= marked_ + sender_.backlog()) {
     marked_ = sender_.packets_queued();
     marked_at_ = now;
   }
-  const bool sending_lags = marked_at_ < now - kLag;
-  sender_.threads().set_lagging(sending_lags);
-  return sending_lags || HasHelperNotReadSince(now - kLag);
+  sender_.threads().set_lagging(SendingLags(now));
 }
 
 Duration PeerNetwork::Behind(Instant now) const {

@@ -28,9 +28,10 @@ class PeerNetwork {
   void Send(const sctp::Datagram& datagram, uint32_t mark);
   // Carries out its part of the pace, until the next call.
   void SetPace(const node::Pace& pace);
-  // Whether packets are waiting in this process, either way, as when a helper thread gets no core. Call it every turn.
-  // While those to be sent lag, the loop helps to send them.
-  bool Lags(Instant now);
+  // Call it every turn. While the packets that are to be sent lag, the loop helps to send them.
+  void WatchBacklog(Instant now);
+  // Whether packets are waiting in this process, either way, as when a helper thread gets no core.
+  bool Lags(Instant now) const { return SendingLags(now) || HasHelperNotReadSince(now - kLag); }
   // How long the packets of established associations wait for the loop.
   Duration Behind(Instant now) const;
   // Whether a helper has done nothing at all for some peer, or some socket, for a fifth of a second or more.
@@ -42,7 +43,9 @@ class PeerNetwork {
 
  private:
   static constexpr size_t kMostSockets = 4 * kFenceAddresses;  // with both transports, and rings
+  static constexpr Duration kLag = 10ms;
 
+  bool SendingLags(Instant now) const { return marked_at_ < now - kLag; }
   bool ReadForLoop(ReceiveSpace& space);
   std::span<const std::unique_ptr<Intake>> intakes() const { return std::span(intakes_).first(intake_count_); }
   bool HasHelperNotReadSince(Instant time) const;

@@ -1,13 +1,15 @@
 # After a switchover, the new epoch's packets overtook the old one's
 
-Review: new, found by `make promises`. Status: open.
+Review: new, found by `make promises`. Status: mended.
 
-**How it showed.** Once, in `workers` seed 3102 at fb73ec4: DATA of the old epoch left up to 0.22 s after the new epoch's first output. It had passed the gate, the successor sent the
+**How it showed.** In `workers` 3102 and `cuts` 72302: DATA of the old epoch left up to 0.22 s after the new epoch's first output. It had passed the gate, the successor sent the
 same bytes under the same TSNs, and every message came once. But the rig and the [judge](../docs/judge.md#the-rules) both count it as stale output.
 
-**Cause, as far as the capture shows.** The standby had been handed those packets to send from its address, and its sending was 0.3 s behind. Meanwhile it became primary, and
-what it sent through its mate overtook them. [A starved packet thread](bug-starved-packet-thread.md) does that: it showed the same finding twice more. That is mended, but nothing yet forbids the overtaking.
+**Cause.** The standby had been handed those packets to send from its address, and [its sending was behind](bug-starved-packet-thread.md). Its fence need not close as it became primary, so they stayed valid.
+And without the kernel's fence, a former primary's backlog was thrown away only if a thread came to it while the fence was still shut.
 
-**A fix to try.** Drop what waits to be forwarded when the epoch changes. None has been tried.
+**Fix.** A node closes its fence whenever it becomes primary, ceases to be, or rejoins. Each queued packet notes which opening of the fence it belongs to, and one of an earlier opening is thrown away.
 
-**Test.** `test_promises_are_kept[workers-3102]`, which is not run: nothing shows it at will.
+**Tests.** `Fence.ClosesOnBothMachinesBeforeANewEpochSpeaks` and `*PacketsQueuedBeforeTheFenceClosedStayInWhenItReopens*`.
+
+**Cost.** What the standby had yet to forward at a switchover is lost, and sent again, as the old primary's own backlog always was. Without the kernel's fence, a thread that is held up between its last look and its system call still sends that one batch.

@@ -36,10 +36,11 @@ void Node::ChangeRole(Role former) {
   const Instant now = context_.watch.now();
   if (role() != former) AnnounceRole(former);
   context_.steering.OnRoleChanged(role(), context_.membership.term().reason);
-  if (primary()) {
+  // What the host has yet to send is of an epoch that is over, even if we were only to forward it. The fence keeps it
+  // in.
+  if (primary() || role() == Role::kPrimary || role() == Role::kJoining)
     context_.environment.SetFence(fence_ = kLongAgo);
-    server_.Withdraw(now);
-  }
+  if (primary()) server_.Withdraw(now);
 
   const Replica* const copy = replica_->associations.founded() ? replica_.get() : nullptr;
   switch (role()) {

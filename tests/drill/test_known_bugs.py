@@ -30,7 +30,6 @@ def test_drill_passes(workload, seed):
         known("slow-handshake-spoils-round-trips", "cuts-twins", 1),
         known("closes-that-meet-a-dead-path", "two-networks", 3103),
         known("closes-that-meet-a-dead-path", "holding", 3101),
-        known("old-epoch-overtaken", "workers", 3102),
     ],
 )
 def test_promises_are_kept(scenario, seed, tmp_path):

@@ -145,7 +145,7 @@ TEST_P(PeerNetworkTest, BacklogForOnePeerDoesNotHoldUpAnother) {
   for (int count = 0; count < 5000; ++count) queue.Add({{{Address(5), Address(4), 9}, packet}, socket.get()});
   queue.Add({{a_to_b_, packet}, socket.get()});
   queue.Submit();
-  while (queue.backlog() > 4800) queue.Serve(false, [] { return false; });
+  while (queue.backlog() > 4800) queue.Serve(false, [](uint32_t) { return false; });
   EXPECT_TRUE(RunUntil([&] { return received_.size() == 1; }));
 }
 
@@ -208,6 +208,15 @@ TEST_P(PeerNetworkTest, PacketsWaitWhileALapsedLeaseMayYetBeRenewedAndAreThrownA
   a_.Send({a_to_b_, PacketOf(2, 0)}, 0);
   ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
   EXPECT_TRUE(received_.front() == PacketOf(2, 0));
+}
+
+TEST_P(PeerNetworkTest, PacketsQueuedBeforeTheFenceClosedStayInWhenItReopens) {
+  for (size_t number = 0; number < 50; ++number) a_.Send({a_to_b_, PacketOf(1, number)}, 0);
+  a_.sender().threads().set_fence(kLongAgo);
+  a_.sender().threads().set_fence(kNever);
+  a_.Send({a_to_b_, PacketOf(1, 50)}, 0);
+  ASSERT_TRUE(RunUntil([&] { return Flushed() && !received_.empty(); }));
+  EXPECT_TRUE(received_.front() == PacketOf(1, 50));
 }
 
 TEST_P(PeerNetworkTest, SecondGatewayOnTheSameAddressIsRefused) {

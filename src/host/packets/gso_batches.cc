@@ -134,7 +134,10 @@ void SortForGsoBatches(std::span<const OutgoingPacket*> packets) {
 
 SendOutcome SendSome(Packets packets, bool in_gso_batches, const std::function<bool()>& too_late) {
   size_t count = 0;
-  while (count < std::min(packets.size(), kMaxPacketsAtOnce) && packets[count]->socket == packets[0]->socket) ++count;
+  while (count < std::min(packets.size(), kMaxPacketsAtOnce) && packets[count]->socket == packets[0]->socket &&
+         packets[count]->opening == packets[0]->opening) {
+    ++count;
+  }
   Packets left = packets.first(count);
   SendOutcome outcome{.taken = left.size()};
   // A GSO batch is refused on a narrow path, where its packets need fragmenting, and by some cards.

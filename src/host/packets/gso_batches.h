@@ -13,6 +13,7 @@ struct OutgoingPacket {
   int socket = -1;
   uint32_t mark = 0;              // SO_MARK; zero for none
   FrameSender* frames = nullptr;  // It is tried first.
+  uint32_t opening = 0;           // of the fence, under which it was queued
 };
 
 struct SendOutcome {
@@ -27,8 +28,8 @@ inline constexpr size_t kMaxPacketsAtOnce = 40;
 // large to small, then each one's second. So none passes another of its own association.
 void SortForGsoBatches(std::span<const OutgoingPacket*> packets);
 
-// Sends the first of these, as many as one system call takes. It never waits: a packet that the kernel refuses is lost,
-// as it could be anywhere on its way.
+// Sends the first of these, of one opening and as many as one system call takes. It never waits: a packet that the
+// kernel refuses is lost, as it could be anywhere on its way.
 //
 // With `in_gso_batches`, UDP packets for one peer go through the kernel together, as a GSO batch that the card or the
 // kernel cuts up at the last moment (UDP_SEGMENT). All of a GSO batch's packets but the last must be of one size.

@@ -66,6 +66,12 @@ bool PacketThreads::Help() {
   return all_awake && UnclaimedWork() > kWorthHelpingWith && SendSome(helpers_next_queue_);
 }
 
+// The count changes first, so that no packet of the last opening sees the new deadline.
+void PacketThreads::set_fence(Instant deadline) {
+  if (IsLeaseLost() && Now() - kernel::kBriefLapse < deadline) ++opening_;
+  fence_ = deadline;
+}
+
 void PacketThreads::SetReceiving(bool receiving) {
   if (receiving_ == receiving) return;
   receiving_ = receiving;
@@ -115,7 +121,8 @@ bool PacketThreads::SendSome(unsigned& next_queue) {
     SendQueue& queue = queues_[next_queue++ % queues_.size()];
     if (queue.backlog() == 0) continue;
     const Instant began_at = Now();
-    const std::optional<SendOutcome> outcome = queue.Serve(in_gso_batches_, [this] { return IsLeaseLost(); });
+    const std::optional<SendOutcome> outcome =
+        queue.Serve(in_gso_batches_, [this](uint32_t opening) { return IsLeaseLost() || opening != opening_; });
     if (!outcome) continue;
     on_sent_(*outcome);
     // The limit is for a thread that was preempted.

@@ -35,7 +35,9 @@ class PacketThreads {
 
   // When the kernel will begin to drop our packets, unless the lease is renewed first. Around that time they are kept
   // back, and then wait for Dispatch again. After more than a brief lapse they are thrown away.
-  void set_fence(Instant deadline) { fence_ = deadline; }
+  void set_fence(Instant deadline);
+  // Counts how often the fence has opened after more than that. A packet of an earlier opening is thrown away.
+  uint32_t opening() const { return opening_; }
   void set_in_gso_batches(bool in_gso_batches) { in_gso_batches_ = in_gso_batches; }
   // A loop that runs in real time can keep these threads from their cores. So while packets lag, Dispatch sends too.
   void set_lagging(bool lagging) { lagging_ = lagging; }
@@ -70,6 +72,7 @@ class PacketThreads {
   unsigned callers_next_queue_ = 0;
   unsigned helpers_next_queue_ = 0;
   std::atomic<Instant> fence_ = kNever;
+  std::atomic<uint32_t> opening_ = 0;
   std::atomic<bool> in_gso_batches_ = false;
   std::atomic<bool> receiving_ = false;
   std::atomic<bool> stopping_ = false;

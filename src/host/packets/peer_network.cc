@@ -127,7 +127,7 @@ void PeerNetwork::Send(const sctp::Datagram& datagram, uint32_t mark) {
     const unsigned queue = sender_.QueueFor(datagram.route.remote);
     const auto rings = rings_.find(socket);
     FrameSender* const frames = rings == rings_.end() ? nullptr : rings->second.send[queue].get();
-    sender_.Queue({datagram, socket->sender(queue), mark, frames});
+    sender_.Queue({datagram, socket->sender(queue), mark, frames, sender_.threads().opening()});
   } else {
     log_.Write(Severity::kAlarm, "no_socket",
                "This machine cannot send from " + datagram.route.local.ToString() +

@@ -26,13 +26,15 @@ void SendQueue::Submit() {
   backlog_ += std::exchange(open_packets_, 0);
 }
 
-std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches, const std::function<bool()>& too_late) {
+std::optional<SendOutcome> SendQueue::Serve(bool in_gso_batches,
+                                            const std::function<bool(uint32_t opening)>& too_late) {
   if (backlog_ == 0 || claimed_.exchange(true)) return std::nullopt;
   if (round_.empty()) {
     SortByPeer();
     PlanRound(in_gso_batches);
   }
-  const SendOutcome outcome = SendSome(std::span(round_).subspan(sent_of_round_), in_gso_batches, too_late);
+  const std::span unsent = std::span(round_).subspan(sent_of_round_);
+  const SendOutcome outcome = SendSome(unsent, in_gso_batches, [&] { return too_late(unsent.front()->opening); });
   if ((sent_of_round_ += outcome.taken) == round_.size()) {
     round_.clear();
     sent_of_round_ = 0;

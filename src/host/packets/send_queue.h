@@ -31,7 +31,7 @@ class SendQueue {
   void Submit();
 
   // For any thread. It makes one system call, unless there is nothing to send or another thread is at it.
-  std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool()>& too_late);
+  std::optional<SendOutcome> Serve(bool in_gso_batches, const std::function<bool(uint32_t opening)>& too_late);
 
   size_t backlog() const { return backlog_; }  // submitted
   bool is_being_served() const { return claimed_; }

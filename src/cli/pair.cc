@@ -64,7 +64,9 @@ void Node::Refresh() {
 
 bool Node::has_flaw_as_primary() const {
   const auto is_primarys = [](const Json& flaw) { return Text(flaw).starts_with("primary-"); };
-  return has_only_flaws() && std::ranges::any_of(status->at("flaws"), is_primarys);
+  // An earlier version tells of flaws only if nothing else is wrong.
+  return status.ok() &&
+         std::ranges::any_of(status->value("all_flaws", status->value("flaws", Json::array())), is_primarys);
 }
 
 bool Node::has_only_flaws_of_its_equipment() const {
@@ -131,10 +133,6 @@ absl::StatusOr<Duration> Pair::CostOfStopping(const Node& node) const {
   }
   if (*primary != &node && (*primary)->has_flaw_as_primary()) {
     return absl::FailedPreconditionError("the primary could not carry on alone: " + Text(status.at("why_unprotected")));
-  }
-  // Any other trouble hides the flaws.
-  if (*primary != &node && status.value("disk_unfit", false)) {
-    return absl::FailedPreconditionError("the primary could not carry on alone: the primary's disk takes no WAL");
   }
   const absl::StatusOr<Json> methods = FailoverMethods();
   if (!methods.ok()) return methods.status();

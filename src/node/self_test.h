@@ -34,7 +34,8 @@ class SelfTest {
 
   pair::Testimony testimony() const;
   pair::Fitness fitness() const;
-  // None, unless the standby is in sync.
+  bool IsPaired() const;  // The record names both nodes.
+  // None, unless it is paired.
   pair::Flaws flaws() const;
   bool gives_way() const;
   bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
@@ -47,7 +48,6 @@ class SelfTest {
   void TestPeers(const sctp::Store& store);
   void TestApplications();
   void Report();
-  bool IsPaired() const;
   bool CanProbe() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.host().lagging; }
   bool tests_applications() const {

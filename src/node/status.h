@@ -29,7 +29,8 @@ struct Status {
   pair::Reading reading;
   bool is_protected = false;  // the pair would survive the failure of either machine
   std::string why_unprotected;
-  pair::Flaws flaws;  // if nothing else is wrong
+  bool in_sync = false;  // Nothing is wrong but `flaws`.
+  pair::Flaws flaws;
 
   std::array<bool, 2> mate_heard{};  // by pair::Network
   Duration suspects_after{};         // as configured, and the extra timeout for a network that stalls
@@ -43,7 +44,7 @@ struct Status {
   WalState wal = WalState::kOff;
   bool wal_always = false;
   bool wal_given_up = false;
-  bool disk_unfit = false;  // unlike `flaws`, also while the standby is not in sync
+  bool disk_unfit = false;
 
   size_t associations = 0;
   size_t inbound_bytes = 0;

@@ -52,6 +52,12 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   }
 }
 
+Flaws::Flaws(const Equipment& primary) {
+  bits_[static_cast<size_t>(Flaw::kPrimaryDisk)] = primary.lacks_disk;
+  bits_[static_cast<size_t>(Flaw::kPrimaryFence)] = primary.lacks_fence;
+  bits_[static_cast<size_t>(Flaw::kPrimaryAddress)] = primary.lacks_address;
+}
+
 bool Flaws::disqualify_standby() const {
   return cripple_standby() || Has(Flaw::kStandbySomePeers) || Has(Flaw::kLimits) ||
          (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));

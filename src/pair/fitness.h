@@ -95,6 +95,8 @@ class Flaws {
  public:
   Flaws() = default;
   Flaws(const Fitness& primary, const Fitness& standby);
+  // What a primary can find with no standby to compare itself with.
+  explicit Flaws(const Equipment& primary);
 
   bool Has(Flaw flaw) const { return bits_[static_cast<size_t>(flaw)]; }
   bool any() const { return bits_.any(); }

@@ -86,5 +86,22 @@ TEST_F(Verdict, DiskThatHangsIsAFlaw) {
   ExpectProtected(false);
 }
 
+TEST_F(Verdict, NamesTheFlawsWhateverElseIsWrong) {
+  pair.Form();
+  pair.disk_full = pair.arbiter_away = true;
+  pair.RunFor(3s);
+  const auto expect_both = [&](Side side, const char* other_trouble) {
+    const Status status = pair.node(side).status();
+    EXPECT_TRUE(status.flaws.Has(pair::Flaw::kPrimaryDisk));
+    for (const char* words : {other_trouble, "the primary's disk"}) {
+      EXPECT_NE(status.why_unprotected.find(words), std::string::npos) << status.why_unprotected;
+    }
+  };
+  for (const Side side : kSides) expect_both(side, "arbiter");
+  pair.Kill(Side::kB);
+  pair.RunFor(1s);
+  expect_both(Side::kA, "silent");
+}
+
 }  // namespace
 }  // namespace hitless::node

@@ -119,7 +119,8 @@ std::string Report::ToJson() const {
   json.update({
       {"protected", status.is_protected},
       {"why_unprotected", status.why_unprotected},
-      {"flaws", NamesOf(status.flaws)},
+      {"flaws", NamesOf(status.in_sync ? status.flaws : pair::Flaws())},
+      {"all_flaws", NamesOf(status.flaws)},
       {"mate_heard", {{kNetworkNames[0], status.mate_heard[0]}, {kNetworkNames[1], status.mate_heard[1]}}},
       {"mate_refused", mate_refused},
       {"maintenance", maintenance ? Json(*maintenance) : Json()},

@@ -36,8 +36,17 @@ void TroubleWatch::WatchLateness(const std::optional<FollowerProgress>& follower
   too_late_ = lateness_.IsTooMuch(context_.watch.awake(), follower.value_or(FollowerProgress{}));
 }
 
+// A restarted mate that cannot hear us knocks, and knows only its own timers. If we went on naming its predecessor by
+// our longer ones, it would take that for a second machine. Nor is one that silent admitted again.
+bool TroubleWatch::MayHaveUnheardSuccessor() const {
+  const Settings& mates = context_.mate.node_status().settings;
+  const Record& record = *context_.arbiter.record();
+  return (record.knocked || !record.standby) && mates.known() &&
+         context_.mate.silence() >= std::max(mates.knock_timeout, mates.suspect_after);
+}
+
 Trouble TroubleWatch::Find(Incarnation expected, const std::optional<FollowerProgress>& follower) const {
-  if (!context_.mate.alive()) return Trouble::kSilent;
+  if (!context_.mate.alive() || MayHaveUnheardSuccessor()) return Trouble::kSilent;
   const bool holds_side =
       context_.arbiter.record()->holders.of(Other(context_.config.side)) == context_.mate.node_status().machine;
   if (!holds_side || vacancy_.drops_holder()) return Trouble::kReplaced;

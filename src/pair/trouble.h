@@ -26,6 +26,8 @@ class TroubleWatch {
   Trouble Find(Incarnation expected, const std::optional<FollowerProgress>& follower) const;
 
  private:
+  bool MayHaveUnheardSuccessor() const;
+
   const Context context_;
   const Vacancy& vacancy_;
   AwakeTime link_worked_at_ = context_.watch.awake();

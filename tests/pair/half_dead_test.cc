@@ -125,7 +125,7 @@ TEST_F(Pair, PeersAnswerDoesNotStandForALaterTrouble) {
 }
 
 // The standby loses power and comes back with only the arbiter in reach, so it cannot learn the primary's timers.
-TEST_F(Pair, KnownBugRestartedStandbyThatCannotHearASlowerPrimaryIsNotTakenForASecondMachine) {
+TEST_F(Pair, RestartedStandbyThatCannotHearASlowerPrimaryIsNotTakenForASecondMachine) {
   world_.store = {.arbiter = 1};
   a_ = std::make_unique<Machine>(world_, Side::kA);
   b_ = std::make_unique<Machine>(world_, Side::kB);

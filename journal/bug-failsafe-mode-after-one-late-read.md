@@ -7,10 +7,12 @@ Review: B55. Status: partly mended.
 **Cause.** The standby entered failsafe mode as soon as one read on each node had taken 250 ms, and in that mode it never takes over.
 
 **Fix.** It enters failsafe mode only when the arbiter has not answered for four times `arbiter.timeout_ms`, which is 1 s.
+And a primary's death notice names the standby that its output waits for; the primary rewrites the notice before it goes on alone. A standby that is named there leaves failsafe mode, and takes over when the arbiter is back.
 
-**Test.** `LateArbiter.DoesNotCostThePairItsTakeover`, at ten phases of the poll.
+**Tests.** `LateArbiter.DoesNotCostThePairItsTakeover`, at ten phases of the poll; `DeathInFailsafeMode.*`; and `test_primary_that_is_killed_while_the_arbiter_is_away_*` with real processes.
 
-**Cost.** If the *standby* dies within 2 s of the arbiter, formerly 1.25 s, traffic may wait for either. No threshold serves both orders of failure: an arbiter that is away for over a second, and then the primary, still ends the lineage.
+**Cost.** If the *standby* dies within 2 s of the arbiter, formerly 1.25 s, traffic may wait for either. The notice has a new field, which c223497 ignores and does not send.
 
-**Still open.** `Pair.KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfterIt`. No rule of the standby's can mend it. It sees the same whether the primary died at once, or was cut off, went on alone as failsafe mode allows, and
-confirmed more; and with the arbiter away the primary has nowhere to say which. Without failsafe mode the standby's death would stop the traffic instead. Associations restart, and the copies are spooled.
+**Still open.** A primary whose *machine* fails sends no notice: `Pair.KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfterIt`. If it comes back with its WAL before the cold start, it resumes. Otherwise associations restart, and the copies are spooled.
+The standby sees the same whether the primary lost power at once, or was cut off at that moment, went on alone, confirmed more, and lost power then. A link that was heard to the end is in both histories, and with the arbiter away the primary has nowhere else to say which.
+Without failsafe mode the standby's death would stop the traffic instead.

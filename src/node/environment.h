@@ -33,6 +33,8 @@ class Environment : public EventLog, public Random {
 
   // One authenticated datagram to the mate. It may be lost, repeated or late.
   virtual void SendHeartbeat(pair::Network network, ByteView heartbeat) = 0;
+  // Node::DeathNotice has changed. Once this returns, the former one must never be sent.
+  virtual void RenewDeathNotice() {}
 
   // Dials an authenticated, encrypted byte stream to the mate. Node::OnLinkOpened or OnLinkClosed follows.
   virtual ConnectionId OpenLink(pair::Network network) = 0;

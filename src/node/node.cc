@@ -169,7 +169,7 @@ Instant Node::Turn(Instant now) {
   context_.requests_wait = server_.RequestsWait();
   const Instant load_deadline = context_.load.BeginTurn(now);
   Instant deadline = Flush();
-  for (Role former = role(); context_.membership.Step(GatherProgress()); former = role()) {
+  for (Role former = role(); StepMembership(); former = role()) {
     ChangeRole(former);
     // A successor first lets the host tell the applications. Their answers are then on the way while it replays.
     if (former == Role::kStandby && primary()) return now;
@@ -200,6 +200,14 @@ Instant Node::SetTick() {
   if (wal() && wal()->awaits_sync()) tick = std::min(tick, config.slow_wal / kTicksPerSlowWal);
   context_.watch.SetTick(tick);
   return context_.watch.now() + tick;
+}
+
+// The death notice changes before any output can leave that has not waited for the standby.
+bool Node::StepMembership() {
+  const bool role_changed = context_.membership.Step(GatherProgress());
+  const pair::Incarnation standby = context_.membership.standby_waited_for();
+  if (std::exchange(waits_for_, standby) != standby) context_.environment.RenewDeathNotice();
+  return role_changed;
 }
 
 // Turns what the inputs have asked for into facts and output. After it, the state is fit to hand over.

@@ -63,7 +63,7 @@ void Audit::CheckGating(const PrimaryRules& primary) const {
 }
 
 void Audit::CheckPromise() const {
-  if (node_.failsafe_on() != before_.failsafe_on) {
+  if (node_.failsafe_on() != before_.failsafe_on && node_.failsafe_on() != 0) {
     HITLESS_RULE(OnlyTheNamedStandbyPromises, record().standby == node_.self());
     HITLESS_RULE(NoPromiseWhileASwapMayLand, !context_.arbiter.unsettled());
   }

@@ -95,8 +95,9 @@ struct DeathNotice {
   static constexpr uint8_t kType = 3;
 
   uint64_t process = 0;
+  Incarnation waited_for;  // the standby that a primary's output waited for to the end; zero for none
 
-  static void Fields(auto& self, auto&& visit) { visit(self.process); }
+  static void Fields(auto& self, auto&& visit) { visit(self.process, Appended(self.waited_for)); }
 };
 
 }  // namespace hitless::pair

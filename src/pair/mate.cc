@@ -89,12 +89,13 @@ bool Mate::HasPromisedOn(const Record& record) const {
 void Mate::OnDeath(const DeathNotice& notice) {
   if (notice.process != latest_.sent.process) return;
   has_died_ = true;
+  waited_for_ = notice.waited_for;
   lease_granted_until_ = granted_to_others_until_;
 }
 
-Bytes Mate::OurDeathNotice() const {
+Bytes Mate::OurDeathNotice(Incarnation waited_for) const {
   Bytes encoded;
-  AppendRecord(encoded, DeathNotice{ours_.sent.process});
+  AppendRecord(encoded, DeathNotice{ours_.sent.process, waited_for});
   return encoded;
 }
 

@@ -30,7 +30,7 @@ class Mate {
   std::optional<ByteView> PollHeartbeat(NodeStatus node_status);
   Instant deadline() const;
   // What the host is to send in place of our heartbeats when this process has died.
-  Bytes OurDeathNotice() const;
+  Bytes OurDeathNotice(Incarnation waited_for = {}) const;
 
   // The last that it said, however long ago. Only a process that has once answered us is listened to.
   const NodeStatus& node_status() const { return latest_.node_status; }
@@ -45,6 +45,8 @@ class Mate {
   bool alive() const { return Hears(Network::kLink) || Hears(Network::kManagement); }
   // Its host has said so. Otherwise a mate that is not alive is only suspected.
   bool has_died() const { return has_died_; }
+  // And it revealed nothing that this standby lacks.
+  bool DiedWaitingFor(Incarnation standby) const { return has_died_ && waited_for_ == standby; }
   // It is heard, but is paused so often that it cannot serve.
   bool stutters() const { return stutter_.found(); }
   // The silence after which it counts as gone.
@@ -113,6 +115,7 @@ class Mate {
   Duration claimed_timeout_{};  // also by a process that has not answered us: a recording can only make us wait
   bool hung_up_ = false;
   bool has_died_ = false;
+  Incarnation waited_for_;
   Lease lease_held_;
   Instant lease_granted_until_ = kLongAgo;
   Instant granted_to_others_until_ = kLongAgo;

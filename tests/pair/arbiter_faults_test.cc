@@ -64,7 +64,37 @@ TEST_P(LateArbiter, DoesNotCostThePairItsTakeover) {
   EXPECT_EQ(world_.store.record->lineage, lineage);
 }
 
-// journal/bug-failsafe-mode-after-one-late-read.md
+class DeathInFailsafeMode : public Pair {
+ protected:
+  DeathInFailsafeMode() {
+    a_->reaches_arbiter = b_->reaches_arbiter = false;
+    Run(3s);
+    EXPECT_TRUE(b_->membership.in_failsafe_mode());
+  }
+  void KillPrimaryAndBringBackArbiter() {
+    a_->running = false;
+    b_->mate.OnHeartbeat(Network::kLink, a_->mate.OurDeathNotice(a_->membership.standby_waited_for()));
+    Run(2s);
+    b_->reaches_arbiter = true;
+    Run(1s);
+  }
+  const Lineage lineage_ = world_.store.record->lineage;
+};
+
+TEST_F(DeathInFailsafeMode, OfAProcessThatNeverWentOnAloneIsFollowedByATakeover) {
+  KillPrimaryAndBringBackArbiter();
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+  EXPECT_EQ(world_.store.record->lineage, lineage_);
+}
+
+TEST_F(DeathInFailsafeMode, OfOneThatDidIsNot) {
+  Flip(b_->heard, 100ms);
+  ASSERT_FALSE(AWaitsForB());
+  KillPrimaryAndBringBackArbiter();
+  EXPECT_EQ(RoleOf(b_), Role::kStandby);
+}
+
+// The primary's machine fails, so there is no death notice: journal/bug-failsafe-mode-after-one-late-read.md
 TEST_F(Pair, KnownBugPrimaryThatDiesDuringALongOutageOfTheArbiterIsTakenOverAfterIt) {
   const Lineage lineage = world_.store.record->lineage;
   a_->reaches_arbiter = b_->reaches_arbiter = false;

@@ -76,13 +76,13 @@ absl::Status Gateway::MeetMateAndArbiter() {
     if (!socket.ok()) return socket.status();
     heartbeats_.push_back(*std::move(socket));
   }
-  SignDeathNotices();
+  RenewDeathNotice();
   auto arbiter = arbiter::Connect(ArbiterPart(config_));
   if (arbiter.ok()) arbiter_ = std::move(*arbiter);
   return arbiter.status();
 }
 
-void Gateway::SignDeathNotices() {
+void Gateway::RenewDeathNotice() {
   if (!death_watch_) return;
   for (const pair::Network network : pair::kNetworks) {
     death_watch_->SetNotice(network, heartbeats_[Index(network)]->Sign(node_.DeathNotice()));
@@ -91,7 +91,7 @@ void Gateway::SignDeathNotices() {
 
 void Gateway::OnReconfigured() {
   for (const auto& socket : heartbeats_) socket->SetKeys(config_);
-  SignDeathNotices();
+  RenewDeathNotice();
   node_.SetVoucherKeys(VoucherKeys(config_));
   node_.Reconfigure(Now(), config_.node.sctp, config_.node.digests);
 }

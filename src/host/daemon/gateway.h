@@ -46,7 +46,6 @@ class Gateway final : private node::Environment, private Connections::Observer {
 
  private:
   absl::Status MeetMateAndArbiter();
-  void SignDeathNotices();
   Instant HearMateUntilNow();
   bool WaitsForHungHelper(Instant now);
   Instant RunNode(Instant now);
@@ -61,6 +60,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void HoldAddresses(Side side, bool hold) override { kernel_->HoldAddresses(side, hold); }
   void ProbeSegment() override { kernel_->ProbeSegment(); }
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
+  void RenewDeathNotice() override;
   ConnectionId OpenLink(pair::Network network) override { return connections_.OpenLink(network); }
   void Send(ConnectionId connection, ByteView bytes) override { connections_.Send(connection, bytes); }
   size_t Backlog(ConnectionId connection) override { return connections_.Backlog(connection); }

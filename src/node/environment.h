@@ -48,6 +48,8 @@ class Environment : public EventLog, public Random {
   virtual void ReportRole(pair::Role) {}
 
   virtual void AskArbiter(const pair::ArbiterRequest& request) = 0;
+  // From now on, requests go to the arbiter of the last Node::OfferArbiter.
+  virtual void SwitchArbiter() {}
 
   // WAL operations take effect in order. The first append to a segment creates it; segment numbers grow.
   // Node::OnWalSynced(ticket) follows once this append and all before it are durable. After a failure

@@ -250,6 +250,7 @@ void Node::Steer() {
 
 void Node::SpeakToMateAndArbiter() {
   if (in_maintenance_ && !context_.mate.node_status().in_maintenance) Switchover(context_.watch.now());
+  if (context_.membership.arbiter_move().PollSwitch()) context_.environment.SwitchArbiter();
   while (const auto request = context_.arbiter.PollRequest()) context_.environment.AskArbiter(*request);
 
   pair::NodeStatus node_status = context_.membership.node_status();

@@ -57,6 +57,7 @@ struct NodeStatus {
   Settings settings;
   bool doubts_standby = false;  // a primary that is in trouble with its standby, or has no connection to it
   bool has_whole_wal = false;   // a primary whose disk has all that it has revealed
+  uint64_t other_store = 0;     // see ArbiterMove
 
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -67,7 +68,7 @@ struct NodeStatus {
           self.extra_timeout, self.log_avoids, self.in_maintenance, Appended(self.fitness.coverage),
           Appended(self.failsafe_through), Appended(self.stopping), Appended(self.settings),
           Appended(self.doubts_standby), Appended(self.fitness.equipment), Appended(self.has_whole_wal),
-          Appended(self.fitness.digests.limits));
+          Appended(self.fitness.digests.limits), Appended(self.other_store));
   }
 };
 

@@ -24,6 +24,9 @@ bool LineageHasEnded(const Config& config, const Arbiter& arbiter, const Mate& m
     // A WAL, or anything in the store, shows that there has been a record, which a silent mate may still act on.
     const bool has_past = has_remains || arbiter.reading().revision != 0;
     if (!mate.alive()) return joining_for >= (has_past ? mate.cold_start_after() : kCourtesy);
+    // A mate that has a say, and an arbiter that answers it, is not asking ours.
+    const NodeStatus& said = mate.node_status();
+    if ((said.role == Role::kStandby || said.role == Role::kPrimary) && !said.arbiter_lost) return false;
     // A mate that knows of a record would have told us. So this is a first start, and A goes first.
     return config.side == Side::kA || joining_for >= kCourtesy;
   }

@@ -17,7 +17,8 @@ class World : public Random, public EventLog {
   uint64_t Next() override { return ++drawn_; }
   void Write(Severity, std::string_view, std::string_view) override {}
 
-  void Apply(const ArbiterRequest& request) {
+  void Apply(const ArbiterRequest& request) { Apply(request, store); }
+  static void Apply(const ArbiterRequest& request, Reading& store) {
     if (request.replacement && request.expected.arbiter == store.arbiter &&
         request.expected.revision == store.revision) {
       store = {store.arbiter, store.revision + 1, request.replacement};
@@ -26,6 +27,7 @@ class World : public Random, public EventLog {
 
   Instant now{1000s};
   Reading store{.arbiter = 1};
+  Reading other_store{.arbiter = 99};
 
  private:
   uint64_t drawn_ = 0;
@@ -51,6 +53,7 @@ struct Machine {
   bool heard = true;
   bool heard_on_link = true;
   bool reaches_arbiter = true;
+  bool asks_other_store = false;
   bool swaps_reach_arbiter = true;  // or else only its reads do
   bool hears_arbiter = true;
   std::optional<bool> peers_answer;  // if it has any
@@ -132,14 +135,16 @@ class Pair : public testing::Test {
       if (const auto end = self.membership.PollEnd()) self.spooled = end;
       progress.proven_stale = self.proven_stale = false;
     }
+    if (self.membership.arbiter_move().PollSwitch()) self.asks_other_store = true;
     while (const auto request = self.arbiter.PollRequest()) {
       ++self.requests;
       if (!self.reaches_arbiter || (request->replacement && !self.swaps_reach_arbiter)) {
         self.delayed.push_back(*request);
         continue;
       }
-      world_.Apply(*request);
-      if (self.hears_arbiter) self.arbiter.OnReply({request->id, world_.store});
+      Reading& store = self.asks_other_store ? world_.other_store : world_.store;
+      World::Apply(*request, store);
+      if (self.hears_arbiter) self.arbiter.OnReply({request->id, store});
     }
     const auto heartbeat = self.mate.PollHeartbeat(self.membership.node_status());
     if (!heartbeat) return;

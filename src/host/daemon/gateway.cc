@@ -96,6 +96,12 @@ void Gateway::OnReconfigured() {
   node_.Reconfigure(Now(), config_.node.sctp, config_.node.digests);
 }
 
+void Gateway::ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter, uint64_t store, bool elsewhere) {
+  const bool moves = elsewhere || next_arbiter_;
+  Dispose(std::exchange(next_arbiter_, std::move(arbiter)));
+  moves ? node_.OfferArbiter(store) : SwitchArbiter();
+}
+
 Instant Gateway::Turn() {
   const Instant now = HearMateUntilNow();
   Instant deadline = WaitsForHungHelper(now) ? now + kHelperPoll : RunNode(now);

@@ -31,10 +31,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   bool stands_still() const { return helper_hangs_; }
 
   void OnReconfigured();
-  // What the old one was asked is never answered, which the node allows for.
-  void ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter) {
-    Dispose(std::exchange(arbiter_, std::move(arbiter)));
-  }
+  // It has answered as `store`. If it is `elsewhere`, the node says when to ask it.
+  void ReplaceArbiter(std::shared_ptr<arbiter::Arbiter> arbiter, uint64_t store, bool elsewhere);
 
   void WatchRole(std::function<void(node::Role)> on_role) { on_role_ = std::move(on_role); }
 
@@ -68,6 +66,8 @@ class Gateway final : private node::Environment, private Connections::Observer {
   void Close(ConnectionId connection) override { connections_.Close(connection); }
   void ReportRole(node::Role role) override { on_role_(role); }
   void AskArbiter(const pair::ArbiterRequest& request) override;
+  // What the old one was asked is never answered, which the node allows for.
+  void SwitchArbiter() override { Dispose(std::exchange(arbiter_, std::exchange(next_arbiter_, nullptr))); }
   void AppendWal(uint64_t segment, ByteView bytes, uint64_t ticket) override;
   void PrepareWal(uint64_t segment) override { wal_.Prepare(segment); }
   void RemoveWal(uint64_t first, uint64_t end) override { wal_.Remove(first, end); }
@@ -100,6 +100,7 @@ class Gateway final : private node::Environment, private Connections::Observer {
   uint64_t interfaces_renewed_ = 0;
   ArbiterComplaints complaints_{log_};
   std::shared_ptr<arbiter::Arbiter> arbiter_;
+  std::shared_ptr<arbiter::Arbiter> next_arbiter_;
   std::unique_ptr<kernel::Kernel> kernel_;
   SideAddresses side_addresses_;
   std::unique_ptr<DeathWatch> death_watch_;

@@ -11,18 +11,22 @@
 namespace hitless::host {
 namespace {
 
+struct Login {
+  std::shared_ptr<arbiter::Arbiter> client;
+  uint64_t store = 0;
+};
+
 // A client with the credentials as they are now, proven by a read; or null, to keep the old one. It is always tried,
 // since a password or a certificate can change while its file's name does not.
-absl::StatusOr<std::shared_ptr<arbiter::Arbiter>> LogInAgain(const Config& config,
-                                                             const std::vector<std::string>& changed) {
-  if (config.node.pair.single) return nullptr;
+absl::StatusOr<Login> LogInAgain(const Config& config, const std::vector<std::string>& changed) {
+  if (config.node.pair.single) return Login{};
   auto arbiter = arbiter::Connect(ArbiterPart(config));
-  const absl::Status status = arbiter.ok() ? (*arbiter)->Read().status() : arbiter.status();
-  if (status.ok()) return *std::move(arbiter);
-  if (std::none_of(changed.begin(), changed.end(), IsCredential)) return nullptr;
+  const absl::StatusOr<pair::Reading> reading = arbiter.ok() ? (*arbiter)->Read() : arbiter.status();
+  if (reading.ok()) return Login{*std::move(arbiter), reading->arbiter};
+  if (std::none_of(changed.begin(), changed.end(), IsCredential)) return Login{};
   return absl::FailedPreconditionError(
       "nothing was changed, because the arbiter has not accepted the new credentials: " +
-      std::string(status.message()));
+      std::string(reading.status().message()));
 }
 
 // Whether the new keys would leave each machine accepting the other's. A mate that does not answer cannot be split off.
@@ -75,9 +79,10 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
   if (!status.ok()) return status;
 
   if (!loaded->node.pair.single) gateway.acceptor().SetLinkKeys(*loaded);
-  const std::optional<bool> adopted = daemon.OnLoop([&daemon, config = *loaded, arbiter = *arbiter] {
+  const bool elsewhere = loaded->arbiter.endpoints != running->arbiter.endpoints;
+  const std::optional<bool> adopted = daemon.OnLoop([&daemon, config = *loaded, login = *arbiter, elsewhere] {
     daemon.Adopt(config);
-    if (arbiter) daemon.gateway().ReplaceArbiter(arbiter);
+    if (login.client) daemon.gateway().ReplaceArbiter(login.client, login.store, elsewhere);
     return true;
   });
   if (!adopted) return unresponsive;

@@ -1,0 +1,53 @@
+#include "pair/arbiter_move.h"
+
+namespace hitless::pair {
+
+// A former arbiter that is gone protects nobody, and may be the reason for the move.
+bool ArbiterMove::PollSwitch() {
+  if (!offered_) return false;
+  const Arbiter& arbiter = context_.arbiter;
+  const bool stays = *offered_ == arbiter.reading().arbiter || !arbiter.record();
+  const bool agreed =
+      context_.mate.alive() && (context_.mate.node_status().other_store == offered_ || MateHasComeTo(*offered_));
+  if (!stays && !agreed && arbiter.lost_for() < context_.config.knock_timeout()) return false;
+  moved_to_ = stays ? std::nullopt : offered_;
+  moved_at_ = context_.watch.now();
+  offered_.reset();
+  context_.arbiter.ReadSoon();
+  return true;
+}
+
+void ArbiterMove::Step() {
+  const Duration passed = context_.watch.AwakeSince(std::exchange(stepped_at_, context_.watch.awake()));
+  const Arbiter& arbiter = context_.arbiter;
+  if (!arbiter.record() || arbiter.confirmed_at() > moved_at_) moved_to_.reset();
+  if (!arbiter.record() || (!arbiter.after_reset() && !arbiter.unconfirmed())) contradicted_for_ = 0s;
+  if (!arbiter.after_reset() || context_.mate.silence() > 2 * context_.mate.shared().heartbeat_interval) return;
+
+  const NodeStatus& mate = context_.mate.node_status();
+  if (MateHasComeTo(arbiter.after_reset()->arbiter)) {
+    contradicted_for_ = 0s;
+  } else if (!mate.arbiter_lost || mate.arbiter_was_reset) {
+    contradicted_for_ += passed;
+  }
+}
+
+uint64_t ArbiterMove::other_store() const {
+  const std::optional<Reading>& after_reset = context_.arbiter.after_reset();
+  return offered_.value_or(after_reset ? after_reset->arbiter : moved_to_.value_or(0));
+}
+
+// An earlier version does not say which store it has found.
+bool ArbiterMove::MateHasComeTo(uint64_t store) const {
+  const NodeStatus& mate = context_.mate.node_status();
+  return mate.reading.arbiter == store ||
+         (mate.arbiter_was_reset && (mate.other_store == store || mate.other_store == 0));
+}
+
+// A mate that asks the same store finds its reset, or fails to reach it, within the time that a knock is given.
+bool ArbiterMove::MateMayAskAnother() const {
+  if (MateHasComeTo(context_.arbiter.after_reset()->arbiter)) return false;
+  return moved_to_ || contradicted_for_ > context_.mate.shared().knock_timeout;
+}
+
+}  // namespace hitless::pair

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "pair/context.h"
+
+namespace hitless::pair {
+
+// Keeps the two machines from acting on different arbiters, each of which would make its own primary.
+//
+// A node that is given another store goes on asking the former one until its mate has been given the same. To both the
+// new one then looks like a reset. If they do come to differ, the node whose store lacks the record waits for its mate
+// however long that is silent, because the record may live on in the other store.
+class ArbiterMove {
+ public:
+  explicit ArbiterMove(const Context& context) : context_(context) {}
+
+  // The host can ask `store`, and does so once PollSwitch says.
+  void Offer(uint64_t store) { offered_ = store; }
+  bool PollSwitch();
+  void Step();
+
+  // For the heartbeat: the store that this node asks or is ready to, unless that is where the record is. Else zero.
+  uint64_t other_store() const;
+  bool awaits_mate() const { return offered_.has_value(); }
+  // While our store has been reset.
+  bool MateMayAskAnother() const;
+
+ private:
+  bool MateHasComeTo(uint64_t store) const;
+
+  const Context context_;
+  std::optional<uint64_t> offered_;
+  std::optional<uint64_t> moved_to_;  // It has yet to show the record.
+  Instant moved_at_ = kLongAgo;
+  Duration contradicted_for_{};  // The mate has been saying that its store is not the one that we find.
+  AwakeTime stepped_at_ = context_.watch.awake();
+};
+
+}  // namespace hitless::pair

@@ -1,0 +1,88 @@
+#include "pair_fixture.h"
+
+namespace hitless::pair {
+namespace {
+
+// The parameter is the machine that is given the other arbiter first. A is the primary.
+class AnotherArbiter : public Pair, public testing::WithParamInterface<Side> {
+ protected:
+  std::unique_ptr<Machine>& first() { return GetParam() == Side::kA ? a_ : b_; }
+  std::unique_ptr<Machine>& second() { return GetParam() == Side::kA ? b_ : a_; }
+  void Reload(Machine& machine) { machine.membership.arbiter_move().Offer(world_.other_store.arbiter); }
+  void RestartFirst() {
+    first() = std::make_unique<Machine>(world_, GetParam());
+    first()->asks_other_store = true;
+  }
+  bool Speaks(const Machine& machine) const {
+    return machine.membership.primary() && machine.membership.fence() > world_.now;
+  }
+  void CutAndExpectOnePrimary() {
+    a_->heard = b_->heard = false;
+    Run(40s);
+    EXPECT_NE(Speaks(*a_), Speaks(*b_));
+    EXPECT_FALSE(world_.other_store.record);
+  }
+
+  const Lineage lineage_ = world_.store.record->lineage;
+};
+INSTANTIATE_TEST_SUITE_P(, AnotherArbiter, testing::ValuesIn(kSides));
+
+TEST_P(AnotherArbiter, OnOneMachineAndACutMakeNoSecondPrimary) {
+  Reload(*first());
+  CutAndExpectOnePrimary();
+}
+
+TEST_P(AnotherArbiter, OnOneMachineLeavesEitherFailureHitless) {
+  Reload(*first());
+  Run(5s);
+  for (const Machine* each : {a_.get(), b_.get()}) EXPECT_NE(each->membership.WhyOutOfSync(true), std::nullopt);
+  second()->running = false;
+  Run(50ms);
+  EXPECT_TRUE(Speaks(*first()));
+  EXPECT_EQ(world_.store.record->lineage, lineage_);
+}
+
+TEST_P(AnotherArbiter, OnBothGetsTheRecord) {
+  Reload(*first());
+  Run(1s);
+  Reload(*second());
+  Run(100ms);
+  for (const Machine* each : {a_.get(), b_.get()}) EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_LT(TimeTakeover(), 50ms);
+  EXPECT_EQ(world_.other_store.record.value().lineage, lineage_);
+}
+
+TEST_P(AnotherArbiter, OfWhichOnlyOneHearsThatBothAreReadyMakesNoSecondPrimary) {
+  Reload(*second());
+  Run(100ms);
+  Reload(*first());
+  CutAndExpectOnePrimary();
+  EXPECT_NE(a_->asks_other_store, b_->asks_other_store);
+}
+
+TEST_P(AnotherArbiter, ThatOneAsksBecauseItHasLostTheFormerMakesNoSecondPrimary) {
+  first()->reaches_arbiter = false;
+  Reload(*first());
+  Run(4s);
+  ASSERT_TRUE(first()->asks_other_store);
+  first()->reaches_arbiter = true;
+  CutAndExpectOnePrimary();
+}
+
+TEST_P(AnotherArbiter, ByARestartAndThenACutMakeNoSecondPrimary) {
+  RestartFirst();
+  Run(3s);
+  CutAndExpectOnePrimary();
+}
+
+TEST_P(AnotherArbiter, ByARestartGetsTheRecordWhenTheMateIsReloaded) {
+  RestartFirst();
+  Run(5s);
+  Reload(*second());
+  Run(3s);
+  EXPECT_EQ(second()->membership.WhyOutOfSync(true), std::nullopt);
+  EXPECT_EQ(world_.other_store.record.value().lineage, lineage_);
+}
+
+}  // namespace
+}  // namespace hitless::pair

@@ -1,18 +1,21 @@
-# "Protected" while the two machines asked different arbiters
+# Two machines that asked different arbiters said "protected", and could both become primary
 
 Review: found by attacking B52. Status: partly mended.
 
-**How it showed.** `arbiter.endpoints` was changed to a new arbiter by restarts, one machine at a time, as `reload` advised. Both nodes said "protected", `drain` approved, and the second restart ended every association.
+**How it showed.** `arbiter.endpoints` was changed one machine at a time. By restarts, both nodes said "protected", and the second restart ended every association.
+By `reload` or by a restart, a cut of 30 s meanwhile made two primaries, and the death of the machine that still asked the old arbiter stopped the traffic.
 
-**Cause.** The standby did find its store empty, but each record that the primary told it of made it forget that, once a second. And no restart can move a record: only the process that it names may restore it.
+**Cause.** Each record that the mate told of made a node forget that its own store was empty. And a node took an empty store and a silent mate for a wiped arbiter and a dead mate, and began a lineage of its own.
 
-**Fix.** A write to the former store no longer ends a reset. `arbiter.endpoints` and `arbiter.kind` change by `reload`, after which the pair restores its record as for any reset.
+**Fix** (`pair::ArbiterMove`).
 
-**Test.** `Arbiter.StaysResetWhileTheMateTellsOfWritesToAnotherStore`, and `test_another_arbiter_by_reload_and_no_protection_meanwhile`.
+- After a `reload` a node goes on asking the former arbiter, until its mate has been given the same new store or the former is lost. The pair then restores its record as for any reset.
+- A node whose store lacks the record does not give its mate up if it has itself changed stores, or the mate has gone on saying that its own is sound.
+- `state_dir` has a note of the arbiter. A node that starts with other endpoints, and finds another store there, does nothing until it hears its mate.
 
-**Cost.** The pair is unprotected between the two reloads. A change of `arbiter.kind` has no test in the suite.
+**Tests.** `AnotherArbiter.*`, `Arbiter.StaysResetWhileTheMateTellsOfWritesToAnotherStore`, and the last three of `tests/operations/test_restart_keys.py`.
 
-Attacked: under load, five changes between etcd and the embedded arbiter, 32 moves that raced a switchover, moves that were undone, and a mate of the earlier version. No call dropped.
+**Cost.** The pair calls itself unprotected between the two reloads. A node that has been given another arbiter, and whose mate is really gone, waits for the operator to remove the note and restart it.
+The heartbeat has a new field. A change of `arbiter.kind` has no test in the suite, and neither the simulator nor the model has two arbiters.
 
-**Still open.** While the machines ask different arbiters, by reload or by restart, nothing decides between them. If they also lose each other on every network for 30 s, both become primary:
-`test_machines_that_ask_different_arbiters_*`, which is not run because of its length. And the death of the one that still asks the old arbiter stops the traffic. We tried no fix: to either node this is a wiped arbiter and a dead mate.
+**Still open.** A machine with an *empty disk* that is given another arbiter, and cannot hear its mate, begins a lineage: `*KnownBugOnAnEmptyDiskDuringACut*`. All that it sees is what a pair's first machine sees at its first start.

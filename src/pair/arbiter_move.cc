@@ -21,7 +21,11 @@ void ArbiterMove::Step() {
   const Duration passed = context_.watch.AwakeSince(std::exchange(stepped_at_, context_.watch.awake()));
   const Arbiter& arbiter = context_.arbiter;
   if (!arbiter.record() || arbiter.confirmed_at() > moved_at_) moved_to_.reset();
-  if (!arbiter.record() || (!arbiter.after_reset() && !arbiter.unconfirmed())) contradicted_for_ = 0s;
+  const bool mate_is_here =
+      context_.mate.alive() && context_.mate.node_status().reading.arbiter == arbiter.reading().arbiter;
+  if (HasShownRecord() && mate_is_here) former_.reset();
+  if (former_ == arbiter.reading().arbiter && !arbiter.unconfirmed() && !arbiter.after_reset()) former_.reset();
+  if (!arbiter.record() || HasShownRecord()) contradicted_for_ = 0s;
   if (!arbiter.after_reset() || context_.mate.silence() > 2 * context_.mate.shared().heartbeat_interval) return;
 
   const NodeStatus& mate = context_.mate.node_status();
@@ -31,6 +35,13 @@ void ArbiterMove::Step() {
     contradicted_for_ += passed;
   }
 }
+
+bool ArbiterMove::HasShownRecord() const {
+  const Arbiter& arbiter = context_.arbiter;
+  return arbiter.record() && !arbiter.unconfirmed() && !arbiter.after_reset();
+}
+
+bool ArbiterMove::settled() const { return HasShownRecord() && !offered_ && !moved_to_ && !former_; }
 
 uint64_t ArbiterMove::other_store() const {
   const std::optional<Reading>& after_reset = context_.arbiter.after_reset();
@@ -47,7 +58,7 @@ bool ArbiterMove::MateHasComeTo(uint64_t store) const {
 // A mate that asks the same store finds its reset, or fails to reach it, within the time that a knock is given.
 bool ArbiterMove::MateMayAskAnother() const {
   if (MateHasComeTo(context_.arbiter.after_reset()->arbiter)) return false;
-  return moved_to_ || contradicted_for_ > context_.mate.shared().knock_timeout;
+  return moved_to_ || former_ || contradicted_for_ > context_.mate.shared().knock_timeout;
 }
 
 }  // namespace hitless::pair

@@ -16,20 +16,28 @@ class ArbiterMove {
   // The host can ask `store`, and does so once PollSwitch says.
   void Offer(uint64_t store) { offered_ = store; }
   bool PollSwitch();
+  // The last process on this machine found the record in `store`, at other endpoints than ours.
+  void OnRestartedAwayFrom(uint64_t store) { former_ = store; }
   void Step();
 
   // For the heartbeat: the store that this node asks or is ready to, unless that is where the record is. Else zero.
   uint64_t other_store() const;
   bool awaits_mate() const { return offered_.has_value(); }
+  // Both nodes ask one store, for all that this one knows, and it has the record.
+  bool settled() const;
+  // This node has started with another store, and knows nothing of its mate.
+  bool must_hear_mate() const { return former_ && !context_.mate.alive(); }
   // While our store has been reset.
   bool MateMayAskAnother() const;
 
  private:
+  bool HasShownRecord() const;
   bool MateHasComeTo(uint64_t store) const;
 
   const Context context_;
   std::optional<uint64_t> offered_;
   std::optional<uint64_t> moved_to_;  // It has yet to show the record.
+  std::optional<uint64_t> former_;
   Instant moved_at_ = kLongAgo;
   Duration contradicted_for_{};  // The mate has been saying that its store is not the one that we find.
   AwakeTime stepped_at_ = context_.watch.awake();

@@ -1,6 +1,7 @@
 """Settings are changed one machine at a time under load, and no call drops. Steering is in test_differing_machines."""
 
 import json
+import os
 import struct
 import time
 import tomllib
@@ -129,7 +130,7 @@ def test_another_arbiter_by_reload_and_no_protection_meanwhile(site, order):
     calls.check()
 
 
-@pytest.mark.xfail(run=False, reason="journal/bug-two-arbiters.md; it needs 40 s")
+@pytest.mark.skipif("HITLESS_SLOW_TESTS" not in os.environ, reason="it needs 40 s; `AnotherArbiter.*` is quicker")
 def test_machines_that_ask_different_arbiters_and_lose_each_other_are_not_both_primary(site):
     other = f"{OFFICE}:7513"
     site.office.start("hitless", "arbiter", "--listen", other, "--data", "other", "--key-dir", "site/arbiter")
@@ -138,3 +139,16 @@ def test_machines_that_ask_different_arbiters_and_lose_each_other_are_not_both_p
     site.b.host.shell("ip route add blackhole 198.51.100.1; ip route add blackhole 203.0.113.1")
     time.sleep(40)
     assert [site.a.status()["role"], site.b.status()["role"]] != ["primary", "primary"]
+
+
+def test_machine_that_restarts_with_another_arbiter_and_cannot_hear_its_mate_begins_nothing(site):
+    other = f"{OFFICE}:7513"
+    site.office.start("hitless", "arbiter", "--listen", other, "--data", "other", "--key-dir", "site/arbiter")
+    eventually((site.b.config.parent / "state/arbiter").exists)
+    site.b.kill()
+    site.b.config.write_text(_changed(site.b.config.read_text(), {"arbiter.endpoints": [other]}))
+    site.b.host.shell("ip route add blackhole 198.51.100.1; ip route add blackhole 203.0.113.1")
+    site.b.start()
+    eventually(lambda: site.b.status().get("arbiter_reachable"))
+    time.sleep(2)  # A first start waits 1.5 s for a mate.
+    assert [site.a.status()["role"], site.b.status()["role"]] == ["primary", "joining"]

@@ -75,6 +75,30 @@ TEST_P(AnotherArbiter, ByARestartAndThenACutMakeNoSecondPrimary) {
   CutAndExpectOnePrimary();
 }
 
+TEST_P(AnotherArbiter, ByARestartDuringACutMakesNoSecondPrimary) {
+  RestartFirst();
+  first()->membership.arbiter_move().OnRestartedAwayFrom(world_.store.arbiter);
+  CutAndExpectOnePrimary();
+}
+
+TEST_P(AnotherArbiter, ByARestartOfBothGetsANewRecord) {
+  RestartFirst();
+  second() = std::make_unique<Machine>(world_, Other(GetParam()));
+  second()->asks_other_store = true;
+  for (Machine* each : {a_.get(), b_.get()}) each->membership.arbiter_move().OnRestartedAwayFrom(world_.store.arbiter);
+  Run(3s);
+  for (const Machine* each : {a_.get(), b_.get()}) {
+    EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
+    EXPECT_TRUE(each->membership.arbiter_move().settled());
+  }
+}
+
+// journal/bug-two-arbiters.md
+TEST_P(AnotherArbiter, KnownBugOnAnEmptyDiskDuringACutMakesNoSecondPrimary) {
+  RestartFirst();
+  CutAndExpectOnePrimary();
+}
+
 TEST_P(AnotherArbiter, ByARestartGetsTheRecordWhenTheMateIsReloaded) {
   RestartFirst();
   Run(5s);

@@ -4,6 +4,7 @@
 
 #include "host/admin/server.h"
 #include "host/daemon/gateway.h"
+#include "host/daemon/ownership.h"
 #include "host/log.h"
 #include "host/loop/duty_cycle.h"
 
@@ -51,6 +52,8 @@ class Daemon {
   void OnSignal(int signals);
   void ReportRole(std::string_view role);
   void NoteOwnershipOnce();
+  void HeedArbiterNote();
+  void KeepArbiterNote();
   absl::Status RefuseSide();
   bool MayStop(Instant now);
 
@@ -65,6 +68,7 @@ class Daemon {
   std::string_view reported_role_ = "stopped";
   std::atomic<bool> exiting_ = false;
   bool ownership_noted_ = false;
+  ArbiterNote arbiter_note_ = ReadArbiterNote(config_.state_dir);
   AdminServer admin_;
   // What must not hold up the loop, in order: the operator's hook, and reloads.
   Worker<std::function<void()>> chores_{"chores", [](std::span<std::function<void()>> chores) {

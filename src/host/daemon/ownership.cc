@@ -1,6 +1,6 @@
 #include "host/daemon/ownership.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <fstream>
 
@@ -10,6 +10,7 @@ namespace hitless::host {
 namespace {
 
 constexpr char kPairFile[] = "pair";
+constexpr char kArbiterFile[] = "arbiter";
 
 // A file that a power cut has left unfinished has no end of line, and says nothing.
 std::optional<std::string> ReadOwner(const std::filesystem::path& state_dir) {
@@ -46,9 +47,21 @@ void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pa
   if (ReadOwner(state_dir) != pair) std::ofstream(state_dir / kPairFile) << pair << '\n';
 }
 
+ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir) {
+  std::ifstream file(state_dir / kArbiterFile);
+  ArbiterNote note;
+  file >> note.store;
+  for (std::string endpoint; file >> endpoint;) note.endpoints.push_back(endpoint);
+  return note.endpoints.empty() ? ArbiterNote{} : note;
+}
+
+void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note) {
+  std::ofstream(state_dir / kArbiterFile) << fmt::format("{} {}\n", note.store, fmt::join(note.endpoints, " "));
+}
+
 void ForgetOwnership(const std::filesystem::path& state_dir) {
   std::error_code never_written;
-  std::filesystem::remove(state_dir / kPairFile, never_written);
+  for (const char* file : {kPairFile, kArbiterFile}) std::filesystem::remove(state_dir / file, never_written);
 }
 
 }  // namespace hitless::host

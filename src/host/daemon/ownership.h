@@ -12,6 +12,16 @@ absl::Status CheckOwnership(const Config& config);
 // Notes in state_dir which pair the machine serves. Call it only when the mate has borne that out, so that a mistake in
 // the first configuration is not written down.
 void NoteOwnership(const std::filesystem::path& state_dir, const std::string& pair);
+// Notes which arbiter has the pair's record.
+struct ArbiterNote {
+  uint64_t store = 0;
+  std::vector<std::string> endpoints;
+
+  friend bool operator==(const ArbiterNote&, const ArbiterNote&) = default;
+};
+ArbiterNote ReadArbiterNote(const std::filesystem::path& state_dir);  // with no store, if there is none
+void WriteArbiterNote(const std::filesystem::path& state_dir, const ArbiterNote& note);
+// Removes both notes.
 void ForgetOwnership(const std::filesystem::path& state_dir);
 
 }  // namespace hitless::host

@@ -1,6 +1,7 @@
 """`protected` is true only while either machine could serve, and nothing that a mistake leaves behind outlasts it."""
 
 import json
+import subprocess
 import time
 
 import pytest
@@ -118,3 +119,14 @@ def test_the_fence_follows_a_clock_that_is_behind_the_hosts(make_site):
     eventually(lambda: site.b.status()["counters"]["pair"]["probes_sent"] > 0)
     time.sleep(1)  # Probes that its fence kept in would be missed by now.
     assert site.b.status()["fence"] and site.b.status()["protected"]
+
+
+def test_drain_heeds_a_flaw_of_the_primary_while_the_arbiter_is_away(site):
+    table = site.a.host.shell("nft list tables inet").strip()
+    firewall = site.a.host.start("nft", "--interactive", stdin=subprocess.PIPE)
+    print(f"delete {table}; add {table} {{ flags owner; }}", file=firewall.stdin, flush=True)
+    _await_flaws(site, "primary-fence")
+    site.arbiter.kill()
+    eventually(lambda: site.a.status()["failsafe"])
+    assert "fence" in site.b.ask("drain", expect=1)["error"]
+    assert "fence" in site.b.get("/health")[1]

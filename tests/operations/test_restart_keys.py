@@ -107,6 +107,15 @@ def test_the_links_port_and_addresses_by_way_of_the_primarys_wal(site):
     _roll(site, Calls(site), changes, stays_paired=False)
 
 
+def test_primary_that_is_killed_while_the_arbiter_is_away_is_taken_over_when_that_is_back(site):
+    calls = Calls(site)
+    site.arbiter.kill()
+    eventually(lambda: site.a.status()["failsafe"])
+    site.a.kill()
+    site.start_arbiter()
+    calls.check()
+
+
 @pytest.mark.parametrize("order", ["ab", "ba"])
 def test_another_arbiter_by_reload_and_no_protection_meanwhile(site, order):
     other = f"{OFFICE}:7513"

@@ -1,12 +1,14 @@
-# A spare can claim a side that it will not serve
+# A spare claimed a side that it would not serve
 
-Review: W23 and E24 of [the ledger](ledger.md). Status: open.
+Review: W23 and E24 of [the ledger](ledger.md). Status: mended.
 
-**How it shows.** A spare that is restarted with a claim on its way claims a second side. One whose gateway cannot start claims a side all the same.
-That pair stays unprotected, and says so, until the side is offered again after `vacant_after_ms`. A spare that forgets its claim at each failed start can win again.
+**How it showed.** A spare that was restarted with a claim on its way claimed a second side. One whose file for a pair was spoilt claimed its side all the same, and did so again after each failed start.
+That pair stayed unprotected, and said so.
 
-**Cause.** A spare notes its side on its disk only after it has won, and tries its configuration only then.
+**Cause.** A spare noted its side on its disk only after it had won, and read its configuration only then.
 
-**A fix** would note the claim before sending it, and check the configuration first. It was not tried.
+**Fix.** Before a claim, it reads that configuration and syncs a note of the claim. If either fails it passes the side over, and logs `side_passed_over`. After a restart it repeats the noted claim, and makes no other, until that record has moved on.
 
-**Tests,** expected to fail: `SpareSearch.KnownBugClaimsNoSecondSideAfterARestartWithAClaimOnItsWay` and `test_spare_whose_gateway_cannot_start_claims_no_side`.
+**Tests.** `SpareSearch.ClaimsNoSecondSideAfterARestartWithAClaimOnItsWay`, `SpareSearch.PassesOverASideThatItCouldNotServe` and `test_spare_whose_gateway_cannot_start_claims_no_side`.
+
+**Cost.** One sync before each claim. What fails only as the gateway starts, such as a port that is taken, still costs the pair one `vacant_after_ms`; that spare then keeps to its note, and claims nothing more.

@@ -6,13 +6,15 @@
 
 namespace hitless::pair {
 
-Spare::Spare(const std::vector<Candidate>& candidates) {
+Spare::Spare(const std::vector<Candidate>& candidates, Prepare prepare, std::optional<Claim> earlier)
+    : prepare_(std::move(prepare)), earlier_(earlier) {
   for (const Candidate& candidate : candidates) watched_.push_back({candidate});
 }
 
 std::optional<Spare::Request> Spare::PollRequest(Instant now) {
   if (place_) return std::nullopt;
-  if (!claim_) ChooseClaim(now);
+  if (earlier_) RepeatEarlierClaim();
+  if (!claim_ && !earlier_) ChooseClaim(now);
   for (size_t pair = 0; pair < watched_.size(); ++pair) {
     Watched& watched = watched_[pair];
     if (now < watched.ask_at) continue;
@@ -43,19 +45,36 @@ void Spare::ChooseClaim(Instant now) {
   for (size_t pair = 0; pair < watched_.size(); ++pair) {
     Watched& watched = watched_[pair];
     const std::optional<Side> side = SideOnOffer(watched, now);
-    if (!side) continue;
-    Record claimed = *watched.reading.record;
-    HITLESS_RULE(SpareClaimsOnlyWhatIsOffered, claimed.holders.vacant && !claimed.standby);
-    HITLESS_RULE(SpareClaimsOneSideAtATime, !claim_);
-    ++claimed.sequence;
-    claimed.knocked = false;
-    claimed.holders.names[Index(*side)] = *watched.candidate.names[Index(*side)];
-    claimed.holders.vacant = false;
-    claim_ = {pair, {.expected = watched.reading, .replacement = claimed}};
-    watched.ask_at = kLongAgo;
-    watched.awaited = 0;
-    return;
+    if (!side || watched.passed_over) continue;
+    if (prepare_(*side, {pair, watched.reading.arbiter, watched.reading.revision})) return MakeClaim(pair, *side);
+    watched.passed_over = true;
   }
+}
+
+void Spare::RepeatEarlierClaim() {
+  const Watched& watched = watched_.at(earlier_->pair);
+  const Reading& reading = watched.reading;
+  if (reading.arbiter == 0) return;
+  const Claim claim = *std::exchange(earlier_, std::nullopt);
+  if (reading.arbiter != claim.store || reading.revision != claim.revision || !reading.record ||
+      !reading.record->holders.vacant)
+    return;
+  const Side side = Other(reading.record->primary.side);
+  if (watched.candidate.names[Index(side)]) MakeClaim(claim.pair, side);
+}
+
+void Spare::MakeClaim(size_t pair, Side side) {
+  Watched& watched = watched_[pair];
+  Record claimed = *watched.reading.record;
+  HITLESS_RULE(SpareClaimsOnlyWhatIsOffered, claimed.holders.vacant && !claimed.standby);
+  HITLESS_RULE(SpareClaimsOneSideAtATime, !claim_);
+  ++claimed.sequence;
+  claimed.knocked = false;
+  claimed.holders.names[Index(side)] = *watched.candidate.names[Index(side)];
+  claimed.holders.vacant = false;
+  claim_ = {pair, {.expected = watched.reading, .replacement = claimed}};
+  watched.ask_at = kLongAgo;
+  watched.awaited = 0;
 }
 
 void Spare::OnReply(Instant now, size_t pair, const ArbiterReply& reply) {
@@ -88,6 +107,7 @@ void Spare::Learn(Instant now, size_t pair, Reading reading) {
   const bool posted = reading.record && reading.record->is_posted_offer();
   if (reading.record && reading.record->arbiter != reading.arbiter && !posted) reading.record.reset();  // restored
   watched.reading = reading;
+  watched.passed_over = false;
   watched.changed_at = same_store ? now : kLongAgo;
   const auto claim = claim_ && claim_->pair == pair ? std::exchange(claim_, std::nullopt) : std::nullopt;
   // A posted offer may be a restored one, so its names count only where this machine has just written its own.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "pair/config.h"
@@ -34,7 +35,19 @@ class Spare {
     Side side;
   };
 
-  explicit Spare(const std::vector<Candidate>& candidates);
+  // What a claim expects to find. It can land for as long as the store has that.
+  struct Claim {
+    size_t pair;
+    uint64_t store;
+    uint64_t revision;
+  };
+  // Asked before a claim is sent. It returns whether the machine could serve there, and has the claim on its disk.
+  using Prepare = std::function<bool(Side, const Claim&)>;
+
+  // `earlier` is the last claim that a former process prepared.
+  explicit Spare(
+      const std::vector<Candidate>& candidates, Prepare prepare = [](Side, const Claim&) { return true; },
+      std::optional<Claim> earlier = std::nullopt);
 
   // Call it until there is none.
   std::optional<Request> PollRequest(Instant now);
@@ -54,14 +67,19 @@ class Spare {
     std::optional<Side> last_primary;  // of the last record that was seen
     Instant stirred_at = kLongAgo;     // when the store last changed, or held a record
     Instant ask_at = kLongAgo;
-    uint64_t awaited = 0;  // the id of a request
+    uint64_t awaited = 0;      // the id of a request
+    bool passed_over = false;  // until the record changes
   };
 
   static std::optional<Side> SideOnOffer(const Watched& watched, Instant now);
   void ChooseClaim(Instant now);
+  void RepeatEarlierClaim();
+  void MakeClaim(size_t pair, Side side);
   void ReturnIfForgotten(Instant now, size_t pair);
   void Learn(Instant now, size_t pair, Reading reading);
 
+  Prepare prepare_;
+  std::optional<Claim> earlier_;
   std::vector<Watched> watched_;
   std::optional<Request> claim_;  // it may have landed, or may yet
   std::optional<Place> place_;

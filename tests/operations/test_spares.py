@@ -36,7 +36,6 @@ def test_one_spare_serves_one_pair_and_then_the_other_when_the_first_machine_tak
     eventually(lambda: [each["health"] for each in fleet.ask()] == ["protected"] * 2)
 
 
-@pytest.mark.xfail(reason="a spare finds out only after its claim that it cannot start")
 def test_spare_whose_gateway_cannot_start_claims_no_side(fleet):
     (fleet.folder / "spare0/pairs/pair0/hitless.toml").write_text("spoilt")
     fleet.power_off(("pair0", "b"))

@@ -61,16 +61,28 @@ TEST_F(SpareSearch, ClaimsNothingElseUntilALostClaimCanNoLongerLand) {
   EXPECT_EQ(spare_.place()->pair, 1);
 }
 
-TEST_F(SpareSearch, KnownBugClaimsNoSecondSideAfterARestartWithAClaimOnItsWay) {
+TEST_F(SpareSearch, ClaimsNoSecondSideAfterARestartWithAClaimOnItsWay) {
+  std::optional<Spare::Claim> on_disk;
+  const auto note = [&](Side, const Spare::Claim& claim) { return (on_disk = claim).has_value(); };
+  spare_ = Spare({candidate_, candidate_}, note);
   Poll();
   Renew(0);
   Poll(/*lost=*/true);
   ASSERT_EQ(claims_, std::vector<size_t>{0});
-  spare_ = Spare({candidate_, candidate_});
+  spare_ = Spare({candidate_, candidate_}, note, on_disk);
   Poll();
   Renew(1);
   Poll();
   EXPECT_EQ(arbiter_[1].record->holders, Offer().record->holders) << "the first claim may yet land";
+}
+
+TEST_F(SpareSearch, PassesOverASideThatItCouldNotServe) {
+  spare_ = Spare({candidate_, candidate_}, [](Side, const Spare::Claim& claim) { return claim.pair == 1; });
+  Poll();
+  Renew(0);
+  Renew(1);
+  Poll();
+  EXPECT_EQ(claims_, std::vector<size_t>{1});
 }
 
 TEST_F(SpareSearch, GoesBackToASideThatIsItsAlready) {

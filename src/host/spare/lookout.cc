@@ -10,6 +10,8 @@
 
 #include "host/arbiter/arbiter.h"
 #include "host/config/parts.h"
+#include "host/daemon/ownership.h"
+#include "host/spare/service_note.h"
 #include "host/system/channel.h"
 #include "host/system/clock.h"
 #include "host/system/socket.h"
@@ -84,7 +86,8 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
   log_.Write(Severity::kInfo, "spare_idle",
              fmt::format("Waiting for a side, of {} pairs.", repertoire_.pairs().size()));
 
-  pair::Spare spare(repertoire_.candidates());
+  pair::Spare spare(repertoire_.candidates(), std::bind_front(&Lookout::PrepareClaim, this),
+                    ReadClaimNote(repertoire_));
   for (std::vector<Arbiters::Answer> answers; !spare.place();) {
     while (const auto request = spare.PollRequest(Now())) arbiters.Ask(*request);
     if (!arbiters.Wait(spare.deadline(), signals, answers)) return std::nullopt;
@@ -102,6 +105,16 @@ absl::StatusOr<std::optional<pair::Spare::Place>> Lookout::AwaitSide(int signals
     pairs_in_sight_ = spare.pairs_in_sight();
   }
   return spare.place();
+}
+
+bool Lookout::PrepareClaim(Side side, const pair::Spare::Claim& claim) {
+  const absl::StatusOr<Config> config = repertoire_.ConfigFor({claim.pair, side});
+  absl::Status status = config.ok() ? CheckOwnership(*config) : config.status();
+  if (status.ok()) status = WriteClaimNote(repertoire_, claim);
+  if (status.ok()) return true;
+  log_.Write(Severity::kWarning, "side_passed_over",
+             fmt::format("Cannot serve {}: {}.", repertoire_.pairs()[claim.pair].pair, std::string(status.message())));
+  return false;
 }
 
 void Lookout::SetServing(std::optional<pair::Spare::Place> place) {

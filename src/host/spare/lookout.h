@@ -17,6 +17,7 @@ class Lookout {
   void SetServing(std::optional<pair::Spare::Place> place);
 
  private:
+  bool PrepareClaim(Side side, const pair::Spare::Claim& claim);
   std::string StatusJson() const;
   std::string Metrics() const;
 

@@ -1,6 +1,7 @@
 #include "host/spare/service_note.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <fstream>
 
@@ -15,6 +16,15 @@ std::filesystem::path NotePath(const Repertoire& repertoire) {
 }
 
 std::string Line(const Config& config, Side side) { return config.pair + " " + config.machines[Index(side)].name; }
+
+absl::Status ReplaceNote(const Repertoire& repertoire, const std::string& text) {
+  const std::filesystem::path path = NotePath(repertoire), draft = path.string() + ".new";
+  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0640));
+  const FileDescriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  const bool written = write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
+                       rename(draft.c_str(), path.c_str()) == 0 && fsync(folder.get()) == 0;
+  return written ? absl::OkStatus() : SystemError("write " + path.string());
+}
 
 }  // namespace
 
@@ -34,12 +44,24 @@ std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire) 
 
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place) {
   const std::string text = (place ? Line(repertoire.pairs()[place->pair], place->side) : "nothing") + "\n";
-  const std::filesystem::path path = NotePath(repertoire), draft = path.string() + ".new";
-  const FileDescriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0640));
-  const FileDescriptor folder(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  const bool written = write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
-                       rename(draft.c_str(), path.c_str()) == 0 && fsync(folder.get()) == 0;
-  return written ? absl::OkStatus() : SystemError("write " + path.string());
+  return ReplaceNote(repertoire, text);
+}
+
+std::optional<pair::Spare::Claim> ReadClaimNote(const Repertoire& repertoire) {
+  std::ifstream file(NotePath(repertoire));
+  std::string word, name;
+  pair::Spare::Claim claim{};
+  if (!(file >> word >> claim.pair >> name >> claim.store >> claim.revision) || word != "claim:") return std::nullopt;
+  const std::vector<Config>& pairs = repertoire.pairs();
+  if (claim.pair >= pairs.size() || pairs[claim.pair].pair != name) {  // The files have changed meanwhile.
+    claim.pair = std::ranges::find(pairs, name, &Config::pair) - pairs.begin();
+  }
+  return claim.pair < pairs.size() ? std::optional(claim) : std::nullopt;
+}
+
+absl::Status WriteClaimNote(const Repertoire& repertoire, const pair::Spare::Claim& claim) {
+  return ReplaceNote(repertoire, fmt::format("claim: {} {} {} {}\n", claim.pair, repertoire.pairs()[claim.pair].pair,
+                                             claim.store, claim.revision));
 }
 
 }  // namespace hitless::host

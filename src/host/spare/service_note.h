@@ -10,5 +10,8 @@ namespace hitless::host {
 // Without a note, a machine begins with its own side. The record overrules the note, so losing it does no harm.
 std::optional<pair::Spare::Place> ReadServiceNote(const Repertoire& repertoire);
 absl::Status WriteServiceNote(const Repertoire& repertoire, std::optional<pair::Spare::Place> place);
+// While it looks for a side, the note has the last claim that it may have sent.
+std::optional<pair::Spare::Claim> ReadClaimNote(const Repertoire& repertoire);
+absl::Status WriteClaimNote(const Repertoire& repertoire, const pair::Spare::Claim& claim);
 
 }  // namespace hitless::host

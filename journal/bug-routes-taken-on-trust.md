@@ -1,12 +1,18 @@
-# A routed pair says "protected" though its router refuses its routes, or BFD is not up
+# A routed pair said "protected" though its router refuses its routes, or BFD was not up
 
-Review: W20 and S16 of [the ledger](ledger.md). Status: open.
+Review: W20 and S16 of [the ledger](ledger.md). Status: partly mended.
 
-**How it shows.** With a router that takes from each machine only its own address, both say "protected", and adoption cannot work. They say so too while BFD is not up,
-which is for up to a second after BGP; an uplink that fails then is given up only by BGP's hold timer, after 3 s. Peers wait, and nothing is lost.
+**How it showed.** Both nodes said "protected" while BFD was not up; an uplink that fails then is given up only by BGP's hold timer, after 3 s.
+They say so too with a router that takes from each machine only its own address, so that adoption cannot work. Peers wait, and nothing is lost.
 
-**Cause.** The gateway's session ends at the local bird. It sees neither what the router accepts nor bird's BFD.
+**Cause.** The gateway's session ends at the local bird, which told it nothing.
 
-**A fix** for the second would read bird's control socket, as `hitless doctor` does. The first needs a trial of the mate's address, which would draw the peers' traffic. Neither was tried.
+**Fix,** of the first. The file from `hitless bird` has bird send the gateway a route for each router whose BFD is not up. Any such route is the flaw `standby-bfd` or `primary-bfd`.
+Unlike bird's control socket, that needs no further privilege.
 
-**Tests,** expected to fail: `test_pair_is_not_protected_if_the_router_refuses_each_machine_its_mates_address` and `test_pair_is_not_protected_until_bfd_is_up`.
+**Test.** `test_pair_is_not_protected_until_bfd_is_up`.
+
+**Cost.** A site whose routers have no BFD is never protected, so `drain` needs `--force` there. An earlier `bird.conf` tells nothing, and must be written again.
+
+**Still open.** `test_pair_is_not_protected_if_the_router_refuses_each_machine_its_mates_address`. BGP does not acknowledge a route, and a router passes on only its best, which a backup route never is.
+So only a trial would show it, in which the standby draws the primary's traffic for a moment. That was not tried.

@@ -41,9 +41,20 @@ protocol bgp hitless {{
   passive;
   hold time {hold};
   error wait time 0, 0;
-  ipv4 {{ import all; export none; }};
+  ipv4 {{ import all; export where proto = "bfd_down"; }};
   ipv6 {{ import all; export none; next hop address ::2; }};
 }}
+)";
+
+// The prefixes are of RFC 2544's range, and never leave the machine.
+constexpr char kBirdBfd[] = R"(
+# The gateway is sent one route for each router whose BFD is not up.
+protocol static bfd_up {{
+  ipv4 {{ preference 200; }};
+{up}}}
+protocol static bfd_down {{
+  ipv4 {{ preference 100; }};
+{down}}}
 )";
 
 constexpr char kBirdRouter[] = R"(
@@ -143,13 +154,18 @@ std::string BirdConfiguration(std::span<const host::Config> configs, const IpAdd
       fmt::format(kBirdHead, "id"_a = id.ToString(), "interval"_a = own.bfd_interval / 1ms,
                   "multiplier"_a = own.bfd_multiplier, "daemon"_a = bgp::kDaemonAddress, "port"_a = own.port,
                   "as"_a = bgp::kLoopbackAs, "gateway"_a = bgp::kGatewayAddress, "hold"_a = bgp::kHoldTime.count());
-  for (const auto& [router, routes] : RoutesByRouter(configs)) {
+  std::string up, down;
+  for (unsigned number = 0; const auto& [router, routes] : RoutesByRouter(configs)) {
+    const std::string sign = fmt::format("198.18.{}.{}/32", number / 256, number % 256);
+    ++number;
+    up += fmt::format("  route {} via {} bfd;\n", sign, router.ToString());
+    down += fmt::format("  route {} unreachable;\n", sign);
     text +=
         fmt::format(kBirdRouter, "name"_a = ProtocolName(router), "as"_a = own.local_as, "router"_a = router.ToString(),
                     "router_as"_a = own.router_as, "family"_a = router.family() == Family::kIpv4 ? "ipv4" : "ipv6",
                     "routes"_a = fmt::format("{}", fmt::join(routes, ", ")));
   }
-  return text;
+  return text + fmt::format(kBirdBfd, "up"_a = up, "down"_a = down);
 }
 
 absl::StatusOr<BirdView> AskBird(const host::Config& config, const std::vector<IpAddress>& held) {

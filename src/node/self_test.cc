@@ -145,7 +145,8 @@ pair::Fitness SelfTest::fitness() const {
                         .equipment = {.lacks_disk = disk_.fails(),
                                       .lacks_fence = host_.fence,
                                       .lacks_address = needs_.unknown_address() || (needs_.bare_ip() && host_.socket),
-                                      .lacks_proof = routes_.lacks_proof()}};
+                                      .lacks_proof = routes_.lacks_proof(),
+                                      .lacks_bfd = host_.bfd}};
   context_.reachability.FillIn(fitness);
   return fitness;
 }

@@ -21,6 +21,8 @@ constexpr std::array<const char*, kFlawNames.size()> kFlawDescriptions = {
     "the standby has no address or no socket for some associations",
     "the primary has no address or no socket for some associations",
     "the standby has other limits, peers or permits than the primary",
+    "BFD is not up between the standby and a router",
+    "BFD is not up between the primary and a router",
 };
 
 }  // namespace
@@ -45,6 +47,8 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kPrimaryFence, primary.equipment.lacks_fence);
   note(Flaw::kStandbyAddress, standby.equipment.lacks_address);
   note(Flaw::kPrimaryAddress, primary.equipment.lacks_address);
+  note(Flaw::kStandbyBfd, standby.equipment.lacks_bfd);
+  note(Flaw::kPrimaryBfd, primary.equipment.lacks_bfd);
   const bool both_tell = primary.digests.limits != 0 && standby.digests.limits != 0;
   note(Flaw::kLimits, both_tell && primary.digests.limits != standby.digests.limits);
   if (standby.equipment.lacks_proof && !Has(Flaw::kStandbyPeers) && !Has(Flaw::kStandbyLoss)) {
@@ -56,6 +60,7 @@ Flaws::Flaws(const Equipment& primary) {
   bits_[static_cast<size_t>(Flaw::kPrimaryDisk)] = primary.lacks_disk;
   bits_[static_cast<size_t>(Flaw::kPrimaryFence)] = primary.lacks_fence;
   bits_[static_cast<size_t>(Flaw::kPrimaryAddress)] = primary.lacks_address;
+  bits_[static_cast<size_t>(Flaw::kPrimaryBfd)] = primary.lacks_bfd;
 }
 
 bool Flaws::disqualify_standby() const {

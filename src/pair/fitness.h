@@ -36,6 +36,7 @@ struct Equipment {
   bool lacks_fence = false;    // something has removed its fence or its rules, and it cannot put them back
   bool lacks_address = false;  // it has no address or no socket for some association
   bool lacks_proof = false;    // it has just been admitted, and some peer has yet to answer it
+  bool lacks_bfd = false;      // a router would be slow to give it up; not among the Fields
 
   friend bool operator==(const Equipment&, const Equipment&) = default;
   static void Fields(auto& self, auto&& visit) {
@@ -83,13 +84,15 @@ enum class Flaw : uint8_t {
   kStandbyAddress,
   kPrimaryAddress,
   kLimits,
+  kStandbyBfd,
+  kPrimaryBfd,
 };
 inline constexpr std::array kFlawNames = {
     "standby-peers", "standby-application", "listeners",          "keys",
     "primary-peers", "primary-application", "standby-some-peers", "primary-some-peers",
     "standby-loss",  "primary-loss",        "standby-disk",       "primary-disk",
     "standby-fence", "primary-fence",       "standby-address",    "primary-address",
-    "limits"};
+    "limits",        "standby-bfd",         "primary-bfd"};
 
 class Flaws {
  public:

@@ -72,10 +72,13 @@ def test_pair_is_not_protected_if_the_router_refuses_each_machine_its_mates_addr
     assert_stays_unprotected(site)
 
 
-@pytest.mark.xfail(reason="the verdict does not wait for BFD")
 def test_pair_is_not_protected_until_bfd_is_up(make_site):
     site = start_with_router(make_site, re.sub(r"protocol bfd.*|bfd;", "", ROUTER))
     assert_stays_unprotected(site)
+    assert site.b.status()["flaws"] == ["standby-bfd", "primary-bfd"]
+    (site.folder / "bird.conf").write_text(ROUTER)
+    site.office.shell("birdc -s bird.ctl configure")
+    await_protection(site.a, site.b)
 
 
 # It opens a session with what stands for bird, runs its arguments, and says whether it can then still write.

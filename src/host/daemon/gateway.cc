@@ -135,7 +135,9 @@ void Gateway::FollowHost(Instant now) {
   if (const uint64_t renewed = kernel_->interfaces_renewed(); std::exchange(interfaces_renewed_, renewed) != renewed) {
     peers_.FollowInterfaces();
   }
-  node_.OnHostFaults({.fence = kernel_->damaged(), .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo});
+  node_.OnHostFaults({.fence = kernel_->damaged(),
+                      .socket = !has_bare_ip_ && bare_ip_tried_at_ != kLongAgo,
+                      .bfd = kernel_->lacks_bfd()});
 }
 
 node::HostLoad Gateway::MeasureLoad(Instant now) {

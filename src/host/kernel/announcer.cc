@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include "host/kernel/bgp_messages.h"
 #include "host/kernel/identity.h"
 #include "host/kernel/lapse.h"
 #include "host/system/errors.h"
@@ -44,6 +43,7 @@ Instant Announcer::Step(Instant now) {
 
   session_ = {};
   announced_.clear();
+  received_ = {};
   if (!failing_since_) failing_since_ = now;
   if (now - *failing_since_ >= kReportAfter && !std::exchange(reported_, true)) {
     log_.Write(Severity::kAlarm, "bgp_down",
@@ -97,11 +97,13 @@ absl::Status Announcer::Open(Bytes& out) {
   return {};
 }
 
-// The daemon has nothing to tell us but that it lives.
 absl::Status Announcer::Listen(Instant now) {
-  std::array<uint8_t, 4 * kKiB> ignored;
+  std::array<uint8_t, 4 * kKiB> buffer;
   ssize_t size = 0;
-  while ((size = recv(session_.get(), ignored.data(), ignored.size(), 0)) > 0) heard_at_ = now;
+  while ((size = recv(session_.get(), buffer.data(), buffer.size(), 0)) > 0) {
+    heard_at_ = now;
+    received_.OnBytes(ByteView(buffer).first(size));
+  }
   if (size == 0 || errno != EAGAIN) return absl::UnavailableError("the routing daemon has ended the session");
   if (now - heard_at_ > bgp::kHoldTime) return absl::UnavailableError("the routing daemon is silent");
   if (heard_at_ == now && !announced_.empty()) {

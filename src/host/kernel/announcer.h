@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/event_log.h"
+#include "host/kernel/bgp_messages.h"
 #include "host/kernel/fence.h"
 #include "host/system/file_descriptor.h"
 
@@ -26,6 +27,8 @@ class Announcer {
   Announcer(const Config& config, const Fence& fence, EventLog& log) : config_(config), fence_(fence), log_(log) {}
 
   Instant Step(Instant now);  // returns when the next is due
+  // The daemon says so with a route for each such router: see `hitless bird`.
+  bool lacks_bfd() const { return !received_.empty(); }
 
  private:
   using Routes = std::map<IpAddress, Rank>;
@@ -40,6 +43,7 @@ class Announcer {
   EventLog& log_;
   FileDescriptor session_;
   Routes announced_;
+  bgp::ReceivedRoutes received_;
   Instant fence_open_at_ = kLongAgo;  // Its deadline does not say: a change of role sets that far back.
   Instant heard_at_ = kLongAgo;
   Instant keepalive_at_ = kLongAgo;

@@ -73,7 +73,44 @@ void PutHostRoute(wire::Writer& to, const IpAddress& address) {
   to.Put(address.bytes());
 }
 
+// Each takes no more than there is.
+ByteView TakeBytes(ByteView& from, size_t size) {
+  const ByteView taken = from.first(std::min(size, from.size()));
+  from = from.subspan(taken.size());
+  return taken;
+}
+
+size_t TakeLength(ByteView& from) {
+  const ByteView length = TakeBytes(from, 2);
+  return length.size() == 2 ? length[0] << 8 | length[1] : 0;
+}
+
+Bytes TakePrefix(ByteView& from) {
+  const ByteView prefix = TakeBytes(from, 1 + (from.front() + 7) / 8);
+  return {prefix.begin(), prefix.end()};
+}
+
 }  // namespace
+
+void ReceivedRoutes::OnBytes(ByteView bytes) {
+  Append(unread_, bytes);
+  while (unread_.size() >= kHeaderSize) {
+    ByteView rest = ByteView(unread_).subspan(kMarkerSize);
+    const size_t size = std::max(TakeLength(rest), kHeaderSize);
+    if (size > unread_.size()) return;
+    if (rest.front() == kUpdate) OnUpdate(rest.subspan(1, size - kHeaderSize));
+    unread_.erase(unread_.begin(), unread_.begin() + static_cast<ptrdiff_t>(size));
+  }
+}
+
+// RFC 4271, 4.3: the withdrawn routes, the attributes, and the routes that have them.
+void ReceivedRoutes::OnUpdate(ByteView body) {
+  constexpr size_t kMostPrefixes = 1024;
+  for (ByteView withdrawn = TakeBytes(body, TakeLength(body)); !withdrawn.empty();)
+    prefixes_.erase(TakePrefix(withdrawn));
+  TakeBytes(body, TakeLength(body));
+  while (!body.empty() && prefixes_.size() < kMostPrefixes) prefixes_.insert(TakePrefix(body));
+}
 
 void PutOpen(Bytes& out) {
   const Bytes capabilities = Written([](wire::Writer& list) {

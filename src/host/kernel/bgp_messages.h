@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 
 #include "base/address.h"
 
@@ -18,5 +19,18 @@ void PutOpen(Bytes& out);
 void PutKeepalive(Bytes& out);
 void PutAnnouncement(Bytes& out, const IpAddress& address, uint32_t metric);  // as MULTI_EXIT_DISC: the lowest wins
 void PutWithdrawal(Bytes& out, const IpAddress& address);
+
+// The IPv4 routes that the daemon has announced on one session.
+class ReceivedRoutes {
+ public:
+  void OnBytes(ByteView bytes);
+  bool empty() const { return prefixes_.empty(); }
+
+ private:
+  void OnUpdate(ByteView body);
+
+  Bytes unread_;
+  std::set<Bytes> prefixes_;  // as they are encoded
+};
 
 }  // namespace hitless::host::kernel::bgp

@@ -35,6 +35,8 @@ class Kernel {
   virtual bool fenced() const = 0;  // false if the fence is switched off, or BPF is not permitted
   // Something has removed the fence or the rules, and they cannot be put back.
   virtual bool damaged() const { return false; }
+  // The routing daemon says that BFD with some router is not up.
+  virtual bool lacks_bfd() const { return false; }
   // How often an interface has been made anew, and set up again.
   virtual uint64_t interfaces_renewed() const { return 0; }
 };

@@ -125,13 +125,7 @@ def test_neither_a_hook_that_hangs_nor_a_full_log_keeps_a_gateway_from_ending(ma
     os.close(write_end)
 
 
-@pytest.mark.parametrize(
-    "key",
-    [
-        "on_role_change",
-        pytest.param("steering.hook", marks=pytest.mark.xfail(reason="journal/bug-small-faults-of-the-host.md")),
-    ],
-)
+@pytest.mark.parametrize("key", ["on_role_change", "steering.hook"])
 def test_hook_that_is_already_hanging_does_not_keep_a_gateway_from_ending(make_site, key):
     site = make_site()
     _steer(site.a, "plain")

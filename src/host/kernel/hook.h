@@ -22,7 +22,7 @@ class Hook {
   }
 
  private:
-  Instant CatchUp();
+  Instant CatchUp(bool last_time = false);
   absl::Status Run(Side side, bool take) const;
 
   const Config& config_;
@@ -30,6 +30,7 @@ class Hook {
   EventLog& log_;
   std::array<std::optional<bool>, 2> told_;  // by Side
   std::array<std::atomic<bool>, 2> again_{};
+  std::atomic<bool> stopping_ = false;  // What the thread is running will be overtaken by the last try.
   Poller poller_{"hook", {}, [this](Instant) { return CatchUp(); }};
 };
 

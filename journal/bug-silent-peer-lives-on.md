@@ -12,7 +12,10 @@ Review: B76. Status: partly mended.
 
 **Cost.** None known.
 
-**Still open.** IPv6 stalls when a router changes its MAC unannounced. The router's solicitations come from its link-local address, so the kernel keeps the old MAC as `REACHABLE` for the address that our route names.
-A flush of the neighbour cache ends the stall at once. `test_ipv6_goes_on_when_a_router_changes_its_mac_unannounced` shows it. No fix was tried. Five old stalls cannot be traced or tested, because their records were not kept.
+**IPv6** stalled when a router changed its MAC unannounced. The router's solicitations come from its link-local address, so the kernel keeps the old MAC as `REACHABLE` for the address that our route names.
+The gateway now has the kernel check an IPv6 neighbour that is in use every second, so the stall is at most 2.5 s: `test_ipv6_goes_on_when_a_router_changes_its_mac_unannounced`.
+That costs a solicitation a second for each, and a router's advertisement of a reachable time overrides it.
+
+**Still open.** Five old stalls cannot be traced or tested, because their records were not kept.
 
 Attacked: the hostile peers check this again, in a fifth of their games. Seeds 109422, 213306, 305543 and 421487 failed without the fix; with it 120,000 seeds passed, those among them.

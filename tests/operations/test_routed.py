@@ -126,7 +126,6 @@ for _ in range(30):
 """
 
 
-@pytest.mark.xfail(reason="The kernel trusts the old MAC for 15 s or more; see journal/bug-silent-peer-lives-on.md.")
 def test_ipv6_goes_on_when_a_router_changes_its_mac_unannounced(make_site):
     site = make_site(steering="adoption", peers="--service 2001:db8::1/64,2001:db8::2/64")
     site.start()

@@ -157,6 +157,10 @@ absl::Status Interface::HastenResolution(Family family) {
   mnl_attr_put_u32(message.get(), NDTPA_MCAST_PROBES, kResolutionAttempts);
   mnl_attr_put_u32(message.get(), NDTPA_UCAST_PROBES, kResolutionAttempts);
   mnl_attr_put_u32(message.get(), NDTPA_QUEUE_LENBYTES, kResolutionQueue);
+  if (family == Family::kIpv6) {
+    mnl_attr_put_u64(message.get(), NDTPA_BASE_REACHABLE_TIME, kIpv6ReachableMs);
+    mnl_attr_put_u64(message.get(), NDTPA_DELAY_PROBE_TIME, 0);
+  }
   mnl_attr_nest_end(message.get(), parameters);
   const int error = Request(message);
   return error == 0 ? absl::OkStatus() : SystemError("shorten the neighbour timers of " + name_, error);

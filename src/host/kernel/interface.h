@@ -19,6 +19,9 @@ class Interface {
   // Linux asks three times, a second apart, and queues about a hundred packets. We ask for one second in all.
   static constexpr uint64_t kResolutionIntervalMs = 40;
   static constexpr uint32_t kResolutionAttempts = 25;
+  // An IPv6 router asks from its link-local address, which does not renew the entry of the address that a route names.
+  // So an entry in use is checked this often, and at once.
+  static constexpr uint64_t kIpv6ReachableMs = 1000;
   static constexpr uint32_t kResolutionQueue = 4 * kMiB;
 
   static absl::StatusOr<Interface> Open(const std::string& name);

@@ -85,6 +85,9 @@ void RestoreInterfaces(const Config& config) {
       RestoreSetting(folder + "ucast_solicit", Interface::kResolutionAttempts, 3);
       RestoreSetting(folder + "unres_qlen_bytes", Interface::kResolutionQueue, 208 * kKiB);
     }
+    const std::string folder = fmt::format("/proc/sys/net/ipv6/neigh/{}/", interface);
+    RestoreSetting(folder + "base_reachable_time_ms", Interface::kIpv6ReachableMs, 30000);
+    RestoreSetting(folder + "delay_first_probe_time", 0, 5);
   }
 }
 

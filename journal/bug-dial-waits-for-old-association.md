@@ -1,6 +1,6 @@
 # A lone primary could not redial a peer that had missed its ABORT
 
-Review: B8 (caused by its fix). Status: partly mended.
+Review: B8 (caused by its fix). Status: mended.
 
 **How it showed.** A lone primary without its arbiter lost the way to a peer, and gave the association up. The peer, with default timers, kept it.
 When the way was mended, neither Linux's SCTP nor usrsctp was dialled within 45 s. Release c223497 took 1 s, by restarting the association.
@@ -12,8 +12,9 @@ and otherwise its ABORT waited at the barrier, which needs the standby or the ar
 
 **Test.** `PeerWithOurOldAssociation.IsToldOfItsEndWithoutTheBarrierAndNoOtherIs`. **Cost.** None.
 
-**What remains.** The dial waits for the peer's next packet: about 30 s for an idle one with default timers. One that sends no heartbeats, or whose association a WAL has forgotten,
-may wait until the standby or the arbiter is back. To repeat the ABORT unasked needs the peer's tag in the tombstone, which is a change of format, and was not tried.
-Expected to fail: `PeerWithOurOldAssociation.KnownBugIsDialledThoughItSendsNothing`.
+A silent peer sends no such packet. So while it does not say that it is vacant, the dial repeats that ABORT unasked, with the T bit and our own old tag, which the tombstone has: `PeerWithOurOldAssociation.IsDialledThoughItSendsNothing`.
+That costs up to 16 small packets for each retransmission, and shows a peer the tags of associations that we have ended on the same ports.
+
+**What remains.** No tombstone is left of an association that a WAL has forgotten, or 4,096 ends later. That peer is dialled when the standby or the arbiter is back.
 
 Attacked: held. In 600 random histories of resets, cuts, pauses and crashes on two nodes in lockstep, no association lived on after an ABORT. That a later lineage has another tag was only read.

@@ -79,12 +79,13 @@ TEST_F(PeerWithOurOldAssociation, IsToldOfItsEndWithoutTheBarrierAndNoOtherIs) {
   EXPECT_EQ(wire::CommonHeader::Read(peer.LastPacketWith(kAbort).bytes).tag, old_tag);
 }
 
-TEST_F(PeerWithOurOldAssociation, KnownBugIsDialledThoughItSendsNothing) {
+TEST_F(PeerWithOurOldAssociation, IsDialledThoughItSendsNothing) {
   peer.Take();
   gateway.Advance(1min);
   EXPECT_TRUE(std::ranges::any_of(peer.Take(), [](const std::string& line) {
     return line.starts_with("COOKIE-ECHO") || line.starts_with("ABORT");
   }));
+  EXPECT_EQ(wire::CommonHeader::Read(peer.LastPacketWith(kAbort).bytes).tag, old_tag);
 }
 
 TEST_P(Dialing, CookieFromBeforeAnySuccessorIsStillEchoed) {

@@ -74,6 +74,7 @@ void Initiator::Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteV
 
   if (tcb.state == State::kCookieEchoed) {
     attempt.may_echo |= context_.now < context_.unrivalled_until;
+    if (!attempt.may_echo && attempt.transmissions > 1) RepeatAborts(tcb, route);
     if (!attempt.may_echo) return AskIfVacant(tcb, route);
   }
   Bundler bundler(context_, tcb);
@@ -99,6 +100,22 @@ void Initiator::AskIfVacant(const Tcb& tcb, const Route& route) {
   writer.NestChunk(ChunkType::kHeartbeat, 0,
                    [&] { writer.PutParameter(wire::ParameterType::kHeartbeatInfo, AsBytes("vacant?")); });
   context_.Send(route, wire::SealPacket(context_.packet), /*may_wait=*/false, tcb.group.dscp);
+}
+
+// The peer has not said that it is vacant, so it may have missed the ABORT with which we gave up its last association.
+// With the T bit our own tag will do (RFC 9260, 8.5.1 B), which no later lineage has. A tombstone does not say which
+// of the peers on these ports it is of, so the newest is always tried, and the others by lot.
+void Initiator::RepeatAborts(const Tcb& tcb, const Route& route) {
+  constexpr size_t kAtOnce = 16;
+  const Identity& identity = tcb.identity;
+  const std::span<const VerificationTag> tags = context_.store.tombstones().AbandonedTags(identity);
+  const size_t lot = tags.size() > kAtOnce ? context_.random.Next() % tags.size() : 0;
+  for (size_t sent = 0; sent < std::min(tags.size(), kAtOnce); ++sent) {
+    const VerificationTag tag = sent == 0 ? tags.back() : tags[(lot + sent - 1) % tags.size()];
+    wire::BeginPacket(context_.packet, {identity.local_port, identity.peer_port, tag})
+        .PutChunk(ChunkType::kAbort, {}, wire::kTagReflected);
+    context_.Send(route, wire::SealPacket(context_.packet), /*may_wait=*/false, tcb.group.dscp);
+  }
 }
 
 void Initiator::OnVacant(const Tcb& tcb) {

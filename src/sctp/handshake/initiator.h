@@ -38,6 +38,7 @@ class Initiator {
   void Begin(const Tcb& tcb, std::span<const ByteView> unrecognized = {});
   void Transmit(const Tcb& tcb, Attempt& attempt, std::span<const ByteView> unrecognized = {});
   void AskIfVacant(const Tcb& tcb, const Route& route);
+  void RepeatAborts(const Tcb& tcb, const Route& route);
   void OnVacant(const Tcb& tcb);
 
   Context& context_;

@@ -28,13 +28,16 @@ class Tombstones {
   void Add(const Tombstone& tombstone) {
     order_.push_back(tombstone);
     by_key_[tombstone.key] = tombstone;
-    if (tombstone.abandoned) ++abandoned_by_ports_[PortsOf(tombstone.key)];
+    if (tombstone.abandoned) abandoned_by_ports_[PortsOf(tombstone.key)].push_back(TagOf(tombstone.key));
     if (order_.size() <= kLimit) return;
     const Tombstone& oldest = order_.front();
     RaiseFloor(oldest.cookie_stamp);
     if (const Tombstone* latest = Find(oldest.key); latest && *latest == oldest) by_key_.erase(oldest.key);
-    if (oldest.abandoned && --abandoned_by_ports_[PortsOf(oldest.key)] == 0)
-      abandoned_by_ports_.erase(PortsOf(oldest.key));
+    if (oldest.abandoned) {
+      std::vector<VerificationTag>& tags = abandoned_by_ports_[PortsOf(oldest.key)];
+      tags.erase(tags.begin());
+      if (tags.empty()) abandoned_by_ports_.erase(PortsOf(oldest.key));
+    }
     order_.pop_front();
   }
   void RaiseFloor(CookieStamp stamp) { floor_ = std::max(floor_, stamp); }
@@ -45,6 +48,11 @@ class Tombstones {
   }
   // Whether one between the same two ports was.
   bool WasAbandoned(const Identity& identity) const { return abandoned_by_ports_.contains(PortsOf(identity.key())); }
+  // Our tags in those, the oldest first.
+  std::span<const VerificationTag> AbandonedTags(const Identity& identity) const {
+    const auto found = abandoned_by_ports_.find(PortsOf(identity.key()));
+    return found == abandoned_by_ports_.end() ? std::span<const VerificationTag>{} : found->second;
+  }
   // Cookies up to this stamp may have been used.
   CookieStamp floor() const { return floor_; }
   const std::deque<Tombstone>& oldest_first() const { return order_; }
@@ -55,9 +63,10 @@ class Tombstones {
 
  private:
   static uint32_t PortsOf(uint64_t key) { return static_cast<uint32_t>(key); }
+  static VerificationTag TagOf(uint64_t key) { return {static_cast<uint32_t>(key >> 32)}; }
 
   std::deque<Tombstone> order_;
-  absl::flat_hash_map<uint32_t, uint32_t> abandoned_by_ports_;
+  absl::flat_hash_map<uint32_t, std::vector<VerificationTag>> abandoned_by_ports_;
   absl::flat_hash_map<uint64_t, Tombstone> by_key_;
   CookieStamp floor_;
 };

@@ -1,6 +1,6 @@
 # With `wal.always`, a successor acknowledged messages that no disk had
 
-Review: B5. Status: mended.
+Review: B5. Status: partly mended.
 
 **How it showed.** The two machines lost power about 25 ms apart. Both disks survived, and 11 to 20 SACKed messages were in neither spool.
 
@@ -16,6 +16,8 @@ and lets no output through until it has it. A follower erases its old WAL only o
 **Cost.** One small message on the link for each sync, and the standby reads the head of each fact once more. The first output after a takeover waits for the
 last few milliseconds of messages to be written. c223497 skips the new message and sends none, so a pair has the bug until both machines are upgraded.
 While the primary's disk is given up, its standby keeps whatever old WAL it has.
+
+**Still open,** in such a pair: `OnSomeDisk.KnownBugIsWhatASuccessorInheritsFromAnEarlierVersion`. Nothing can change what c223497 reveals as a successor. As a predecessor it does not say what its disk has, or whether it writes one.
 
 **Not tried.** Waiting for the successor's whole WAL would be simpler, but a takeover would then take as long as writing the backlog.
 

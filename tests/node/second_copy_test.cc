@@ -266,6 +266,23 @@ TEST_F(OnSomeDisk, IsWhatASuccessorInheritsBeforeThatIsSacked) {
   EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
 }
 
+// journal/bug-successor-reveals-what-no-disk-has.md
+TEST_F(OnSomeDisk, KnownBugIsWhatASuccessorInheritsFromAnEarlierVersion) {
+  pair.on_link = [](Bytes& bytes) {  // That version sends no link::Saved.
+    ByteView rest = bytes;
+    const auto record = TakeRecord(rest);
+    if (record && record->type == link::Saved::kType && rest.empty()) bytes.clear();
+  };
+  pair.Kill(Side::kB);
+  pair.Start(Side::kB);
+  pair.RunFor(3s);
+  ASSERT_EQ(pair.node(Side::kB).role(), Role::kStandby);
+  SendWhatMissesTheDiskOfA();
+  pair.Kill(Side::kA);
+  const std::set<uint32_t> in_wal = InWalAtNextSack(Side::kB);
+  EXPECT_EQ(std::distance(in_wal.upper_bound(kBacklog), in_wal.end()), kLast);
+}
+
 TEST_F(OnSomeDisk, IsWhatIsHandedOverBeforeThatIsSacked) {
   SendWhatMissesTheDiskOfA();
   ASSERT_EQ(pair.Switchover(Side::kA), std::nullopt);

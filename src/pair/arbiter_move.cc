@@ -31,7 +31,7 @@ void ArbiterMove::Step() {
   const NodeStatus& mate = context_.mate.node_status();
   if (MateHasComeTo(arbiter.after_reset()->arbiter)) {
     contradicted_for_ = 0s;
-  } else if (!mate.arbiter_lost || mate.arbiter_was_reset) {
+  } else if (!mate.arbiter_lost) {
     contradicted_for_ += passed;
   }
 }
@@ -55,10 +55,12 @@ bool ArbiterMove::MateHasComeTo(uint64_t store) const {
          (mate.arbiter_was_reset && (mate.other_store == store || mate.other_store == 0));
 }
 
-// A mate that asks the same store finds its reset, or fails to reach it, within the time that a knock is given.
+// A mate that asks the same store finds its reset, or fails to reach it, within the time that a knock is given. Its
+// last word before a pause, and before its death, each count for two heartbeats.
 bool ArbiterMove::MateMayAskAnother() const {
   if (MateHasComeTo(context_.arbiter.after_reset()->arbiter)) return false;
-  return moved_to_ || former_ || contradicted_for_ > context_.mate.shared().knock_timeout;
+  const Settings shared = context_.mate.shared();
+  return moved_to_ || former_ || contradicted_for_ > shared.knock_timeout + 4 * shared.heartbeat_interval;
 }
 
 }  // namespace hitless::pair

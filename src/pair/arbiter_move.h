@@ -39,7 +39,7 @@ class ArbiterMove {
   std::optional<uint64_t> moved_to_;  // It has yet to show the record.
   std::optional<uint64_t> former_;
   Instant moved_at_ = kLongAgo;
-  Duration contradicted_for_{};  // The mate has been saying that its store is not the one that we find.
+  Duration contradicted_for_{};  // The mate has been saying that its store is sound, while ours is reset.
   AwakeTime stepped_at_ = context_.watch.awake();
 };
 

@@ -93,6 +93,17 @@ TEST_P(AnotherArbiter, ByARestartOfBothGetsANewRecord) {
   }
 }
 
+TEST_F(Pair, LastWordOfAMateThatSendsFewHeartbeatsIsNoSignOfAnotherArbiter) {
+  for (Machine* each : {a_.get(), b_.get()}) each->config.suspect_after = 5s;
+  Run(100ms);
+  a_->config.heartbeat_interval = 1500ms;
+  Run(100ms);
+  a_->running = false;
+  world_.store = {.arbiter = 2};
+  Run(40s);
+  EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
 // journal/bug-two-arbiters.md
 TEST_P(AnotherArbiter, KnownBugOnAnEmptyDiskDuringACutMakesNoSecondPrimary) {
   RestartFirst();

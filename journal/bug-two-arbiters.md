@@ -18,4 +18,6 @@ By `reload` or by a restart, a cut of 30 s meanwhile made two primaries, and the
 **Cost.** The pair calls itself unprotected between the two reloads. A node that has been given another arbiter, and whose mate is really gone, waits for the operator to remove the note and restart it.
 The heartbeat has a new field. A change of `arbiter.kind` has no test in the suite, and neither the simulator nor the model has two arbiters.
 
+**What failed.** At first a dead mate's last heartbeat could pass for its word that its store was sound, so a pair with slow heartbeats never made its cold start after a wipe. The simulator found that.
+
 **Still open.** A machine with an *empty disk* that is given another arbiter, and cannot hear its mate, begins a lineage: `*KnownBugOnAnEmptyDiskDuringACut*`. All that it sees is what a pair's first machine sees at its first start.

@@ -143,6 +143,20 @@ TEST_F(Pair, RestartedStandbyThatCannotHearASlowerPrimaryIsNotTakenForASecondMac
   }
 }
 
+// journal/bug-false-side-taken.md
+TEST_F(Pair, KnownBugStandbyThatRestartsWithShorterTimersAndCannotHearIsNotTakenForASecondMachine) {
+  a_->config.suspect_after = b_->config.suspect_after = 5s;
+  Run(1s);
+  b_->running = false;
+  Machine restarted(world_, Side::kB);
+  Machine nowhere(world_, Side::kA);
+  nowhere.running = false;
+  for (const Instant end = world_.now + 10s; world_.now < end; Run(1ms)) {
+    Turn(restarted, nowhere);
+    ASSERT_FALSE(restarted.membership.side_is_taken());
+  }
+}
+
 // A second machine with the same `node`, which shares nothing with the pair but the arbiter.
 class SecondMachine : public Pair, public testing::WithParamInterface<Side> {
  protected:

@@ -1,6 +1,6 @@
 // A peer switch on libusrsctp: open-loop Poisson traffic over many associations, which it dials again when they end.
 //   peer log= control= number= associations= churners= rate= profile= seed= [raw=1] [multihomed=1 | two_networks=1]
-//   [size=] [unordered=] [listens=1] [opens=1]
+//   [size=] [unordered=] [listens=1] [opens=1] [even=1]
 #include <arpa/inet.h>
 #include <sched.h>
 #include <usrsctp.h>
@@ -186,6 +186,7 @@ int main(int, char** argv) {
 
   const size_t steady = Number("associations");
   const double rate = Number("rate");
+  const bool even = Number("even");  // over the associations
   std::deque<Slot> slots(steady + Number("churners"));
   for (size_t i = 0; i < slots.size(); ++i)
     slots[i] = {.churns = i >= steady, .gateway = i % 4 == 3, .dial_at = Now() + i * 5000000};
@@ -197,7 +198,7 @@ int main(int, char** argv) {
     if (!control.load) due = now;
     for (; due < now; due += DrawGap(rate)) {
       Slot* slot;
-      do slot = &slots[DrawZipf(slots.size())];
+      do slot = &slots[even ? lrand48() % slots.size() : DrawZipf(slots.size())];
       while (Spared(slot->conn));
       if (slot->up && !slot->closing) slot->queue.push_back({due, DrawSize()});
     }

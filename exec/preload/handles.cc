@@ -161,6 +161,7 @@ Answer Ask(const Handle& handle, const Question& question) {
   Enclosure enclosure;
   enclosure.Enclose(asked, question.brings_socket ? connection.get() : -1, question.enclosure);
   if (const Result sent = RawSend(connection.get(), &asked, MSG_NOSIGNAL); sent < 0) return fail(sent);
+  if (commons) ++TheCommons().waits;
 
   Answer answer;
   iovec in[] = {{&answer.reply, sizeof answer.reply}, {question.room.data(), question.room.size()}};

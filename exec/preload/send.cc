@@ -196,6 +196,7 @@ Result WriteThrough(const Handle& handle, Outbound& header, std::span<const iove
     if ((header.receipt = receipt.number()) == 0) return -ENOBUFS;
     const Result written = Write(handle, header, buffers, flags);
     if (written < 0) return written;
+    ++TheCommons().waits;
     const int error = receipt.Await(handle, header.info);
     if (error == 0 && handle.slot().full && handle.IsCurrent()) Plug(handle.descriptor, RawSend);  // for poll
     if (error != EAGAIN) return error == 0 ? written : -error;

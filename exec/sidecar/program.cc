@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <cinttypes>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -17,6 +18,7 @@ struct ThreadStatus {
   char state = 'X';
   bool exiting = true;
   pid_t parent = 0;
+  std::filesystem::path path;
 };
 
 // proc(5). Threads and processes may end at any moment, and then count as dead.
@@ -31,7 +33,15 @@ ThreadStatus StatusOf(const std::filesystem::path& thread) {
   if (name_end == std::string::npos ||
       sscanf(&stat[name_end], ") %c %d %*d %*d %*d %*d %u", &state, &parent, &flags) != 3)
     return {};
-  return {state, (flags & kExiting) != 0, parent};
+  return {state, (flags & kExiting) != 0, parent, thread};
+}
+
+uint64_t CountSleeps(const std::filesystem::path& thread) {
+  std::ifstream status(thread / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (uint64_t count = 0; sscanf(line.c_str(), "voluntary_ctxt_switches: %" SCNu64, &count) == 1) return count;
+  }
+  return 0;
 }
 
 std::set<pid_t> ChildrenOf(const std::filesystem::path& thread) {
@@ -128,12 +138,20 @@ void Program::Signal(int number) const {
   for (const pid_t child : ChildrenOf(kOurThread)) kill(child, number);
 }
 
-// It looks twice, since a thread may wake one that has been looked at already, and then sleep.
+// A thread may wake one that has been looked at already, and then sleep. So all have slept at one time only if the
+// same threads sleep at the second look, and none has gone to sleep anew since the first.
 bool Program::IsBusy() const {
-  const auto is_busy = [](const std::vector<ThreadStatus>& threads) {
-    return std::ranges::any_of(threads, [](ThreadStatus each) { return each.state == 'R' || each.state == 'D'; });
+  std::map<std::filesystem::path, uint64_t> sleeps;
+  const auto is_busy = [&](const std::vector<ThreadStatus>& threads) {
+    return std::ranges::any_of(threads, [&](const ThreadStatus& each) {
+      if (each.state == 'R' || each.state == 'D') return true;
+      sleeps[each.path] = CountSleeps(each.path);
+      return false;
+    });
   };
-  return AnyDescendant(kOurThread, is_busy) || AnyDescendant(kOurThread, is_busy);
+  if (AnyDescendant(kOurThread, is_busy)) return true;
+  const auto before = std::exchange(sleeps, {});
+  return AnyDescendant(kOurThread, is_busy) || sleeps != before;
 }
 
 // A zombie that the program leaves unreaped does not count, or it would for ever.

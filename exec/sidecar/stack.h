@@ -148,7 +148,8 @@ class Stack {
   bool Replayed(Association& association, const Write& write);
   Instant ReleaseHeld();
   void FailReplay(Association& association, std::string_view why);
-  bool HasProgramRested(Duration silence) const;
+  bool IsProgramBusy();
+  bool HasProgramRested(Duration silence);
   Instant StepPhase();
   void BeginServing();
   void BeginSettling(bool cut_short);
@@ -199,7 +200,8 @@ class Stack {
   Instant phase_deadline_ = kNever;
   Instant patience_ends_ = kNever;  // with a backlog while kDraining, and with slow peers while kSettling
   std::optional<std::pair<Instant, Instant>> claims_;  // the first, and the call for the last, while kReplaying
-  Instant last_activity_ = now_;                       // the program's last read or write
+  Instant last_activity_ = now_;                       // the program's last read, write or call
+  uint32_t waits_seen_ = 0;
   bool overtime_ = false;  // kDraining has been prolonged, since a stuck peer has used up its time
   Instant quiet_ends_ = kNever;
   Will will_;

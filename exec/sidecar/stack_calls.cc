@@ -32,7 +32,7 @@ int CheckPeer(const Socket& socket, const std::vector<Endpoint>& peer) {
 }  // namespace
 
 void Stack::OnVisit(Visit visit) {
-  now_ = Now();
+  last_activity_ = now_ = Now();
   const Request& request = visit.request;
   Caller& caller = visit.caller;
   if (request.call == Call::kAttach) return caller.Give({}, {}, commons_file_);

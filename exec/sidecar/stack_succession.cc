@@ -152,7 +152,7 @@ Instant Stack::ReleaseHeld() {
   if (held_.empty()) return kNever;
   const Duration age = now_ - held_since_;
   const bool patient = age < kSlowestReply && held_for_ < kForSlowReplies;
-  if (age < kQuickestReply || (patient && program_.IsBusy())) return now_ + kQuickestReply;
+  if (age < kQuickestReply || (patient && IsProgramBusy())) return now_ + kQuickestReply;
   held_for_ += Now() - held_since_;
   feedable_.merge(held_);
   held_.clear();
@@ -174,10 +174,17 @@ void Stack::FailReplay(Association& association, std::string_view why) {
   uplink_->Note(association);
 }
 
-// Silence alone proves nothing on a busy machine, where the program may only be waiting for a core.
-bool Stack::HasProgramRested(Duration silence) const {
+// A thread that sleeps may be waiting for us. It says so before it sleeps, so we look at that last.
+bool Stack::IsProgramBusy() {
+  if (program_.IsBusy()) return true;
+  const uint32_t waits = commons_.waits;
+  return std::exchange(waits_seen_, waits) != waits;
+}
+
+// Silence alone proves nothing on a busy machine, where the program may only be waiting for a core, or for us.
+bool Stack::HasProgramRested(Duration silence) {
   return ((unread_.empty() && held_.empty()) || commons_.paused) && now_ >= last_activity_ + silence &&
-         !program_.IsBusy();
+         !uplink_->has_senders_waiting() && !IsProgramBusy();
 }
 
 uint32_t Stack::CountThreadsAtWork() {

@@ -225,6 +225,10 @@ void Uplink::Prune() {
   }
 }
 
+bool Uplink::has_senders_waiting() const {
+  return std::ranges::any_of(unaccepted_, [](const Unaccepted& commit) { return !commit.receipts.empty(); });
+}
+
 bool Uplink::is_settled(const Will& will) {
   Prune();
   return listed_.empty() && full_.empty() && committed_will_ == will && unaccepted_.empty();

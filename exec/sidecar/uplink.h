@@ -39,6 +39,7 @@ class Uplink {
   Instant Flush(Instant now, const Will& will);
   void Retry();  // those whose send queue was full
 
+  bool has_senders_waiting() const;
   bool is_settled(const Will& will);  // everything has been accepted
   // Aborts the associations whose writes still wait for room, so that their peers see no stream with a hole.
   void AbortFull();

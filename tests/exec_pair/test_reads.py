@@ -1,5 +1,6 @@
 """What a program had not read reaches its successor, and what it had read does not."""
 
+import os
 import struct
 import subprocess
 import sys
@@ -317,6 +318,27 @@ def test_a_planned_restart_gives_an_event_loop_its_time_for_a_request_that_it_ha
     first.tell()
     first.wait(TIMEOUT_S)
     assert peer.await_messages(1) == [b"request"]
+
+
+def test_a_planned_restart_does_not_take_a_program_that_waits_for_its_sidecar_for_idle(run, peer, port):
+    text = """
+ours = listening().accept()[0]
+say("accepted")
+while not select.select([sys.stdin], [], [], 0)[0]:
+    ours.getpeername()
+ours.send(b"the end")
+time.sleep(100)
+"""
+    first = run(text, "--finish-within", 20)
+    peer.connect(port)
+    first.await_saying("accepted")
+    for each in (first.pid, first.child()):  # So the program seldom runs while the sidecar looks at it.
+        os.sched_setaffinity(each, sorted(os.sched_getaffinity(0))[:1])
+    first.terminate()
+    time.sleep(1)
+    assert first.poll() is None
+    first.tell()
+    peer.await_last(b"the end")
 
 
 def diameter(flags, number):

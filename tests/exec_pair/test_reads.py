@@ -176,13 +176,15 @@ time.sleep(100)
     assert float(second.await_saying("quickest")[0]) < 0.02
 
 
-def test_a_program_that_is_slow_to_die_leaves_its_associations_and_messages(run, peer, port):
+@pytest.mark.parametrize("parents_door", [None, "listening()"])
+def test_a_program_that_is_slow_to_die_leaves_its_associations_and_messages(run, peer, port, parents_door):
     """Its sockets go first. Freeing gigabytes would then hold up its end. Here it must wait for its PID namespace."""
     first = run(
-        """
+        f"""
 import ctypes
+door = {parents_door}
 if ctypes.CDLL(None).unshare(0x20000000) == 0 and os.fork() == 0:  # CLONE_NEWPID
-    ours = listening().accept()[0]
+    ours = (door or listening()).accept()[0]
     say("accepted")
     sys.stdin.readline()
     os._exit(1)

@@ -25,9 +25,9 @@ is durable. It rests as it would with the arbiter, and for as long as the disk's
 as it does before any WAL is first written, so the new one can be resumed and no swap is needed. A swap that voids a WAL may land late, so a void WAL that has a successor stays until that is whole.
 
 `WalWithoutArbiter.*`, `WalBesideItsStandby.ThatALateSwapVoids*`, three mutants, the rig's `no-arbiter-both`, the simulator's class `outage` and `model.safe_through_revocations` show it. The ordinary seeds hardly reached an erasure, and two in three of `outage` do.
-A slow disk holds up traffic for `wal.slow_ms` and up to two syncs, each time that it is given up. As with the arbiter, one slow sync costs the WAL for half a second and a new snapshot.
+A slow disk holds up traffic for `wal.slow_ms` and up to two syncs, each time that it is given up. As with the arbiter, one slow sync costs the WAL for half a second and a new snapshot, and if both machines die just then, all that was unread is lost.
 
-**What failed.** The first version gave the next WAL the next id, which only a swap could name. So it wrote none beside the standby until the arbiter was back, and if both machines died meanwhile, all was lost.
+**What failed.** The first version gave the next WAL the next id, which only a swap could name. So it wrote none beside the standby until the arbiter was back, and if both machines died meanwhile, all was lost: 37,832 messages in `no-arbiter-both`, and now none.
 For that reason it could not erase a slow WAL either.
 
 **Still open.** A disk that hangs, or cannot erase, holds up that pair until it or the arbiter is back: `WalWithoutArbiter.KnownBugThatHangsStopsNothing`. No fix keeps resumption too. Take two histories. In one, the

@@ -13,3 +13,6 @@ was paused meanwhile and the standby had taken over, the primary woke, restored 
 **Tests.** `ArbiterResetTwice.*`, one for each half.
 
 **Cost.** A restoration waits for one more exchange of heartbeats. No format changed.
+
+**Limits.** A store that goes back twice to the same state under the same identity, which the runbook forbids, looks like one reset. The simulator seldom reaches this bug: with the fix
+taken out, 4,000 seeds with many resets aimed at the moments after a swap all passed. So only the two tests guard it.

@@ -1,17 +1,21 @@
-# An association whose handshake met one fault stalls for up to 11 s at the next
+# An association whose handshake met one fault stalled for up to 11 s at the next
 
-Review: new, found by `make promises`; akin to B73. Status: open.
+Review: new, found by `make promises`; akin to B73. Status: mended.
 
-**How it shows.** Without adoption, with faults less than a second apart (`cuts-twins`), young associations of `tuned` and `carrier` peers stall for 3 to 11 s. Others are aborted, probably because they [have not confirmed the survivor](bug-unconfirmed-survivor.md).
+**How it showed.** With faults less than a second apart (`cuts-twins`), young associations of `tuned` and `carrier` peers stalled for 3 to 11 s, and those that were closing were aborted. With adoption, one stalled for 6.5 s in `at-once-always`.
 
-**Cause.** Each of the 36 associations that waited over 2.5 s, in three runs, had sent three to nine INITs, and mostly waited two to three times as long as it was old. That fits usrsctp taking the whole handshake for a round trip:
-at a timeout it resends only what is older than three times that, whatever RTO.Max says. In the longest stall that we read, the peer sent no DATA for 9.5 s, though it had our SACKs and the answers to its heartbeats.
+**Cause.** Each had sent three to nine INITs. usrsctp takes the whole handshake for the round trip to the address that it dialled. At a timeout it resends only what is older than three times that, whatever RTO.Max says.
+It takes dozens of samples to set that right, and a young association has had few.
 
-In one run the peer resent five of its last seven chunks, and never the other two, while it was closing. They had been sent to a machine that was cut off, and were never acknowledged.
-That part [is mended](bug-peer-never-resends.md).
+**Fix.** See `GiveRoundTripSamples`. Right after the handshake usrsctp sends a heartbeat to our other address. The primary answers it 60 times more, with the dialled address in place of that one, and the peer takes each for a sample.
+Only a heartbeat with usrsctp's layout is treated so, and only while the dialled address is served.
 
-**What is left to try.** Adoption, with which the dialled address answers within a moment. Nothing else was tried: the estimate is the peer's.
+**Tests.** `RoundTripSamples.*` check the packets. With real peers, `cuts-twins` seed 1 had a worst stall of 8.3 s and lost 21 associations before. With the samples it had 1.3 s and lost one, whose peer had
+[not confirmed the survivor](bug-unconfirmed-survivor.md) because the standby's answer was lost. That is mended too.
 
-**Test.** `test_promises_are_kept[cuts-twins-1]`, which is not run, since it takes minutes.
+**Cost.** We cannot see the lost INITs, so every new association of usrsctp costs two full packets. It is a departure from RFC 9260, 8.3, which wants a heartbeat's bytes back unchanged, and it rests on that library's layout.
+The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero.
 
-It has also shown with adoption: in `at-once-always`, an association that had needed four INITs while both machines were down stalled for 6.5 s at the next power cut.
+**Limits.** If the other address is dead during the handshake, the samples come only with the first heartbeat that reaches it.
+
+**Considered, and not built.** With a closed window usrsctp resends a chunk of any age, but only if less than a packet is in flight, and we would not know when to close it.

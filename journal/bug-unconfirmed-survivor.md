@@ -9,8 +9,9 @@ Review: B71 (its second half), and what B64 leaves. Status: partly mended.
 **Fix.**
 - A successor sends three COOKIE ACKs, 0.4 s apart, to a peer that has never written to it. Each [clears usrsctp's error count](bug-peer-never-resends.md), so the peer lasts until its next heartbeat.
 - A node that has just started keeps the peers' first heartbeats for 0.2 s, and has them answered once it is the standby.
+- The primary repeats the standby's answer to usrsctp's first heartbeat from its own address. In `cuts-twins`, a standby that could not send had left its address unconfirmed.
 
-**Tests.** `RealUsrsctp.PeerThatHasNotReachedTheSurvivorIsGivenTimeTo` and `Stalls.HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`.
+**Tests.** `RoundTripSamples.StandbysAnswerIsRepeatedFromOurOwnAddress`, `RealUsrsctp.PeerThatHasNotReachedTheSurvivorIsGivenTimeTo` and `Stalls.HeartbeatThatComesJustBeforeTheStandbyServesIsAnswered`.
 
 **Cost.** Three packets for each such association at a takeover.
 

@@ -1,5 +1,6 @@
 #include "sctp/dispatcher.h"
 
+#include "sctp/multihoming/round_trip_samples.h"
 #include "sctp/packets/out_of_the_blue.h"
 #include "sctp/types/addresses.h"
 
@@ -133,6 +134,7 @@ void Dispatcher::OnUnknownTag(const Incoming& incoming) {
 
 void Dispatcher::Deliver(const Tcb& tcb, const Incoming& incoming) {
   const bool repeat = IsFirstProbe(tcb, incoming);
+  if (IsLoneHeartbeat(incoming.chunks)) GiveRoundTripSamples(context_, tcb, incoming);
   LearnFrom(tcb, incoming);
   for (int readings = (incoming.arrival != Arrival::kAnsweredByStandby) + repeat; readings > 0; --readings) {
     if (const Outcome outcome = association_table_.OnPacket(tcb, incoming))

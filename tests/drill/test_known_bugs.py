@@ -27,7 +27,6 @@ def test_drill_passes(workload, seed):
     [
         known("load-costs-the-standby", "overload", 1),
         known("trials-of-a-bad-port", "narrow-way", 1),
-        known("slow-handshake-spoils-round-trips", "cuts-twins", 1),
         known("closes-that-meet-a-dead-path", "two-networks", 3103),
         known("closes-that-meet-a-dead-path", "holding", 3101),
     ],

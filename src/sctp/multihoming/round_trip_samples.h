@@ -1,0 +1,15 @@
+#pragma once
+
+#include "sctp/context/context.h"
+
+namespace hitless::sctp {
+
+// usrsctp takes its whole handshake, with every INIT that was lost, for the round trip to the address that it dialled.
+// At a timeout it then resends nothing that is younger than three times that, until some twenty samples have set it
+// right. We cannot see the lost INITs. So its first heartbeat to another address is answered many times more, as if it
+// had gone to the dialled one. See journal/bug-slow-handshake-spoils-round-trips.md.
+//
+// Call it with a lone heartbeat. It does nothing unless that has usrsctp's layout, and is such a first one.
+void GiveRoundTripSamples(Context& context, const Tcb& tcb, const Incoming& incoming);
+
+}  // namespace hitless::sctp

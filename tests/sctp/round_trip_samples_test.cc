@@ -1,0 +1,60 @@
+#include "support/engine_test.h"
+
+namespace hitless::sctp::testing {
+namespace {
+
+class RoundTripSamples : public ::testing::Test, protected GatewayAndPeer {
+ protected:
+  static Bytes UsrsctpInfo(const IpAddress& address) {
+    Bytes info{0, 1, 0, 40, 't', 'i', 'm', 'e', 't', 'i', 'm', 'e', 0, 0, 0, 0, 0, 0, 0, 0, 2, 16, 0, 0};
+    Append(info, address.bytes());
+    info.resize(40);
+    return info;
+  }
+
+  // How many answers name side A.
+  size_t SamplesFor(const Bytes& info, Arrival arrival) {
+    peer.route.local = kSideB;
+    gateway.sent.clear();
+    peer.Send(peer.Plain(kHeartbeat, info), arrival);
+    size_t samples = 0;
+    for (const SentPacket& packet : gateway.sent) {
+      for (const wire::Chunk chunk : wire::Chunks(wire::Packet::Parse(packet.bytes)->chunks)) {
+        samples += chunk.type() == kHeartbeatAck && std::ranges::equal(chunk.value(), UsrsctpInfo(kSideA));
+      }
+    }
+    return samples;
+  }
+};
+
+TEST_F(RoundTripSamples, UsrsctpGetsThemOnceForTheAddressThatItDialled) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 60u);
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby), 0u);
+}
+
+TEST_F(RoundTripSamples, StandbysAnswerIsRepeatedFromOurOwnAddress) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  SamplesFor(UsrsctpInfo(kSideB), Arrival::kAnsweredByStandby);
+  const SentPacket& first = gateway.sent.at(0);
+  EXPECT_EQ(first.route.local, kSideA);
+  EXPECT_TRUE(std::ranges::equal(wire::Packet::Parse(first.bytes)->chunks.front().value(), UsrsctpInfo(kSideB)));
+}
+
+TEST_F(RoundTripSamples, AnotherStackGetsOnlyItsOwnBytesBack) {
+  gateway.engine().SetMateServes(gateway.now(), true);
+  Connect();
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kPeer), Arrival::kRelayed), 0u);
+  EXPECT_EQ(peer.Take(kHeartbeatAck).size(), 1u);
+}
+
+TEST_F(RoundTripSamples, NoneVouchesForAnAddressThatHasLeftWithTheMate) {
+  Connect();
+  gateway.HandOver();
+  EXPECT_EQ(SamplesFor(UsrsctpInfo(kSideB), Arrival::kDirect), 0u);
+}
+
+}  // namespace
+}  // namespace hitless::sctp::testing

@@ -8,14 +8,18 @@ namespace {
 using pair::Health;
 
 constexpr Duration kBetweenSteps = 12ms;
+constexpr Duration kBetweenNewAssociations = 50ms;  // that are probed for being new; no quicker than a dispute
 constexpr Duration kBetweenHints = 1s;
 constexpr Duration kEvidenceLasts = 1s;  // as between two routine probes
 // By then a broken port has a verdict against it.
 constexpr Duration kLongestWaitForProof = 1s;
 constexpr size_t kAssociationsPerStep = 64;
 constexpr size_t kPeersPerStep = 16;
-// Beyond this both nodes keep those with the lowest addresses, so that they still compare the same ones.
-constexpr size_t kMostPeers = 1024;
+// A step looks at no more. With more peers than that, everything takes so many times as long.
+constexpr size_t kPeersLookedAt = 1024;
+constexpr size_t kMostAddresses = 16;  // of a peer, with those that are only remembered
+// Of large packets, when the association has ended before there could be a verdict.
+constexpr Duration kDoubtIsReportedAfter = 1s;
 constexpr double kRounding = 1e-6;  // of the fractions of a vote
 
 const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id) {
@@ -32,40 +36,44 @@ void RouteMonitor::Step(const sctp::Store& store, const pair::Coverage& mate) {
   ProbeThoseDue(store, mate);
   if (TrafficHintsAtLoss() || context_.reachability.inquiring()) trial_.Suspect();
   if (trial_.Step(mate)) ProbeForTrial(store, mate);
-  Publish();
-  if (lacks_proof()) LookForProof(mate);
+  WalkOn(mate);
 }
 
-void RouteMonitor::Distrust() { proof_due_at_ = context_.watch.awake() + kLongestWaitForProof; }
+int64_t RouteMonitor::slowdown() const {
+  return std::max<int64_t>((peers_.size() + kPeersLookedAt - 1) / kPeersLookedAt, 1);
+}
 
-void RouteMonitor::LookForProof(const pair::Coverage& mate) {
-  for (const auto& [name, peer] : peers_) {
-    if (peer.seen_in_pass + 1 < pass_) continue;
-    if (peer.probed_at == kLongAgoAwake) return;
-    const auto is_proven = [&](const Address& address) {
-      return address.health.At(context_.watch) == Health::kSound && address.health.proven_at() != kLongAgo;
-    };
-    const bool excused = peer.addresses.empty() || peer.comparison.fails_on_both(HealthOf(peer), mate);
-    if (!excused && std::ranges::none_of(peer.addresses, is_proven)) return;
-  }
-  proof_due_at_ = kLongAgoAwake;
+void RouteMonitor::Distrust() {
+  proof_due_at_ = context_.watch.awake() + kLongestWaitForProof * slowdown();
+  survey_ = {};
+}
+
+bool RouteMonitor::IsProven(const Peer& peer, const pair::Coverage& mate) const {
+  if (HasLeft(peer)) return true;
+  if (peer.probed_at == kLongAgoAwake) return false;
+  const auto is_proven = [&](const Address& address) {
+    return address.health.At(context_.watch) == Health::kSound && address.health.proven_at() != kLongAgo;
+  };
+  return peer.addresses.empty() || peer.comparison.fails_on_both(HealthOf(peer), mate) ||
+         std::ranges::any_of(peer.addresses, is_proven);
 }
 
 bool RouteMonitor::IsOfInterest(const Peer& peer) const {
-  if (peer.seen_in_pass + 1 >= pass_) return true;
+  if (!HasLeft(peer)) return true;
   const auto is_suspect = [](const Address& address) { return address.comparison.is_losing(); };
   return context_.watch.AwakeSince(peer.seen_at) < pair::kVerdictOutlastsPeer &&
-         (peer.comparison.is_losing() || std::ranges::any_of(peer.addresses, is_suspect));
+         (slowdown() == 1 || peer.comparison.is_losing() || std::ranges::any_of(peer.addresses, is_suspect));
 }
 
 // It goes on from where it stopped, so that peers that are probed briskly cannot starve the others.
 void RouteMonitor::ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate) {
   auto next = peers_.upper_bound(last_probed_);
-  for (size_t looked = 0, probed = 0; looked < peers_.size() && probed < kPeersPerStep; ++looked, ++next) {
+  const size_t most = std::min(peers_.size(), kPeersLookedAt);
+  for (size_t looked = 0, probed = 0; looked < most && probed < kPeersPerStep; ++looked, ++next) {
     if (next == peers_.end()) next = peers_.begin();
-    if (!IsDue(next->second, mate)) continue;
-    ProbeRound(store, next->second, mate);
     last_probed_ = next->first;
+    if (!IsDue(store, next->second, mate)) continue;
+    ProbeRound(store, next->first, next->second, mate);
     ++probed;
   }
 }
@@ -86,8 +94,8 @@ void RouteMonitor::Suspend() {
   trial_.Suspend();
   if (context_.watch.AwakeSince(stepped_at_) < kBetweenSteps) return;
   stepped_at_ = context_.watch.awake();
-  for (auto& [name, peer] : peers_) {
-    for (Address& address : peer.addresses) address.health.Excuse(context_.watch);
+  for (const IpAddress& name : awaited_) {
+    for (Address& address : peers_.at(name).addresses) address.health.Excuse(context_.watch);
   }
 }
 
@@ -96,12 +104,18 @@ void RouteMonitor::OnParted() {
   parted_at_ = context_.watch.awake();
   trial_.Forget();
   context_.coverage = {};
+  in_doubt_ = false;
   trial_.FillIn(context_.coverage);
+  context_.coverage.loses_some = false;
 }
 
 void RouteMonitor::OnPaired() {
-  if (context_.watch.AwakeSince(parted_at_) >= kEvidenceLasts) return peers_.clear();
-  Publish();
+  survey_ = {};
+  if (context_.watch.AwakeSince(parted_at_) >= kEvidenceLasts) {
+    awaited_.clear();
+    peers_.clear();
+  }
+  WalkOn({});
   context_.coverage.testing = false;  // until the next step
 }
 
@@ -120,20 +134,13 @@ void RouteMonitor::Discover(const sctp::TcbTable& table) {
     peer.name = tcb.peer.name;
     if (peer.probed_at == kLongAgoAwake) peer.moment = pair::MomentInSecond(context_.environment.Next());
     if (std::exchange(peer.seen_in_pass, pass_) != pass_ || (coins & 1) != 0) peer.association = tcb.id;
-    if (peers_.size() > kMostPeers) ForgetOne();
   }
   if (next_place_ < table.size()) return;
   next_place_ = 0;
-  absl::erase_if(peers_, [&](const auto& entry) { return !IsOfInterest(entry.second); });
   ++pass_;
 }
 
-// So that one switch with many addresses does not crowd out the others.
-void RouteMonitor::ForgetOne() {
-  const auto namesakes = [](const auto& entry) { return entry.second.namesakes; };
-  peers_.erase(std::prev(std::ranges::max_element(peers_.rbegin(), peers_.rend(), {}, namesakes).base()));
-}
-
+// A new association lists an address before it has tested it, and never finds a broken way to work.
 void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
   const sctp::Config& config = context_.config.sctp;
   const auto mates = sctp::RoutesThatShouldWork(config, Other(config.side), tcb);
@@ -147,36 +154,74 @@ void RouteMonitor::FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const {
     });
     Address& address = addresses.emplace_back(known == peer.addresses.end() ? Address{route} : *known);
     address.route = route;
-    address.mate_has_route = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
+    const bool on_both = !ours.empty() && std::ranges::count(mates, route.remote, &sctp::Route::remote) > 0;
+    address.mate_has_route |= on_both;
+    address.comparison.SetRemembered(!on_both);
+    address.listed_at = context_.watch.awake();
+  }
+  for (Address& known : peer.addresses) {
+    if (const std::optional<size_t> listed = tcb.addresses.IndexOf(known.route.remote)) {
+      known.listed_at = context_.watch.awake();
+      known.route.remote_udp_port = tcb.addresses.list[*listed].udp_port;
+      known.route.transport = tcb.identity.transport;
+    }
+    const auto is_same = [&](const Address& address) {
+      return address.route.remote == known.route.remote &&
+             (address.mate_has_route || address.route.local == known.route.local);
+    };
+    const bool is_stale = context_.watch.AwakeSince(known.listed_at) >= pair::kVerdictOutlastsPeer * slowdown();
+    const bool matters = known.mate_has_route || known.health.has_answered() || peer.comparison.is_losing();
+    if (!matters || is_stale || std::ranges::any_of(addresses, is_same)) continue;
+    if (addresses.size() < kMostAddresses) addresses.emplace_back(known).comparison.SetRemembered(true);
   }
   peer.addresses = std::move(addresses);
+  peer.port = tcb.identity.peer_port;
+  peer.dscp = tcb.group.dscp;
 }
 
+// A way that has yet to be tried does not make up for those that have failed.
 Health RouteMonitor::HealthOf(const Peer& peer) const {
   Health best = peer.addresses.empty() ? Health::kSound : Health::kSilent;
-  for (const Address& address : peer.addresses) best = std::min(best, address.health.At(context_.watch));
+  for (const Address& address : peer.addresses) {
+    if (!address.health.has_answered() && peer.comparison.is_losing()) continue;
+    best = std::min(best, address.health.At(context_.watch));
+  }
   return best;
 }
 
-bool RouteMonitor::IsDue(const Peer& peer, const pair::Coverage& mate) const {
-  const Duration since = context_.watch.AwakeSince(peer.probed_at);
-  return peer.comparison.IsDue(HealthOf(peer), mate, since) ||
-         peer.moment.HasPassed(peer.probed_at, context_.watch.awake()) ||
-         std::ranges::any_of(peer.addresses, [&](const Address& address) {
-           return address.mate_has_route && address.comparison.IsDue(address.health.At(context_.watch), mate, since);
+bool RouteMonitor::IsDue(const sctp::Store& store, const Peer& peer, const pair::Coverage& mate) const {
+  const auto slowed = [&](AwakeTime time) { return AwakeTime(time.time_since_epoch() / slowdown()); };
+  const AwakeTime probed_at = slowed(peer.probed_at), now = slowed(context_.watch.awake());
+  // A peer that has come back has yet to show that its large packets pass.
+  const bool is_new = now - probed_at >= kBetweenNewAssociations && !FindEstablished(store, peer.probed_on) &&
+                      FindEstablished(store, peer.association);
+  return is_new || peer.comparison.IsDue(HealthOf(peer), mate, now - probed_at) ||
+         peer.moment.HasPassed(probed_at, now) || std::ranges::any_of(peer.addresses, [&](const Address& address) {
+           return address.mate_has_route &&
+                  address.comparison.IsDue(address.health.At(context_.watch), mate, now - probed_at);
          });
 }
 
 // Where a full-size probe has failed, a small one goes with the next, to tell whether the size is the reason.
-void RouteMonitor::ProbeRound(const sctp::Store& store, Peer& peer, const pair::Coverage& mate) {
+void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate) {
   const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
-  if (!tcb) return;
-  FollowRoutes(peer, *tcb);
+  if (!tcb && !HasLeft(peer) && peer.probed_at == kLongAgoAwake) return;  // It has another, to be discovered.
+  if (tcb) FollowRoutes(peer, *tcb);
   peer.probed_at = context_.watch.awake();
-  peer.comparison.OnRound(HealthOf(peer), mate);
+  peer.probed_on = tcb ? tcb->id : AssociationId{};
+  peer.comparison.SetRemembered(!tcb);
+  // Stateless probes are small, so they can neither confirm nor end a doubt about size.
+  const auto doubts_size = [](const Address& address) { return address.health.doubts_size(); };
+  if (tcb || std::ranges::none_of(peer.addresses, doubts_size)) peer.comparison.OnRound(HealthOf(peer), mate);
   for (Address& address : peer.addresses) {
     const Health health = address.health.At(context_.watch);
-    if (address.mate_has_route) address.comparison.OnRound(health, mate);
+    const bool is_listed = tcb && tcb->addresses.IndexOf(address.route.remote);
+    if (!is_listed) address.comparison.SetRemembered(true);
+    if (address.mate_has_route && (is_listed || !doubts_size(address))) address.comparison.OnRound(health, mate);
+    if (!is_listed) {
+      SendStateless(name, peer, address);
+      continue;
+    }
     const bool is_news = !address.comparison.worse() && !address.comparison.fails_on_both(health, mate);
     if (health != Health::kSound && is_news && !peer.comparison.worse()) trial_.Suspect();
     Send(store, *tcb, address, /*full_size=*/true);
@@ -187,14 +232,16 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, Peer& peer, const pair::
 // Each peer in turn, but for those that are known not to answer. Behind a lossy port they may all seem so for a moment.
 void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate) {
   auto next = peers_.upper_bound(last_in_trial_);
-  for (size_t tries = 0; tries < 2 * peers_.size(); ++tries, ++next) {
+  const size_t most = std::min(peers_.size(), kPeersLookedAt);
+  for (size_t tries = 0; tries < 2 * most; ++tries, ++next) {
     if (next == peers_.end()) next = peers_.begin();
     Peer& peer = next->second;
-    const bool may_yield = peer.namesakes > 1 && tries < peers_.size();
+    const bool may_yield = peer.namesakes > 1 && tries < most;
     if (may_yield && context_.environment.Next() % peer.namesakes != 0) continue;
     const sctp::Tcb* const tcb = FindEstablished(store, peer.association);
     if (!tcb || peer.addresses.empty()) continue;
     Address& address = peer.addresses[context_.environment.Next() % peer.addresses.size()];
+    if (!tcb->addresses.IndexOf(address.route.remote)) continue;
     const Health health = address.health.At(context_.watch);
     const pair::Comparison& comparison = address.mate_has_route ? address.comparison : peer.comparison;
     const bool cut_off = comparison.worse() && !trial_.lossy();
@@ -211,6 +258,14 @@ void RouteMonitor::Send(const sctp::Store& store, const sctp::Tcb& tcb, Address&
   address.health.OnSent(context_.watch, context_.mate.extra_timeout(), full_size);
   context_.environment.SendPacket(prober_.AskAt(store, tcb, address.route, context_.watch.now(), full_size));
   ++context_.counters.probes_sent;
+  awaited_.insert(sctp::NameOfPeer(tcb));
+}
+
+void RouteMonitor::SendStateless(const IpAddress& name, const Peer& peer, Address& address) {
+  address.health.OnSent(context_.watch, context_.mate.extra_timeout(), /*full_size=*/true);
+  context_.environment.SendPacket(prober_.AskAt(name, peer.port, peer.dscp, address.route, context_.watch.now()));
+  ++context_.counters.probes_sent;
+  awaited_.insert(name);
 }
 
 void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
@@ -220,42 +275,68 @@ void RouteMonitor::OnAnswer(const sctp::Prober::Answer& answer) {
     // Other probes take other ways to the same address.
     if (address.route.remote != answer.remote || address.route.local != answer.local) continue;
     trial_.OnAnswer({answer.local, answer.remote}, answer.asked_at, answer.full_size);
-    address.health.OnAnswer(context_.watch, answer.asked_at, answer.full_size);
+    const bool proves_all = answer.full_size || (answer.stateless && !address.health.doubts_size());
+    address.health.OnAnswer(context_.watch, answer.asked_at, proves_all);
     address.comparison.OnAnswer(address.health.At(context_.watch));
   }
   peer->second.comparison.OnAnswer(HealthOf(peer->second));
 }
 
+void RouteMonitor::WalkOn(const pair::Coverage& mate) {
+  if (!survey_.last) survey_.coverage.listed.emplace(static_cast<uint32_t>(context_.environment.Next()));
+  auto next = survey_.last ? peers_.upper_bound(*survey_.last) : peers_.begin();
+  for (size_t looked = 0; looked < kPeersLookedAt && next != peers_.end(); ++looked) {
+    auto& [name, peer] = *next;
+    survey_.last = name;
+    const bool keeps = IsOfInterest(peer);
+    const auto awaits = [&](const Address& address) { return address.health.awaits_answer(context_.watch); };
+    if (!keeps || std::ranges::none_of(peer.addresses, awaits)) awaited_.erase(name);
+    if (keeps) Note(peer, mate);
+    next = keeps ? std::next(next) : peers_.erase(next);
+  }
+  if (next == peers_.end()) Publish();
+}
+
+void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
+  bool has_only_small = false;
+  const auto note = [&](const pair::Comparison& comparison, Health health) {
+    comparison.FillIn(health, survey_.coverage);
+    if (!peer.addresses.empty()) comparison.Vouch(health, mate, survey_.coverage);
+    survey_.coverage.misses_peers |= comparison.worse() && health != Health::kSound;
+    has_only_small |= health == Health::kOnlySmall && comparison.is_losing();
+    survey_.worse_by_size |= health == Health::kOnlySmall && comparison.worse();
+  };
+  const Health health = HealthOf(peer);
+  note(peer.comparison, health);
+  for (const Address& address : peer.addresses) {
+    if (address.mate_has_route) note(address.comparison, address.health.At(context_.watch));
+    survey_.in_doubt |= address.health.doubts_size() &&
+                        address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
+                        (address.mate_has_route ? address.comparison : peer.comparison).is_losing();
+  }
+  survey_.all_proven &= IsProven(peer, mate);
+  if (!peer.name.empty()) ++survey_.namesakes[peer.name];
+  const auto named = namesakes_.find(peer.name);
+  peer.namesakes = named == namesakes_.end() ? 1 : named->second;
+  const double vote = 1.0 / static_cast<double>(peer.namesakes);
+  if (has_only_small || (health != Health::kSilent && !HasLeft(peer))) survey_.answering += vote;
+  if (has_only_small) survey_.only_small += vote;
+  // It may be the first sign that this machine has lost them all.
+  if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.reachability.ProbeNow();
+}
+
 // It takes most of the peers to show that the port is at fault, so that no one of them can move the primary about.
 void RouteMonitor::Publish() {
-  pair::Coverage coverage{.testing = true};
+  Survey survey = std::exchange(survey_, {});
+  pair::Coverage& coverage = context_.coverage = std::move(survey.coverage);
+  coverage.testing = true;
+  coverage.listed->Finish();
   trial_.FillIn(coverage);
-  std::map<std::string_view, size_t> namesakes;
-  for (const auto& [origin, peer] : peers_) namesakes[peer.name] += !peer.name.empty();
-  double answering = 0, only_small = 0;
-  bool worse_by_size = false;
-  for (auto& [name, peer] : peers_) {
-    bool has_only_small = false;
-    const auto note = [&](const pair::Comparison& comparison, Health health) {
-      comparison.FillIn(health, coverage);
-      coverage.misses_peers |= comparison.worse() && health != Health::kSound;
-      has_only_small |= health == Health::kOnlySmall && comparison.is_losing();
-      worse_by_size |= health == Health::kOnlySmall && comparison.worse();
-    };
-    const Health health = HealthOf(peer);
-    note(peer.comparison, health);
-    for (const Address& address : peer.addresses) {
-      if (address.mate_has_route) note(address.comparison, address.health.At(context_.watch));
-    }
-    peer.namesakes = std::max<size_t>(namesakes[peer.name], 1);
-    const double vote = 1.0 / static_cast<double>(peer.namesakes);
-    if (health != Health::kSilent) answering += vote;
-    if (has_only_small) only_small += vote;
-    // It may be the first sign that this machine has lost them all.
-    if (!std::exchange(peer.silent, health == Health::kSilent) && peer.silent) context_.reachability.ProbeNow();
-  }
-  coverage.half_works = trial_.lossy() || (worse_by_size && 2 * only_small > answering + kRounding);
-  context_.coverage = coverage;
+  const bool most_take_only_small = 2 * survey.only_small > survey.answering + kRounding;
+  coverage.half_works = trial_.lossy() || (survey.worse_by_size && most_take_only_small);
+  namesakes_ = std::move(survey.namesakes);
+  in_doubt_ = survey.in_doubt;
+  if (survey.all_proven) proof_due_at_ = kLongAgoAwake;
 }
 
 }  // namespace hitless::node

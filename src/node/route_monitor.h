@@ -1,6 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
 
 #include "node/context.h"
 #include "pair/loss_trial.h"
@@ -11,6 +14,9 @@ namespace hitless::node {
 
 // Sends every address of every peer a full-size probe each second, and keeps Context::coverage true.
 // pair::ReachabilityProbe is much quicker, but notices only a machine that no peer answers at all.
+//
+// Associations come and go, and a broken port may be the very reason. So a peer and its addresses are remembered for a
+// while after the last one that showed them, and get stateless probes meanwhile.
 class RouteMonitor {
  public:
   RouteMonitor(Context& context, sctp::Prober& prober) : context_(context), prober_(prober) {}
@@ -24,21 +30,25 @@ class RouteMonitor {
   void OnPaired();
   // A node that has just been admitted counts as sound only once each peer has answered it, or failed both nodes.
   void Distrust();
-  bool lacks_proof() const { return context_.watch.awake() < proof_due_at_; }
+  bool lacks_proof() const { return in_doubt_ || context_.watch.awake() < proof_due_at_; }
   void OnAnswer(const sctp::Prober::Answer& answer);
 
  private:
   struct Address {
     sctp::Route route;
     bool mate_has_route = false;
+    AwakeTime listed_at;  // by an association
     pair::RouteHealth health;
     pair::Comparison comparison{pair::Comparison::Subject::kAddress, route.remote};
   };
   struct Peer {
     pair::Comparison comparison;
     AssociationId association;  // any of its own will do
-    std::string name;           // in the configuration, if it has one
-    size_t namesakes = 1;       // with itself. They are one switch, and have one vote between them.
+    AssociationId probed_on;    // none, if the last round was stateless
+    uint16_t port = 0;
+    uint8_t dscp = 0;
+    std::string name;      // in the configuration, if it has one
+    size_t namesakes = 1;  // with itself. They are one switch, and have one vote between them.
     uint64_t seen_in_pass = 0;
     AwakeTime probed_at = kLongAgoAwake;
     pair::MomentInSecond moment;
@@ -46,18 +56,33 @@ class RouteMonitor {
     bool silent = false;
     std::vector<Address> addresses;
   };
+  // What one walk over all the peers has found so far. With very many, it takes several steps.
+  struct Survey {
+    std::optional<IpAddress> last;
+    pair::Coverage coverage;
+    std::map<std::string, size_t> namesakes;
+    double answering = 0;  // votes
+    double only_small = 0;
+    bool worse_by_size = false;
+    bool in_doubt = false;
+    bool all_proven = true;
+  };
 
   void Discover(const sctp::TcbTable& table);
-  void ForgetOne();
   void FollowRoutes(Peer& peer, const sctp::Tcb& tcb) const;
-  bool IsDue(const Peer& peer, const pair::Coverage& mate) const;
+  bool IsDue(const sctp::Store& store, const Peer& peer, const pair::Coverage& mate) const;
   void ProbeThoseDue(const sctp::Store& store, const pair::Coverage& mate);
-  void ProbeRound(const sctp::Store& store, Peer& peer, const pair::Coverage& mate);
+  void ProbeRound(const sctp::Store& store, const IpAddress& name, Peer& peer, const pair::Coverage& mate);
   void ProbeForTrial(const sctp::Store& store, const pair::Coverage& mate);
   void Send(const sctp::Store& store, const sctp::Tcb& tcb, Address& address, bool full_size);
+  void SendStateless(const IpAddress& name, const Peer& peer, Address& address);
   bool TrafficHintsAtLoss();
+  void WalkOn(const pair::Coverage& mate);
+  void Note(Peer& peer, const pair::Coverage& mate);
   void Publish();
-  void LookForProof(const pair::Coverage& mate);
+  bool IsProven(const Peer& peer, const pair::Coverage& mate) const;
+  bool HasLeft(const Peer& peer) const { return peer.seen_in_pass + 1 < pass_; }
+  int64_t slowdown() const;
   bool IsOfInterest(const Peer& peer) const;
   pair::Health HealthOf(const Peer& peer) const;
 
@@ -65,6 +90,10 @@ class RouteMonitor {
   sctp::Prober& prober_;
   pair::LossTrial trial_{context_.watch};
   absl::btree_map<IpAddress, Peer> peers_;  // by NameOfPeer
+  absl::flat_hash_set<IpAddress> awaited_;  // those whose answers may be on their way
+  Survey survey_;
+  std::map<std::string, size_t> namesakes_;  // as the last survey found them
+  bool in_doubt_ = false;
   AwakeTime stepped_at_ = kLongAgoAwake;
   AwakeTime parted_at_ = kLongAgoAwake;
   AwakeTime proof_due_at_ = kLongAgoAwake;

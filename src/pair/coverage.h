@@ -2,10 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
+
+#include "pair/health_list.h"
 
 namespace hitless::pair {
 
-// A Bloom filter. A false match can only hide that one node does worse than the other, and never invent it.
+// A Bloom filter. It is always whole, but a match may be false: see HealthList.
 class KeySet {
  public:
   void Add(uint32_t key) {
@@ -42,7 +45,11 @@ struct Coverage {
   uint32_t answered = 0;  // probes of such measurements, ever
   uint32_t lost = 0;
 
-  bool has_fault() const { return misses_peers || half_works; }
+  // Not among the Fields: an older version has none of these, so they travel last in the Node status.
+  bool loses_some = false;           // it loses more than the mate, or much while the mate cannot probe
+  std::optional<HealthList> listed;  // what does not answer it, and what does though the mate misses it
+
+  bool has_fault() const { return misses_peers || half_works || loses_some; }
 
   friend bool operator==(const Coverage&, const Coverage&) = default;
   static void Fields(auto& self, auto&& visit) {

@@ -51,9 +51,13 @@ Flaws::Flaws(const Fitness& primary, const Fitness& standby) {
   note(Flaw::kPrimaryBfd, primary.equipment.lacks_bfd);
   const bool both_tell = primary.digests.limits != 0 && standby.digests.limits != 0;
   note(Flaw::kLimits, both_tell && primary.digests.limits != standby.digests.limits);
-  if (standby.equipment.lacks_proof && !Has(Flaw::kStandbyPeers) && !Has(Flaw::kStandbyLoss)) {
-    note(Flaw::kStandbySomePeers, true);
-  }
+  proven_ = bits_;
+  const auto note_doubts = [&](const Fitness& fitness, Flaw loss, Flaw all, Flaw some) {
+    if (Has(loss) || Has(all) || Has(some)) return;
+    note(fitness.coverage.loses_some ? loss : some, fitness.coverage.loses_some || fitness.equipment.lacks_proof);
+  };
+  note_doubts(standby, Flaw::kStandbyLoss, Flaw::kStandbyPeers, Flaw::kStandbySomePeers);
+  note_doubts(primary, Flaw::kPrimaryLoss, Flaw::kPrimaryPeers, Flaw::kPrimarySomePeers);
 }
 
 Flaws::Flaws(const Equipment& primary) {
@@ -64,13 +68,13 @@ Flaws::Flaws(const Equipment& primary) {
 }
 
 bool Flaws::disqualify_standby() const {
-  return cripple_standby() || Has(Flaw::kStandbySomePeers) || Has(Flaw::kLimits) ||
+  return cripple_standby() || Has(Flaw::kStandbySomePeers) || Has(Flaw::kStandbyLoss) || Has(Flaw::kLimits) ||
          (Has(Flaw::kStandbyDisk) && !Has(Flaw::kPrimaryDisk));
 }
 
 bool Flaws::cripple_standby() const {
   return Has(Flaw::kStandbyPeers) || Has(Flaw::kStandbyApplication) || Has(Flaw::kListeners) || Has(Flaw::kKeys) ||
-         Has(Flaw::kStandbyLoss) || Has(Flaw::kStandbyAddress);
+         IsProven(Flaw::kStandbyLoss) || Has(Flaw::kStandbyAddress);
 }
 
 // Without the peers every association ends, so any standby that reaches them is better. Without an application, or
@@ -79,7 +83,7 @@ bool Flaws::cripple_standby() const {
 // could keep a broken primary in its role by ignoring the standby's probes.
 bool Flaws::call_for_giving_way(bool heeds_applications) const {
   if (Has(Flaw::kPrimaryPeers)) return !Has(Flaw::kStandbyPeers);
-  return ((heeds_applications && Has(Flaw::kPrimaryApplication)) || Has(Flaw::kPrimaryLoss)) && !cripple_standby();
+  return ((heeds_applications && Has(Flaw::kPrimaryApplication)) || IsProven(Flaw::kPrimaryLoss)) && !cripple_standby();
 }
 
 std::string Flaws::ToString() const {

@@ -35,7 +35,7 @@ struct Equipment {
   bool lacks_disk = false;     // its disk has not lately synced a write, or has no room for a WAL
   bool lacks_fence = false;    // something has removed its fence or its rules, and it cannot put them back
   bool lacks_address = false;  // it has no address or no socket for some association
-  bool lacks_proof = false;    // it has just been admitted, and some peer has yet to answer it
+  bool lacks_proof = false;    // some peer has yet to answer it, since its admission or since it fell into doubt
   bool lacks_bfd = false;      // a router would be slow to give it up; not among the Fields
 
   friend bool operator==(const Equipment&, const Equipment&) = default;
@@ -108,15 +108,17 @@ class Flaws {
   // Whether the pair would do better with the roles swapped.
   bool call_for_giving_way(bool heeds_applications = true) const;
   // The same, if a standby that misses some peers loses its address to the primary.
-  bool call_for_giving_way_with_adoption() const { return Has(Flaw::kPrimarySomePeers) && !disqualify_standby(); }
+  bool call_for_giving_way_with_adoption() const { return IsProven(Flaw::kPrimarySomePeers) && !disqualify_standby(); }
   std::string ToString() const;
 
   friend bool operator==(const Flaws&, const Flaws&) = default;
 
  private:
+  bool IsProven(Flaw flaw) const { return proven_[static_cast<size_t>(flaw)]; }
   bool cripple_standby() const;
 
   std::bitset<kFlawNames.size()> bits_;
+  std::bitset<kFlawNames.size()> proven_;  // The others are reported, but one peer could cause them: they move no role.
 };
 
 }  // namespace hitless::pair

@@ -8,7 +8,9 @@ namespace {
 
 constexpr Duration kBetweenProbes = 12ms;
 constexpr Duration kBetweenProbesIfLossy = 2 * kBetweenProbes;
+constexpr Duration kBetweenProbesOutsideTrial = 100ms;
 constexpr Duration kRestIfBothLose = 1s;
+constexpr Duration kWaitForLaterAnswer = 200ms;  // A lost probe is repeated several times by then.
 
 constexpr size_t kProbesInTrial = 32;
 constexpr size_t kMostProbesInTrial = 4 * kProbesInTrial;
@@ -16,6 +18,9 @@ constexpr size_t kAnswersToDismiss = 12;  // in a row, from the start
 constexpr size_t kLeastProbesThatCount = kProbesInTrial / 2;
 constexpr size_t kMostLostIfSound = 1;
 constexpr size_t kLossesToConfirm = 3;
+// Under loss that both share, trials follow each other, and in one of them the mate is lucky. So it must show more.
+constexpr Duration kWaryAfterBothLost = 30s;
+constexpr size_t kAnswersOfMateIfWary = 56;
 
 // Clearly more than a quarter: 12 of 32, 20 of 64, or 36 of 128.
 bool IsHeavy(size_t lost, size_t counted) { return lost >= counted / 4 + 4; }
@@ -24,13 +29,14 @@ bool IsHeavy(size_t lost, size_t counted) { return lost >= counted / 4 + 4; }
 
 bool LossTrial::Step(const Coverage& mate) {
   Settle();
+  Tally(mate);
   if (trial_) trial_->confirming ? Confirm(mate) : Judge(mate);
-  if (!trial_ && (suspected_ || lossy_) && watch_.awake() >= rests_until_) {
+  if (!trial_ && (suspected_ || lossy_ || tally_.in_doubt()) && watch_.AwakeSince(both_lost_at_) >= kRestIfBothLose) {
     trial_ = {.began_at = watch_.now(), .mate_answered = mate.answered, .mate_lost = mate.lost};
   }
   suspected_ = false;
   const Duration pause = lossy_ || mate.half_works ? kBetweenProbesIfLossy : kBetweenProbes;
-  return (trial_ || mate.on_trial) && watch_.AwakeSince(sent_at_) >= pause;
+  return watch_.AwakeSince(sent_at_) >= (trial_ || mate.on_trial ? pause : kBetweenProbesOutsideTrial);
 }
 
 void LossTrial::Forget() {
@@ -50,6 +56,9 @@ void LossTrial::OnAnswer(const Ends& from, Instant asked_at, bool full_size) {
     latest = std::max(latest, asked_at);
   }
   for (Probe& probe : pending_) probe.answered |= full_size && probe.to == from && probe.sent_at == asked_at;
+  for (std::deque<Probe>* const probes : {&pending_, &untallied_}) {
+    for (Probe& probe : *probes) probe.followed |= full_size && probe.to == from && probe.sent_at < asked_at;
+  }
 }
 
 // In the order of sending, so that the answers do not get ahead of the losses.
@@ -59,6 +68,20 @@ void LossTrial::Settle() {
     if (!probe.answered && watch_.awake() < probe.overdue_at) return;
     ++(probe.answered ? answered_ : lost_);
     if (trial_ && probe.sent_at >= trial_->began_at) trial_->probes.push_back(probe);
+    untallied_.push_back(probe);
+  }
+}
+
+void LossTrial::Tally(const Coverage& mate) {
+  tally_.Expire();
+  for (; !untallied_.empty(); untallied_.pop_front()) {
+    const Probe& probe = untallied_.front();
+    if (probe.answered || probe.followed) {
+      tally_.Count(!probe.answered, mate);
+      suspected_ |= !probe.answered;
+    } else if (watch_.awake() < probe.overdue_at + kWaitForLaterAnswer) {
+      return;
+    }
   }
 }
 
@@ -89,7 +112,7 @@ void LossTrial::Judge(const Coverage& mate) {
   const bool undecided = !lossy_ && mate_lost <= kMostLostIfSound && lost > kMostLostIfSound && 8 * lost >= counted;
   if (undecided && probes.size() < kMostProbesInTrial) return;
   if (both_lose || counted == 0 || (conclusive && lost <= kMostLostIfSound)) lossy_ = false;
-  if (both_lose) rests_until_ = watch_.awake() + kRestIfBothLose;
+  if (both_lose) both_lost_at_ = watch_.awake();
   suspected_ = !both_lose && lost > kMostLostIfSound;
   trial_.reset();
 }
@@ -99,7 +122,10 @@ void LossTrial::Confirm(const Coverage& mate) {
   const auto is_lost = [&](const Probe& probe) { return !probe.answered && trial_->reached.contains(probe.to); };
   const bool goes_on = static_cast<size_t>(std::ranges::count_if(trial_->probes, is_lost)) >= kLossesToConfirm;
   if (!goes_on && trial_->probes.size() < kLeastProbesThatCount) return;
-  lossy_ = goes_on && IsSound(mate);
+  const bool is_wary = watch_.AwakeSince(both_lost_at_) < kWaryAfterBothLost;
+  const bool may_be_lucky = is_wary && mate.answered - trial_->mate_answered < kAnswersOfMateIfWary;
+  if (goes_on && IsSound(mate) && may_be_lucky && trial_->probes.size() < kMostProbesInTrial) return;
+  lossy_ = goes_on && IsSound(mate) && !may_be_lucky;
   trial_.reset();
 }
 
@@ -109,6 +135,7 @@ bool LossTrial::IsSound(const Coverage& mate) const {
 }
 
 void LossTrial::FillIn(Coverage& coverage) const {
+  coverage.loses_some = tally_.convicts();
   coverage.on_trial = trial_.has_value();
   coverage.answered = answered_;
   coverage.lost = lost_;

@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "pair/coverage.h"
+#include "pair/loss_tally.h"
 #include "pair/watch.h"
 
 namespace hitless::pair {
@@ -16,7 +17,9 @@ namespace hitless::pair {
 //
 // A lost probe begins a trial, in which both nodes send a run of probes that are spread over the peers. Most trials end
 // after a few answers. One that is undecided goes on. The machine is lossy if it loses clearly more than a quarter, and
-// goes on losing, while the mate loses hardly any.
+// goes on losing, while the mate loses hardly any. Lighter loss is left to the LossTally.
+//
+// Between trials it sends ten probes a second, or the loss of a pair with few peers could miss them all for seconds.
 class LossTrial {
  public:
   using Ends = std::pair<IpAddress, IpAddress>;  // of a path: ours, and the peer's
@@ -43,6 +46,7 @@ class LossTrial {
     Instant sent_at;
     AwakeTime overdue_at;
     bool answered = false;
+    bool followed = false;  // A later one has been answered there, so its loss was not that of a cut.
   };
   struct Trial {
     Instant began_at;
@@ -54,6 +58,7 @@ class LossTrial {
   };
 
   void Settle();
+  void Tally(const Coverage& mate);
   void Judge(const Coverage& mate);
   void Confirm(const Coverage& mate);
   bool IsSound(const Coverage& mate) const;
@@ -63,8 +68,10 @@ class LossTrial {
   bool suspected_ = false;
   std::optional<Trial> trial_;
   std::deque<Probe> pending_;
+  std::deque<Probe> untallied_;
+  LossTally tally_{watch_};
   AwakeTime sent_at_ = kLongAgoAwake;
-  AwakeTime rests_until_ = kLongAgoAwake;
+  AwakeTime both_lost_at_ = kLongAgoAwake;
   uint32_t answered_ = 0;
   uint32_t lost_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "pair/route_health.h"
 
 #include "base/bytes.h"
+#include "pair/reachability_probe.h"
 
 namespace hitless::pair {
 namespace {
@@ -14,6 +15,7 @@ constexpr int kQuickRetries = 3;
 // the mate missed it, and its first repeat comes after RTO.Min, 1 s. Our own loss of it must be known by then.
 constexpr Duration kPauseIfReliedOn = 150ms;
 constexpr int kMostRoundsReliedOn = 60s / kPauseIfReliedOn;
+constexpr int kSharedRoundsThatAVerdictOutlasts = kVerdictOutlastsPeer / kPauseOnceWorse;
 constexpr Duration kLeastTimeout = kPauseInDispute;
 constexpr Duration kSmallAnswerLasts = 4 * kPauseOnceWorse;
 static_assert(kRoutinePause + kLeastTimeout + kRoundsToVerdict * kPauseInDispute < 1600ms,
@@ -49,7 +51,7 @@ void RouteHealth::OnAnswer(const Watch& watch, Instant asked_at, bool full_size)
 }
 
 void RouteHealth::Excuse(const Watch& watch) {
-  if (overdue_at_ && watch.awake() < *overdue_at_) overdue_at_ = watch.awake() + timeout();
+  if (awaits_answer(watch)) overdue_at_ = watch.awake() + timeout();
 }
 
 Health RouteHealth::At(const Watch& watch) const {
@@ -60,9 +62,23 @@ Health RouteHealth::At(const Watch& watch) const {
 Comparison::Comparison(Subject subject, const IpAddress& address)
     : key_(Crc32c(address.bytes(), static_cast<uint32_t>(subject))) {}
 
+// None if its present list leaves the matter open.
+std::optional<Health> Comparison::WordOf(const Coverage& mate) const {
+  const bool may_fail = mate.failing.MayHave(KeyOf(Health::kOnlySmall));
+  if (!may_fail && !remembered_) return Health::kSound;
+  if (!mate.listed || !mate.listed->Covers(key_)) {
+    const bool is_older_version = may_fail && !mate.listed;
+    if (!is_older_version) return std::nullopt;
+    return mate.failing.MayHave(KeyOf(Health::kSilent)) ? Health::kSilent : Health::kOnlySmall;
+  }
+  const std::optional<Health> listed = mate.listed->Find(key_);
+  return remembered_ ? listed : listed.value_or(Health::kSound);
+}
+
 Health Comparison::HealthOf(const Coverage& mate) const {
+  if (const std::optional<Health> word = WordOf(mate)) return *word;
   if (!mate.failing.MayHave(KeyOf(Health::kOnlySmall))) return Health::kSound;
-  return mate.failing.MayHave(KeyOf(Health::kSilent)) ? Health::kSilent : Health::kOnlySmall;
+  return last_word_.value_or(Health::kSilent);
 }
 
 bool Comparison::IsSilent(const IpAddress& address, const Coverage& to) {
@@ -73,7 +89,8 @@ bool Comparison::IsSilent(const IpAddress& address, const Coverage& to) {
 
 // The node that does better probes briskly too, so that it notices in time if the peer has failed.
 bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const {
-  const Health mates = mate.testing ? HealthOf(mate) : ours;
+  const bool is_unknown = remembered_ && ours != Health::kSound && !WordOf(mate);
+  const Health mates = mate.testing && !is_unknown ? HealthOf(mate) : ours;
   // An answer ends the verdict at once, or the next late probe would bring it back.
   if (worse_) return ours == Health::kSound || since >= kPauseOnceWorse;
   // One lost probe is soon made good, or the mate would take it for a failure of the peer's.
@@ -82,16 +99,22 @@ bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const 
   return since >= (rounds_relied_on_ > 0 ? kPauseIfReliedOn : kRoutinePause);
 }
 
-// One probe that the mate happens to lose does not undo a verdict.
+// One probe that the mate happens to lose does not undo a verdict. Nor does a short silence of the peer's, as when it
+// has lost the association that the probes use: that shows nothing of this machine.
 void Comparison::OnRound(Health ours, const Coverage& mate) {
   rounds_failing_ = ours == Health::kSound ? 0 : std::min(rounds_failing_ + 1, kQuickRetries);
   if (ours == Health::kSound) rounds_worse_ = 0;
-  if (mate.testing) {
-    const Health mates = HealthOf(mate);
-    rounds_worse_ = std::clamp(rounds_worse_ + (ours > mates ? 1 : -kRoundsToVerdict / 3), 0, kRoundsToVerdict);
+  if (const std::optional<Health> word = WordOf(mate); word && mate.testing) {
+    const Health mates = *(last_word_ = word);
+    rounds_shared_ = worse_ && ours <= mates ? rounds_shared_ + 1 : 0;
+    const bool stands = worse_ ? rounds_shared_ < kSharedRoundsThatAVerdictOutlasts : ours < mates;
+    const int gain = ours > mates ? 1 : stands ? 0 : -kRoundsToVerdict / 3;
+    rounds_worse_ = std::clamp(rounds_worse_ + gain, 0, kRoundsToVerdict);
     rounds_better_ = ours < mates ? std::min(rounds_better_ + 1, kRoundsToVerdict) : 0;
     const int change = ours < mates && rounds_better_ >= kQuickRetries ? 2 : -1;
     rounds_relied_on_ = std::clamp(rounds_relied_on_ + change, 0, kMostRoundsReliedOn);
+  } else if (mate.testing && ours == Health::kSound) {
+    rounds_better_ = fails_on(mate) ? std::min(rounds_better_ + 1, kRoundsToVerdict) : 0;
   }
   worse_ = rounds_worse_ >= (worse_ ? 1 : kRoundsToVerdict);
 }
@@ -100,6 +123,12 @@ void Comparison::FillIn(Health ours, Coverage& coverage) const {
   if (ours == Health::kSound) return;
   coverage.failing.Add(KeyOf(Health::kOnlySmall));
   if (ours == Health::kSilent) coverage.failing.Add(KeyOf(Health::kSilent));
+  if (!coverage.listed) coverage.listed.emplace();
+  coverage.listed->Add(key_, ours);
+}
+
+void Comparison::Vouch(Health ours, const Coverage& mate, Coverage& coverage) const {
+  if (ours == Health::kSound && fails_on(mate) && coverage.listed) coverage.listed->Add(key_, ours);
 }
 
 }  // namespace hitless::pair

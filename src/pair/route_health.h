@@ -10,8 +10,6 @@
 
 namespace hitless::pair {
 
-enum class Health : uint8_t { kSound, kOnlySmall, kSilent };  // from better to worse
-
 // What this machine's probes show of its way to one address of a peer.
 class RouteHealth {
  public:
@@ -22,6 +20,13 @@ class RouteHealth {
 
   Health At(const Watch& watch) const;
   Duration timeout() const;
+  bool awaits_answer(const Watch& watch) const { return overdue_at_ && watch.awake() < *overdue_at_; }
+  // A small probe has been answered, and no full-size one since.
+  bool doubts_size() const { return small_answered_at_ != kLongAgoAwake; }
+  bool has_answered() const { return proven_at_ != kLongAgo || doubts_size(); }
+  bool HasFailedFor(const Watch& watch, Duration length) const {
+    return overdue_at_ && watch.awake() >= *overdue_at_ + length;
+  }
   Instant proven_at() const { return proven_at_; }
 
  private:
@@ -64,27 +69,40 @@ class Comparison {
 
   Comparison(Subject subject, const IpAddress& address);
 
+  // If the associations no longer show the subject, the mate may know nothing of it. It then counts as reaching it only
+  // if it says so.
+  void SetRemembered(bool remembered) { remembered_ = remembered; }
+
   // Whether it is time to probe, if the last round was `since` ago.
   bool IsDue(Health ours, const Coverage& mate, Duration since) const;
   void OnRound(Health ours, const Coverage& mate);
-  // An answer ends a verdict at once. Otherwise one probe lost before the next round would bring it back.
+  // An answer ends a verdict, or the beginning of one, at once. Otherwise scattered losses would add up to one.
   void OnAnswer(Health ours) {
-    if (ours == Health::kSound && std::exchange(worse_, false)) rounds_worse_ = 0;
+    if (ours != Health::kSound) return;
+    worse_ = false;
+    rounds_worse_ = 0;
   }
   void FillIn(Health ours, Coverage& coverage) const;
+  // Says that the subject answers us, if the mate misses it.
+  void Vouch(Health ours, const Coverage& mate, Coverage& coverage) const;
 
   bool fails_on_both(Health ours, const Coverage& mate) const {
     return ours != Health::kSound && HealthOf(mate) != Health::kSound;
   }
+  bool fails_on(const Coverage& other) const { return HealthOf(other) != Health::kSound; }
   static bool IsSilent(const IpAddress& address, const Coverage& to);  // as that node's latest probes show
   bool is_losing() const { return rounds_worse_ > 0; }                 // though there may be no verdict yet
   bool worse() const { return worse_; }
 
  private:
   uint32_t KeyOf(Health health) const { return key_ >> (health == Health::kSilent ? 16 : 0); }
+  std::optional<Health> WordOf(const Coverage& mate) const;
   Health HealthOf(const Coverage& mate) const;
 
   uint32_t key_;
+  bool remembered_ = false;
+  std::optional<Health> last_word_;  // of the mate's
+  int rounds_shared_ = 0;            // since the verdict, in which the mate has failed too
   int rounds_failing_ = 0;
   int rounds_worse_ = 0;
   int rounds_better_ = 0;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Epoch kEpochOfProbes{};  // No engine has it, so none takes the answer for its own.
 constexpr size_t kMostDraws = 64;
-constexpr size_t kQuestionsRemembered = 8;
+constexpr size_t kQuestionsRemembered = 512;
 constexpr size_t kMostAcquaintances = 8;
 
 bool SeemsToBeShutdownComplete(ByteView packet) {
@@ -106,6 +106,23 @@ Datagram Prober::AskAt(const Store& store, const Tcb& tcb, const Route& route, I
   return MakeHeartbeat(store, tcb, route, now, full_size);
 }
 
+Datagram Prober::AskAt(const IpAddress& peer, uint16_t port, uint8_t dscp, const Route& route, Instant now) {
+  packets_.clear();
+  const VerificationTag tag = NoteQuestion({now, peer, route.local, route.remote, false, /*stateless=*/true});
+  return {.route = route, .packet = MakeStateless(kStatelessPort, port, tag), .dscp = dscp};
+}
+
+VerificationTag Prober::NoteQuestion(const Answer& answer) {
+  if (questions_.size() == kQuestionsRemembered) questions_.pop_front();
+  return questions_.emplace_back(Question{{static_cast<uint32_t>(random_.Next()) | 1}, answer}).tag;
+}
+
+ByteView Prober::MakeStateless(uint16_t from_port, uint16_t to_port, VerificationTag tag) {
+  Bytes& packet = packets_.emplace_back();
+  wire::BeginPacket(packet, {from_port, to_port, tag}).PutChunk(wire::ChunkType::kShutdownAck);
+  return wire::SealPacket(packet);
+}
+
 Datagram Prober::MakeHeartbeat(const Store& store, const Tcb& tcb, const Route& route, Instant now, bool full_size) {
   PacketBuilder packet(tcb, packets_.emplace_back());
   wire::Writer& writer = packet.WriterFor(wire::ChunkType::kHeartbeat);
@@ -126,14 +143,10 @@ void Prober::AskStatelessly(const Store& store, const std::vector<const Tcb*>& d
   if (drawn.size() == peers && (absl::c_any_of(drawn, has_carried) || absl::c_any_of(acquaintances_, is_established))) {
     return;
   }
-  const VerificationTag tag{static_cast<uint32_t>(random_.Next()) | 1};
-  questions_.push_back({tag, now});
-  if (questions_.size() > kQuestionsRemembered) questions_.pop_front();
+  const VerificationTag tag = NoteQuestion({.asked_at = now, .stateless = true});
   for (const Acquaintance& known : acquaintances_) {
     if (is_established(known)) continue;
-    Bytes& packet = packets_.emplace_back();
-    wire::BeginPacket(packet, {kStatelessPort, known.port, tag}).PutChunk(wire::ChunkType::kShutdownAck);
-    const ByteView sealed = wire::SealPacket(packet);
+    const ByteView sealed = MakeStateless(kStatelessPort, known.port, tag);
     for (const Route& route : known.routes) probes_.push_back({.route = route, .packet = sealed, .dscp = known.dscp});
   }
 }
@@ -143,7 +156,7 @@ std::optional<Prober::Answer> Prober::AnsweredStatelessly(const Datagram& datagr
   if (!packet || packet->header.destination_port != kStatelessPort) return std::nullopt;
   const auto question = std::ranges::find(questions_, packet->header.tag, &Question::tag);
   if (question == questions_.end() || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
-  return Answer{question->asked_at};
+  return question->answer;
 }
 
 std::optional<Prober::Answer> Prober::Answered(const Store& store, const Datagram& datagram) {

@@ -109,7 +109,16 @@ TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {
 }
 
 // journal/bug-forgotten-verdicts.md
-TEST(ManyPeers, KnownBugOneBeyondTheFirst1024IsProbedToo) {
+TEST_F(StandbyWithBrokenPort, KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported) {
+  broken_ = false;
+  ASSERT_TRUE(IsEverProtected(2s));
+  pair_.FromPeer(Side::kA, tag_, {sim::ChunkType::kAbort, 0, {}});
+  broken_ = true;
+  IsEverProtected(2s);
+  EXPECT_FALSE(IsEverProtected(1s));
+}
+
+TEST(ManyPeers, OneBeyondTheFirst1024IsProbedToo) {
   fuzz::SmallPair pair;
   pair.Form();
   for (int number = 0; number <= 1024; ++number) {

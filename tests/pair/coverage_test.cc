@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <random>
 
+#include "pair/fitness.h"
 #include "pair/loss_trial.h"
 #include "pair/route_health.h"
 
@@ -22,6 +24,7 @@ class Covering : public testing::Test {
     LossTrial trial;
     AwakeTime probed_at = kLongAgoAwake;
     Coverage coverage;
+    int rounds = 0;
     int probes = 0;
     int changes_of_verdict = 0;
   };
@@ -43,6 +46,7 @@ class Covering : public testing::Test {
     const Health health = tester.health.At(watch_);
     if (tester.comparison.IsDue(health, mate, watch_.AwakeSince(tester.probed_at))) {
       tester.probed_at = watch_.awake();
+      ++tester.rounds;
       tester.comparison.OnRound(health, mate);
       Probe(tester, /*full_size=*/true);
       if (health != Health::kSound) Probe(tester, /*full_size=*/false);
@@ -73,9 +77,12 @@ auto LosesOneIn(int period) {
   return [period, count = 0](bool) mutable { return ++count % period != 0; };
 }
 
-TEST_F(Covering, PeerThatAnswersGetsOneProbeASecond) {
+TEST_F(Covering, PeerThatAnswersGetsOneRoundASecondAndTenProbesForLoss) {
+  Run(500ms);
+  ours_.rounds = ours_.probes = 0;
   Run(10s);
-  EXPECT_EQ(ours_.probes, 10);
+  EXPECT_EQ(ours_.rounds, 10);
+  EXPECT_LE(ours_.probes, 10 * 11);
 }
 
 TEST(MomentInSecond, SpreadsPeersThatWereProbedTogetherAndAddsNoProbes) {
@@ -103,8 +110,7 @@ TEST_F(Covering, PeerThatOnlyTheMateReachesIsMissedWithinTwoSecondsAndSteadily) 
   EXPECT_FALSE(ours_.coverage.misses_peers);
 }
 
-// journal/bug-forgotten-verdicts.md
-TEST_F(Covering, KnownBugPortThatLosesAFifthIsReported) {
+TEST_F(Covering, PortThatLosesAFifthIsReported) {
   ours_.is_answered = LosesOneIn(5);
   bool reported = false;
   for (int second = 0; second < 60; ++second) {
@@ -116,13 +122,13 @@ TEST_F(Covering, KnownBugPortThatLosesAFifthIsReported) {
 }
 
 // Its routine probe of an idle peer gets through three times in a row, as one time in eight it does.
-TEST_F(Covering, KnownBugPortThatLosesHalfIsReportedWithinTwoSeconds) {
+TEST_F(Covering, PortThatLosesHalfIsReportedWithinTwoSeconds) {
   ours_.is_answered = [count = 0](bool) mutable { return ++count <= 3 || count % 2 != 0; };
   Run(2s);
   EXPECT_TRUE(ours_.coverage.has_fault());
 }
 
-TEST(Comparison, KnownBugPeersThatAreDownHideNoOtherThatOnlyTheMateReaches) {
+TEST(Comparison, PeersThatAreDownHideNoOtherThatOnlyTheMateReaches) {
   const auto peer = [](int number) { return *IpAddress::Parse("10.0." + std::to_string(number) + ".7"); };
   Coverage mate{.testing = true};
   for (int down = 0; down < 40; ++down)
@@ -136,8 +142,70 @@ TEST(Comparison, KnownBugPeersThatAreDownHideNoOtherThatOnlyTheMateReaches) {
   EXPECT_EQ(hidden, 0);
 }
 
+TEST(Comparison, MorePeersAreDownThanAHeartbeatCanList) {
+  const auto peer = [](int number) { return *IpAddress::Parse("10.1." + std::to_string(number) + ".7"); };
+  std::vector<Comparison> comparisons;
+  for (int number = 0; number < 250; ++number) comparisons.emplace_back(Comparison::Subject::kPeer, peer(number));
+  std::mt19937 dice;
+  for (int round = 0; round < 100; ++round) {
+    Coverage mate{.testing = true, .listed = HealthList(dice())};
+    for (int down = 0; down < 200; ++down) comparisons[down].FillIn(Health::kSilent, mate);
+    for (Comparison& comparison : comparisons) comparison.OnRound(Health::kSilent, mate);
+  }
+  for (int number = 0; number < 250; ++number) EXPECT_EQ(comparisons[number].worse(), number >= 200) << number;
+}
+
+TEST(Comparison, PeerThatHasLeftCountsOnlyIfTheMateSaysThatItIsAnswered) {
+  Comparison ours(Comparison::Subject::kPeer, kPeerAddress), mates = ours;
+  ours.SetRemembered(true);
+  Coverage our_coverage{.testing = true}, mate{.testing = true, .listed = HealthList()};
+  ours.FillIn(Health::kSilent, our_coverage);
+  for (int round = 0; round < 20; ++round) ours.OnRound(Health::kSilent, mate);
+  EXPECT_FALSE(ours.worse());
+  mates.Vouch(Health::kSound, our_coverage, mate);
+  for (int round = 0; round < 20; ++round) ours.OnRound(Health::kSilent, mate);
+  EXPECT_TRUE(ours.worse());
+}
+
+TEST_F(Covering, VerdictOutlastsASilenceThatBothShareByTenSeconds) {
+  ours_.is_answered = [](bool) { return false; };
+  Run(2s);
+  mates_.is_answered = ours_.is_answered;
+  Run(9s);
+  EXPECT_TRUE(ours_.coverage.misses_peers);
+  Run(3s);
+  EXPECT_FALSE(ours_.coverage.misses_peers);
+}
+
+TEST_F(Covering, RandomLossThatBothShareIsBlamedOnNeither) {
+  std::mt19937 dice;
+  for (const unsigned percent : {4, 15, 30}) {
+    ours_.is_answered = mates_.is_answered = [&](bool) { return dice() % 100 >= percent; };
+    for (int turn = 0; turn < 1200; ++turn) {
+      Run(100ms);
+      ASSERT_FALSE(ours_.coverage.has_fault() || mates_.coverage.has_fault()) << percent;
+    }
+  }
+}
+
+TEST_F(Covering, LightLossIsReportedSteadilyAndMovesNoRole) {
+  std::mt19937 dice;
+  ours_.is_answered = [&](bool) { return dice() % 8 != 0; };
+  Run(15s);
+  for (int turn = 0; turn < 300; ++turn, Run(100ms)) ASSERT_TRUE(ours_.coverage.loses_some);
+  const Fitness sound{.reach = Reach::kAnswered, .misses_application = false};
+  Fitness lossy = sound;
+  lossy.coverage.loses_some = true;
+  EXPECT_TRUE(Flaws(lossy, sound).Has(Flaw::kPrimaryLoss));
+  EXPECT_FALSE(Flaws(lossy, sound).call_for_giving_way());
+  EXPECT_TRUE(Flaws(sound, lossy).disqualify_standby());
+  ours_.is_answered = [](bool) { return true; };
+  Run(2s);
+  EXPECT_FALSE(ours_.coverage.has_fault());
+}
+
 // The standby cannot probe while the primary keeps its address, so it has no counts to show.
-TEST_F(Covering, KnownBugLossIsReportedWhileTheMateIsHeldDown) {
+TEST_F(Covering, LossIsReportedWhileTheMateIsHeldDown) {
   ours_.is_answered = LosesOneIn(2);
   mate_probes_ = false;
   ours_.trial.Suspect();
@@ -167,9 +235,9 @@ TEST_F(Covering, PeerThatMayStillShunTheMateIsMissedBeforeItsFirstRepeat) {
     ours_.is_answered = [](bool) { return true; };
     Run(1min);
   }
-  ours_.probes = mates_.probes = 0;
+  ours_.rounds = mates_.rounds = 0;
   Run(10s);
-  EXPECT_EQ(ours_.probes + mates_.probes, 20);
+  EXPECT_EQ(ours_.rounds + mates_.rounds, 20);
 }
 
 TEST_F(Covering, AnswerEndsTheVerdictAtOnce) {

@@ -16,9 +16,7 @@ add_test(NAME sim.keeps_a_late_standby COMMAND hitless-sim --class hitch --seeds
 add_test(NAME sim.survives_any_cuts_of_one_machine COMMAND hitless-sim --class cuts --seeds 512)
 add_test(NAME sim.lets_the_sound_node_win COMMAND hitless-sim --class splits --seeds 200)
 add_test(NAME sim.leaves_a_port_that_half_works COMMAND hitless-sim --class ports --seeds 100)
-# A known bug: journal/bug-forgotten-verdicts.md. About one seed in sixteen fails.
 add_test(NAME sim.keeps_its_verdict_on_a_port_amid_churn COMMAND hitless-sim --class churn --seeds 200)
-set_tests_properties(sim.keeps_its_verdict_on_a_port_amid_churn PROPERTIES WILL_FAIL ON)
 add_test(NAME sim.rejoins_by_difference COMMAND hitless-sim --class rejoin --seeds 400 --reach
          "counter: catch_ups_from_log" "event: kept_log_dropped" "counter: deliveries_reused" "counter: sends_reused"
          "counter: chunks_reused" "counter: ranges_differing" "fault: struck a node whose mate kept an earlier copy")

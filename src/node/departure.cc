@@ -50,8 +50,8 @@ Departure::Step Departure::AsFollower(const Belongings& belongings) {
   // A mate that has just died still counts as alive for a while, so it must answer a heartbeat that is sent from now
   // on.
   ready_at_ = belongings.spool ? kNever : std::min(ready_at_, context_.watch.now());
-  const Duration patience =
-      linger + config.longest_silence() + kLongestHandicap * config.suspect_after + pair::kSwitchoverTimeout;
+  const Duration patience = linger + config.longest_silence() + kLongestHandicap * config.suspect_after +
+                            pair::Witnesses::kFarthestPeers + pair::kSwitchoverTimeout;
   if (MateServesOurState() && context_.mate.since_round_trip() < patience) {
     served_at_ = context_.watch.awake();
     if (!context_.mate.node_status().has_whole_wal) {

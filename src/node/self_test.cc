@@ -131,6 +131,7 @@ pair::Testimony SelfTest::testimony() const {
   const bool asks_peers = tests_peers() && holds_address && prober_.knows_a_peer();
   return {.peers_answer_in = asks_peers ? reachability.round_trip() : Duration::max(),
           .peers_proven_at = reachability.proven_at(),
+          .knows_no_peer = !prober_.knows_a_peer() && context_.mate.node_status().fitness.answers > 0,
           .holds_address = holds_address,
           .can_probe = CanProbe(),
           .reads_applications = tests_applications(),

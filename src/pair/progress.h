@@ -32,6 +32,7 @@ struct WalProgress {
 struct Testimony {
   Duration peers_answer_in = Duration::max();  // if a probe were sent now; the most if there is nobody to ask
   Instant peers_proven_at = kLongAgo;          // when the latest probe that has been answered was sent
+  bool knows_no_peer = false;                  // though the mate has been answered by one
   bool holds_address = true;
   bool can_probe = true;  // It has that, and a lease.
   bool reads_applications = false;

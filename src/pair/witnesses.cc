@@ -49,8 +49,10 @@ void Witnesses::Call(const Testimony& testimony) {
   called_at_ = context_.watch.now();
   if (!first_called_at_) first_called_at_ = called_at_;
   question_ = context_.arbiter.AskNow();
-  // An answer that cannot come in time is not worth a wait.
-  awaits_peers_ = testimony.peers_answer_in < kHandicapWithoutPeers * context_.mate.shared().suspect_after / 2;
+  const Duration wait = kHandicapWithoutPeers * context_.mate.shared().suspect_after;
+  awaits_peers_ = testimony.peers_answer_in < std::max(kFarthestPeers, wait / 2);
+  peers_round_trip_ = awaits_peers_ ? std::min(testimony.peers_answer_in, kFarthestPeers) : 0s;
+  knows_no_peer_ = testimony.knows_no_peer;
   awaits_application_ = testimony.reads_applications;
   had_application_ = testimony.application_proven_at >= *first_called_at_ - context_.config.application_silence();
 }
@@ -59,10 +61,11 @@ Duration Witnesses::handicap() const {
   if (context_.mate.has_died()) return 0s;  // Nobody fitter is left to go first.
   // With adoption a standby gives up its address when the link fails, so it may be unable to show that it is better.
   const bool excused = !holds_address_ && context_.mate.node_status().lacks_peers;
-  const int for_peers = awaits_peers_ && !excused ? kHandicapWithoutPeers : 0;
+  const int for_peers = knows_no_peer_ ? kHandicapKnowingNoPeer : awaits_peers_ && !excused ? kHandicapWithoutPeers : 0;
   const int if_unanswered = had_application_ ? kHandicapForLostApplication : kHandicapWithoutApplication;
   const int for_application = awaits_application_ ? if_unanswered : 0;
-  return (for_peers + for_application) * context_.mate.shared().suspect_after;
+  const int units = for_peers + for_application;
+  return units > 0 ? peers_round_trip_ + units * context_.mate.shared().suspect_after : 0s;
 }
 
 bool Witnesses::allow_acting() const {
@@ -71,7 +74,8 @@ bool Witnesses::allow_acting() const {
 }
 
 bool Witnesses::fail_us() const {
-  return accusing_since_ && !allow_acting() && accusing_for() >= kPleadAfter * context_.mate.shared().suspect_after;
+  const Duration wait = (awaits_peers_ ? peers_round_trip_ : 0s) + kPleadAfter * context_.mate.shared().suspect_after;
+  return accusing_since_ && !allow_acting() && accusing_for() >= wait;
 }
 
 Instant Witnesses::deadline() const {

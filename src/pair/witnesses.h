@@ -13,7 +13,8 @@ namespace hitless::pair {
 //   - The arbiter must have answered. A node that cannot hear it could win the swap and never learn so, and then nobody
 //     would serve. There is no way round this one.
 //   - A peer and an application should have answered. A node that lacks them waits a little, which lets a mate that
-//     has them go first. Both are asked in a way that a sound machine always gets an answer to, so it never waits.
+//     has them go first. Both are asked in a way that a sound machine always gets an answer to, so it waits only
+//     for their round trip.
 //
 // Two nodes that are in touch need no peer and no application as witnesses, since they do not race.
 class Witnesses {
@@ -24,7 +25,9 @@ class Witnesses {
   void Step(bool accusing, const Testimony& testimony);
   void Dismiss();
 
-  // In units of Settings::suspect_after.
+  // Peers whose round trip is longer are not waited for, unless the pair is patient anyway.
+  static constexpr Duration kFarthestPeers = 300ms;
+  // In units of Settings::suspect_after. The peers' round trip comes on top.
   static constexpr int LongestHandicap() { return kHandicapWithoutPeers + kHandicapForLostApplication; }
 
   bool allow_acting() const;
@@ -46,6 +49,8 @@ class Witnesses {
   static constexpr int kPleadAfter = 1;
   // There may be no application, or it may be about to connect.
   static constexpr int kHandicapWithoutApplication = 2;
+  // It has never heard of a peer, and its mate has. That may be because it is cut off from them.
+  static constexpr int kHandicapKnowingNoPeer = 2;
   // The peers can be asked only while the lease lasts, and just then one may restart or lose the probe.
   static constexpr int kHandicapWithoutPeers = 5;
   // An application that was answering has the whole wait in which to answer again.
@@ -69,6 +74,8 @@ class Witnesses {
   std::optional<Instant> first_called_at_;  // until the two are in touch again
   Arbiter::Question question_;
   bool awaits_peers_ = false;
+  bool knows_no_peer_ = false;
+  Duration peers_round_trip_{};  // A sound mate may need that long, so every wait begins only after it.
   bool holds_address_ = true;
   bool awaits_application_ = false;
   std::optional<AwakeTime> accusing_since_;

@@ -13,6 +13,7 @@ namespace {
 constexpr Epoch kEpochOfProbes{};  // No engine has it, so none takes the answer for its own.
 constexpr size_t kMostDraws = 64;
 constexpr size_t kQuestionsRemembered = 512;
+constexpr size_t kQuestionsToSuspectFirewall = 4;
 constexpr size_t kMostAcquaintances = 8;
 
 bool SeemsToBeShutdownComplete(ByteView packet) {
@@ -41,6 +42,7 @@ bool Prober::Survey(const Store& store) {
     Acquaintance& known = Meet(NameOfPeer(tcb));
     if (known.state >= tcb.state) continue;
     known.port = tcb.identity.peer_port;
+    known.local_port = tcb.identity.local_port;
     known.dscp = tcb.group.dscp;
     known.routes = RoutesToProbe(config_, config_.side, tcb);
     known.state = tcb.state;
@@ -57,6 +59,7 @@ void Prober::NoteCaller(const Datagram& datagram) {
   if (!packet || !packet->chunks.Find(wire::ChunkType::kInit) || !wire::HasValidChecksum(datagram.packet)) return;
   Acquaintance& caller = Meet(datagram.route.remote);
   caller.port = packet->header.source_port;
+  caller.local_port = packet->header.destination_port;
   caller.routes = {datagram.route};
 }
 
@@ -146,16 +149,25 @@ void Prober::AskStatelessly(const Store& store, const std::vector<const Tcb*>& d
   const VerificationTag tag = NoteQuestion({.asked_at = now, .stateless = true});
   for (const Acquaintance& known : acquaintances_) {
     if (is_established(known)) continue;
-    const ByteView sealed = MakeStateless(kStatelessPort, known.port, tag);
-    for (const Route& route : known.routes) probes_.push_back({.route = route, .packet = sealed, .dscp = known.dscp});
+    const auto ask_from = [&](uint16_t port) {
+      const ByteView sealed = MakeStateless(port, known.port, tag);
+      for (const Route& route : known.routes) probes_.push_back({.route = route, .packet = sealed, .dscp = known.dscp});
+    };
+    ask_from(kStatelessPort);
+    if (SeemsFirewalled()) ask_from(known.local_port);
   }
 }
 
-std::optional<Prober::Answer> Prober::AnsweredStatelessly(const Datagram& datagram) const {
+bool Prober::SeemsFirewalled() const {
+  return !stateless_port_was_answered_ && questions_.size() > kQuestionsToSuspectFirewall;
+}
+
+std::optional<Prober::Answer> Prober::AnsweredStatelessly(const Datagram& datagram) {
   const auto packet = wire::Packet::Parse(datagram.packet);
-  if (!packet || packet->header.destination_port != kStatelessPort) return std::nullopt;
+  if (!packet || (packet->header.destination_port != kStatelessPort && !SeemsFirewalled())) return std::nullopt;
   const auto question = std::ranges::find(questions_, packet->header.tag, &Question::tag);
   if (question == questions_.end() || !wire::HasValidChecksum(datagram.packet)) return std::nullopt;
+  stateless_port_was_answered_ |= packet->header.destination_port == kStatelessPort;
   return question->answer;
 }
 

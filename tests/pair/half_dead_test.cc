@@ -67,10 +67,34 @@ TEST_F(CutOffPrimary, LosesToAStandbyWhosePeersAreNear) {
   EXPECT_EQ(Winner(), Side::kB);
 }
 
-TEST_F(CutOffPrimary, KnownBugLosesToAStandbyWhosePeersAreFar) {
+TEST_F(CutOffPrimary, LosesToAStandbyWhosePeersAreFar) {
   a_->peers_answer = false;
   b_->peers_answer = true;
   a_->peers_round_trip = b_->peers_round_trip = 60ms;
+  EXPECT_EQ(Winner(), Side::kB);
+}
+
+TEST_F(CutOffPrimary, LosesToAStandbyWhosePeersAnswerLaterThanANearOneIsWaitedFor) {
+  a_->peers_answer = false;
+  b_->peers_answer = b_->answers_take_time = true;
+  a_->peers_round_trip = b_->peers_round_trip = 250ms;
+  EXPECT_EQ(Winner(), Side::kB);
+}
+
+TEST_F(Pair, FarPeersCostATakeoverOnlyTheirRoundTrip) {
+  b_->peers_answer = b_->answers_take_time = true;
+  b_->peers_round_trip = 120ms;
+  EXPECT_LE(TimeTakeover(), b_->config.suspect_after + b_->peers_round_trip);
+}
+
+TEST_F(CutOffPrimary, ThatKnowsNoPeerLosesToAStandbyThatIsAnswered) {
+  a_->knows_no_peer = true;
+  b_->peers_answer = true;
+  EXPECT_EQ(Winner(), Side::kB);
+}
+
+// journal/bug-wrong-node-wins.md
+TEST_F(CutOffPrimary, KnownBugLosesThoughNeitherHasEverHeardOfAPeer) {
   EXPECT_EQ(Winner(), Side::kB);
 }
 

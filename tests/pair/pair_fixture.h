@@ -58,6 +58,8 @@ struct Machine {
   bool hears_arbiter = true;
   std::optional<bool> peers_answer;  // if it has any
   Duration peers_round_trip = 1ms;
+  bool answers_take_time = false;  // that round trip
+  bool knows_no_peer = false;
   std::optional<Instant> application_answers_until;
   std::optional<Instant> probes_until;  // after that it has no lease, or no address
   bool disk_full = false;
@@ -123,6 +125,8 @@ class Pair : public testing::Test {
       progress.testimony.peers_proven_at =
           std::min(progress.testimony.peers_proven_at, self.probes_until.value_or(kNever));
     }
+    if (self.answers_take_time && *self.peers_answer) progress.testimony.peers_proven_at -= self.peers_round_trip;
+    progress.testimony.knows_no_peer = self.knows_no_peer;
     if (self.application_answers_until) {
       progress.testimony.reads_applications = true;
       progress.testimony.application_proven_at = std::min(world_.now, *self.application_answers_until);

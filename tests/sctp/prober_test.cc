@@ -17,8 +17,8 @@ class Probes : public EngineTest, Random {
     prober.Survey(gateway.standby_store());
     stateless.clear();
     for (const Datagram& probe : prober.Ask(gateway.standby_store(), peers, gateway.now(), insist)) {
-      if (const auto header = wire::CommonHeader::Read(probe.packet); header.source_port == Prober::kStatelessPort) {
-        stateless.push_back(header);
+      if (wire::Packet::Parse(probe.packet)->chunks.Find(kShutdownAck)) {
+        stateless.push_back(wire::CommonHeader::Read(probe.packet));
         continue;
       }
       gateway.sent.push_back({probe.route, Bytes(probe.packet.begin(), probe.packet.end())});
@@ -88,6 +88,21 @@ TEST_P(Probes, StatelessOneGoesToAPeerWhoseAssociationHasEndedAndCountsOnlyWithI
   EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), gateway.now());
   stateless[0].tag.value ^= 2;
   EXPECT_EQ(Judge(ShutdownComplete(stateless[0])), std::nullopt);
+}
+
+TEST_P(Probes, StatelessOneComesFromTheServicePortTooIfAFirewallStopsItsOwn) {
+  Connect();
+  Ask(1);
+  const uint16_t service_port = gateway.standby_store().table().Find(id)->identity.local_port;
+  peer.Send(peer.Plain(kAbort));
+  for (int unanswered = 0; unanswered < 5; ++unanswered) Ask(1, /*insist=*/true);
+  ASSERT_EQ(stateless.size(), 2u);
+  EXPECT_EQ(stateless[1].source_port, service_port);
+  EXPECT_EQ(Judge(ShutdownComplete(stateless[1])), gateway.now());
+  Judge(ShutdownComplete(stateless[0]));
+  Ask(1, /*insist=*/true);
+  ASSERT_EQ(stateless.size(), 1u);
+  EXPECT_EQ(stateless[0].source_port, Prober::kStatelessPort);
 }
 
 TEST_P(Probes, FullSizeOneIsAsLargeAsAnyPacketAndItsAnswerIsToldApart) {

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kReportFlawsAfter = 100ms;
 // One peer can bring that about by answering only the other machine, and must not be able to keep the role moving.
 constexpr Duration kBetweenGivingWayForSome = 10min;
-// So can one application, of several. But if it is honest it goes unserved meanwhile, so this is shorter.
-constexpr Duration kBetweenGivingWayForOneApplication = 1min;
+// So can one party that runs two applications. But honest ones go unserved meanwhile, so this is shorter.
+constexpr Duration kBetweenGivingWayForSomeApplications = 1min;
 
 }  // namespace
 
@@ -113,7 +113,7 @@ void SelfTest::Report() {
                                fmt::format("Asking the standby to swap roles: {}.", found.ToString()));
   }
   if (gave_way_ && context_.coverage.misses_peers) asked_at_.for_some_peers = context_.watch.awake();
-  if (gave_way_ && audience_.misses_only_some()) asked_at_.for_one_application = context_.watch.awake();
+  if (gave_way_ && audience_.misses_only_some()) asked_at_.for_some_applications = context_.watch.awake();
   if (found == reported_) as_reported_at_ = context_.watch.awake();
   if (context_.watch.AwakeSince(as_reported_at_) < kReportFlawsAfter) return;
   reported_ = found;
@@ -166,15 +166,21 @@ pair::Flaws SelfTest::flaws() const {
   return {fitness(), standby};
 }
 
+// While another application is served, the word of one does not move the role: something else must bear it out.
+bool SelfTest::HeedsApplications() const {
+  if (!audience_.misses_only_some()) return true;
+  const bool is_borne_out =
+      audience_.misses_several() || context_.arbiter.lost() || !context_.mate.WorksBothWays(pair::Network::kManagement);
+  return is_borne_out &&
+         context_.watch.AwakeSince(gave_way_at_.for_some_applications) >= kBetweenGivingWayForSomeApplications;
+}
+
 bool SelfTest::gives_way() const {
   if (paired_as_ != pair::Role::kPrimary || !context_.mate.alive()) return false;
   const bool may_for_some = context_.steering.both_adopt() &&
                             context_.watch.AwakeSince(gave_way_at_.for_some_peers) >= kBetweenGivingWayForSome;
-  const bool heeds_applications =
-      !audience_.misses_only_some() ||
-      context_.watch.AwakeSince(gave_way_at_.for_one_application) >= kBetweenGivingWayForOneApplication;
   const pair::Flaws found = flaws();
-  return found.call_for_giving_way(heeds_applications) || (may_for_some && found.call_for_giving_way_with_adoption());
+  return found.call_for_giving_way(HeedsApplications()) || (may_for_some && found.call_for_giving_way_with_adoption());
 }
 
 }  // namespace hitless::node

@@ -49,6 +49,7 @@ class SelfTest {
   void TestPeers(const sctp::Store& store);
   void TestApplications();
   void Report();
+  bool HeedsApplications() const;
   bool CanProbe() const;
   bool tests_peers() const { return paired_as_ && reads_packets_ && !context_.load.host().lagging; }
   bool tests_applications() const {
@@ -80,7 +81,7 @@ class SelfTest {
   // The reason is noted when it asks, because whoever gave it can take it away again before the roles have swapped.
   struct Occasions {
     AwakeTime for_some_peers = kLongAgoAwake;
-    AwakeTime for_one_application = kLongAgoAwake;  // while it heard another
+    AwakeTime for_some_applications = kLongAgoAwake;  // while it heard another
   };
   Occasions asked_at_;
   Occasions gave_way_at_;

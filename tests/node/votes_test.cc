@@ -59,7 +59,7 @@ TEST_F(RogueSwitch, KnownBugDoesNotKeepThePairUnprotected) {
 }
 
 // "echo" speaks only to whichever machine is the standby. Returns how often the roles were swapped.
-int SwitchoversByOneApplication(bool with_another, Duration duration) {
+int SwitchoversByOneApplication(bool with_another, Duration duration, bool with_accomplice = false) {
   fuzz::SmallPair pair;
   pair.Form();
   Side primary = Side::kA;
@@ -69,6 +69,7 @@ int SwitchoversByOneApplication(bool with_another, Duration duration) {
       if (with_another) pair.Greet(side, "other");
     }
     pair.Greet(Other(primary), "echo");
+    if (with_accomplice) pair.Greet(Other(primary), "accomplice");
     pair.RunFor(20ms);
     if (pair.node(Other(primary)).role() != Role::kPrimary) continue;
     primary = Other(primary);
@@ -78,7 +79,7 @@ int SwitchoversByOneApplication(bool with_another, Duration duration) {
 }
 
 TEST(RogueApplication, DoesNotKeepTheRoleMovingUnderAnother) {
-  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 20s), 2);
+  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 20s, /*with_accomplice=*/true), 2);
 }
 
 // It has learnt how long the primary takes to make up its mind, and speaks to it again just then.
@@ -92,8 +93,10 @@ TEST(RogueApplication, IsNotForgivenForComingBackDuringTheSwitchover) {
   int switchovers = 0;
   for (Duration passed{}; passed < 20s; passed += kTick) {
     for (const Side side : kSides) pair.Greet(side, "other");
-    pair.Greet(Other(primary), "echo");
-    if (asked) pair.Greet(primary, "echo");
+    for (const char* const rogue : {"echo", "accomplice"}) {
+      pair.Greet(Other(primary), rogue);
+      if (asked) pair.Greet(primary, rogue);
+    }
     pair.RunFor(kTick);
     if (pair.node(Other(primary)).role() != Role::kPrimary) continue;
     primary = Other(primary);
@@ -107,9 +110,31 @@ TEST(RogueApplication, ThatIsTheOnlyOneIsFollowedEveryTime) {
   EXPECT_GT(SwitchoversByOneApplication(/*with_another=*/false, 20s), 4);
 }
 
-// It cannot be told from one that has really lost its way to the primary.
-TEST(RogueApplication, KnownBugForcesNoSwitchover) {
-  EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0);
+TEST(RogueApplication, ForcesNoSwitchover) { EXPECT_EQ(SwitchoversByOneApplication(/*with_another=*/true, 5s), 0); }
+
+// Only the one on its own machine is left to it.
+TEST(HonestApplication, IsFollowedIfThePrimaryHasLostTheArbiterToo) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  pair.without_arbiter = Side::kA;
+  for (Duration passed{}; passed < 5s; passed += 20ms) {
+    for (const Side side : kSides) pair.Greet(side, "other");
+    pair.Greet(Side::kB, "echo");
+    pair.RunFor(20ms);
+  }
+  EXPECT_EQ(pair.node(Side::kB).role(), Role::kPrimary);
+}
+
+TEST(HonestApplication, ThatAloneMissesThePrimaryIsReportedAndCanBeFollowedByHand) {
+  fuzz::SmallPair pair;
+  pair.Form();
+  for (Duration passed{}; passed < 3s; passed += 20ms) {
+    for (const Side side : kSides) pair.Greet(side, "other");
+    pair.Greet(Side::kB, "echo");
+    pair.RunFor(20ms);
+  }
+  EXPECT_TRUE(pair.node(Side::kA).status().flaws.Has(pair::Flaw::kPrimaryApplication));
+  EXPECT_EQ(pair.Switchover(Side::kA), std::nullopt);
 }
 
 }  // namespace

@@ -166,6 +166,21 @@ pair::Flaws SelfTest::flaws() const {
   return {fitness(), standby};
 }
 
+// The engine tests an idle path only every `heartbeat_interval`.
+void SelfTest::Amend(std::span<sctp::AssociationStatus> associations) const {
+  if (!IsPaired()) return;
+  for (const Side side : kSides) {
+    const pair::Fitness found = side == context_.config.pair.side ? fitness() : mate_fitness();
+    // One whose address is held down for the sake of some peers is cut off from the others only for that.
+    const bool misses_all = found.reach == pair::Reach::kCutOff && !found.coverage.misses_peers;
+    for (sctp::AssociationStatus& association : associations) {
+      const pair::Comparison peer(pair::Comparison::Subject::kPeer, association.peer.origin);
+      if (misses_all || (found.coverage.misses_peers && peer.fails_on(found.coverage)))
+        association.reaches[Index(side)] = false;
+    }
+  }
+}
+
 // While another application is served, the word of one does not move the role: something else must bear it out.
 bool SelfTest::HeedsApplications() const {
   if (!audience_.misses_only_some()) return true;

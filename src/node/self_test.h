@@ -6,6 +6,7 @@
 #include "node/disk_trial.h"
 #include "node/route_monitor.h"
 #include "pair/audience.h"
+#include "sctp/engine.h"
 #include "sctp/prober.h"
 
 namespace hitless::node {
@@ -39,6 +40,8 @@ class SelfTest {
   // None, unless it is paired.
   pair::Flaws flaws() const;
   bool gives_way() const;
+  // Strikes from each association's `reaches` a machine that is known to miss its peer.
+  void Amend(std::span<sctp::AssociationStatus> associations) const;
   bool has_flaw() const { return context_.coverage.has_fault() || audience_.misses_application(); }
   // For steering. A primary that does not probe has no reason to doubt itself.
   bool hears_peers() const { return !tests_peers() || context_.reachability.just_answered(); }

@@ -108,6 +108,18 @@ TEST_F(StandbyWithBrokenPort, IsClearedIfMendedWhileItRejoins) {
   EXPECT_TRUE(IsEverProtected(500ms));
 }
 
+// Until they do, the association is not listed as exposed.
+TEST_F(StandbyWithBrokenPort, IdlePathsThroughItShowSoonThatTheyHaveFailed) {
+  const auto reaches = [&] { return pair_.node(Side::kA).Describe({}, 1).at(0).reaches; };
+  EXPECT_EQ(reaches(), (std::array{true, false})) << "for large packets";
+  broken_ = false;
+  ASSERT_TRUE(IsEverProtected(2s));
+  ASSERT_EQ(reaches(), (std::array{true, true}));
+  mute_ = {false, true};
+  IsEverProtected(2s);
+  EXPECT_EQ(reaches(), (std::array{true, false}));
+}
+
 // journal/bug-forgotten-verdicts.md
 TEST_F(StandbyWithBrokenPort, KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported) {
   broken_ = false;

@@ -30,6 +30,7 @@ TEST(FailoverMethod, NothingCoversAnAssociationWhosePathsAllRunThroughOneMachine
   Census census;
   census.Add(lame, {.adoption = true, .shadowing = true});
   EXPECT_EQ(census.exposed_to[Index(Side::kA)], 1);
+  EXPECT_EQ(census.exposed_to[Index(Side::kB)], 0) << "to stop the machine that has no path takes none away";
 }
 
 TEST(FailoverMethod, CensusShowsAnAddressThatReachesNobody) {

@@ -134,14 +134,6 @@ TEST_F(TwoNetworks, DataGoesThroughTheStandbyForAsLongAsOnlyItReachesThePeer) {
   EXPECT_EQ(Status().reaches, (std::array{false, true}));
 }
 
-// Until it does, the association is not listed as exposed.
-TEST_F(TwoNetworks, KnownBugIdlePathsThroughTheStandbyShowSoonThatTheyHaveFailed) {
-  ConnectAndLearn();
-  ASSERT_EQ(Status().reaches, (std::array{true, true}));
-  Live(5s, [](const Route& route) { return route.local == kA1 || route.local == kA2; });
-  EXPECT_EQ(Status().reaches, (std::array{true, false}));
-}
-
 TEST_F(TwoNetworks, RetransmissionWhoseSackGoesAstrayDoesNotHoldUpTheRest) {
   peer.other_addresses.clear();
   ConnectAndLearn();

@@ -48,7 +48,7 @@ pair::Settings AfterLossOf(Side lost, const pair::Config& pair, const pair::Sett
 }
 
 Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStatus& association,
-                     const pair::Config& pair) {
+                     const pair::Config& pair, std::optional<Side> lost = std::nullopt) {
   Outlook outlook = {.probed = association.reached[0] && association.reached[1], .stall = Duration::max()};
   const Duration takeover = settings.suspect_after + kSwapAndPromotion;
   const auto consider = [&](bool applies, FailoverMethod failover_method, Duration stall) {
@@ -66,7 +66,8 @@ Outlook OutlookUnder(const pair::Settings& settings, const sctp::AssociationStat
 
   if (outlook.failover_method == FailoverMethod::kNone) outlook.stall = kFactoryStall;
   // Two paths from one machine would be lost together.
-  if (!pair.single && !(association.reaches[0] && association.reaches[1])) {
+  const auto& reaches = association.reaches;
+  if (!pair.single && !(lost ? reaches[Index(Other(*lost))] : reaches[0] && reaches[1])) {
     outlook = {.probed = outlook.probed, .stall = kFactoryStall, .remedy = kMendPath};
   } else if (outlook.exposed()) {
     outlook.failover_method = FailoverMethod::kNone;
@@ -107,7 +108,7 @@ void Census::Add(const sctp::AssociationStatus& association, const pair::Config&
   for (const Side side : kSides) {
     // A peer that does not send there would still miss our own packets, if that machine has the only path.
     if (association.peer_primary.value_or(side) != side && association.reaches[Index(Other(side))]) continue;
-    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates), association, pair);
+    const Outlook if_lost = OutlookUnder(AfterLossOf(side, pair, mates), association, pair, side);
     exposed_to[Index(side)] += if_lost.exposed();
     worst_stall[Index(side)] = std::max(worst_stall[Index(side)], if_lost.stall);
   }

@@ -247,8 +247,8 @@ void RouteMonitor::ProbeForTrial(const sctp::Store& store, const pair::Coverage&
     const bool cut_off = comparison.worse() && !trial_.lossy();
     if (health == Health::kSilent && (cut_off || comparison.fails_on_both(health, mate))) continue;
     last_in_trial_ = next->first;
-    trial_.OnSent({address.route.local, address.route.remote},
-                  address.health.timeout() + context_.mate.extra_timeout());
+    trial_.OnSent({address.route.local, address.route.remote}, address.health.timeout() + context_.mate.extra_timeout(),
+                  Crc32c(peer.name.empty() ? next->first.bytes() : AsBytes(peer.name)));
     return Send(store, *tcb, address, /*full_size=*/true);
   }
   trial_.Forget();

@@ -45,9 +45,9 @@ void LossTrial::Forget() {
   Suspend();
 }
 
-void LossTrial::OnSent(const Ends& to, Duration timeout) {
+void LossTrial::OnSent(const Ends& to, Duration timeout, uint32_t voter) {
   sent_at_ = watch_.awake();
-  pending_.push_back({to, watch_.now(), watch_.awake() + timeout});
+  pending_.push_back({to, watch_.now(), watch_.awake() + timeout, voter});
 }
 
 void LossTrial::OnAnswer(const Ends& from, Instant asked_at, bool full_size) {
@@ -103,7 +103,7 @@ void LossTrial::Judge(const Coverage& mate) {
   const uint32_t mate_lost = mate.lost - trial_->mate_lost;
   const bool both_lose = mate_lost > kMostLostIfSound && 2 * mate_lost >= lost;
   const bool conclusive = counted >= kLeastProbesThatCount;
-  if (!lossy_ && conclusive && IsHeavy(lost, counted) && IsSound(mate)) {
+  if (!lossy_ && conclusive && IsHeavy(lost, counted) && IsSound(mate) && IsWidespread()) {
     trial_->confirming = true;
     trial_->began_at = watch_.now();
     return trial_->probes.clear();
@@ -127,6 +127,18 @@ void LossTrial::Confirm(const Coverage& mate) {
   if (goes_on && IsSound(mate) && may_be_lucky && trial_->probes.size() < kMostProbesInTrial) return;
   lossy_ = goes_on && IsSound(mate) && !may_be_lucky;
   trial_.reset();
+}
+
+// One peer can drop as many probes as it likes, so unless it is the only one, the others must have lost some too.
+bool LossTrial::IsWidespread() const {
+  absl::flat_hash_map<uint32_t, size_t> losses;
+  size_t all = 0, most = 0;
+  for (const Probe& probe : trial_->probes) {
+    if (!trial_->reached.contains(probe.to)) continue;
+    all += !probe.answered;
+    most = std::max(most, losses[probe.voter] += !probe.answered);
+  }
+  return losses.size() == 1 || all - most >= kLossesToConfirm;
 }
 
 bool LossTrial::IsSound(const Coverage& mate) const {

@@ -33,7 +33,8 @@ class LossTrial {
   void Suspend() { pending_.clear(); }
   void Forget();
 
-  void OnSent(const Ends& to, Duration timeout);
+  // A `voter` stands for one peer, whatever its addresses.
+  void OnSent(const Ends& to, Duration timeout, uint32_t voter = 0);
   // To any probe, whether it was the trial's or not.
   void OnAnswer(const Ends& from, Instant asked_at, bool full_size);
 
@@ -45,6 +46,7 @@ class LossTrial {
     Ends to;
     Instant sent_at;
     AwakeTime overdue_at;
+    uint32_t voter = 0;
     bool answered = false;
     bool followed = false;  // A later one has been answered there, so its loss was not that of a cut.
   };
@@ -61,6 +63,7 @@ class LossTrial {
   void Tally(const Coverage& mate);
   void Judge(const Coverage& mate);
   void Confirm(const Coverage& mate);
+  bool IsWidespread() const;
   bool IsSound(const Coverage& mate) const;
 
   const Watch& watch_;

@@ -11,7 +11,7 @@ namespace {
 // Ten honest peers, and one switch with fifteen addresses that ignores some of the primary's probes.
 class RogueSwitch : public testing::Test {
  protected:
-  void Play(const std::function<bool(const sim::Chunk&)>& ignores) {
+  void Play(const std::function<bool(const sim::Chunk&)>& ignores, bool blocked = false) {
     const IpNetwork rogue = *IpNetwork::Parse("10.0.2.0/24");
     pair_.named_peers = {{.name = "rogue", .addresses = {rogue}}};
     std::vector<std::tuple<Side, IpAddress, Bytes>> questions;
@@ -24,9 +24,13 @@ class RogueSwitch : public testing::Test {
     };
     pair_.Form();
     std::map<IpAddress, uint32_t> tags;
-    for (int step = 0; step < 1000; ++step) {
-      if (step < 25) {
-        pair_.peer = *IpAddress::Parse(fmt::format("10.0.{}.{}", step < 10 ? 1 : 2, step + 1));
+    for (int step = 0; step < (blocked ? 2000 : 1000); ++step) {
+      if (blocked && step == 500) {
+        ASSERT_FALSE(pair_.node(Side::kA).status().is_protected);
+        pair_.Give(Side::kA, sctp::Directive::kBlock, {.name = "rogue"});
+      }
+      if (step < honest_peers_ + 15) {
+        pair_.peer = *IpAddress::Parse(fmt::format("10.0.{}.{}", step < honest_peers_ ? 1 : 2, step + 1));
         tags[pair_.peer] = pair_.Open(Side::kA).value();
       }
       for (auto& [side, address, information] : std::exchange(questions, {})) {
@@ -40,6 +44,7 @@ class RogueSwitch : public testing::Test {
   static bool IsLarge(const sim::Chunk& probe) { return probe.value.size() > 600; }
 
   fuzz::SmallPair pair_;
+  int honest_peers_ = 10;
 };
 
 TEST_F(RogueSwitch, HasOneVoteOnWhetherLargePacketsPass) {
@@ -52,10 +57,22 @@ TEST_F(RogueSwitch, HasOneVoteOnWhetherThePortLosesPackets) {
   Play([&](const sim::Chunk&) { return dice() % 4 != 0; });
 }
 
-// It cannot be told from a switch to which one machine has really lost its way.
-TEST_F(RogueSwitch, KnownBugDoesNotKeepThePairUnprotected) {
-  Play(IsLarge);
+TEST_F(RogueSwitch, ThatIsOneOfOnlyTwoPeersDoesNotMoveTheRoleByLosingProbes) {
+  honest_peers_ = 1;
+  std::mt19937 dice;
+  Play([&](const sim::Chunk&) { return dice() % 4 != 0; });
+}
+
+// Until then the verdict is true: that peer would suffer if the machine that it answers were lost.
+TEST_F(RogueSwitch, KeepsThePairUnprotectedOnlyUntilItIsBlocked) {
+  Play(IsLarge, /*blocked=*/true);
   EXPECT_TRUE(pair_.node(Side::kA).status().is_protected);
+}
+
+// It cannot be told from a switch to which the primary has really lost its way. journal/bug-one-peer-passes-for-many.md
+TEST_F(RogueSwitch, KnownBugForcesNoSwitchoverWithAdoption) {
+  pair_.adoption = true;
+  Play([](const sim::Chunk&) { return true; });
 }
 
 // "echo" speaks only to whichever machine is the standby. Returns how often the roles were swapped.

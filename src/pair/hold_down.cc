@@ -3,7 +3,9 @@
 namespace hitless::pair {
 namespace {
 
-constexpr Duration kFirstWait = 2s;
+// A missed peer with RFC 9260's timers repeats itself after 1 s and 3 s. If a trial took the second, it would wait 4
+// more.
+constexpr Duration kFirstWait = 3500ms;
 constexpr Duration kLongestWait = 60s;
 // A trial, from when the address has arrived.
 constexpr Duration kToReachEveryPeer = 400ms;

@@ -42,7 +42,7 @@ class StandbysAddress : public testing::Test {
 
 TEST_F(StandbysAddress, IsAdoptedWhileItMissesPeersAndLentForTrialsThatGrowRarer) {
   MissSomePeers();
-  for (const Duration wait : {2s, 4s, 8s}) {
+  for (const Duration wait : {3500ms, 7000ms, 14000ms}) {
     ASSERT_TRUE(hold_down_.withholds());
     EXPECT_EQ(Stays(), wait);
     EXPECT_EQ(Stays(), 400ms);
@@ -68,7 +68,7 @@ TEST_F(StandbysAddress, IsLentToAPortThatStillLosesPacketsForLessThanThePeersTim
 }
 
 // The verdict comes just after the peer's first timeout, and the trial just as its second is due.
-TEST_F(StandbysAddress, KnownBugIsNotLentAgainWhileAMissedPeerMayStillBeBackingOff) {
+TEST_F(StandbysAddress, IsNotLentAgainWhileAMissedPeerMayStillBeBackingOff) {
   MissSomePeers();
   EXPECT_GT(Stays(), 3s);
 }
@@ -85,7 +85,7 @@ TEST_F(StandbysAddress, IsGivenTheTimeThatItTakesToMove) {
   config_.address_move = 5s;
   standby_.fitness.reach = Reach::kCutOff;
   EXPECT_EQ(Stays(), 5400ms);
-  EXPECT_EQ(Stays(), 2s);
+  EXPECT_EQ(Stays(), 3500ms);
   EXPECT_EQ(Stays(), 5400ms);
 }
 

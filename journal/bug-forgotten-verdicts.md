@@ -2,26 +2,36 @@
 
 Review: B61. Status: partly mended.
 
-**How it showed.** When a peer reopened its only association, or the standby restarted, a port that was known to be broken passed for sound until it was convicted again. So did a primary that had given way for having no interface at all, if its successor was too busy to probe.
+**How it showed.** The pair said "protected" behind a broken port: after a restart or a rejoin, amid churn (27 of 400 `churn` seeds), for seconds while random loss missed the probes (W10),
+for good if the loss was under a quarter (W11), and when the missed peer was beyond the first 1,024 (W14) or dozens of others were down (W15). A primary's loss went unseen while the standby was held down (W17).
 
-**Cause.** A peer's verdict went with its last association, and a new standby counted as sound as soon as any one small probe was answered.
-
-**Fix.** A verdict, or the beginning of one, outlasts the association by 10 s. A new standby has the flaw `standby-some-peers` until every peer has answered a full-size probe or has failed both nodes, for at most 1 s. A primary that was cut off stays so as standby, until it is answered. The log's line at an admission no longer promises more.
-
-**Test.** `StandbyWithBrokenPort.DoesNotPassForSoundByRestarting`, `PrimaryThatWasCutOffDoesNotPassForSoundByGivingWay` and `DoesNotPassForSoundWhenThePeerReopensItsAssociation`.
-
-**Cost.** "Protected" comes a round of probes later, and stays away for up to 10 s after a missed peer has left for good.
-
-Attacked: with churn, 14 of 500 `ports` seeds still said "protected", where 218 of 1,000 had. One cause is mended: a node that reached no peer at all forgot so with the last association (`ThatLosesEverythingStaysCutOffForAWhile*`).
-In the harsher class `churn` that took the failures only from 55 to 49 of 800. We did not trace the rest.
-
-**Still open.** None of the last five has had an attempt.
-
-| the pair may say "protected" | expected to fail |
+| cause | fix |
 | --- | --- |
-| behind a bad port, while associations last for under a second | `sim.keeps_its_verdict_on_a_port_amid_churn` |
-| for seconds, while random loss misses the probes (W10) | `Covering.KnownBugPortThatLosesHalfIsReportedWithinTwoSeconds` |
-| while a port loses under a quarter (W11) | `Covering.KnownBugPortThatLosesAFifthIsReported` |
-| though one machine misses a peer beyond the first 1,024 (W14) | `ManyPeers.KnownBugOneBeyondTheFirst1024IsProbedToo` |
-| though one machine misses a peer, while dozens of others are down (W15) | `Comparison.KnownBugPeersThatAreDownHideNoOtherThatOnlyTheMateReaches` |
-| or miss the primary's loss, while the standby is held down (W17) | `Covering.KnownBugLossIsReportedWhileTheMateIsHeldDown` |
+| A new standby was sound once any small probe was answered. | It has a flaw until every peer has answered a full-size probe or failed both nodes, for at most 1 s. |
+| A peer that had lost its association failed both nodes, which undid a verdict. | Only an answer ends a verdict, or 10 s of shared silence. |
+| Each new association replaced the peer's addresses with those that it had tested. | Addresses are remembered for 10 s. |
+| Without an association nothing was probed. | Such a peer gets stateless probes for 10 s. They count against a node only if its mate says that it is answered, for the mate may never have known that peer. A doubt about size that they cannot settle is reported after 1 s. |
+| One peer meant one probe a second (W10). | Each node sends ten more, spread over the peers. |
+| Each trial of loss began from nothing (W11, W17). | `LossTally` keeps a score. Its verdict is reported, and has a held-down standby lent its address, but moves no role. |
+| The table of peers was cut off (W14). | It is walked 1,024 at a step. |
+| The Bloom filter gave false matches (W15). | Heartbeats also carry an exact list, of 64 entries at a time. |
+
+**Test.** `sim.keeps_its_verdict_on_a_port_amid_churn`, `StandbyWithBrokenPort.*`, `Covering.*`, `Comparison.*`, `ManyPeers.*`.
+
+| in the simulator, 300 seeds each | before | after |
+| --- | --- | --- |
+| a port loses 50%: reported within 2 s | 276 | 299 |
+| 20%: within 10 s | 53 | 300 |
+| 10%: within 30 s | 3 | 300 |
+| both lose 0, 2 or 8% each way, for 5 hours: alarms | 0 | 0 |
+| both lose 20% each way: alarms in the two logs, and needless switchovers | 56 and 4 | 8 and 1 |
+
+**Cost.** Ten more full-size probes a second from each node. A peer that has left gets a SHUTDOWN ACK from port 9 each second, for 10 s. "Protected" stays away for up to 10 s after a missed peer has left or died.
+A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict takes *n* times as long. A mate of an older version gives neither the list nor its word for a peer that has left, and does not report light loss.
+
+**Failed attempt.** The extra probes first raised the needless switchovers under shared loss from 4 to 10: an answer between two rounds did not reset their count. It does now, and a mate that has lately lost probes too must show 56 answers before loss is blamed on one machine.
+
+**Still open.** CHURN
+- Only an established association echoes a full-size probe. A port that begins to drop large packets is not found while there is none: `StandbyWithBrokenPort.KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported`.
+- An address that no association has lived long enough to test is not known to be one that should work.
+- Loss takes time to measure, and under about 5% is not reported.

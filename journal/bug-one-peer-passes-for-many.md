@@ -2,17 +2,21 @@
 
 Review: B22, X4. Status: partly mended.
 
-**How it showed.** A peer put a made-up address first on each of 15 associations, by ASCONF, and ignored the primary's large probes. That made 28 switchovers in 20 s.
+**How it showed.** A peer put a made-up address first on each of 15 associations, by ASCONF, and ignored the primary's large probes. That made 28 switchovers in 20 s. One of only two peers could also force one, by losing most of the primary's probes.
 
-**Cause.** The self-test knew a peer by its first address, which is only the peer's word. A named switch with many real addresses also had a vote for each.
+**Cause.** The self-test knew a peer by its first address, which is only the peer's word. A named switch with many real addresses had a vote for each. A trial of loss did not ask who had lost the probes.
 
-**Fix.** It goes by the address of the handshake. The addresses of one named peer are all probed, but share one vote, and one turn in a trial of loss.
+**Fix.** It goes by the address of the handshake. The addresses of one named peer are all probed, but share one vote, and one turn in a trial of loss. Loss moves the role only if other peers than the worst have lost probes too, or there are no others.
 
 **Test.** `Renumbering.PeerDoesNotBecomeAnotherToTheSelfTest`, `RogueSwitch.*`.
 
 **Cost.** While the two machines run different versions, they may name a peer that has renumbered differently, and then do not compare it.
 
-**Still open.** A peer that answers only one machine keeps the pair unprotected (X4), because a real cut looks the same: `RogueSwitch.KnownBugDoesNotKeepThePairUnprotected`.
-A key that left a named peer out of the self-test was taken out again. It mended nothing by default, and let the pair say "protected" of a peer that one machine could not reach.
+**A peer that answers only one machine keeps the pair unprotected (X4), and that verdict is true.** If that machine were lost, the peer would be too. A real cut gives the same packets, and must be reported.
+The peer cannot hold up maintenance for good: `--force` overrides the verdict, and 10 s after `hitless block` the pair is protected (`RogueSwitch.KeepsThePairUnprotectedOnlyUntilItIsBlocked`).
+A key that left a named peer out of the self-test was taken out again, because it let the pair say "protected" when it was not.
+
+**Still open.** With adoption, one peer can force a hitless switchover, once in ten minutes for each machine: `RogueSwitch.KnownBugForcesNoSwitchoverWithAdoption`.
+An honest peer to which the primary has lost its way sends the same packets, and without that switchover [waited 15 s](hold-down.md). So we keep it.
 
 Attacked: an application could [do the same](bug-one-application-moves-the-role.md).

@@ -6,12 +6,10 @@ Review: B68. Status: partly mended.
 
 **Cause.** A trial lent the address to the bad port for 1.5 s, which is what it takes to clear one. The peers timed out twice.
 
-**Fix.** A trial ends as soon as the standby has lost three more probes, which is well within one timeout.
+**Fix.** A trial ends as soon as the standby has lost three more probes, which is well within one timeout. The first trial comes after 3.5 s, and not 2, when it could meet a missed peer's second timeout (6.4 s was seen).
 
-**Test.** `StandbysAddress.IsLentToAPortThatStillLosesPacketsForLessThanThePeersTimeout`. In the drill the worst waits are now 1.57 to 1.65 s.
+**Test.** `StandbysAddress.IsLentToAPortThatStillLosesPacketsForLessThanThePeersTimeout`. In the drill the worst waits are now 1.57 to 1.65 s. `StandbysAddress.IsNotLentAgainWhileAMissedPeerMayStillBeBackingOff`; the run that took 6.4 s was not repeated.
 
-**Cost.** A port that has recovered but loses three probes by chance waits for its next trial. Each trial still costs the peers one timeout.
+**Cost.** A port that has recovered but loses three probes by chance waits for its next trial. Each trial still costs the peers one timeout. After a short cut, protection returns up to 1.5 s later.
 
-**Still open,** and not tried.
-- A standby that misses one peer gets its first trial after 2 s, which can meet that peer's second timeout: 6.4 s was seen. `StandbysAddress.KnownBugIsNotLentAgainWhileAMissedPeerMayStillBeBackingOff` shows it. The cure is to test the port without lending it the address.
-- Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. `test_promises_are_kept[narrow-way-1]` is its test, which is not run, since it needs real time. In it that peer waited for all 6 s of the fault.
+**Still open,** and not tried. Without adoption, a primary whose way drops only large packets to a few peers keeps its role, and a busy peer aborts. `test_promises_are_kept[narrow-way-1]` is its test, which is not run, since it needs real time. In it that peer waited for all 6 s of the fault.

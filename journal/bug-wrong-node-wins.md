@@ -1,13 +1,19 @@
-# A machine that has lost its mate and its peers can keep the role
+# A machine that had lost its mate and its peers could keep the role
 
-Review: E9 of [the ledger](ledger.md). Status: open.
+Review: E9 of [the ledger](ledger.md). Status: partly mended.
 
-**How it shows.** The primary loses the link, the management network and its peers, but reaches the arbiter by a third way. If the peers are over 50 ms away it wins the record,
-and nobody serves until the cut is mended. So it can if it knows no peer, or if a firewall stops its probes from port 9. Nothing is lost, but peers may give up.
+**How it showed.** The primary lost the link, the management network and its peers, but reached the arbiter by a third way. It won the record, and nobody served until the cut was mended. Nothing was lost, but peers could give up.
 
-**Cause.** A node without a peer's answer waits five `suspect_after_ms`, and does not wait at all for an answer that cannot come in half of that (`Witnesses::Call`).
+| it happened if | fix | test |
+| --- | --- | --- |
+| the peers were over 50 ms away, so that nobody waited for them | Every wait begins after their round trip, of up to 300 ms. | `CutOffPrimary.LosesToAStandbyWhosePeers*` |
+| a firewall stopped the stateless probe from port 9 | If four have gone unanswered, and none was ever answered, it is sent from the service's port too. | `Probes.StatelessOneComesFromTheServicePortToo*` |
+| only the standby had ever heard of a peer | The node that knows none waits 40 ms. | `CutOffPrimary.ThatKnowsNoPeerLoses*` |
 
-**A fix** for distant peers would scale that wait, and the others that are ranked against it, by the round trip. It would slow every takeover with such peers, and was not tried.
-With no known peer there is nobody to ask.
+**Cost.** Unless the mate is known to have died, a takeover waits for one round trip to distant peers too. Behind such a firewall a peer may see a SHUTDOWN ACK with a strange tag, which it answers or ignores.
 
-**Test,** expected to fail: `CutOffPrimary.KnownBugLosesToAStandbyWhosePeersAreFar`. The other two cases have none.
+**Failed attempt.** Having every node that knows no peer wait slowed all takeovers of an empty pair, and told the two apart no better.
+
+**Still open.**
+- Neither node has ever heard of a peer. A cut of the primary's port and one of the standby's then give both nodes the same inputs, so no rule can choose rightly in both. No association exists that could suffer. `CutOffPrimary.KnownBugLosesThoughNeitherHasEverHeardOfAPeer`.
+- The peers are over 300 ms away, or the firewall has not yet shown itself.

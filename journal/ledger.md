@@ -54,7 +54,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | W18 | "Protected" is said for a second after the arbiter was wiped. | Impossible to know before the next read. With the record and the primary both gone, the standby cannot know that it was not dropped, and two failures excuse the restart |
 | W19 | "Unprotected" is said of a sound pair. | No promise: it errs on the safe side |
 | W20 | `status` trusts routes that the router may have refused. | [Open](bug-routes-taken-on-trust.md) |
-| W21 | A stock Linux peer is shown as exposed, and a truly exposed one late. | Impossible for the first: a peer's timers cannot be seen. The second is [open](bug-exposed-too-late.md) |
+| W21 | A stock Linux peer is shown as exposed, and a truly exposed one late. | Impossible for the first: a peer's timers cannot be seen. The second is [mended](bug-exposed-too-late.md) |
 | W22 | `PathChanged` is missing, and `Answered` goes to the wrong worker. | No promise: the guide says both |
 | W23 | A spare is named for two sides. | [Open](bug-spare-claims-in-vain.md) |
 | W24 | The role hook misses a short role, or a kill. | The first is [mended](bug-hook-misses-a-short-role.md). No promise for the second: `stopped` follows only an orderly stop |
@@ -72,7 +72,7 @@ At c223497 the documents, the journal and the commit messages admitted these 127
 | E6 | An association that opened during one fault is aborted at the next. | B71 |
 | E7 | A way that drops large packets ends in an ABORT. | B68 |
 | E8 | A dial whose answers are all lost ends in an ABORT. | No promise: RFC 9260, 5.1 prescribes it, and the application never had it |
-| E9 | With several cuts of one machine the wrong node wins: with no known peer, a firewall on port 9, or distant peers. | [Open](bug-wrong-node-wins.md) |
+| E9 | With several cuts of one machine the wrong node wins: with no known peer, a firewall on port 9, or distant peers. | [Partly mended](bug-wrong-node-wins.md) |
 | E10 | The arbiter and then the primary: traffic stops. | Impossible: a standby in failsafe mode cannot know that it has everything |
 | E11 | The arbiter and the standby within a second: traffic stops. | Impossible: the primary cannot tell that from being deposed |
 | E12, E13 | A full disk keeps spools from being read, and spools can fill it. | B14 |

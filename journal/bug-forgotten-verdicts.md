@@ -9,7 +9,7 @@ for good if the loss was under a quarter (W11), and when the missed peer was bey
 | --- | --- |
 | A new standby was sound once any small probe was answered. | It has a flaw until every peer has answered a full-size probe or failed both nodes, for at most 1 s. |
 | A peer that had lost its association failed both nodes, which undid a verdict. | Only an answer ends a verdict, or 10 s of shared silence. |
-| Each new association replaced the peer's addresses with those that it had tested. | Addresses are remembered for 10 s. |
+| Each new association replaced the peer's addresses with those that it had tested. | Addresses are remembered for 10 s, and probed as soon as an association has tested them. |
 | Without an association nothing was probed. | Such a peer gets stateless probes for 10 s. They count against a node only if its mate says that it is answered, for the mate may never have known that peer. A doubt about size that they cannot settle is reported after 1 s. |
 | One peer meant one probe a second (W10). | Each node sends ten more, spread over the peers. |
 | Each trial of loss began from nothing (W11, W17). | `LossTally` keeps a score. Its verdict is reported, and has a held-down standby lent its address, but moves no role. |
@@ -31,7 +31,7 @@ A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict 
 
 **Failed attempt.** The extra probes first raised the needless switchovers under shared loss from 4 to 10: an answer between two rounds did not reset their count. It does now, and a mate that has lately lost probes too must show 56 answers before loss is blamed on one machine.
 
-**Still open.** CHURN
+**Still open.** 3 of 9,000 `churn` seeds fail. They were not traced to the end.
 - Only an established association echoes a full-size probe. A port that begins to drop large packets is not found while there is none: `StandbyWithBrokenPort.KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported`.
-- An address that no association has lived long enough to test is not known to be one that should work.
+- An address that no association has lived long enough to confirm is not known to be one that should work.
 - Loss takes time to measure, and under about 5% is not reported.

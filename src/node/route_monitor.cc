@@ -1,5 +1,7 @@
 #include "node/route_monitor.h"
 
+#include <bit>
+
 #include "sctp/multihoming/routes.h"
 
 namespace hitless::node {
@@ -25,6 +27,13 @@ constexpr double kRounding = 1e-6;  // of the fractions of a vote
 const sctp::Tcb* FindEstablished(const sctp::Store& store, AssociationId id) {
   const sctp::Tcb* const tcb = store.table().Find(id);
   return tcb && sctp::TakesHeartbeats(*tcb) ? tcb : nullptr;
+}
+
+int CountTestedPaths(const sctp::Tcb& tcb) {
+  int tested = 0;
+  for (const sctp::PeerAddress& address : tcb.addresses.list)
+    tested += address.confirmed + std::popcount(address.reached_from);
+  return tested;
 }
 
 }  // namespace
@@ -192,9 +201,11 @@ Health RouteMonitor::HealthOf(const Peer& peer) const {
 bool RouteMonitor::IsDue(const sctp::Store& store, const Peer& peer, const pair::Coverage& mate) const {
   const auto slowed = [&](AwakeTime time) { return AwakeTime(time.time_since_epoch() / slowdown()); };
   const AwakeTime probed_at = slowed(peer.probed_at), now = slowed(context_.watch.awake());
-  // A peer that has come back has yet to show that its large packets pass.
-  const bool is_new = now - probed_at >= kBetweenNewAssociations && !FindEstablished(store, peer.probed_on) &&
-                      FindEstablished(store, peer.association);
+  // A peer that has come back has yet to show that its large packets pass, and may not stay for the next round.
+  const sctp::Tcb* const last = FindEstablished(store, peer.probed_on);
+  const bool has_news =
+      last ? CountTestedPaths(*last) > peer.tested_paths : FindEstablished(store, peer.association) != nullptr;
+  const bool is_new = has_news && now - probed_at >= kBetweenNewAssociations;
   return is_new || peer.comparison.IsDue(HealthOf(peer), mate, now - probed_at) ||
          peer.moment.HasPassed(probed_at, now) || std::ranges::any_of(peer.addresses, [&](const Address& address) {
            return address.mate_has_route &&
@@ -209,6 +220,7 @@ void RouteMonitor::ProbeRound(const sctp::Store& store, const IpAddress& name, P
   if (tcb) FollowRoutes(peer, *tcb);
   peer.probed_at = context_.watch.awake();
   peer.probed_on = tcb ? tcb->id : AssociationId{};
+  peer.tested_paths = tcb ? CountTestedPaths(*tcb) : 0;
   peer.comparison.SetRemembered(!tcb);
   // Stateless probes are small, so they can neither confirm nor end a doubt about size.
   const auto doubts_size = [](const Address& address) { return address.health.doubts_size(); };

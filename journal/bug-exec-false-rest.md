@@ -11,4 +11,5 @@ And two looks at the threads can both miss work that passes from one to another.
 
 **Test.** `test_a_planned_restart_does_not_take_a_program_that_waits_for_its_sidecar_for_idle`. The two looks have none. **Cost.** A look at the threads reads twice as many files.
 
-**The other failures of those runs** were for want of cores: messages that took 3.0 to 5.3 s, mostly while freeDiameterd was ended and started again, and one starved twin that was replaced.
+**The other failures of 72 such runs.** Once a killed osmo-stp had read two messages more than 100 ms before, so they were not counted as in doubt. The last reads now stay in doubt while any is unanswered:
+`test_a_request_that_had_been_put_by_for_long_is_counted_...`. In most runs a message took 3 to 8 s, chiefly while a program was ended and started again, and in three a twin was replaced. We take both for want of cores.

@@ -91,7 +91,7 @@ Instant Stack::Turn() {
   FeedPipes();
 
   Instant due = std::min({next_tick_, release_due, phase_due});
-  if (phase_ < Phase::kSettling) will_.last_reads = last_reads_.Count(now_);
+  if (phase_ < Phase::kSettling) will_.last_reads = CountLastReads();
   if (is_owner()) due = std::min(due, uplink_->Flush(now_, will_));
   if (!unread_.empty() || !backed_up_.empty()) due = std::min(due, now_ + kLookForReads);
   const bool has_room_again =

@@ -21,6 +21,7 @@ class LastReads {
  public:
   void Add(Instant now);
   uint32_t Count(Instant now);
+  Instant latest() const { return slices_.empty() ? kLongAgo : slices_.back().first; }
 
  private:
   std::deque<std::pair<Instant, uint32_t>> slices_;
@@ -139,6 +140,7 @@ class Stack {
   void NoteClaimed(const Socket& socket);
   void Pause();
   uint32_t CountThreadsAtWork();
+  uint32_t CountLastReads();
   void PassAnswers();
   void CutOffCongested();
   Instant StepDraining();

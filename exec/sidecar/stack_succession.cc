@@ -195,6 +195,12 @@ uint32_t Stack::CountThreadsAtWork() {
   });
 }
 
+// Time alone does not show that they have been acted on, unless the program has been given it for that.
+uint32_t Stack::CountLastReads() {
+  const bool in_doubt = phase_ != Phase::kDraining && uplink_->unanswered().has_any();
+  return last_reads_.Count(in_doubt ? last_reads_.latest() : now_);
+}
+
 void Stack::Pause() {
   commons_.paused = true;
   for (const std::unique_ptr<Socket>& socket : sockets_) {
@@ -350,7 +356,7 @@ void Stack::BeginSettling(bool cut_short) {
   uplink_->client().OpenReserve();
   uplink_->Retry();
   will_.settled = true;
-  will_.last_reads = cut_short ? std::max(last_reads_.Count(now_), CountThreadsAtWork()) : 0;
+  will_.last_reads = cut_short ? std::max(CountLastReads(), CountThreadsAtWork()) : 0;
   patience_ends_ = now_ + kLongestForSlowPeers;
   phase_ = Phase::kSettling;
   phase_deadline_ = now_ + kLongestSettling;

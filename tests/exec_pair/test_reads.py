@@ -266,6 +266,16 @@ def test_a_thread_that_outstays_a_planned_restart_is_counted(run, peer, port):
     eventually(lambda: "may not have acted on its last 1 reads" in second.log())
 
 
+def test_a_request_that_had_been_put_by_for_long_is_counted_when_the_program_is_killed(run, peer, port):
+    first = run(ECHO % "select.select([ours], [], [])")
+    peer.send(peer.connect(port), b"request")
+    first.await_saying("read")
+    time.sleep(0.3)
+    first.crash()
+    second = run(ECHO % "")
+    eventually(lambda: "may not have acted on its last 1 reads" in second.log())
+
+
 def test_a_relay_is_given_no_data_while_it_may_still_take_up_a_link(run, peer, port):
     text = """
 ours = listening().accept()[0]

@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 
 #include <functional>
-#include <ranges>
 
 #include "sidecar/association.h"
 
@@ -61,7 +60,9 @@ class Pipe {
 
   int descriptor() const { return ours_.get(); }
   const std::deque<Record>& records() const { return records_; }
-  auto unwritten() const { return records_ | std::views::drop(written_); }
+  bool AnyUnwritten(const auto& test) const {
+    return std::any_of(records_.begin() + static_cast<ptrdiff_t>(written_), records_.end(), test);
+  }
   bool has_unread() const { return written_ != 0; }
 
  private:

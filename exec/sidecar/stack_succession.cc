@@ -219,20 +219,19 @@ void Stack::PassAnswers() {
     if (!association->waiting.empty() && !association->is_replaying()) answering.push_back(association);
   }
   for (const AssociationRef& association : answering) {
-    const auto newest_first = association->waiting | std::views::reverse;
-    const auto last = std::ranges::find_if(newest_first, [&](const client::Event& event) {
+    const std::deque<client::Event>& waiting = association->waiting;
+    const auto last = std::find_if(waiting.rbegin(), waiting.rend(), [&](const client::Event& event) {
       const auto* const message = event.As<client::Message>();
       return message && is_answer(*association, message->payload, {.sinfo_ppid = htonl(message->payload_protocol)});
     });
-    for (auto count = newest_first.end() - last; count > 0 && association->state == Association::State::kOpen;
-         --count) {
+    for (auto count = waiting.rend() - last; count > 0 && association->state == Association::State::kOpen; --count) {
       client::Event event = std::move(association->waiting.front());
       association->waiting.pop_front();
       Deliver(*association, event);
     }
   }
   for (const std::unique_ptr<Socket>& socket : sockets_) {
-    if (socket && std::ranges::any_of(socket->pipe.unwritten(), [&](const Record& record) {
+    if (socket && socket->pipe.AnyUnwritten([&](const Record& record) {
           return record.is_message() && is_answer(*record.association, record.payload, record.header.info);
         })) {
       Feed(*socket);

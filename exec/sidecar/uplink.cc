@@ -1,7 +1,5 @@
 #include "sidecar/uplink.h"
 
-#include <ranges>
-
 #include "base/codec.h"
 #include "sidecar/socket.h"
 
@@ -49,7 +47,8 @@ std::optional<Transcript> TranscriptAfter(const Association& association, size_t
     changed().Observe(write.opening, Party::kProgram, write.payload, ntohl(write.info.sinfo_ppid),
                       write.info.sinfo_stream);
   }
-  const bool lacks_writes = std::ranges::any_of(dues.writes | std::views::drop(writes), &Write::early);
+  const bool lacks_writes =
+      std::ranges::any_of(dues.writes.begin() + static_cast<ptrdiff_t>(writes), dues.writes.end(), &Write::early);
   if (lacks_writes != association.transcript.lacks_writes()) changed().SetLacksWrites(lacks_writes);
   const bool ends_now = writes == dues.writes.size() || dues.ending == Ending::kAbort;
   if (ends_now && PartingOf(association) != association.transcript.parting()) changed().Part(PartingOf(association));

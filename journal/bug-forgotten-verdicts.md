@@ -31,7 +31,8 @@ A heartbeat is up to 334 bytes longer. With *n* times 1,024 peers every verdict 
 
 **Failed attempt.** The extra probes first raised the needless switchovers under shared loss from 4 to 10: an answer between two rounds did not reset their count. It does now, and a mate that has lately lost probes too must show 56 answers before loss is blamed on one machine.
 
-**Still open.** 3 of 9,000 `churn` seeds fail. They were not traced to the end.
+**Still open.** About one `churn` seed in 2,000 fails. They were not traced to the end.
 - Only an established association echoes a full-size probe. A port that begins to drop large packets is not found while there is none: `StandbyWithBrokenPort.KnownBugThatBreaksWhileNoAssociationIsEstablishedIsReported`.
 - An address that no association has lived long enough to confirm is not known to be one that should work.
+- While 500 of 1,000 peers were down, another that only one machine missed was reported after 12 s. With 100 of 150 it took 0.8 s.
 - Loss takes time to measure, and under about 5% is not reported.

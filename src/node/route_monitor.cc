@@ -311,7 +311,8 @@ void RouteMonitor::WalkOn(const pair::Coverage& mate) {
 
 void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
   bool has_only_small = false;
-  const auto note = [&](const pair::Comparison& comparison, Health health) {
+  const auto note = [&](pair::Comparison& comparison, Health health) {
+    comparison.Hear(mate);
     comparison.FillIn(health, survey_.coverage);
     if (!peer.addresses.empty()) comparison.Vouch(health, mate, survey_.coverage);
     survey_.coverage.misses_peers |= comparison.worse() && health != Health::kSound;
@@ -320,9 +321,9 @@ void RouteMonitor::Note(Peer& peer, const pair::Coverage& mate) {
   };
   const Health health = HealthOf(peer);
   note(peer.comparison, health);
-  for (const Address& address : peer.addresses) {
+  for (Address& address : peer.addresses) {
     if (address.mate_has_route) note(address.comparison, address.health.At(context_.watch));
-    survey_.in_doubt |= address.health.doubts_size() &&
+    survey_.in_doubt |= address.health.At(context_.watch) == Health::kOnlySmall &&
                         address.health.HasFailedFor(context_.watch, kDoubtIsReportedAfter) &&
                         (address.mate_has_route ? address.comparison : peer.comparison).is_losing();
   }

@@ -75,6 +75,13 @@ std::optional<Health> Comparison::WordOf(const Coverage& mate) const {
   return remembered_ ? listed : listed.value_or(Health::kSound);
 }
 
+void Comparison::Hear(const Coverage& mate) {
+  const std::optional<Health> word = WordOf(mate);
+  if (!word || !mate.testing) return;
+  last_word_ = word;
+  word_is_new_ = true;
+}
+
 Health Comparison::HealthOf(const Coverage& mate) const {
   if (const std::optional<Health> word = WordOf(mate)) return *word;
   if (!mate.failing.MayHave(KeyOf(Health::kOnlySmall))) return Health::kSound;
@@ -104,8 +111,9 @@ bool Comparison::IsDue(Health ours, const Coverage& mate, Duration since) const 
 void Comparison::OnRound(Health ours, const Coverage& mate) {
   rounds_failing_ = ours == Health::kSound ? 0 : std::min(rounds_failing_ + 1, kQuickRetries);
   if (ours == Health::kSound) rounds_worse_ = 0;
-  if (const std::optional<Health> word = WordOf(mate); word && mate.testing) {
-    const Health mates = *(last_word_ = word);
+  Hear(mate);
+  if (std::exchange(word_is_new_, false) && mate.testing) {
+    const Health mates = *last_word_;
     rounds_shared_ = worse_ && ours <= mates ? rounds_shared_ + 1 : 0;
     const bool stands = worse_ ? rounds_shared_ < kSharedRoundsThatAVerdictOutlasts : ours < mates;
     const int gain = ours > mates ? 1 : stands ? 0 : -kRoundsToVerdict / 3;

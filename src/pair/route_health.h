@@ -73,6 +73,9 @@ class Comparison {
   // if it says so.
   void SetRemembered(bool remembered) { remembered_ = remembered; }
 
+  // Between rounds too, because a long list covers the subject only now and then.
+  void Hear(const Coverage& mate);
+
   // Whether it is time to probe, if the last round was `since` ago.
   bool IsDue(Health ours, const Coverage& mate, Duration since) const;
   void OnRound(Health ours, const Coverage& mate);
@@ -102,6 +105,7 @@ class Comparison {
   uint32_t key_;
   bool remembered_ = false;
   std::optional<Health> last_word_;  // of the mate's
+  bool word_is_new_ = false;         // since the last round
   int rounds_shared_ = 0;            // since the verdict, in which the mate has failed too
   int rounds_failing_ = 0;
   int rounds_worse_ = 0;

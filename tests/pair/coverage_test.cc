@@ -155,6 +155,18 @@ TEST(Comparison, MorePeersAreDownThanAHeartbeatCanList) {
   for (int number = 0; number < 250; ++number) EXPECT_EQ(comparisons[number].worse(), number >= 200) << number;
 }
 
+TEST(Comparison, ListThatWasHeardBetweenTwoRoundsCounts) {
+  Comparison comparison(Comparison::Subject::kPeer, kPeerAddress);
+  Coverage covers{.testing = true, .listed = HealthList()}, covers_others = covers;
+  for (uint32_t key = 0; key < 65'536; ++key) covers_others.failing.Add(key);
+  for (uint32_t key = 0; key < 100; ++key) covers_others.listed->Add(key, Health::kSilent);
+  for (int round = 0; round < 10; ++round) {
+    comparison.Hear(covers);
+    comparison.OnRound(Health::kSilent, covers_others);
+  }
+  EXPECT_TRUE(comparison.worse());
+}
+
 TEST(Comparison, PeerThatHasLeftCountsOnlyIfTheMateSaysThatItIsAnswered) {
   Comparison ours(Comparison::Subject::kPeer, kPeerAddress), mates = ours;
   ours.SetRemembered(true);

@@ -11,7 +11,8 @@ It takes dozens of samples to set that right, and a young association has had fe
 Only a heartbeat with usrsctp's layout is treated so, and only while the dialled address is served.
 
 **Tests.** `RoundTripSamples.*` check the packets. With real peers, `cuts-twins` seed 1 had a worst stall of 8.3 s and lost 21 associations before. With the samples it had 1.3 s and lost one, whose peer had
-[not confirmed the survivor](bug-unconfirmed-survivor.md) because the standby's answer was lost. That is mended too.
+[not confirmed the survivor](bug-unconfirmed-survivor.md) because the standby's answer was lost. That is mended too, and seed 1 now passes.
+Seed 831 had no stall over 1.4 s, but lost four closing associations to other bugs.
 
 **Cost.** We cannot see the lost INITs, so every new association of usrsctp costs two full packets. It is a departure from RFC 9260, 8.3, which wants a heartbeat's bytes back unchanged, and it rests on that library's layout.
 The samples include the time that the heartbeat waited in the pair, and they leave the peer's estimate of the variance near zero.

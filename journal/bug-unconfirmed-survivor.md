@@ -18,6 +18,7 @@ Review: B71 (its second half), and what B64 leaves. Status: partly mended.
 **Still open: a peer that closes in that second.** The drill still failed with three seeds of four, as it did before. In the four aborts that we read, the peer's last heartbeat had come 59 ms or more before the standby served. Its process needs about 26 ms for that.
 Three of the peers were closing, and the fourth fits that. A closing usrsctp sends no more heartbeats, so it never confirms the address, and it [aborts after five times RTO.Max](bug-closes-that-meet-a-dead-path.md) whatever it is sent.
 A plain endpoint whose second address had been down would fare the same. The remedy is adoption, which `hitless init` chooses.
-`test_drill_passes[unconfirmed-survivor-2]` shows it, but only by chance, so it is not run.
+In `cuts-twins` seed 831, three of the four aborted closes were of peers whose heartbeats to the other address had all gone unanswered. The fourth ran out of its 0.6 s while it tried the dead address.
+`test_drill_passes[unconfirmed-survivor-2]` and `test_promises_are_kept[cuts-twins-831]` show it, but only by chance, so they are not run.
 
 **Considered, and not built.** A SHUTDOWN ACK unasked would end such a close. But we never hear the SHUTDOWN, so established peers would get it too, and may take it for a protocol violation.

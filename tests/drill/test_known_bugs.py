@@ -28,6 +28,7 @@ def test_drill_passes(workload, seed):
         known("load-costs-the-standby", "overload", 1),
         known("factory-timers-without-adoption", "factory-timers", 81407),
         known("trials-of-a-bad-port", "narrow-way", 1),
+        known("unconfirmed-survivor", "cuts-twins", 831),
         known("closes-that-meet-a-dead-path", "two-networks", 3103),
         known("closes-that-meet-a-dead-path", "holding", 3101),
     ],

@@ -83,6 +83,11 @@ model_test(catches_a_renewal_that_ends_failsafe_mode 4 0 0 RENEWAL_ENDS_FAILSAFE
 set_tests_properties(model.safe_through_renewals model.catches_a_renewal_that_ends_failsafe_mode
                      PROPERTIES ENVIRONMENT RENEWALS=1)
 
+model_test(safe_through_death_notices 4 1 0)
+model_test(catches_a_notice_that_is_never_renewed 3 1 0 NOTICE_IS_NEVER_RENEWED)
+set_tests_properties(model.safe_through_death_notices model.catches_a_notice_that_is_never_renewed
+                     PROPERTIES ENVIRONMENT "NOTICES=1;RENEWALS=1")
+
 model_test(safe_through_revocations 4 1 0)
 model_test(catches_output_before_an_erasure 3 1 0 OUTPUT_BEFORE_ERASURE)
 set_tests_properties(model.safe_through_revocations model.catches_output_before_an_erasure

@@ -49,6 +49,9 @@ Disk disk[2];
 byte failsafe_sent[2];
 byte reset_sent[2]; /* the revision that the sender still held when it found another store */
 byte reset_sender[2];
+/* So may a death notice. It names its sender, and the standby that its output waited for. */
+byte notice_from[2];
+byte notice_names[2];
 byte crashes;
 
 #define self node[me]
@@ -109,6 +112,23 @@ inline Level() {
 #define MayEnterFailsafe (NamesMeStandby && !self.unsettled)
 #endif
 
+/* A primary that dies while its output waits for the standby has revealed nothing that this lacks. Failsafe mode binds
+   the standby only towards that process, so it ends. */
+#ifdef DEFECT_NOTICE_IS_NEVER_RENEWED
+#define waited_for known.standby_incarnation
+#else
+#define waited_for (known.standby_incarnation == self.gated_on -> self.gated_on : NOBODY)
+#endif
+inline SendDeathNotice() {
+  if
+  :: NOTICES && self.role == PRIMARY -> notice_from[me] = self.incarnation; notice_names[me] = waited_for
+  :: else
+  fi
+}
+#define PrimaryHasDied (notice_from[1 - me] == known.primary_incarnation)
+#define MayLeaveFailsafe (self.failsafe_on && NamesMeStandby && PrimaryHasDied && \
+                          notice_names[1 - me] == self.incarnation)
+
 /* A WAL that is still filling can never be resumed from, so here it counts as none. */
 #define MayStartWal (self.role == PRIMARY && disk[me].wal != known.wal)
 inline StartWal() {
@@ -146,6 +166,7 @@ end:
   :: d_step { MayLevel -> Level() }
   :: d_step { MayGoAlone -> self.gated_on = NOBODY }
   :: d_step { MayEnterFailsafe -> self.failsafe_on = edition; failsafe_sent[me] = edition }
+  :: d_step { MayLeaveFailsafe -> self.failsafe_on = 0 }
   :: d_step { MayStartWal -> StartWal() }
   :: d_step { MayStopWal -> self.writing_wal = false }
   :: d_step { MayRevokeWal -> RevokeWal() }
@@ -169,7 +190,7 @@ end:
   :: d_step { MayFailHalfway -> FailHalfway(DEAF) }
   :: d_step { MayFailHalfway -> FailHalfway(MUTE) }
   :: d_step { MayHearArbiter -> self.witnessed = true }
-  :: d_step { crashes < CRASHES -> crashes++; Restart() }
+  :: d_step { crashes < CRASHES -> crashes++; SendDeathNotice(); Restart() }
   od
 }
 

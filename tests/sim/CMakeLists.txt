@@ -37,6 +37,8 @@ add_test(NAME sim.stops_without_losing_a_copy COMMAND hitless-sim --class stops 
          "event: saving" "event: stopping_as_primary" "stop: left as standby" "stop: left as catching-up")
 add_test(NAME sim.bears_a_bad_disk_without_the_arbiter COMMAND hitless-sim --class outage --seeds 150 --reach
          "disk: revoked WAL erased" "outage: WAL written again")
+add_test(NAME sim.survives_a_crash_in_failsafe_mode COMMAND hitless-sim --class failsafe --seeds 150 --reach
+         "event: failsafe_ended")
 add_test(NAME sim.replays_exactly COMMAND hitless-sim --seeds 30 --twice)
 foreach(defect sack-before-commit data-before-commit promotion-without-swap ungated-abort)
   add_test(NAME sim.catches_${defect} COMMAND hitless-sim --plant ${defect} --seeds 3000)

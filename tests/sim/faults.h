@@ -16,6 +16,9 @@ class Faults {
   // Takes the arbiter from a protected pair, and hampers the primary's disk meanwhile. It lets time pass, and requires
   // that the WAL comes back with the disk, unless another fault comes first.
   void HamperDiskInOutage();
+  // Takes the arbiter from a protected pair, and then the primary's process, which may just have gone on alone. The
+  // arbiter is mostly back first. It lets time pass.
+  void CrashInFailsafeMode();
   // Holds up the log, but not the heartbeats, and lets time pass until about when it flows again.
   void HoldUpLog();
   // Cuts some of one machine's four networks, each in one direction or both. Any 512 numbers in a row give every way

@@ -23,6 +23,7 @@ Gateway::Gateway(Machine& machine)
   run_.Trace(name_, "starts");
   node_ = std::make_unique<node::Node>(machine.config, static_cast<node::Environment&>(*this), machine.now());
   node_->SetVoucherKeys({sctp::Secret{1}});
+  death_notice_ = node_->DeathNotice();
   Recover();
   WakeSoon();
 }
@@ -48,7 +49,7 @@ void Gateway::Kill() {
   // The death watch may have been killed too.
   if (machine_.powered() && node_ && !last_heartbeats_.empty() && run_.dice.Percent(70)) {
     machine_.fence = kLongAgo;
-    for (const pair::Network network : pair::kNetworks) Transmit(network, node_->DeathNotice());
+    for (const pair::Network network : pair::kNetworks) Transmit(network, death_notice_);
   }
   for (const auto& [id, end] : streams_) machine_.powered() ? end->Close() : end->Vanish();
   streams_.clear();
@@ -311,6 +312,12 @@ void Gateway::SendPacket(const sctp::Datagram& datagram) {
   Do(Effect::kPacket, [this, route = datagram.route, packet = Copy(datagram.packet)] {
     machine_.around.segment.FromMachine(machine_, {route, packet});
   });
+}
+
+// It is no effect for a trap to count, but is held back with those before it.
+void Gateway::RenewDeathNotice() {
+  Action renew = [this, notice = node_->DeathNotice()] { death_notice_ = notice; };
+  holding_ ? held_.push_back(std::move(renew)) : renew();
 }
 
 void Gateway::SetFence(Instant deadline) {

@@ -81,6 +81,7 @@ class Gateway final : public Program, private node::Environment {
   void HoldAddresses(Side side, bool hold) override;
   void ProbeSegment() override;
   void SendHeartbeat(pair::Network network, ByteView heartbeat) override;
+  void RenewDeathNotice() override;
   ConnectionId OpenLink(pair::Network network) override;
   void Send(ConnectionId connection, ByteView bytes) override;
   size_t Backlog(ConnectionId connection) override;
@@ -101,6 +102,7 @@ class Gateway final : public Program, private node::Environment {
   SpoolThread spool_thread_;
   std::optional<Trap> trap_;
   std::map<pair::Network, Bytes> last_heartbeats_;
+  Bytes death_notice_;
   int loop_hold_ups_ = 0;
   bool holding_ = false;
   bool changed_role_ = false;       // in this turn

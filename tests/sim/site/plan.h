@@ -27,6 +27,7 @@ enum class Class : uint8_t {
   kTimers,    // drawn as kNoisy, kMultiple or kSpares, with timers from their whole legal range; only on request
   kStops,     // drawn as one of several others, with SIGTERM to either node or both among the faults; only on request
   kOutage,    // drawn as one of several others, with disks that fail while the arbiter is away; only on request
+  kFailsafe,  // drawn as kMultiple or kRaces, with a primary that crashes in failsafe mode; only on request
 };
 
 // All that a seed decides before its run begins.
@@ -62,6 +63,7 @@ struct Plan {
   bool medley = false;  // The kinds of fault are about equally likely.
   bool stops = false;
   bool outages = false;
+  bool crashes_in_failsafe_mode = false;
   std::optional<size_t> kinds_of_fault;  // at most
   std::optional<uint64_t> cuts;          // for Faults::CutAsNumbered
 };

@@ -157,6 +157,32 @@ TEST_F(RealUsrsctp, PeerThatHasNotReachedTheSurvivorIsGivenTimeTo) {
   EXPECT_EQ(received(), 2u);
 }
 
+// As Initiator::RepeatAborts sends it: with the T bit, and a tag of ours.
+TEST_F(RealUsrsctp, UnaskedAbortEndsOnlyTheAssociationInWhichThatTagWasOurs) {
+  std::vector<wire::VerificationTag> ours(2), theirs(2);
+  const auto note = [](std::vector<wire::VerificationTag>& tags, uint16_t port, const Bytes& packet) {
+    tags.at(port - kFirstPort) = wire::CommonHeader::Read(packet).tag;
+    return false;
+  };
+  loses_inbound = [&](const Bytes& packet) { return note(ours, wire::CommonHeader::Read(packet).source_port, packet); };
+  loses_outbound = [&](const Bytes& packet) {
+    return note(theirs, wire::CommonHeader::Read(packet).destination_port, packet);
+  };
+  AddPeer();
+  AddPeer();
+  Run(100ms);
+  const auto abort = [&](wire::VerificationTag tag) {
+    Bytes packet;
+    wire::BeginPacket(packet, {kServicePort, kFirstPort, tag}).PutChunk(kAbort, {}, wire::kTagReflected);
+    peers[0].Receive(wire::SealPacket(packet));
+  };
+  for (const wire::VerificationTag tag : {ours[1], theirs[1], theirs[0], {ours[0].value + 1}}) abort(tag);
+  EXPECT_EQ(open(), 2u);
+  abort(ours[0]);
+  EXPECT_FALSE(peers[0].is_open());
+  EXPECT_TRUE(peers[1].is_open());
+}
+
 // Its T5-shutdown-guard (RFC 9260, 9.2) runs out. No endpoint that needs longer to finish sending could do better.
 TEST_F(RealUsrsctp, ClosingPeerAbortsAfterFiveTimeoutsThoughItHearsFromUs) {
   RealPeer& peer = AddPeer();

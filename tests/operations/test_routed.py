@@ -81,6 +81,23 @@ def test_pair_is_not_protected_until_bfd_is_up(make_site):
     await_protection(site.a, site.b)
 
 
+def test_bfd_counts_on_each_of_two_networks_one_of_which_is_ipv6(make_site):
+    site = make_site(steering="adoption", peers=f"{ROUTED} --service fd09::1,fd09::2 --router fd00::9,fd00::9")
+    site.office.shell("ip address add fd00::9/64 dev switch nodad")
+    router = ROUTER
+    for number, gateway in enumerate((site.a, site.b), 1):
+        gateway.host.shell(f"ip address add fd00::{number}/64 dev eth0 nodad")
+        start_bird(gateway.host, gateway.config.parent)
+        router += f"protocol bgp {{ local as 65000; neighbor fd00::{number} as 65010; bfd; ipv6 {{ import all; export none; }}; }}\n"
+    (site.folder / "bird.conf").write_text(router)
+    start_bird(site.office, site.folder)
+    site.start()
+    site.office.shell("ip route add blackhole fd00::2")
+    eventually(lambda: site.a.status()["flaws"] == ["standby-bfd"])
+    site.office.shell("ip route delete blackhole fd00::2")
+    await_protection(site.a, site.b)
+
+
 # It opens a session with what stands for bird, runs its arguments, and says whether it can then still write.
 SQUATTER = """
 import select, socket, subprocess, sys, time

@@ -2,6 +2,11 @@
 
 namespace hitless::pair {
 
+void ArbiterMove::Recall(uint64_t store, bool elsewhere) {
+  recalled_ = store;
+  if (elsewhere) former_ = store;
+}
+
 // A former arbiter that is gone protects nobody, and may be the reason for the move.
 bool ArbiterMove::PollSwitch() {
   if (!offered_) return false;
@@ -10,6 +15,7 @@ bool ArbiterMove::PollSwitch() {
   const bool agreed =
       context_.mate.alive() && (context_.mate.node_status().other_store == offered_ || MateHasComeTo(*offered_));
   if (!stays && !agreed && arbiter.lost_for() < context_.config.knock_timeout()) return false;
+  if (!arbiter.record() && offered_ != recalled_) former_ = recalled_;
   moved_to_ = stays ? std::nullopt : offered_;
   moved_at_ = context_.watch.now();
   offered_.reset();
@@ -39,6 +45,13 @@ void ArbiterMove::Step() {
 bool ArbiterMove::HasShownRecord() const {
   const Arbiter& arbiter = context_.arbiter;
   return arbiter.record() && !arbiter.unconfirmed() && !arbiter.after_reset();
+}
+
+// A mate that has just started too may have had no answer from its own store yet.
+bool ArbiterMove::must_hear_mate() const {
+  const Arbiter& arbiter = context_.arbiter;
+  const bool has_told = arbiter.record() || context_.mate.node_status().reading.arbiter == arbiter.reading().arbiter;
+  return former_ && !(context_.mate.alive() && has_told);
 }
 
 bool ArbiterMove::settled() const { return HasShownRecord() && !offered_ && !moved_to_ && !former_; }

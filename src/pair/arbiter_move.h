@@ -16,8 +16,8 @@ class ArbiterMove {
   // The host can ask `store`, and does so once PollSwitch says.
   void Offer(uint64_t store) { offered_ = store; }
   bool PollSwitch();
-  // The last process on this machine found the record in `store`, at other endpoints than ours.
-  void OnRestartedAwayFrom(uint64_t store) { former_ = store; }
+  // The last process on this machine found the record in `store`: `elsewhere`, if at other endpoints than ours.
+  void Recall(uint64_t store, bool elsewhere);
   void Step();
 
   // For the heartbeat: the store that this node asks or is ready to, unless that is where the record is. Else zero.
@@ -25,8 +25,8 @@ class ArbiterMove {
   bool awaits_mate() const { return offered_.has_value(); }
   // Both nodes ask one store, for all that this one knows, and it has the record.
   bool settled() const;
-  // This node has started with another store, and knows nothing of its mate.
-  bool must_hear_mate() const { return former_ && !context_.mate.alive(); }
+  // This node has been given another store, and its mate may yet find the record in the former.
+  bool must_hear_mate() const;
   // While our store has been reset.
   bool MateMayAskAnother() const;
 
@@ -37,7 +37,8 @@ class ArbiterMove {
   const Context context_;
   std::optional<uint64_t> offered_;
   std::optional<uint64_t> moved_to_;  // It has yet to show the record.
-  std::optional<uint64_t> former_;
+  std::optional<uint64_t> recalled_;
+  std::optional<uint64_t> former_;  // That one, if we have left it before we knew the record.
   Instant moved_at_ = kLongAgo;
   Duration contradicted_for_{};  // The mate has been saying that its store is sound, while ours is reset.
   AwakeTime stepped_at_ = context_.watch.awake();

@@ -77,7 +77,7 @@ TEST_P(AnotherArbiter, ByARestartAndThenACutMakeNoSecondPrimary) {
 
 TEST_P(AnotherArbiter, ByARestartDuringACutMakesNoSecondPrimary) {
   RestartFirst();
-  first()->membership.arbiter_move().OnRestartedAwayFrom(world_.store.arbiter);
+  first()->membership.arbiter_move().Recall(world_.store.arbiter, true);
   CutAndExpectOnePrimary();
 }
 
@@ -85,7 +85,7 @@ TEST_P(AnotherArbiter, ByARestartOfBothGetsANewRecord) {
   RestartFirst();
   second() = std::make_unique<Machine>(world_, Other(GetParam()));
   second()->asks_other_store = true;
-  for (Machine* each : {a_.get(), b_.get()}) each->membership.arbiter_move().OnRestartedAwayFrom(world_.store.arbiter);
+  for (Machine* each : {a_.get(), b_.get()}) each->membership.arbiter_move().Recall(world_.store.arbiter, true);
   Run(3s);
   for (const Machine* each : {a_.get(), b_.get()}) {
     EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
@@ -102,6 +102,53 @@ TEST_F(Pair, LastWordOfAMateThatSendsFewHeartbeatsIsNoSignOfAnotherArbiter) {
   world_.store = {.arbiter = 2};
   Run(40s);
   EXPECT_EQ(RoleOf(b_), Role::kPrimary);
+}
+
+TEST_P(AnotherArbiter, ByAReloadOfANodeThatHasStartedDuringACutMakesNoSecondPrimary) {
+  a_->heard = b_->heard = false;
+  first() = std::make_unique<Machine>(world_, GetParam());
+  first()->heard = first()->reaches_arbiter = false;
+  first()->membership.arbiter_move().Recall(world_.store.arbiter, false);
+  Run(1s);
+  Reload(*first());
+  Run(1ms);
+  first()->reaches_arbiter = true;
+  CutAndExpectOnePrimary();
+}
+
+TEST_P(AnotherArbiter, ByARestartBesideAMateThatHasYetToReadTheFormerBeginsNothing) {
+  RestartFirst();
+  first()->membership.arbiter_move().Recall(world_.store.arbiter, true);
+  second() = std::make_unique<Machine>(world_, Other(GetParam()));
+  second()->reaches_arbiter = false;
+  Run(2s);
+  second()->reaches_arbiter = true;
+  Run(40s);
+  EXPECT_FALSE(Speaks(*a_) && Speaks(*b_));
+  EXPECT_FALSE(world_.other_store.record);
+  Reload(*second());
+  Run(5s);
+  for (const Machine* each : {a_.get(), b_.get()}) EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
+}
+
+TEST_P(AnotherArbiter, ThatIsWipedAfterTheMoveLeavesTheSurvivorItsColdStart) {
+  Reload(*first());
+  Reload(*second());
+  Run(2s);
+  world_.other_store = {.arbiter = 100};
+  first()->running = false;
+  Run(40s);
+  EXPECT_TRUE(Speaks(*second()));
+}
+
+TEST_P(AnotherArbiter, ThatIsTakenBackLeavesThePairProtected) {
+  Reload(*first());
+  Run(2s);
+  first()->membership.arbiter_move().Offer(world_.store.arbiter);
+  Run(1ms);
+  first()->asks_other_store = false;
+  Run(2s);
+  for (const Machine* each : {a_.get(), b_.get()}) EXPECT_EQ(each->membership.WhyOutOfSync(true), std::nullopt);
 }
 
 // journal/bug-two-arbiters.md

@@ -7,15 +7,15 @@ Review: B25, X7. Status: partly mended.
 **Cause.** The sidecar took what a request enclosed before it looked at the token, and dropped the newcomer when too many callers were silent. Only a running gateway guarded bird's port. The Unix socket never asked who was calling.
 
 **Fix.** The sidecar peeks at the token first, closes a stranger's connection under a timer whose signal ends any lingering, and drops the oldest silent caller of the user who has the most.
-A spare installs bird's rule, and so does `hitless bird --guard`, which the package runs before bird starts. The rule now also starves a session that was open before it. An `[[application]]` may name its `user`.
+A spare installs bird's rule, and so does `hitless bird --guard`, which the package runs before bird starts. The rule now also starves a session that was open before it. The Unix socket admits an `[[application]]`'s `user` as that application, root and the gateway's own user as any, and nobody else (X7). The documents no longer make the keys readable to the socket's group.
 
-**Test.** `tests/exec/test_strangers.py`, `test_no_local_user_reaches_bird_where_no_gateway_runs`, `ConnectionsTest.LocalUserIsOnlyTheApplicationThatNamesIt`. bird's drop-in has not been run under systemd.
+**Test.** `tests/exec/test_strangers.py`, `test_no_local_user_reaches_bird_where_no_gateway_runs`, `ConnectionsTest.LocalUser*`. bird's drop-in has not been run under systemd.
 
-**Cost.** Two more system calls for each request to the sidecar. One new key and one new option. Without `user`, the socket's group is trusted as before. A machine that is only a spare has no file for the drop-in to read, and is guarded from when `hitless spare` starts.
+**Cost.** Two more system calls for each request to the sidecar. One new key and one new option. An application that came in by the socket's group now needs `user`. A machine that is only a spare has no file for the drop-in to read, and is guarded from when `hitless spare` starts.
 
 **Not taken.** A socket in a private folder is out of reach of a program that has changed its root, and an inherited one is closed by most daemons.
 
-**Still open.** Unless the operator sets `user`, whoever may open the Unix socket attaches as any application (X7): `ConnectionsTest.KnownBugLocalUserCannotChooseItsApplicationByDefault`. Nothing else tells the gateway which user is which.
+**Still open.** A flood delays the sidecar's calls: see below.
 
 Attacked: the same lingering socket [hung the gateway](bug-enclosed-socket-hangs-the-gateway.md), which is mended. And three processes of `nobody` that flooded the sidecar's address made no call fail, but each took up to 0.55 s, because it queues behind theirs.
 That is mended: the library first tries a socket that is in no folder, by way of the sidecar's `/proc/PID/fd`, which only its own user can follow. A program that has changed its user or its root still queues with the strangers.

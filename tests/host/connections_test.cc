@@ -325,10 +325,10 @@ TEST_F(ConnectionsTest, LocalApplicationsEnclosedFileIsNeverClosedByTheLoop) {
   EXPECT_EQ(lock.l_type, F_WRLCK);
 }
 
-TEST_F(ConnectionsTest, KnownBugLocalUserCannotChooseItsApplicationByDefault) {
+TEST_F(ConnectionsTest, LocalUserCannotChooseItsApplicationByDefault) {
   Config config = ConfigOf(Side::kA);
   config.applications = {{.name = "echo"}, {.name = "other"}};
-  EXPECT_NE(Credentials::Of(config).value()->IdentityOf(geteuid() + 1), "");  // which is any application
+  EXPECT_EQ(Credentials::Of(config).value()->IdentityOf(geteuid() + 1), std::nullopt);
 }
 
 TEST_F(ConnectionsTest, ApplicationIsKnownByItsOwnKeyAndNoOther) {

@@ -45,7 +45,7 @@ Credentials::Proof Credentials::ProofOf(const TlsSession& session) const {
 // Root and our own user can read every key anyway.
 std::optional<std::string> Credentials::IdentityOf(uid_t user) const {
   if (const auto found = users_.find(user); found != users_.end()) return found->second;
-  return users_.empty() || user == 0 || user == geteuid() ? std::optional("") : std::optional<std::string>();
+  return user == 0 || user == geteuid() ? std::optional("") : std::optional<std::string>();
 }
 
 bool Credentials::Admits(const std::string& identity, const Proof& proof) const {

@@ -49,13 +49,38 @@ class AdminTest : public LoopbackPair {
 
 TEST_F(AdminTest, QueriesNeedNoKey) { EXPECT_EQ(Remote(Key{{1}}).Query("/echo?word=hi").value(), "hi"); }
 
-TEST_F(AdminTest, KnownBugPeerOnASharedInterfaceCannotReadTheStatus) {
+TEST_F(AdminTest, PeerOnASharedInterfaceCannotReadTheStatus) {
   Config config = ConfigOf(Side::kB);
   config.node.sctp.peers = {{.name = "switch", .addresses = {*IpNetwork::Parse("127.0.0.1")}}};
   AdminServer server(config.key, log_);
   server.AddQuery("/status", [](const AdminRequest&) { return AdminReply{}; });
   ASSERT_EQ(server.Start(config), absl::OkStatus());
   EXPECT_FALSE(AdminClient::Remote(config, config.self()).Query("/status").ok());
+}
+
+TEST_F(AdminTest, MonitorsAloneReadOnceTheyAreNamedThoughOneIsAPeer) {
+  const auto is_answered = [&](const Config& reloaded) {
+    server_.SetReaders(reloaded);
+    return Remote(config_.key).Query("/echo?word=hi").ok();
+  };
+  const IpNetwork caller = *IpNetwork::Parse("127.0.0.1");
+  Config config = config_;
+  config.node.sctp.listeners = {{.allow = {*IpNetwork::Parse("127.0.0.0/8")}}};
+  EXPECT_TRUE(is_answered(config));
+  config.node.sctp.dials = {{.addresses = {caller.address}}};
+  EXPECT_FALSE(is_answered(config));
+  config.monitors = {caller};
+  EXPECT_TRUE(is_answered(config));
+  config = config_;
+  config.monitors = {*IpNetwork::Parse("203.0.113.0/24")};
+  EXPECT_FALSE(is_answered(config));
+  EXPECT_TRUE(Readers(config).Include(config.mate().management, /*may_be_peer=*/true));
+}
+
+TEST_F(AdminTest, KnownBugPeerThatNoSettingNamesCannotReadTheStatusOnASharedInterface) {
+  Config config = config_;
+  config.node.sctp.listeners = {{.port = 2905}};
+  EXPECT_FALSE(Readers(config).Include(*IpAddress::Parse("192.0.2.100"), /*may_be_peer=*/true));
 }
 
 TEST_F(AdminTest, CommandsRunOnlyWithThePairsKey) {

@@ -51,25 +51,25 @@ void PeersSide::Prepare(int listener) {
   SetOption(listener, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
 }
 
-bool PeersSide::Contains(int connection) {
+PeersSide::Facing PeersSide::WayOf(int connection) {
   if (const Instant now = Now(); now - asked_at_ > kVerdictLife) {
     asked_at_ = now;
     verdicts_.clear();
   }
   const auto [verdict, unknown] = verdicts_.try_emplace(ArrivalInterface(connection));
-  if (unknown) verdict->second = FacesOnlyPeers(verdict->first);
+  if (unknown) verdict->second = Judge(verdict->first);
   return verdict->second;
 }
 
-// Where one interface serves both, nothing tells a peer from an operator.
-bool PeersSide::FacesOnlyPeers(unsigned interface) const {
+PeersSide::Facing PeersSide::Judge(unsigned interface) const {
   char name[IF_NAMESIZE];
-  if (!if_indextoname(interface, name) || std::string_view(name) == "lo") return false;
+  if (!if_indextoname(interface, name) || std::string_view(name) == "lo") return Facing::kBoth;
   const std::vector<IpAddress> addresses = AddressesOn(name);
   const auto has = [&](const IpAddress& address) { return absl::c_linear_search(addresses, address); };
   const bool serves = absl::c_linear_search(self_.interfaces, name) ||
                       absl::c_any_of(self_.service, [&](const IpNetwork& service) { return has(service.address); });
-  return serves && !has(self_.management);
+  if (!serves) return Facing::kOperators;
+  return has(self_.management) ? Facing::kBoth : Facing::kPeers;
 }
 
 }  // namespace hitless::host

@@ -10,17 +10,20 @@ namespace hitless::host {
 // interface, so a peer that routes through a service address reaches the management address too. For one thread.
 class PeersSide {
  public:
+  enum class Facing : uint8_t { kOperators, kPeers, kBoth };
+
   explicit PeersSide(const Machine& self) : self_(self) {}
 
   // Before it listens, so that its connections note where they came in.
   static void Prepare(int listener);
-  bool Contains(int connection);
+  Facing WayOf(int connection);
+  bool Contains(int connection) { return WayOf(connection) == Facing::kPeers; }
 
  private:
-  bool FacesOnlyPeers(unsigned interface) const;
+  Facing Judge(unsigned interface) const;
 
   const Machine self_;
-  std::map<unsigned, bool> verdicts_;  // by interface index; asking the kernel takes the lock that a takeover needs
+  std::map<unsigned, Facing> verdicts_;  // by interface index; asking the kernel takes the lock that a takeover needs
   Instant asked_at_ = kLongAgo;
 };
 

@@ -114,7 +114,21 @@ void AdminServer::AddCommand(const std::string& path, Handler handler) {
   router_->Post(path, serve);
 }
 
+void AdminServer::SetReaders(const Config& config) {
+  Readers readers(config);
+  const std::lock_guard lock(readers_mutex_);
+  readers_ = std::move(readers);
+}
+
+bool AdminServer::IsReader(int connection, bool may_be_peer) {
+  SocketAddress caller;
+  if (socklen_t size = sizeof caller; getpeername(connection, caller.raw(), &size) != 0) return false;
+  const std::lock_guard lock(readers_mutex_);
+  return readers_->Include(caller.address(), may_be_peer);
+}
+
 absl::Status AdminServer::Start(const Config& config) {
+  SetReaders(config);
   challenger_.SetName(AddresseeName(config, config.self()));
   absl::StatusOr<FileDescriptor> local = ListenAt(config.admin_socket());
   if (!local.ok()) return local.status();
@@ -122,9 +136,11 @@ absl::Status AdminServer::Start(const Config& config) {
   if (!remote.ok()) return remote.status();
 
   const auto from_elsewhere = [this, peers_side = PeersSide(config.self())](int connection) mutable {
-    if (!peers_side.Contains(connection)) return true;
+    using enum PeersSide::Facing;
+    const PeersSide::Facing way = peers_side.WayOf(connection);
+    if (way != kPeers && IsReader(connection, /*may_be_peer=*/way == kBoth)) return true;
     log_.Write(Severity::kWarning, "admin_refused",
-               "Hung up on a connection to the admin port from the peers' network.");
+               "Hung up on a connection to the admin port from a peer, the peers' network, or none of `monitors`.");
     return false;
   };
   const auto respond = std::bind_front(&Router::Respond, router_.get());

@@ -5,6 +5,7 @@
 
 #include "base/event_log.h"
 #include "host/admin/challenge.h"
+#include "host/admin/readers.h"
 
 namespace hitless::host {
 
@@ -33,16 +34,21 @@ class AdminServer {
   AdminServer(const Key& pair_key, EventLog& log);
   ~AdminServer();
 
-  void AddQuery(const std::string& path, Handler handler);    // GET, for anyone
+  void AddQuery(const std::string& path, Handler handler);    // GET, for any of the Readers
   void AddCommand(const std::string& path, Handler handler);  // POST, signed; see challenge.h
   void SetKeys(std::vector<Key> accepted) { challenger_.SetKeys(std::move(accepted)); }  // for any thread
+  void SetReaders(const Config& config);                                                 // for any thread
   // After the routes have been added. The run_dir must be ours.
   absl::Status Start(const Config& config);
 
  private:
   class Router;
 
+  bool IsReader(int connection, bool may_be_peer);
+
   Challenger challenger_;
+  std::mutex readers_mutex_;
+  std::optional<Readers> readers_;
   EventLog& log_;
   std::unique_ptr<Router> router_;
   std::unique_ptr<Callers> local_;

@@ -45,6 +45,7 @@ void ReadProcess(Section& file, Config& config) {
   file.ReadChoice("log_format", config.log_format, {"text", "json"});
   file.ReadChoice("log_level", config.log_level, {kLogLevelNames[0], kLogLevelNames[1], kLogLevelNames[2]});
   file.Read("on_role_change", config.on_role_change);
+  file.Read("monitors", config.monitors);
 }
 
 void ReadServiceAddresses(Section& section, Machine& machine) {

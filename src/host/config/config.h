@@ -106,6 +106,7 @@ struct Config {
   LogFormat log_format = LogFormat::kText;
   Severity log_level = Severity::kInfo;
   std::vector<std::string> on_role_change;  // a command
+  std::vector<IpNetwork> monitors;          // if any, who alone may use the admin port besides the two machines
 
   std::vector<Machine> machines;  // by Side; a single gateway has one
   Ports ports;

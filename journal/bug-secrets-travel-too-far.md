@@ -1,12 +1,17 @@
-# The arbiter gets the pair's key, and etcd's password may travel in clear
+# The arbiter got the pair's key, and etcd's password travelled in clear
 
-Review: B28. Status: open.
+Review: B28. Status: partly mended.
 
-**How it showed.** By reading. `hitless init` gives the embedded arbiter the pair's own key, which admits a follower. And an `http://` endpoint of etcd is accepted together with a password.
+**How it showed.** By reading. `hitless init` gave the embedded arbiter the pair's own key, which admits a follower. And an `http://` endpoint of etcd was accepted together with a password.
 
-**Cause.** The arbiter derives its key from the pair's by itself. The check of the endpoints asks for TLS only if a certificate is named.
+**Cause.** The arbiter derived its key from the pair's by itself. The check of the endpoints asked for TLS only if a certificate was named.
 
-**Test.** `test_init_gives_the_arbiter_no_key_that_admits_a_follower` and `Etcd.KnownBugPasswordIsNeverSentInClear`, both expected to fail.
+**Fix.** `init` and `hitless arbiter-key` write the derived key alone, in a marked file. The key on the wire is the same, so gateways of 1.0.0 are served, and the arbiter still reads the old form.
+`init` and `fleet` send no password off the machine without TLS unless given `--etcd-in-clear`. `reload` refuses to begin doing so, and `doctor` warns of a pair that does.
 
-**Not taken.** A derived key needs a second form of key file, which a running arbiter would misread, and a command that makes one when the key is changed.
-To refuse `http://` would stop every pair that followed deployment.md from starting after its upgrade.
+**Test.** `test_init_gives_the_arbiter_no_key_that_admits_a_follower`, `test_init_and_fleet_send_no_password_in_clear_unasked`, `Etcd.PasswordIsNeverSentInClearUnasked`.
+
+**Cost.** An arbiter of 1.0.0 misreads the new file and answers nobody, so upgrade it first. Scripts that use `init` or `fleet` with a bare etcd need the option.
+
+**Still open.** A gateway still starts from a file with `http://` and a password: `test_a_file_that_would_send_the_password_in_clear_is_refused`. That is the file of every pair that followed deployment.md under 1.0.0.
+Its etcd has no TLS and takes no other login, so the upgraded gateway must either send the password or not start, which would break the rolling upgrade.

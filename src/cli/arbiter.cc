@@ -11,8 +11,8 @@ namespace hitless::cli {
 namespace {
 
 absl::Status ReadKey(const std::filesystem::path& file, Bytes& into) {
-  const absl::StatusOr<host::Key> key = host::Key::Read(file);
-  if (key.ok()) into = host::ArbiterKey(*key);
+  const absl::StatusOr<Bytes> key = host::ReadArbiterKey(file);
+  if (key.ok()) into = *key;
   return key.status();
 }
 
@@ -37,6 +37,13 @@ void PrintSwap(const std::string& line) {
 }
 
 }  // namespace
+
+Outcome PrintArbiterKey(const std::filesystem::path& pair_key_file) {
+  const absl::StatusOr<host::Key> key = host::Key::Read(pair_key_file);
+  if (!key.ok()) return key.status();
+  fmt::print("{}", host::ArbiterKeyText(*key));
+  return Exit::kDone;
+}
 
 Outcome Arbiter(const ArbiterOptions& options) {
   std::signal(SIGHUP, SIG_IGN);

@@ -92,6 +92,7 @@ struct InitOptions {
   std::string embedded;
   std::vector<std::string> etcd;
   std::string etcd_ca_file;
+  bool etcd_in_clear = false;
   std::string application = "echo";
   uint16_t port = 2905;
   std::string transport = "ip";
@@ -113,6 +114,7 @@ struct ArbiterOptions {
   bool new_identity = false;
 };
 Outcome Arbiter(const ArbiterOptions& options);
+Outcome PrintArbiterKey(const std::filesystem::path& pair_key_file);
 
 struct FleetOptions {
   host::ArbiterConfig etcd;

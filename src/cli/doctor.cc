@@ -144,6 +144,9 @@ class Examination {
   }
 
   void CheckArbiter() {
+    if (host::arbiter::ExposesPassword(host::ArbiterPart(config_))) {
+      Note("arbiter", Verdict::kWarning, "etcd's password travels in clear; give etcd TLS, and reload with https://");
+    }
     std::vector<std::pair<std::string, absl::StatusOr<Duration>>> answers;
     for (const std::string& endpoint : config_.arbiter.endpoints) answers.emplace_back(endpoint, TimeRead(endpoint));
     const bool any = std::any_of(answers.begin(), answers.end(), [](const auto& each) { return each.second.ok(); });

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "host/arbiter/etcd_store.h"
+#include "host/config/parts.h"
 #include "host/system/errors.h"
 #include "host/system/secure_random.h"
 
@@ -98,9 +99,7 @@ Files FilesFor(const InitOptions& options) {
   Files shared = {{"pair.key", NewSecret()},
                   {options.application + ".key", "pair " + options.pair + "\n" + NewSecret()}};
   Files files = {{"application/" + options.application + ".key", shared[options.application + ".key"]}};
-  if (options.etcd.empty()) {
-    files["arbiter/" + options.pair + ".key"] = shared["pair.key"];
-  } else {
+  if (!options.etcd.empty()) {
     files["arbiter/etcd.password"] = shared["etcd.password"] = NewSecret();
     files["arbiter/add-user.sh"] = EtcdUserScript(options.pair);
     if (!options.etcd_ca_file.empty()) std::getline(std::ifstream(options.etcd_ca_file), shared["etcd-ca.pem"], '\0');
@@ -124,13 +123,18 @@ absl::Status WriteFiles(const fs::path& folder, const Files& files) {
 
 // The files are then read as the gateways would read them, which is the one test of what was given. Those that follow
 // from them are added.
-absl::Status WriteAndCheck(const fs::path& folder, Files& files) {
+absl::Status WriteAndCheck(const InitOptions& options, const fs::path& folder, Files& files) {
   if (absl::Status status = WriteFiles(folder, files); !status.ok()) return status;
   for (const fs::path node : kNodes) {
     const absl::StatusOr<host::Config> config = host::LoadConfig(folder / node / "hitless.toml");
     if (!config.ok()) {
       return absl::InvalidArgumentError("Those options do not make a valid pair:\n" +
                                         std::string(config.status().message()));
+    }
+    if (options.etcd.empty()) files["arbiter/" + options.pair + ".key"] = host::ArbiterKeyText(config->key);
+    if (!options.etcd_in_clear && host::arbiter::ExposesPassword(host::ArbiterPart(*config))) {
+      return absl::InvalidArgumentError(
+          "the pair's password would travel to etcd in clear; use https:// and --etcd-ca-file, or say --etcd-in-clear");
     }
     if (config->bgp) files[node / "bird.conf"] = BirdConfiguration({&*config, 1}, config->self().management);
   }
@@ -174,7 +178,7 @@ Outcome Init(const InitOptions& options, Format format) {
   // Never into an old folder: new keys over old ones would split a running pair.
   if (mkdir(folder.c_str(), 0700) != 0) return host::SystemError("make the new folder " + folder + " (see --out)");
   Files files = FilesFor(options);
-  if (absl::Status status = WriteAndCheck(folder, files); !status.ok()) {
+  if (absl::Status status = WriteAndCheck(options, folder, files); !status.ok()) {
     std::error_code ignored;
     fs::remove_all(folder, ignored);
     return status;

@@ -177,6 +177,7 @@ class CommandLine {
     Option(init, "--port", "PORT", init_.port, "The SCTP port to listen on")->capture_default_str();
     Option(init, "--transport", "udp|ip", init_.transport, "What SCTP runs over")->capture_default_str();
     Option(init, "--etcd-ca-file", "PEM", init_.etcd_ca_file, "What vouches for etcd")->check(CLI::ExistingFile);
+    init->add_flag("--etcd-in-clear", init_.etcd_in_clear, "Let the password cross the network without TLS");
     Option(init, "-o,--out", "DIR", init_.folder, "A new folder; by default, the pair's name");
     CLI::App* arbiter = init->add_option_group("Arbiter")->require_option(1);
     Option(arbiter, "--arbiter", "ADDRESS:PORT", init_.embedded, "Where `hitless arbiter` will listen");
@@ -205,6 +206,10 @@ class CommandLine {
     arbiter->add_flag("--new-identity", arbiter_.new_identity,
                       "Give this once, after restoring the folder from a copy");
     arbiter->callback([this] { outcome_ = Arbiter(arbiter_); });
+
+    CLI::App* key = app_.add_subcommand("arbiter-key", "Print the embedded arbiter's key file for a pair's key.");
+    Option(key, "--key-file", "FILE", arbiter_.key_file, "The pair's key")->required();
+    key->callback([this] { outcome_ = PrintArbiterKey(arbiter_.key_file); });
   }
 
   void AddSpares() {
@@ -322,6 +327,7 @@ class CommandLine {
     Option(command, "--private-key-file", "PEM", etcd.certificates.private_key_file, "Its key");
     Option(command, "--user", "NAME", etcd.user, "Someone who may read /hitless/pairs/ and /hitless/spares/");
     Option(command, "--password-file", "FILE", etcd.password_file, "Their password")->check(CLI::ExistingFile);
+    command->add_flag("--etcd-in-clear", etcd.password_may_be_clear, "Let it cross the network without TLS");
     Option(command, "--pairs", "PATTERN", fleet_.pairs, "Only pairs whose names match")->capture_default_str();
     return WithJson(command);
   }

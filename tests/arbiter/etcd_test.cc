@@ -65,8 +65,12 @@ TEST(Etcd, ConnectionThatOpenedAfterTheGivenTimeIsRefusedUnused) {
   EXPECT_EQ(Must(post("/v3/kv/range", std::nullopt)).body.find("kvs"), std::string::npos);
 }
 
-TEST(Etcd, KnownBugPasswordIsNeverSentInClear) {
+TEST(Etcd, PasswordIsNeverSentInClearUnasked) {
   EXPECT_FALSE(EtcdCluster::Check({.endpoints = {"http://one"}, .user = "pair", .password = "secret"}).ok());
+  for (const char* disguised : {"http://127.0.0.1.example", "http://127.0.0.1:2379@one", "http://localhost.example"}) {
+    EXPECT_TRUE(ExposesPassword({.endpoints = {"https://one", disguised}, .user = "pair"})) << disguised;
+  }
+  EXPECT_FALSE(ExposesPassword({.endpoints = {"https://one", "http://127.0.0.1:2379"}, .user = "pair"}));
 }
 
 TEST(Etcd, SilenceDrawsInOnlyAMajorityAtFirst) {

@@ -66,6 +66,7 @@ class SparedFleet:
             *addresses,
             "--etcd",
             ETCD,
+            "--etcd-in-clear",
             "--interface",
             "eth0",
             "--steering",
@@ -94,7 +95,7 @@ class SparedFleet:
         host.start("hitless", "spare", "--name", name, self.folder / name / "pairs")
 
     def ask(self, *arguments):
-        login = ("--endpoints", ETCD, "--user", "root", "--password-file", "root.password")
+        login = ("--endpoints", ETCD, "--user", "root", "--password-file", "root.password", "--etcd-in-clear")
         return self.office.ask("fleet", "status", *arguments, *login, expect=None)
 
     def spare_states(self):

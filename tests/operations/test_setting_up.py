@@ -38,11 +38,32 @@ def test_init_chooses_adoption_or_else_warns_of_the_stall(site):
     assert init("bare") == (False, True)
 
 
-@pytest.mark.xfail(reason="the arbiter reads only the pair's own key, and derives its key from that")
 def test_init_gives_the_arbiter_no_key_that_admits_a_follower(make_site):
-    folder = make_site().folder / "site"
+    site = make_site()
+    folder = site.folder / "site"
     (arbiters,) = (folder / "arbiter").glob("*.key")
-    assert arbiters.read_text() != (folder / "a/pair.key").read_text()
+    assert (folder / "a/pair.key").read_text().strip() not in arbiters.read_text()
+    assert site.office.run("hitless", "arbiter-key", "--key-file", "site/a/pair.key").stdout == arbiters.read_text()
+
+
+def _init_with_bare_etcd(site, *options, expect):
+    addresses = ("--service", "10.1.0.1,10.1.0.2", "--link", "10.2.0.1,10.2.0.2", "--management", "10.3.0.1,10.3.0.2")
+    return site.office.ask("init", "bare", *addresses, "--etcd", "http://10.3.0.9:2379", *options, expect=expect)
+
+
+def test_init_and_fleet_send_no_password_in_clear_unasked(make_site):
+    site = make_site()
+    assert "in clear" in _init_with_bare_etcd(site, expect=2)["error"]
+    login = ("--endpoints", "http://10.3.0.9:2379", "--user", "root", "--password-file", "site/a/echo.key")
+    assert "in clear" in site.office.ask("fleet", "status", *login, expect=2)["error"]
+    _init_with_bare_etcd(site, "--etcd-in-clear", expect=0)
+
+
+@pytest.mark.xfail(strict=True, reason="the same file worked with 1.0.0, and a rolling upgrade needs it to go on")
+def test_a_file_that_would_send_the_password_in_clear_is_refused(make_site):
+    site = make_site()
+    _init_with_bare_etcd(site, "--etcd-in-clear", expect=0)
+    assert site.office.run("hitless", "check", "--config", "bare/a/hitless.toml").returncode != 0
 
 
 def test_doctor_and_the_verdict_name_rules_that_the_gateway_cannot_put_back(site):

@@ -358,12 +358,13 @@ class Site:
             sh(f"sync -f {self.dir}/disk-{name}")
 
     def configure(self):
-        arbiter = "--etcd http://10.3.0.9:2379" if self.s.etcd else "--arbiter 10.3.0.9:7413"
+        arbiter = "--etcd http://127.0.0.1:2379" if self.s.etcd else "--arbiter 10.3.0.9:7413"
         second = "--service 10.4.0.1/16,10.4.0.2/16 --interface second0" * self.s.two_networks
         sh(
             f"""{self.hitless("a")} init site --out {self.dir}/config --service 10.1.0.1/16,10.1.0.2/16 --interface peers0 {second} {arbiter} \
             --steering {self.s.steering} --link 10.2.0.1,10.2.0.2 --management 10.3.0.1,10.3.0.2 --application check \
             --transport {self.s.transport} {"--spares link0,mgmt0" * self.s.spare}
+            sed -i s,http://127.0.0.1,http://10.3.0.9, {self.dir}/config/?/hitless.toml
             cp -r {self.dir}/config/a {self.dir}/config/c"""
         )
         for node in self.boots:

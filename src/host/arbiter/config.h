@@ -34,9 +34,13 @@ struct Config {
   std::string private_key_file;
   std::string user;
   std::string password;
+  bool password_may_be_clear = false;
 
   // etcd only: how long one member may be silent before the next is asked as well, if longer than the least.
   Duration timeout = 0s;
 };
+
+// Whether etcd's password would leave this machine without TLS.
+bool ExposesPassword(const Config& config);
 
 }  // namespace hitless::host::arbiter

@@ -55,6 +55,9 @@ absl::Status EtcdCluster::Check(const Config& config) {
       return absl::InvalidArgumentError(fmt::format("write etcd's endpoint \"{}\" as https://host:port", url));
     }
   }
+  if (ExposesPassword(config) && !config.password_may_be_clear) {
+    return absl::InvalidArgumentError("the password would travel in clear; use https://, or say --etcd-in-clear");
+  }
   for (const std::string& file : {config.ca_file, config.certificate_file, config.private_key_file}) {
     if (!file.empty() && access(file.c_str(), R_OK) != 0) return SystemError("read " + file);
   }

@@ -183,6 +183,7 @@ void ReadArbiter(Section& section, ArbiterConfig& arbiter, pair::Config& pair) {
   ReadCertificates(section, arbiter.certificates);
   if (section.Read("user", arbiter.user)) section.Require("password_file", R"("etcd.password")");
   ReadReadable(section, "password_file", arbiter.password_file);
+  arbiter.password_may_be_clear = true;  // A file that worked with 1.0.0 must go on working. `init` asks first.
   ReadTimers(section, "arbiter", pair);
 }
 

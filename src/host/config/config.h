@@ -47,6 +47,7 @@ struct ArbiterConfig {
   Certificates certificates;
   std::string user;
   std::filesystem::path password_file;
+  bool password_may_be_clear = false;
 
   friend bool operator==(const ArbiterConfig&, const ArbiterConfig&) = default;
 };

@@ -1,5 +1,9 @@
 #include "host/config/parts.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
 #include <fstream>
 
 #include "host/system/socket.h"
@@ -10,6 +14,7 @@ namespace {
 // When a site fails, etcd is slow from everyone's swaps, and asking a second member makes it slower. A pair that is in
 // no hurry to suspect its mate can afford to wait for the first.
 constexpr int kSuspicionPerMaxTimeout = 4;
+constexpr std::string_view kArbiterKeyMark = "hitless-arbiter-key";
 
 }  // namespace
 
@@ -22,6 +27,7 @@ arbiter::Config ArbiterPart(const Config& config) {
                           .certificate_file = arbiter.certificates.certificate_file,
                           .private_key_file = arbiter.certificates.private_key_file,
                           .user = arbiter.user,
+                          .password_may_be_clear = arbiter.password_may_be_clear,
                           .timeout = config.node.pair.suspect_after / kSuspicionPerMaxTimeout};
   for (size_t side = 0; side < config.machines.size(); ++side) {
     const Machine& machine = config.machines[side];
@@ -48,6 +54,24 @@ kernel::Config KernelPart(const Config& config) {
 Bytes ArbiterKey(const Key& pair_key) {
   const Key key = pair_key.Derive("arbiter");
   return {key.bytes.begin(), key.bytes.end()};
+}
+
+std::string ArbiterKeyText(const Key& pair_key) {
+  return fmt::format("{} {:02x}\n", kArbiterKeyMark, fmt::join(ArbiterKey(pair_key), ""));
+}
+
+absl::StatusOr<Bytes> ReadArbiterKey(const std::filesystem::path& file) {
+  std::string mark, digits;
+  std::ifstream(file) >> mark >> digits;
+  if (mark != kArbiterKeyMark) {
+    const absl::StatusOr<Key> pair_key = Key::Read(file);
+    return pair_key.ok() ? absl::StatusOr<Bytes>(ArbiterKey(*pair_key)) : pair_key.status();
+  }
+  if (digits.size() != 2 * sizeof(Key::bytes) || !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return absl::InvalidArgumentError(file.string() + " is damaged; write it again with `hitless arbiter-key`");
+  }
+  const std::string key = absl::HexStringToBytes(digits);
+  return Bytes(key.begin(), key.end());
 }
 
 }  // namespace hitless::host

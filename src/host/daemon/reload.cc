@@ -63,6 +63,10 @@ absl::StatusOr<std::vector<std::string>> Reload(Daemon& daemon) {
         fmt::join(fixed, ", ")));
   }
 
+  if (arbiter::ExposesPassword(ArbiterPart(*loaded)) && !arbiter::ExposesPassword(ArbiterPart(*running))) {
+    return absl::FailedPreconditionError("nothing was changed, because etcd's password would then travel in clear");
+  }
+
   if (!KeysKeepThePairTogether(*loaded, changed)) {
     return absl::FailedPreconditionError(
         "nothing was changed, because those keys would split the pair. Take each step on both machines before the "

@@ -40,6 +40,17 @@ bool QuotesInit(ByteView packet, VerificationTag initiate_tag) {
 
 }  // namespace
 
+// A handshake keeps nothing but facts and its own association's state, so a bug in it need cost no other.
+auto Dispatcher::Contain(const Incoming& incoming, auto&& handshake) -> decltype(handshake()) {
+  try {
+    const AssertionsThrow scope(context_.config.contains_faults);
+    return handshake();
+  } catch (const BrokenInvariant& fault) {
+    association_table_.OnHandshakeFault(incoming, fault);
+    return {};
+  }
+}
+
 void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   ++context_.counters.packets_received;
   context_.work += work::kPacket + work::kByte * datagram.packet.size();
@@ -56,7 +67,7 @@ void Dispatcher::OnPacket(const Datagram& datagram, Arrival arrival) {
   const ChunkType first = incoming.chunks.front().type();
   if (first == ChunkType::kInit || first == ChunkType::kCookieEcho) context_.work += work::kSignature;
   if (first == ChunkType::kInit) {
-    const Tcb* const closing = acceptor_.OnInit(incoming);
+    const Tcb* const closing = Contain(incoming, [&] { return acceptor_.OnInit(incoming); });
     if (closing && !incoming.replayed()) early_inits_.Keep(closing->id, datagram, context_.now);
     return;
   }
@@ -86,7 +97,7 @@ void Dispatcher::RetryEarlyInits() {
 void Dispatcher::Dispatch(Incoming& incoming) {
   const ChunkType first = incoming.chunks.front().type();
   if (first == ChunkType::kCookieEcho) {
-    const Tcb* const tcb = acceptor_.OnCookieEcho(incoming);
+    const Tcb* const tcb = Contain(incoming, [&] { return acceptor_.OnCookieEcho(incoming); });
     incoming.chunks = incoming.chunks.without_front();
     if (tcb) Deliver(*tcb, incoming);
     return;
@@ -98,7 +109,8 @@ void Dispatcher::Dispatch(Incoming& incoming) {
   if (tcb->is_up()) return Deliver(*tcb, incoming);
   if (first == ChunkType::kShutdownAck) return AnswerOutOfTheBlue(context_, incoming);  // RFC 9260, 8.5.1 E
   if (first == ChunkType::kHeartbeat) LearnFrom(*tcb, incoming);
-  if (incoming.arrival != Arrival::kAnsweredByStandby && initiator_.OnPacket(*tcb, incoming)) Deliver(*tcb, incoming);
+  if (incoming.arrival == Arrival::kAnsweredByStandby) return;
+  if (Contain(incoming, [&] { return initiator_.OnPacket(*tcb, incoming); })) Deliver(*tcb, incoming);
 }
 
 void Dispatcher::OnUnknownTag(const Incoming& incoming) {

@@ -19,6 +19,7 @@ class Dispatcher {
   void OnProtocolUnreachable(const Datagram& quoted);
 
  private:
+  auto Contain(const Incoming& incoming, auto&& handshake) -> decltype(handshake());
   void Dispatch(Incoming& incoming);
   void RetryEarlyInits();
   void OnUnknownTag(const Incoming& incoming);

@@ -56,6 +56,35 @@ TEST_F(Containment, FaultWithASecondPeerIsLeftToTheStandbyIfThereIsOne) {
   EXPECT_EQ(std::ranges::count(gateway.events, "engine_fault"), 3);
 }
 
+TEST_F(Containment, BrokenInvariantOverStrangersCookiesEndsNothingAndForcesNoTakeover) {
+  gateway.engine().SetHasStandby(true);
+  for (const char* address : {"10.1.1.77", "10.1.1.78"}) {
+    ScriptedPeer stranger(gateway);
+    stranger.route.remote = *IpAddress::Parse(address);
+    gateway.before_event = [broken = false]() mutable { HITLESS_ASSERT(std::exchange(broken, true)); };
+    stranger.SendWithTag({7}, stranger.Plain(kCookieEcho));
+    gateway.Advance(11s);  // until it is logged again
+  }
+  EXPECT_EQ(std::ranges::count(gateway.events, "engine_fault"), 2);
+  EXPECT_EQ(gateway.store().associations(), 2u);
+}
+
+TEST_F(Containment, BrokenInvariantAsAnAssociationOpensEndsOnlyThatOne) {
+  ScriptedPeer third(gateway);
+  third.port = 6001;
+  third.SendWithTag({}, third.Init());
+  third.Take();
+  gateway.before_event = [broken = false]() mutable { HITLESS_ASSERT(std::exchange(broken, true)); };
+  third.Send(third.CookieEcho() + third.Data(1, "never acknowledged"));
+  EXPECT_EQ(third.Take(), Lines{"ABORT cause 12"});
+  EXPECT_EQ(gateway.store().associations(), 2u);
+
+  gateway.Advance(5s);
+  other.Send(other.Data(1, "after"));
+  EXPECT_EQ(inbox().texts(), Lines{"after"});
+  EXPECT_TRUE(gateway.store() == gateway.standby_store());
+}
+
 TEST_F(Containment, BrokenInvariantOfTheStoreStillEndsTheProcess) {
   gateway.before_fact = [](const Fact&) { HITLESS_ASSERT(false); };
   EXPECT_DEATH(peer.Send(peer.Data(1, "x")), "broken invariant");

@@ -34,23 +34,36 @@ std::string Explain(const Ending& ending) {
 
 // The survivor runs the same code and gets the same packets, so a crash that a peer can cause would take both machines.
 // An Association changes the store only by whole facts, and all else that it changes goes with it.
-//
-// A fault that strikes a second peer may be this process's own, and would go on to end them all. A takeover ends none.
 Outcome AssociationTable::Contain(const Tcb& tcb, auto&& work) {
   try {
     const AssertionsThrow scope(context_.config.contains_faults);
     return work();
   } catch (const BrokenInvariant& fault) {
-    const std::string peer = tcb.peer.ToString();
-    const bool spreads = std::exchange(last_faulty_peer_, peer).value_or(peer) != peer;
-    if (spreads && context_.has_standby) AssertionFailed(fault.what(), __FILE__, __LINE__);
-    context_.log.Write(Severity::kAlarm, "engine_fault",
-                       fmt::format("A bug of the gateway's ends {}. Please report it: {}", NameOf(tcb), fault.what()));
-    entries_.Erase(tcb.id);
-    constexpr std::string_view kWhy = "the gateway has a bug";
-    return Ending{CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kUserInitiatedAbort},
-                  /*state_in_doubt=*/true};
+    return Discard(tcb, fault);
   }
+}
+
+// Anybody can forge the address of a packet that has no association's tag, so all such count as one peer.
+void AssociationTable::OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault) {
+  const Tcb* const tcb = context_.store.table().FindByKey(incoming.identity().key());
+  if (tcb) return Close(*tcb, Discard(*tcb, fault));
+  NoteFault(/*peer=*/"", "a handshake with " + incoming.route.remote.ToString(), fault);
+}
+
+Ending AssociationTable::Discard(const Tcb& tcb, const BrokenInvariant& fault) {
+  NoteFault(tcb.peer.ToString(), NameOf(tcb), fault);
+  entries_.Erase(tcb.id);
+  constexpr std::string_view kWhy = "the gateway has a bug";
+  return {CloseReason::kGatewayFailed, kWhy, Objection{wire::CauseCode::kUserInitiatedAbort},
+          /*state_in_doubt=*/tcb.is_up()};
+}
+
+// A fault that strikes a second peer may be this process's own, and would go on to end them all. A takeover ends none.
+void AssociationTable::NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault) {
+  const bool spreads = std::exchange(last_faulty_peer_, peer).value_or(peer) != peer;
+  if (spreads && context_.has_standby) AssertionFailed(fault.what(), __FILE__, __LINE__);
+  context_.log.Write(Severity::kAlarm, "engine_fault",
+                     fmt::format("A bug of the gateway's ends {}. Please report it: {}", victim, fault.what()));
 }
 
 AssociationTable::Entry& AssociationTable::Add(const Tcb& tcb) {
@@ -87,6 +100,7 @@ AssociationTable::Entry& AssociationTable::Wake(const Tcb& tcb, Association::Wak
 }
 
 Association& AssociationTable::Attend(const Tcb& tcb, Association::Wakening wakening) {
+  const AssertionsThrow never(false);  // A handshake may wake an association that its fault would not end.
   Association& association = Wake(tcb, wakening).association;
   association.EndSteady();
   return association;
@@ -171,6 +185,7 @@ void AssociationTable::Enqueue(Entry& entry, AssociationId id) {
 }
 
 void AssociationTable::Close(const Tcb& tcb, const Ending& ending) {
+  const AssertionsThrow never(false);
   const AssociationId id = tcb.id;
   if (ending.objection && tcb.state != State::kCookieWait) {
     const Association* const association = Find(id);

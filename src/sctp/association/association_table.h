@@ -27,6 +27,8 @@ class AssociationTable {
   const Association* Find(AssociationId id) const;
   // Ends an association, up or not. The TCB is gone afterwards.
   void Close(const Tcb& tcb, const Ending& ending);
+  // A handshake has broken an invariant as it read this packet. The association that the packet is for ends, if any.
+  void OnHandshakeFault(const Incoming& incoming, const BrokenInvariant& fault);
 
   // These look ahead over up to kLookAhead associations that are about to be needed, if they exist.
   void ExpectPackets(const LookAhead<const Tcb>& tcbs) const;
@@ -61,6 +63,8 @@ class AssociationTable {
   static constexpr size_t kKeptInQueues = 4096;
 
   Outcome Contain(const Tcb& tcb, auto&& work);
+  Ending Discard(const Tcb& tcb, const BrokenInvariant& fault);
+  void NoteFault(const std::string& peer, std::string_view victim, const BrokenInvariant& fault);
   Entry& Add(const Tcb& tcb);
   Entry& Wake(const Tcb& tcb, Association::Wakening wakening = Association::Wakening::kByTraffic);
   void Enqueue(Entry& entry, AssociationId id);

@@ -80,7 +80,9 @@ struct Context {
   void ReplyAfterBarrier(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
     ++counters.packets_sent;
     work += work::kPacketSent;
-    sink.SendAfterBarrier({incoming.route, BuildReply(incoming, tag, write_chunks)});
+    const ByteView reply = BuildReply(incoming, tag, write_chunks);
+    const AssertionsThrow never(false);
+    sink.SendAfterBarrier({incoming.route, reply});
   }
   ByteView BuildReply(const Incoming& incoming, VerificationTag tag, auto&& write_chunks) {
     wire::Writer writer = wire::BeginPacket(packet, incoming.header.Reply(tag));
